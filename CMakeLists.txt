@@ -1,0 +1,39 @@
+cmake_minimum_required(VERSION 3.25)
+project(tandemkv VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
+
+option(TANDEMKV_BUILD_TESTS "Build the tests" ON)
+set(TANDEMKV_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
+if(TANDEMKV_SANITIZERS)
+  add_compile_options(-fsanitize=${TANDEMKV_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${TANDEMKV_SANITIZERS})
+endif()
+
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+# In dependency order: a directory uses only those before it.
+foreach(directory
+    src/common src/wire src/net src/storage src/execution src/replication src/client src/cluster
+    src/node src/server src/gateway src/cli checker bench simulator examples)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()
+
+if(TANDEMKV_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

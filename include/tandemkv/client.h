@@ -1,0 +1,102 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tandemkv/reply.h"
+#include "tandemkv/request.h"
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+// Unique within one Client, and never reused.
+using SessionId = std::uint64_t;
+using ReplyCallback = std::function<void(Reply)>;
+using TokenCallback = std::function<void(Result<std::string>)>;
+
+struct ClientOptions {
+  // If true, the client runs one thread for I/O and callbacks, and every function is thread-safe.
+  // If false, one thread makes all calls and drives the client with Client::poll_events.
+  bool use_io_thread = true;
+  std::chrono::milliseconds default_timeout{2000};
+  // Requests beyond this many unanswered ones, over all sessions, fail with Overloaded.
+  std::size_t max_pending_request_count = 262144;
+  // If false, strong writes skip the witnesses and complete when they commit.
+  bool use_witnesses = true;
+  // Directory with this client's certificate and key. Empty: the one in the cluster configuration.
+  std::filesystem::path credentials_directory;
+  // Called once when a failover lost acknowledged causal writes, also for an idle session. The
+  // writes are a suffix of the session's writes. Its next request fails with RolledBack.
+  std::function<void(SessionId, const std::vector<RequestNumber>&)> on_lost_writes;
+  // Called when the outcome of an Indeterminate request is known. The reply is the request's own
+  // if it was executed, Unavailable if it never will be, and Indeterminate if that is unknowable.
+  std::function<void(SessionId, const Reply&)> on_resolved;
+};
+
+class ClientRuntime;
+
+// One causal order of requests, normally one player's. Requests run one at a time in the order of
+// submission. A session costs no connection. Destroying it lets submitted requests finish.
+// Callbacks never run inside the call that submits them, and must not block.
+class Session {
+ public:
+  Session(Session&& other) noexcept;
+  Session& operator=(Session&& other) noexcept;
+  ~Session();
+
+  [[nodiscard]] SessionId get_id() const { return id_; }
+
+  // Calls callback exactly once, no later than the request's timeout.
+  RequestNumber submit_request(Request request, ReplyCallback callback);
+  // Completes when all earlier writes of this session are committed, or fails with RolledBack.
+  RequestNumber submit_flush(ReplyCallback callback);
+  // Flushes, then yields a printable token with which Client::import_session continues this order.
+  void submit_export(TokenCallback callback);
+
+  // Blocking forms. Inside a callback they fail with InvalidArgument.
+  Reply execute_request(Request request);
+  Reply flush_writes();
+  Result<std::string> export_token();
+
+ private:
+  friend class Client;
+  Session(std::shared_ptr<ClientRuntime> runtime, SessionId id);
+
+  std::shared_ptr<ClientRuntime> runtime_;
+  SessionId id_;
+  RequestNumber last_request_number_ = 0;
+};
+
+// The connection of one process to a cluster. It connects to nodes on demand.
+class Client {
+ public:
+  static Result<Client> open_cluster(const std::filesystem::path& config_path,
+                                     ClientOptions options = {});
+  Client(Client&& other) noexcept;
+  Client& operator=(Client&& other) noexcept;
+  // Fails unanswered requests with Unavailable or Indeterminate.
+  ~Client();
+
+  Session open_session();
+  Result<Session> import_session(std::string_view token);
+
+  // Without use_io_thread: sends, receives and runs callbacks. Waits at most timeout for an event.
+  void poll_events(std::chrono::microseconds timeout);
+
+  [[nodiscard]] std::uint32_t get_shard_count() const;
+  [[nodiscard]] std::uint32_t get_shard(std::string_view key) const;
+
+ private:
+  explicit Client(std::shared_ptr<ClientRuntime> runtime);
+
+  std::shared_ptr<ClientRuntime> runtime_;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+// Numbers the requests of one session from 1, in the order of submission.
+using RequestNumber = std::uint64_t;
+
+struct Field {
+  std::string name;
+  bool is_list = false;
+  std::string value;                  // Unless is_list.
+  std::vector<std::string> elements;  // If is_list; oldest first.
+
+  bool operator==(const Field&) const = default;
+};
+
+struct OperationResult {
+  // Set by Get of a bytes field, Increment, Append, GetSize, CountPrefix and GetExpiry.
+  // Absent if the field or deadline does not exist.
+  std::optional<std::string> value;
+  std::vector<std::string> elements;  // Set by GetListTail, and by Get of a list.
+  std::vector<Field> fields;          // Set by GetPrefix.
+  bool is_skipped = false;            // A condition with skip_count was false, or skipped this one.
+
+  // Returns value as an integer, or nothing if it is absent or not canonical decimal text.
+  [[nodiscard]] std::optional<std::int64_t> get_integer() const;
+  bool operator==(const OperationResult&) const = default;
+};
+
+struct Reply {
+  Status status;
+  RequestNumber request_number = 0;
+  std::vector<OperationResult> results;    // If is_ok(): one per operation, in order.
+  std::size_t failed_operation_index = 0;  // For ConditionFailed: the false condition.
+  std::vector<RequestNumber> lost_writes;  // For RolledBack: the lost causal writes, ascending.
+  bool used_fast_path = false;             // A strong write completed through the witnesses.
+
+  [[nodiscard]] bool is_ok() const { return status.is_ok(); }
+};
+
+}  // namespace tandemkv

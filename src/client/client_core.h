@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/config.h"
+#include "common/types.h"
+#include "net/transport.h"
+#include "tandemkv/client.h"
+#include "wire/messages.h"
+
+namespace tandemkv {
+
+// The session logic of a client, without I/O or threads. The client library, the simulator and a
+// node's own requests (T4, the cluster map) all run it. Callbacks run only inside run_pending_work
+// and inside the transport's calls, and may call any function here.
+class ClientCore {
+ public:
+  // placement is the first guess of each shard's replicas, the metadata shard last.
+  ClientCore(const ClusterConfig& config, std::vector<std::vector<NodeId>> placement,
+             ClientOptions options, const Clock& clock, Transport& transport,
+             std::uint64_t random_seed);
+  ~ClientCore();
+
+  // The caller chooses session ids, which it never reuses, and request numbers.
+  void open_session(SessionId session);
+  void close_session(SessionId session);
+  void submit_request(SessionId session, RequestNumber number, Request request,
+                      ReplyCallback callback);
+  // Like submit_request, but every key is in the metadata shard.
+  void submit_metadata_request(SessionId session, RequestNumber number, Request request,
+                               ReplyCallback callback);
+  void submit_flush(SessionId session, RequestNumber number, ReplyCallback callback);
+
+  // E1, E4. A session token holds the epoch after a flush.
+  [[nodiscard]] Epoch get_epoch() const;
+  void raise_epoch(Epoch epoch);
+
+  // Sends a Cancel, decision, ConfirmRelease or DiscardResults to the leader of request.shard, with
+  // retries. Fills in tag, term, epoch and timeout_ms. callback, which may be empty, gets the final
+  // reply, or one of kind TimedOut.
+  void send_control_request(ClientRequest request, Duration timeout,
+                            std::function<void(const ClientReply&)> callback);
+  void set_node_address(NodeId node, const std::string& address);
+
+  // Call after each batch of events and submissions. Returns the latest time for the next call.
+  Instant run_pending_work();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tandemkv

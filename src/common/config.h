@@ -1,0 +1,70 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/types.h"
+
+namespace tandemkv {
+
+inline constexpr std::size_t kibibyte = 1024;
+inline constexpr std::size_t mebibyte = 1024 * kibibyte;
+
+struct NodeConfig {
+  NodeId id = NodeId::None;
+  std::string address;  // "host:port"
+  std::string zone;
+  // Founders determine the initial placement. A node that is added later is not a founder.
+  bool is_founder = true;
+};
+
+// Capacities and timeouts of a node. Byte limits are per node unless the name says otherwise.
+struct Settings {
+  // Replication.
+  Duration batch_window = std::chrono::milliseconds(2);
+  Duration tick_interval = std::chrono::milliseconds(20);
+  Duration heartbeat_interval = std::chrono::milliseconds(50);
+  Duration failure_timeout = std::chrono::milliseconds(450);
+  Duration leader_return_delay = std::chrono::seconds(5);
+  Duration commit_notice_delay = std::chrono::milliseconds(200);  // 0: clients pull notices.
+  bool confirm_epochs_ahead = true;
+  std::size_t follower_window_bytes = 4 * mebibyte;  // Per shard and follower.
+  std::size_t retained_log_bytes = 256 * mebibyte;   // Committed entries kept for slow followers.
+  std::size_t snapshot_chunk_bytes = 4 * mebibyte;
+  std::size_t snapshot_bytes_per_second = 200 * mebibyte;
+
+  // Admission.
+  std::size_t max_shard_pending_entries = 200000;
+  std::size_t max_shard_pending_bytes = 64 * mebibyte;
+  std::size_t max_pending_bytes = 256 * mebibyte;
+  std::size_t max_shard_waiting_requests = 65536;
+  std::size_t max_waiting_bytes = 128 * mebibyte;
+  std::size_t max_shard_witness_records = 4096;
+  Duration witness_report_delay = std::chrono::milliseconds(500);
+  Duration lock_timeout = std::chrono::milliseconds(500);
+  Duration client_expiry = std::chrono::minutes(10);
+
+  // Storage.
+  std::size_t cache_bytes = 2048 * mebibyte;
+  std::size_t checkpoint_wal_bytes = 1024 * mebibyte;
+  Duration checkpoint_interval = std::chrono::seconds(120);
+  std::size_t checkpoint_batch_bytes = 32 * mebibyte;
+  std::size_t wal_segment_bytes = 32 * mebibyte;
+};
+
+struct ClusterConfig {
+  std::string name = "tandemkv";
+  std::uint32_t shard_count = 16;
+  std::uint32_t replica_count = 5;
+  // Field names, or prefixes that end in '*', that causal writes may not touch.
+  std::vector<std::string> strong_only_fields;
+  std::vector<NodeConfig> nodes;
+  Settings settings;
+
+  [[nodiscard]] ShardId get_metadata_shard() const { return ShardId{shard_count}; }
+};
+
+}  // namespace tandemkv

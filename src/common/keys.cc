@@ -1,0 +1,40 @@
+#include "common/keys.h"
+
+#define XXH_INLINE_ALL
+#include <absl/strings/escaping.h>
+#include <xxhash.h>
+
+#include <charconv>
+
+namespace tandemkv {
+
+std::uint64_t hash_bytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+ShardId get_key_shard(std::string_view key, std::uint32_t shard_count) {
+  if (const std::size_t open = key.find('{'); open != std::string_view::npos) {
+    const std::size_t close = key.find('}', open);
+    if (close != std::string_view::npos && close > open + 1) {
+      key = key.substr(open + 1, close - open - 1);
+    }
+  }
+  return ShardId{static_cast<std::uint32_t>(((hash_bytes(key) >> 32) * shard_count) >> 32)};
+}
+
+std::optional<std::int64_t> parse_integer(std::string_view text) {
+  std::int64_t value = 0;
+  const char* end = text.data() + text.size();
+  const auto [stop, error] = std::from_chars(text.data(), end, value);
+  if (error != std::errc{} || stop != end || text.starts_with("-0") ||
+      (text.size() > 1 && text[0] == '0')) {
+    return std::nullopt;
+  }
+  return value;
+}
+
+std::string quote_bytes(std::string_view bytes) {
+  constexpr std::size_t max_quoted_bytes = 80;
+  const std::size_t size = std::min(bytes.size(), max_quoted_bytes);
+  return '"' + absl::CHexEscape({bytes.data(), size}) + (size < bytes.size() ? "\"..." : "\"");
+}
+
+}  // namespace tandemkv

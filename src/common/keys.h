@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/types.h"
+
+namespace tandemkv {
+
+// Stable across releases and machines.
+std::uint64_t hash_bytes(std::string_view bytes);
+
+// Hashes the text between the first '{' and the next '}' if it is not empty, or else the whole key.
+ShardId get_key_shard(std::string_view key, std::uint32_t shard_count);
+
+// Accepts only canonical decimal text: no sign but '-', no leading zero, no space.
+std::optional<std::int64_t> parse_integer(std::string_view text);
+
+// Returns a short quoted form of user bytes, with control characters escaped, for messages.
+std::string quote_bytes(std::string_view bytes);
+
+}  // namespace tandemkv

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "common/instrumentation.h"
+
+namespace tandemkv {
+
+// How far a replica's disk can be trusted (V1, V3).
+enum class Trust : std::uint8_t { Excluded = 0, Unverified = 1, Verified = 2 };
+
+// The replicas, the leader included, that must accept a witness record (S3).
+constexpr std::size_t get_superquorum(std::size_t replica_count) {
+  const std::size_t fault_count = replica_count / 2;
+  return fault_count + (fault_count + 1) / 2 + 1;
+}
+
+// The voters that must hold a witness record for it to be replayed (F2).
+constexpr std::size_t get_replay_threshold(std::size_t replica_count) {
+  return replica_count - get_superquorum(replica_count) + 1;
+}
+
+// Counts distinct voters toward a quorum (V2) for a vote, a commit, an epoch or a probe.
+class QuorumCounter {
+ public:
+  void add_voter(Trust trust) {
+    ++total_count_;
+    intact_count_ += trust != Trust::Excluded ? 1 : 0;
+    verified_count_ += trust == Trust::Verified ? 1 : 0;
+  }
+
+  [[nodiscard]] bool has_quorum(std::size_t voter_count) const {
+    const std::size_t majority = voter_count / 2 + 1;
+    if (IS_MUTATED("V2_plain_majority")) {
+      return total_count_ >= majority;
+    }
+    return verified_count_ >= majority || intact_count_ > majority ||
+           (total_count_ == voter_count && intact_count_ >= majority);
+  }
+
+ private:
+  std::size_t total_count_ = 0;
+  std::size_t intact_count_ = 0;
+  std::size_t verified_count_ = 0;
+};
+
+}  // namespace tandemkv

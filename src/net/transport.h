@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/byte_buffer.h"
+#include "common/types.h"
+#include "wire/frame.h"
+
+namespace tandemkv {
+
+// What the other side of a connection has proved. Without TLS every connection has all rights.
+struct Rights {
+  bool is_client = true;
+  bool is_operator = true;
+  bool is_peer = true;
+};
+
+// Runs on the event-loop thread, and never from inside a Transport function.
+class TransportHandler {
+ public:
+  virtual ~TransportHandler() = default;
+  // An outbound connection is established, or an inbound one is accepted and authenticated.
+  virtual void handle_open(ConnectionId connection) = 0;
+  // payload is valid during the call.
+  virtual void handle_frame(ConnectionId connection, std::string_view payload) = 0;
+  // The last call for a connection that failed or that the other side closed. If handle_open was
+  // not called, nothing was sent. reason is Unauthorized if authentication failed.
+  virtual void handle_close(ConnectionId connection, const Status& reason) = 0;
+};
+
+// Ordered frame streams, implemented by TCP and by the simulator. Not thread-safe.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Never blocks. Frames may be queued at once. A failure arrives as handle_close.
+  virtual ConnectionId open_connection(const std::string& address, TransportHandler& handler) = 0;
+  // Attempts to send what is queued, then closes. The handler gets no further call for it.
+  virtual void close_connection(ConnectionId connection) = 0;
+  // Returns the buffer to which whole frames may be appended, or null if the connection is closed.
+  // It is valid until the next Transport call, and is sent at the end of the loop iteration.
+  virtual ByteBuffer* get_output(ConnectionId connection) = 0;
+  [[nodiscard]] virtual std::size_t get_queued_bytes(ConnectionId connection) const = 0;
+  [[nodiscard]] virtual Rights get_rights(ConnectionId connection) const = 0;
+  // A larger incoming payload closes the connection. The initial limit is max_hello_frame_bytes
+  // on an inbound connection and max_node_frame_bytes on an outbound one.
+  virtual void set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) = 0;
+
+  void send_message(ConnectionId connection, const auto& message) {
+    if (ByteBuffer* output = get_output(connection)) {
+      append_frame(*output, message);
+    }
+  }
+};
+
+}  // namespace tandemkv

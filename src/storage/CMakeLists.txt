@@ -1,0 +1,1 @@
+tandemkv_add_library(storage DETERMINISTIC DEPENDS tandemkv_wire)

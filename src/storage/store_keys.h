@@ -1,0 +1,42 @@
+#pragma once
+
+// The keys of the record store. Integers are big-endian.
+//
+//   cell            shard:2 generation:4 'c' escaped_key 0x00 0x01 cell_name
+//   expiry index    shard:2 generation:4 'x' key
+//   shard metadata  0xFF 0xFF 's' shard:2
+//   node metadata   0xFF 0xFF 'n'
+//
+// escaped_key has 0x00 0xFF for each 0x00, which keeps the cells of a record adjacent and records
+// in key order. A snapshot is installed into the next generation of its shard.
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/types.h"
+#include "storage/record_store.h"
+
+namespace tandemkv {
+
+inline constexpr std::size_t generation_prefix_bytes = 6;
+inline constexpr char cell_section = 'c';
+inline constexpr char expiry_section = 'x';
+inline constexpr std::string_view node_metadata_key = "\xFF\xFFn";
+
+std::string get_shard_metadata_key(ShardId shard);
+std::string get_generation_prefix(ShardId shard, std::uint32_t generation);
+
+// Appends the part of a cell's store key that precedes the cell name.
+void append_record_prefix(std::string& output, std::string_view generation_prefix,
+                          std::string_view key);
+// Returns the size of that part of store_key, or 0 if it is not the key of a cell.
+std::size_t get_record_prefix_size(std::string_view store_key);
+// Precondition: get_record_prefix_size(store_key) > 0.
+std::string get_record_key(std::string_view store_key);
+
+// Returns the range of all keys that start with prefix, which has a byte other than 0xFF.
+KeyRange get_prefix_range(std::string_view prefix);
+
+}  // namespace tandemkv

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "common/byte_buffer.h"
+#include "common/types.h"
+
+namespace tandemkv {
+
+// Numbers the group commits of one process from 1.
+using BatchNumber = std::uint64_t;
+
+enum class WalCondition : std::uint8_t {
+  Empty,    // There was no cursor.
+  Current,  // V4: the WAL contains the position in the runtime marker.
+  Unknown,  // V1: the WAL is intact up to at most a torn tail, and there is no marker.
+  Damaged,  // V3: the WAL is corrupt, or older than the marker.
+};
+
+struct WalRecovery {
+  WalCondition condition = WalCondition::Empty;
+  BootId boot_id = BootId::None;  // The marker's if Current, or else fresh_boot_id.
+};
+
+// The write-ahead log that all shards of a node share: a sequence of atomic batches of frames
+// (wire/frame.h). Used on the event-loop thread, which it never blocks after recover_frames.
+// After an I/O error no further batch becomes durable and the process stops.
+class Wal {
+ public:
+  virtual ~Wal() = default;
+
+  // Call once, first. Passes the payload of every frame from cursor on to handle_frame, up to the
+  // end or the first damage, and makes those frames durable. cursor is empty or from
+  // start_checkpoint. After Empty or Damaged, new batches are reachable only from a new cursor,
+  // and recovery from the given cursor keeps giving the same condition until release_segments.
+  virtual WalRecovery recover_frames(std::string_view cursor, BootId fresh_boot_id,
+                                     const std::function<void(std::string_view)>& handle_frame) = 0;
+
+  // The contents of the open batch, to which the caller appends whole frames.
+  virtual ByteBuffer& get_open_buffer() = 0;
+  [[nodiscard]] virtual BatchNumber get_open_batch() const = 0;
+  // Every batch up to this one is durable and is covered by the runtime marker (V4).
+  [[nodiscard]] virtual BatchNumber get_durable_batch() const = 0;
+  [[nodiscard]] virtual bool is_writing() const = 0;
+  // Closes the open batch and starts to write it. Completion wakes the event loop.
+  // Precondition: !is_writing() and the open buffer is not empty.
+  virtual void start_write() = 0;
+
+  // Returns a cursor from which recovery starts with the open batch. It is valid once that batch
+  // is durable. Precondition: !is_writing().
+  virtual std::string start_checkpoint() = 0;
+  // Recycles the segments that recovery from cursor does not need.
+  virtual void release_segments(std::string_view cursor) = 0;
+  // The disk space from the last released cursor, or else the recovery cursor, to the end.
+  [[nodiscard]] virtual std::uint64_t get_live_bytes() const = 0;
+};
+
+}  // namespace tandemkv

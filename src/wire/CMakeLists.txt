@@ -1,0 +1,1 @@
+tandemkv_add_library(wire DETERMINISTIC DEPENDS tandemkv_common)

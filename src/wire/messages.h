@@ -1,0 +1,244 @@
+#pragma once
+
+// Messages between a client and a node. String views point into the received frame.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/quorum.h"
+#include "common/types.h"
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+inline constexpr std::uint32_t wire_version = 1;
+
+// A witness rejects a larger request, so a client sends it to the leader alone.
+inline constexpr std::size_t max_witness_operation_count = 64;
+inline constexpr std::size_t max_witness_request_bytes = 16384;
+
+enum class MessageType : std::uint8_t {
+  Hello = 1,
+  Refusal = 2,
+  ShardLookup = 3,
+  ShardInfo = 4,
+  ClientRequest = 5,
+  ClientReply = 6,
+  CommitNotice = 7,
+  AdminRequest = 8,
+  AdminReply = 9,
+  // Between nodes; see replication/messages.h.
+  Heartbeat = 32,
+  Append = 33,
+  AppendReply = 34,
+  VoteRequest = 35,
+  VoteReply = 36,
+  SnapshotChunk = 37,
+  SnapshotReply = 38,
+  ShardSignal = 39,
+  StaleRecord = 40,
+};
+
+// The first frame of the connecting side, which need not wait for an answer. There is none unless
+// it is a Refusal.
+struct Hello {
+  static constexpr MessageType type = MessageType::Hello;
+  std::uint32_t version = wire_version;
+  std::string_view cluster_name;
+  std::uint32_t shard_count = 0;
+  NodeId target = NodeId::None;  // The node that the sender expects at this address.
+  // The remaining fields are set only on a replication link.
+  NodeId sender = NodeId::None;
+  BootId boot_id = BootId::None;
+  std::uint64_t placement_hash = 0;  // Of the initial placement, on which all nodes must agree.
+  std::string_view sender_address;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.version, self.cluster_name, self.shard_count, self.target, self.sender, self.boot_id,
+          self.placement_hash, self.sender_address);
+  }
+};
+
+// The answer to an unacceptable Hello. The node handles no frame of this connection and closes it.
+struct Refusal {
+  static constexpr MessageType type = MessageType::Refusal;
+  ErrorCode code = ErrorCode::InvalidArgument;
+  std::string_view message;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.code, self.message); }
+};
+
+// Any node answers at once with a ShardInfo.
+struct ShardLookup {
+  static constexpr MessageType type = MessageType::ShardLookup;
+  ShardId shard{};
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.shard); }
+};
+
+struct NodeAddress {
+  NodeId node = NodeId::None;
+  std::string address;  // Empty if the sender does not know it.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.node, self.address); }
+};
+
+// Also sent unasked before a NotLeader reply.
+struct ShardInfo {
+  static constexpr MessageType type = MessageType::ShardInfo;
+  ShardId shard{};
+  Term term = Term::None;
+  // The leader of term. None if the sender knows of none that is alive.
+  NodeId leader = NodeId::None;
+  // The last view entry in the sender's log, and its voters. If the sender has no view entry, view
+  // is unset and voters is the placement in its cluster map.
+  Position view;
+  std::vector<NodeAddress> voters;
+  ClientId client_floor;  // R7: a new client id must be greater.
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor);
+  }
+};
+
+// The comments list the replies of a serving leader, besides the refusals in ReplyKind.
+enum class RequestKind : std::uint8_t {
+  // Executed.
+  CausalRead = 1,
+  // Executed (index becomes the dependency, also if a condition failed), or Committed for a retry.
+  CausalWrite = 2,
+  // Executed, which counts as the probe of the leader, a verified voter (S5).
+  StrongRead = 3,
+  // Fast if S2 holds, and in any case Committed. With participants, it is a decider's part (T2).
+  StrongWrite = 4,
+  // A copy of a StrongWrite for a replica other than the leader: Accepted or Rejected (S1).
+  Witness = 5,
+  // To any replica: ProbeAnswer (S5). Only shard and tag are read.
+  Probe = 6,
+  // Committed once dependency has committed; flushes the batch at once (R4). If the dependency is
+  // of a past term, the index of the Committed or RolledBack reply is that term's last index (L1).
+  Flush = 7,
+  // For id (R5, T4): Committed with the stored result, Cancelled, Forgotten or Expired.
+  Cancel = 8,
+  // For transactions[0] (T1): Committed, whose outcome Ok is a yes. id is the prepare's own.
+  Prepare = 9,
+  // For transactions[0] (T2): Committed once the committed state holds no lock for it.
+  CommitTransaction = 10,
+  AbortTransaction = 11,
+  // T4: Committed, with outcome Ok if the committed state holds no lock for any of transactions,
+  // or else Conflict.
+  ConfirmRelease = 12,
+  // T4: discards the kept results of transactions, whose participants have all answered a decision
+  // or ConfirmRelease; epoch covers those answers. There is no reply.
+  DiscardResults = 13,
+};
+
+struct ClientRequest {
+  static constexpr MessageType type = MessageType::ClientRequest;
+  RequestKind kind = RequestKind::CausalRead;
+  ShardId shard{};
+  std::uint64_t tag = 0;  // Chosen by the client and repeated in every reply.
+  Term term = Term::None;
+  Epoch epoch = Epoch::None;
+  // The leader stops waiting after this time, and replies TimedOut if it has executed nothing.
+  std::uint32_t timeout_ms = 0;
+  Position dependency;       // The session's, if it is on this shard.
+  Position fast_completion;  // C3: term and index of a Fast reply that the client has completed.
+  std::string_view operations;
+
+  // The remaining fields are not encoded for the two kinds of read.
+  RequestId id;
+  std::uint64_t watermark = 0;  // R3: every sequence below it is resolved.
+  Position view;                // S1: the stamp. Unset if the client skips the witnesses.
+  std::vector<ShardId> participants;
+  std::vector<TransactionId> transactions;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.kind, self.shard, self.tag, self.term, self.epoch, self.timeout_ms, self.dependency,
+          self.fast_completion, self.operations);
+    if (self.kind != RequestKind::CausalRead && self.kind != RequestKind::StrongRead) {
+      visit(self.id, self.watermark, self.view, self.participants, self.transactions);
+    }
+  }
+};
+
+enum class ReplyKind : std::uint8_t {
+  // These three carry outcome and result.
+  Executed = 1,
+  Fast = 2,
+  Committed = 3,
+  // Final verdicts, which hold for every attempt of the request.
+  Cancelled = 4,   // The id is barred by a committed entry, and was never executed.
+  Forgotten = 5,   // The id is below the committed watermark.
+  Expired = 6,     // R7: the outcome is unknowable. A ShardInfo with the floor precedes it.
+  RolledBack = 7,  // R2: index is the last index of the dependency's term, or 0.
+  Invalid = 8,     // outcome is InvalidArgument or Unauthorized; result is a message.
+  // Refusals: this attempt had no effect at this node. Other attempts and witness records may.
+  NotLeader = 9,  // The node does not lead the request's term.
+  Overloaded = 10,
+  TimedOut = 11,
+  // The node stopped leading after it executed this attempt. Retry with the same id.
+  Interrupted = 12,
+  // From any replica. epoch, commit_index and index are not set.
+  Accepted = 13,
+  Rejected = 14,
+  ProbeAnswer = 15,
+};
+
+// A connection delivers each request at most once. A retry is a new attempt.
+struct ClientReply {
+  static constexpr MessageType type = MessageType::ClientReply;
+  ReplyKind kind = ReplyKind::Executed;
+  ShardId shard{};
+  std::uint64_t tag = 0;
+  Term term = Term::None;  // The sender's current term.
+  Epoch epoch = Epoch::None;
+  // R4: confirms dependencies of this term. It is 0 unless the sender is the serving leader.
+  LogIndex commit_index = 0;
+  LogIndex index = 0;  // Of the request's entry in this term.
+  // The last view entry in the sender's log. Set in a reply to StrongRead, StrongWrite or Witness.
+  Position view;
+  Trust trust = Trust::Verified;
+  bool is_contended = false;  // S3: the request's cells are hot, or the shard is overloaded.
+  ErrorCode outcome = ErrorCode::Ok;
+  std::string_view result;  // See wire/results.h.
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.kind, self.shard, self.tag, self.term, self.epoch, self.commit_index, self.index,
+          self.view, self.trust, self.is_contended, self.outcome, self.result);
+  }
+};
+
+// R4: sent unasked to a connection whose causal writes have committed.
+struct CommitNotice {
+  static constexpr MessageType type = MessageType::CommitNotice;
+  ShardId shard{};
+  Position commit;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.shard, self.commit); }
+};
+
+// An operator's command. arguments and the reply's body are JSON objects.
+struct AdminRequest {
+  static constexpr MessageType type = MessageType::AdminRequest;
+  std::uint64_t tag = 0;
+  std::string_view command;
+  std::string_view arguments;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.tag, self.command, self.arguments);
+  }
+};
+
+struct AdminReply {
+  static constexpr MessageType type = MessageType::AdminReply;
+  std::uint64_t tag = 0;
+  ErrorCode code = ErrorCode::Ok;
+  std::string_view body;  // An error message unless code is Ok.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.tag, self.code, self.body); }
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,111 @@
+#include "wire/operations.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/keys.h"
+#include "wire/codec.h"
+
+namespace tandemkv {
+namespace {
+
+void visit_operation(auto& operation, auto& visit) {
+  visit(operation.kind, operation.key, operation.field, operation.value, operation.integer,
+        operation.skip_count);
+}
+
+bool is_known_kind(OperationKind kind) {
+  using enum OperationKind;
+  return (kind >= RequireExists && kind <= RequireNoPrefix) ||
+         (kind >= Set && kind <= ExpireAfter) || (kind >= Get && kind <= GetExpiry);
+}
+
+// Returns the reason why operation is invalid, or an empty string.
+std::string find_violation(const Operation& operation) {
+  using enum OperationKind;
+  if (!is_known_kind(operation.kind)) {
+    return fmt::format("kind={} is unknown", operation.kind);
+  }
+  if (operation.key.empty() || operation.key.size() > max_key_bytes) {
+    return fmt::format("key has {} bytes; expected 1 to {}", operation.key.size(), max_key_bytes);
+  }
+  if (operation.field.size() > max_field_bytes) {
+    return fmt::format("field has {} bytes; the limit is {}", operation.field.size(),
+                       max_field_bytes);
+  }
+  if (operation.value.size() > max_value_bytes) {
+    return fmt::format("value has {} bytes; the limit is {}", operation.value.size(),
+                       max_value_bytes);
+  }
+  if (operation.kind == Append &&
+      (operation.integer < 1 || operation.integer > max_list_capacity)) {
+    return fmt::format("capacity={}; expected 1 to {}", operation.integer, max_list_capacity);
+  }
+  if (operation.integer < 0 && operation.kind == GetListTail) {
+    return fmt::format("element_count={} is negative", operation.integer);
+  }
+  if (operation.integer < 0 && (operation.kind == ExpireAt || operation.kind == ExpireAfter)) {
+    return fmt::format("expiry time of {} ms is negative", operation.integer);
+  }
+  if (operation.skip_count != 0 && !operation.is_condition()) {
+    return fmt::format("skip_count={} is set on a non-condition", operation.skip_count);
+  }
+  return {};
+}
+
+}  // namespace
+
+void append_operation(std::string& encoded_operations, const Operation& operation) {
+  thread_local ByteBuffer buffer;
+  buffer.clear_contents();
+  Encoder encoder(buffer);
+  visit_operation(operation, encoder);
+  encoded_operations.append(buffer.get_view());
+}
+
+Status decode_operations(std::string_view encoded_operations, std::vector<Operation>& operations) {
+  constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
+  operations.clear();
+  std::size_t skip_end = 0;
+  for (Decoder decoder(encoded_operations); !decoder.is_at_end();) {
+    const std::size_t index = operations.size();
+    if (index == max_operation_count) {
+      return make_error(invalid, "request has more than {} operations", max_operation_count);
+    }
+    Operation& operation = operations.emplace_back();
+    visit_operation(operation, decoder);
+    if (!decoder.is_ok()) {
+      return make_error(invalid, "operation {} is malformed", index);
+    }
+    if (const std::string violation = find_violation(operation); !violation.empty()) {
+      return make_error(invalid, "operation {}: {}", index, violation);
+    }
+    skip_end = std::max(skip_end, index + 1 + operation.skip_count);
+  }
+  if (operations.empty()) {
+    return make_error(invalid, "request has no operation");
+  }
+  if (skip_end > operations.size()) {
+    return make_error(invalid, "a skip_count reaches past operation_count={}", operations.size());
+  }
+  if (encoded_operations.size() > max_request_bytes) {
+    return make_error(invalid, "request has {} bytes; the limit is {}", encoded_operations.size(),
+                      max_request_bytes);
+  }
+  return {};
+}
+
+bool has_mutation(Operations operations) {
+  return std::any_of(operations.begin(), operations.end(),
+                     [](const Operation& operation) { return operation.is_mutation(); });
+}
+
+std::vector<Operation> Request::get_operations() const {
+  std::vector<Operation> operations;
+  for (Decoder decoder(encoded_operations_); !decoder.is_at_end();) {
+    visit_operation(operations.emplace_back(), decoder);
+  }
+  return operations;
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tandemkv/request.h"
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+using Operations = std::span<const Operation>;
+
+// An encoded operation list is the concatenation of its encoded operations.
+void append_operation(std::string& encoded_operations, const Operation& operation);
+
+// Replaces the contents of operations with views into encoded_operations. Returns InvalidArgument
+// if the list is malformed or empty, or exceeds a limit in tandemkv/request.h.
+Status decode_operations(std::string_view encoded_operations, std::vector<Operation>& operations);
+
+bool has_mutation(Operations operations);
+
+}  // namespace tandemkv

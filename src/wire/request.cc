@@ -1,0 +1,116 @@
+#include "tandemkv/request.h"
+
+#include "wire/operations.h"
+
+namespace tandemkv {
+
+Request& Request::add_operation(const Operation& operation) {
+  append_operation(encoded_operations_, operation);
+  return *this;
+}
+
+Request& Request::require_exists(std::string_view key, std::string_view field) {
+  return add_operation({OperationKind::RequireExists, key, field});
+}
+
+Request& Request::require_absent(std::string_view key, std::string_view field) {
+  return add_operation({OperationKind::RequireAbsent, key, field});
+}
+
+Request& Request::require_equal(std::string_view key, std::string_view field,
+                                std::string_view value) {
+  return add_operation({OperationKind::RequireEqual, key, field, value});
+}
+
+Request& Request::require_at_least(std::string_view key, std::string_view field,
+                                   std::int64_t minimum) {
+  return add_operation({OperationKind::RequireAtLeast, key, field, {}, minimum});
+}
+
+Request& Request::require_at_most(std::string_view key, std::string_view field,
+                                  std::int64_t maximum) {
+  return add_operation({OperationKind::RequireAtMost, key, field, {}, maximum});
+}
+
+Request& Request::require_record(std::string_view key) {
+  return add_operation({OperationKind::RequirePrefix, key});
+}
+
+Request& Request::require_no_record(std::string_view key) {
+  return add_operation({OperationKind::RequireNoPrefix, key});
+}
+
+Request& Request::set_field(std::string_view key, std::string_view field, std::string_view value) {
+  return add_operation({OperationKind::Set, key, field, value});
+}
+
+Request& Request::set_integer(std::string_view key, std::string_view field, std::int64_t value) {
+  return add_operation({OperationKind::Set, key, field, std::to_string(value)});
+}
+
+Request& Request::delete_field(std::string_view key, std::string_view field) {
+  return add_operation({OperationKind::DeleteField, key, field});
+}
+
+Request& Request::increment_field(std::string_view key, std::string_view field,
+                                  std::int64_t amount) {
+  return add_operation({OperationKind::Increment, key, field, {}, amount});
+}
+
+Request& Request::append_element(std::string_view key, std::string_view field,
+                                 std::string_view element, std::int64_t capacity) {
+  return add_operation({OperationKind::Append, key, field, element, capacity});
+}
+
+Request& Request::delete_record(std::string_view key) {
+  return add_operation({OperationKind::DeleteRecord, key});
+}
+
+Request& Request::set_expiry(std::string_view key, std::chrono::milliseconds time_to_live) {
+  return add_operation({OperationKind::ExpireAfter, key, {}, {}, time_to_live.count()});
+}
+
+Request& Request::clear_expiry(std::string_view key) {
+  return add_operation({OperationKind::ExpireAt, key});
+}
+
+Request& Request::get_field(std::string_view key, std::string_view field) {
+  return add_operation({OperationKind::Get, key, field});
+}
+
+Request& Request::get_prefix(std::string_view key, std::string_view field_prefix) {
+  return add_operation({OperationKind::GetPrefix, key, field_prefix});
+}
+
+Request& Request::get_record(std::string_view key) {
+  return add_operation({OperationKind::GetPrefix, key});
+}
+
+Request& Request::get_list_tail(std::string_view key, std::string_view field,
+                                std::int64_t element_count) {
+  return add_operation({OperationKind::GetListTail, key, field, {}, element_count});
+}
+
+Request& Request::get_size(std::string_view key, std::string_view field) {
+  return add_operation({OperationKind::GetSize, key, field});
+}
+
+Request& Request::count_prefix(std::string_view key, std::string_view field_prefix) {
+  return add_operation({OperationKind::CountPrefix, key, field_prefix});
+}
+
+Request& Request::get_expiry(std::string_view key) {
+  return add_operation({OperationKind::GetExpiry, key});
+}
+
+Request& Request::set_timeout(std::chrono::milliseconds timeout) {
+  timeout_ = timeout;
+  return *this;
+}
+
+Request& Request::set_decider(std::string_view key) {
+  decider_key_ = key;
+  return *this;
+}
+
+}  // namespace tandemkv

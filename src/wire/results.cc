@@ -1,0 +1,69 @@
+#include "wire/results.h"
+
+#include "common/check.h"
+#include "common/keys.h"
+#include "wire/codec.h"
+
+namespace tandemkv {
+namespace {
+
+bool add_item(const ResultItem& item, OperationResult& result) {
+  switch (item.kind) {
+    case ResultItemKind::Value:
+      result.value = item.value;
+      return true;
+    case ResultItemKind::Element:
+      result.elements.emplace_back(item.value);
+      return true;
+    case ResultItemKind::BytesField:
+    case ResultItemKind::ListField:
+      result.fields.push_back({std::string(item.name), item.kind == ResultItemKind::ListField,
+                               std::string(item.value)});
+      return true;
+    case ResultItemKind::FieldElement:
+      if (result.fields.empty()) {
+        return false;
+      }
+      result.fields.back().elements.emplace_back(item.value);
+      return true;
+    case ResultItemKind::Skipped:
+      result.is_skipped = true;
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+std::optional<std::int64_t> OperationResult::get_integer() const {
+  return value ? parse_integer(*value) : std::nullopt;
+}
+
+bool decode_result(ErrorCode outcome, std::string_view result,
+                   std::span<const std::uint32_t> operation_indexes, Reply& reply) {
+  if (outcome != ErrorCode::Ok) {
+    reply.status = {outcome, std::string(get_error_name(outcome))};
+  }
+  const std::size_t operation_count =
+      operation_indexes.empty() ? reply.results.size() : operation_indexes.size();
+  for (Decoder decoder(result); !decoder.is_at_end();) {
+    ResultItem item;
+    decoder(item);
+    if (!decoder.is_ok() || item.operation_index >= operation_count) {
+      return false;
+    }
+    const std::size_t index =
+        operation_indexes.empty() ? item.operation_index : operation_indexes[item.operation_index];
+    if (item.kind == ResultItemKind::Failure) {
+      reply.failed_operation_index = index;
+      reply.status.message = fmt::format(
+          "operation {}: {}", index, item.value.empty() ? "the condition is false" : item.value);
+    } else if (!add_item(item, reply.results[index])) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace tandemkv
