@@ -7,6 +7,7 @@
 
 #include "common/byte_buffer.h"
 #include "common/types.h"
+#include "tandemkv/status.h"
 #include "wire/frame.h"
 
 namespace tandemkv {
