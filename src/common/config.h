@@ -53,6 +53,9 @@ struct Settings {
   Duration checkpoint_interval = std::chrono::seconds(120);
   std::size_t checkpoint_batch_bytes = 32 * mebibyte;
   std::size_t wal_segment_bytes = 32 * mebibyte;
+
+  // Event loop.
+  Duration poll_duration = std::chrono::microseconds(50);
 };
 
 struct ClusterConfig {
@@ -61,6 +64,10 @@ struct ClusterConfig {
   std::uint32_t replica_count = 5;
   // Field names, or prefixes that end in '*', that causal writes may not touch.
   std::vector<std::string> strong_only_fields;
+  // Created by `tandemkv credentials create`. Empty: no TLS and no authentication.
+  std::string credentials_directory;
+  // Permits listening beyond loopback without credentials.
+  bool is_network_trusted = false;
   std::vector<NodeConfig> nodes;
   Settings settings;
 

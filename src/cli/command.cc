@@ -1,0 +1,46 @@
+#include "cli/command.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+#include <vector>
+
+namespace tandemkv {
+namespace {
+
+std::vector<CommandFamily::AddCommands>& get_families() {
+  static std::vector<CommandFamily::AddCommands> families;
+  return families;
+}
+
+}  // namespace
+
+CommandFamily::CommandFamily(AddCommands add_commands) { get_families().push_back(add_commands); }
+
+void CommandFamily::add_all_commands(CLI::App& program) {
+  for (const AddCommands add_commands : get_families()) {
+    add_commands(program);
+  }
+}
+
+void set_action(CLI::App& command, std::function<Status()> action) {
+  command.callback([action = std::move(action)] {
+    if (const Status status = action(); !status.is_ok()) {
+      fmt::print(stderr, "tandemkv: {}: {}\n", get_error_name(status.code), status.message);
+      throw CLI::RuntimeError(1);
+    }
+  });
+}
+
+void add_connection_options(CLI::App& command, ConnectionOptions& options) {
+  command.add_option("--config", options.config_path, "Cluster configuration file")
+      ->type_name("FILE")
+      ->envname("TANDEMKV_CONFIG")
+      ->required();
+  command
+      .add_option("--credentials", options.credentials_directory,
+                  "Directory with ca.crt, tls.crt and tls.key (default: from the configuration)")
+      ->type_name("DIR");
+}
+
+}  // namespace tandemkv

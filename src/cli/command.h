@@ -1,0 +1,41 @@
+#pragma once
+
+// Each command family is one file in this directory, which registers itself:
+//
+//   void add_example_commands(CLI::App& program) {
+//     auto options = std::make_shared<ConnectionOptions>();
+//     CLI::App* command = program.add_subcommand("example", "Description");
+//     add_connection_options(*command, *options);
+//     set_action(*command, [options] { return run_example(*options); });
+//   }
+//   const CommandFamily example_family(add_example_commands);
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <functional>
+
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+class CommandFamily {
+ public:
+  using AddCommands = void (*)(CLI::App& program);
+
+  explicit CommandFamily(AddCommands add_commands);
+  static void add_all_commands(CLI::App& program);
+};
+
+// Runs action after parsing. If it fails, prints its Status to stderr and exits with status 1.
+void set_action(CLI::App& command, std::function<Status()> action);
+
+// Pass credentials_directory to load_security or to ClientOptions.
+struct ConnectionOptions {
+  std::filesystem::path config_path;
+  std::filesystem::path credentials_directory;
+};
+
+// Adds --config (required; or $TANDEMKV_CONFIG) and --credentials.
+void add_connection_options(CLI::App& command, ConnectionOptions& options);
+
+}  // namespace tandemkv

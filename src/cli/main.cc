@@ -1,0 +1,18 @@
+#include <fmt/format.h>
+
+#include <exception>
+
+#include "cli/command.h"
+
+int main(int argument_count, char** arguments) try {
+  CLI::App program("TandemKV: a replicated key-value store with causal and strong requests",
+                   "tandemkv");
+  program.set_version_flag("--version", TANDEMKV_VERSION);
+  program.require_subcommand(1);
+  tandemkv::CommandFamily::add_all_commands(program);
+  CLI11_PARSE(program, argument_count, arguments);
+  return 0;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "tandemkv: {}\n", error.what());
+  return 1;
+}

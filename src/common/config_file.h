@@ -1,0 +1,28 @@
+#pragma once
+
+// The TOML form of ClusterConfig. docs/configuration.md describes the keys. To add a key, add one
+// row to a table in config_keys.h. Every error names the key and the reason.
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "common/config.h"
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+// Reads and validates a file. Relative paths in it are resolved against its directory.
+Result<ClusterConfig> load_config(const std::filesystem::path& path);
+Result<ClusterConfig> parse_config(std::string_view text);
+Status validate_config(const ClusterConfig& config);
+
+// Returns commented TOML. Settings with their default value are commented out.
+std::string format_config(const ClusterConfig& config);
+// Validates config and replaces the file atomically.
+Status write_config(const std::filesystem::path& path, const ClusterConfig& config);
+
+// Applies one TOML assignment, such as "settings.cache_bytes = 1048576".
+Status apply_config_assignment(ClusterConfig& config, std::string_view assignment);
+
+}  // namespace tandemkv

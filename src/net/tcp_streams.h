@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/byte_buffer.h"
+#include "common/types.h"
+#include "net/credentials.h"
+#include "net/event_loop.h"
+#include "net/transport.h"
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+// Runs on the event-loop thread, and never from inside a TcpStreams function.
+class StreamHandler {
+ public:
+  virtual ~StreamHandler() = default;
+  // An outbound connection is established, or an inbound one is accepted and authenticated.
+  virtual void handle_open(ConnectionId connection) = 0;
+  // input holds all unconsumed bytes and is valid during the call. Returns how many it consumed.
+  // The handler must close a connection whose unconsumed input exceeds its protocol's limit.
+  virtual std::size_t handle_input(ConnectionId connection, std::string_view input) = 0;
+  // The last call for a connection that failed or that the other side closed. An inbound
+  // connection gets it only after handle_open.
+  virtual void handle_close(ConnectionId connection, const Status& reason) = 0;
+};
+
+// Unframed byte streams over TCP, with mutual TLS if security has a context. Addresses are
+// "host:port" or "[ipv6]:port". Functions without a comment behave as those of Transport. An
+// inbound connection is not read while its queued output is large. Not thread-safe.
+class TcpStreams {
+ public:
+  // loop must outlive this object. Destruction closes all connections without a callback.
+  explicit TcpStreams(EventLoop& loop, Security security = {});
+  ~TcpStreams();
+
+  // Returns the bound port, which the kernel chooses if address has port 0. Refuses an address
+  // beyond loopback unless security has TLS or a trusted network. Blocks to resolve a host name.
+  Result<std::uint16_t> start_listening(const std::string& address, StreamHandler& handler);
+
+  ConnectionId open_connection(const std::string& address, StreamHandler& handler);
+  void close_connection(ConnectionId connection);
+  // Closes the connection and delivers reason to handle_close later.
+  void fail_connection(ConnectionId connection, Status reason);
+  ByteBuffer* get_output(ConnectionId connection);
+  [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const;
+  [[nodiscard]] Rights get_rights(ConnectionId connection) const;
+  [[nodiscard]] bool is_open(ConnectionId connection) const;
+
+  // While paused, the connection is not read and handle_input is not called. After resuming,
+  // unconsumed input is passed to handle_input again.
+  void set_input_paused(ConnectionId connection, bool is_paused);
+
+  // A small index that is unique among open connections, for arrays of per-connection state.
+  static std::size_t get_slot_index(ConnectionId connection) {
+    return static_cast<std::uint32_t>(connection);
+  }
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tandemkv

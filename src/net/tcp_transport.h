@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "net/credentials.h"
+#include "net/event_loop.h"
+#include "net/tcp_streams.h"
+#include "net/transport.h"
+
+namespace tandemkv {
+
+// Frames over TcpStreams. Output is sent at the end of each iteration of the loop. With TLS, an
+// outbound connection opens only if the other side holds a peer certificate.
+class TcpTransport final : public Transport, private StreamHandler {
+ public:
+  // loop must outlive this object. Destruction closes all connections without a callback.
+  explicit TcpTransport(EventLoop& loop, Security security = {});
+
+  // Call at most once. See TcpStreams::start_listening.
+  Result<std::uint16_t> start_listening(const std::string& address, TransportHandler& handler);
+
+  ConnectionId open_connection(const std::string& address, TransportHandler& handler) override;
+  void close_connection(ConnectionId connection) override;
+  ByteBuffer* get_output(ConnectionId connection) override;
+  [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const override;
+  [[nodiscard]] Rights get_rights(ConnectionId connection) const override;
+  void set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) override;
+
+ private:
+  struct Framing {
+    ConnectionId connection = ConnectionId::None;  // None after close_connection.
+    TransportHandler* handler = nullptr;
+    std::size_t max_payload_bytes = 0;
+  };
+
+  void handle_open(ConnectionId connection) override;
+  std::size_t handle_input(ConnectionId connection, std::string_view input) override;
+  void handle_close(ConnectionId connection, const Status& reason) override;
+  Framing& get_framing(ConnectionId connection);
+
+  TcpStreams streams_;
+  TransportHandler* inbound_handler_ = nullptr;
+  std::vector<Framing> framings_;  // Indexed by TcpStreams::get_slot_index.
+};
+
+}  // namespace tandemkv
