@@ -1,0 +1,67 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "common/types.h"
+#include "storage/record_store.h"
+#include "storage/wal.h"
+
+namespace tandemkv {
+
+// Runs a function after a delay. The caller may hold it back longer, to pause a process.
+using ScheduleFunction = std::function<void(Duration, std::function<void()>)>;
+
+struct SimulatedStorageOptions {
+  std::uint64_t seed = 0;
+  ScheduleFunction schedule;
+  // Scheduled once when a write has failed, which is when a real process exits. May be empty.
+  std::function<void()> handle_failure;
+  std::size_t segment_bytes = 4096;
+  // Each operation takes a uniformly distributed time in this range.
+  Duration min_latency = std::chrono::microseconds(100);
+  Duration max_latency = std::chrono::milliseconds(1);
+};
+
+struct DiskImage;
+struct SimulatedMachine;
+
+// The disk and the runtime marker of one node. It outlives the node's processes.
+class SimulatedStorage {
+ public:
+  explicit SimulatedStorage(SimulatedStorageOptions options);
+  ~SimulatedStorage();
+
+  // Call each once per process. The WAL is the production SegmentedWal.
+  std::unique_ptr<Wal> open_wal();
+  std::unique_ptr<RecordStore> open_store();
+
+  // After either, no callback of the opened objects runs; they may only be destroyed.
+  // Keeps the marker and unsynced writes. A write in progress is applied in part.
+  void crash_process();
+  // Also clears the marker, and keeps, drops or garbles each unsynced sector.
+  void lose_power();
+
+  // At any time. The image is what a power loss would certainly keep.
+  [[nodiscard]] std::shared_ptr<const DiskImage> copy_disk() const;
+  // Precondition of these four: no process is running. They leave the marker unchanged.
+  void restore_disk(const DiskImage& image);
+  void wipe_disk();
+  // Changes one byte in or near the most recent WAL writes. Without a marker, damage to the last
+  // batch looks like a torn tail, so it counts as an undetected old disk.
+  void corrupt_wal();
+  // The next open_store returns an empty store whose has_lost_contents() is true.
+  void corrupt_store();
+
+  // While set, the next background write fails and no later callback of that process runs.
+  void set_writes_failing(bool are_writes_failing);
+  void set_latency(Duration min_latency, Duration max_latency);
+
+ private:
+  std::shared_ptr<SimulatedMachine> machine_;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <memory>
+
+#include "common/config.h"
+#include "storage/record_store.h"
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+class EventLoop;
+
+struct RocksdbStoreOptions {
+  // Created if it is missing. A corrupt store is renamed to a sibling, "<directory>.corrupt-<n>".
+  std::filesystem::path directory;
+  // False if no other replica exists. Opening a corrupt store then fails and changes nothing.
+  bool can_set_aside_corrupt_store = false;
+  // Covers data, index and filter blocks.
+  std::size_t block_cache_bytes = 64 * mebibyte;
+};
+
+// A later I/O error or corruption is logged and exits the process with status 1.
+// Destroy the result on the loop's thread, before the loop.
+Result<std::unique_ptr<RecordStore>> open_rocksdb_store(const RocksdbStoreOptions& options,
+                                                        EventLoop& loop);
+
+}  // namespace tandemkv
