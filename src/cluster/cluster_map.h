@@ -13,23 +13,69 @@ struct MapNode {
   NodeId id = NodeId::None;
   std::string address;
   std::string zone;
+  std::string host;  // Nodes with equal hosts share a machine. Empty: a machine of its own.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.id, self.address, self.zone); }
-};
-
-// Where replicas should be. Each shard's leader moves its view toward this, one voter at a time.
-struct ClusterMap {
-  std::uint64_t version = 0;  // 0 for the initial map.
-  std::vector<MapNode> nodes;
-  // Indexed by shard, the metadata shard last. The first node of each is the preferred leader.
-  std::vector<std::vector<NodeId>> placement;
-
+  bool operator==(const MapNode&) const = default;
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.version, self.nodes, self.placement);
+    visit(self.id, self.address, self.zone, self.host);
   }
 };
 
-// Deterministic. The placement depends only on the counts and on the founders' ids and zones.
+enum class EvacuationReason : std::uint8_t {
+  Drained = 1,  // By an operator.
+  Lost = 2,     // Silent for repair_delay. The node revokes this when it returns.
+};
+
+// A node that gets no new replica, and whose replicas move to other nodes.
+struct Evacuation {
+  NodeId node = NodeId::None;
+  EvacuationReason reason = EvacuationReason::Drained;
+  NodeId successor = NodeId::None;  // If set, the target for every shard that it is not in.
+
+  bool operator==(const Evacuation&) const = default;
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.node, self.reason, self.successor);
+  }
+};
+
+struct ReplicaMove {
+  ShardId shard{};
+  NodeId source = NodeId::None;
+  NodeId target = NodeId::None;
+
+  bool operator==(const ReplicaMove&) const = default;
+  static void visit_fields(auto& self, auto& visit) { visit(self.shard, self.source, self.target); }
+};
+
+// Indexed by shard, the metadata shard last. The first node of each is the preferred leader.
+using Placement = std::vector<std::vector<NodeId>>;
+
+// Where replicas should be. Each shard's leader moves its view toward this, one voter at a time.
+struct ClusterMap {
+  std::uint64_t version = 0;   // 0 for the initial map.
+  std::vector<MapNode> nodes;  // Sorted by id.
+  Placement placement;
+  std::vector<Evacuation> evacuations;
+  // Moves that placement includes, and whose completion the shard's leader has not yet reported.
+  // At most one per shard.
+  std::vector<ReplicaMove> moves;
+
+  // These return null if there is no such item.
+  [[nodiscard]] const MapNode* find_node(NodeId id) const;
+  [[nodiscard]] const Evacuation* find_evacuation(NodeId id) const;
+  [[nodiscard]] const ReplicaMove* find_move(ShardId shard) const;
+
+  bool operator==(const ClusterMap&) const = default;
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.version, self.nodes, self.placement, self.evacuations, self.moves);
+  }
+};
+
+MapNode make_map_node(const NodeConfig& node);
+
+// Deterministic. Lists the founders only. The placement depends only on the counts, on the
+// founders' ids, and on which founders share a zone or a host; not on names or addresses.
+// Precondition: config has at least replica_count founders.
 ClusterMap make_initial_map(const ClusterConfig& config);
 
 }  // namespace tandemkv

@@ -19,6 +19,9 @@ struct NodeConfig {
   std::string zone;
   // Founders determine the initial placement. A node that is added later is not a founder.
   bool is_founder = true;
+  // Nodes with equal labels share a machine. Empty: the host part of address, unless that is
+  // loopback, in which case the node counts as a machine of its own.
+  std::string host;
 };
 
 // Capacities and timeouts of a node. Byte limits are per node unless the name says otherwise.
@@ -46,6 +49,10 @@ struct Settings {
   Duration witness_report_delay = std::chrono::milliseconds(500);
   Duration lock_timeout = std::chrono::milliseconds(500);
   Duration client_expiry = std::chrono::minutes(10);
+
+  // Repair and rebalancing.
+  Duration repair_delay = std::chrono::minutes(15);  // 0: silent nodes are never replaced.
+  std::size_t max_moves_per_node = 4;
 
   // Storage.
   std::size_t cache_bytes = 2048 * mebibyte;

@@ -1,0 +1,1 @@
+tandemkv_add_library(cluster DETERMINISTIC DEPENDS tandemkv_common tandemkv_wire)

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <compare>
+#include <cstddef>
+#include <limits>
+#include <utility>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+
+namespace tandemkv {
+
+// An index into ClusterMap::nodes.
+using NodeIndex = std::size_t;
+inline constexpr NodeIndex no_node_index = std::numeric_limits<NodeIndex>::max();
+
+// How far one replica's host and zone exceed their even share of a shard's replicas.
+struct DomainExcess {
+  std::size_t host = 0;
+  std::size_t zone = 0;
+
+  auto operator<=>(const DomainExcess&) const = default;
+};
+
+// A node as the location of one replica. Fields are in order of priority, and less is better.
+struct Candidate {
+  DomainExcess excess;
+  std::size_t replica_count = 0;
+  std::size_t new_peer_count = 0;  // Members of the shard that share no shard with the node.
+  std::size_t rank = 0;
+  NodeIndex node = no_node_index;
+
+  auto operator<=>(const Candidate&) const = default;
+};
+
+// A mutable placement with the indexes that initial placement and move planning share.
+// A change to its choices changes the initial placement, on which all nodes must agree.
+class PlacementModel {
+ public:
+  PlacementModel(const ClusterMap& map, std::size_t replica_count);
+
+  [[nodiscard]] NodeIndex get_node_index(NodeId id) const;
+  [[nodiscard]] NodeId get_node_id(NodeIndex node) const { return nodes_[node].id; }
+  [[nodiscard]] bool is_active(NodeIndex node) const { return nodes_[node].is_active; }
+  [[nodiscard]] const std::vector<std::size_t>& get_shards(NodeIndex node) const {
+    return nodes_[node].shards;
+  }
+  [[nodiscard]] const std::vector<NodeIndex>& get_members(std::size_t shard) const {
+    return members_[shard];
+  }
+  [[nodiscard]] bool is_member(std::size_t shard, NodeIndex node) const;
+  // Counts the members of shard, except ignored, that are on the host of node.
+  [[nodiscard]] std::size_t count_on_host(std::size_t shard, NodeIndex node,
+                                          NodeIndex ignored) const;
+  [[nodiscard]] Placement get_placement() const;
+
+  // Rates node as a member of shard in place of source, which may be no_node_index.
+  [[nodiscard]] DomainExcess get_excess(std::size_t shard, NodeIndex source, NodeIndex node) const;
+  [[nodiscard]] Candidate rate_target(std::size_t shard, NodeIndex source, NodeIndex node) const;
+  // Returns the best active node outside shard; its node is no_node_index if there is none.
+  [[nodiscard]] Candidate choose_target(std::size_t shard, NodeIndex source) const;
+
+  void add_replica(std::size_t shard, NodeIndex node);
+  void move_replica(std::size_t shard, NodeIndex source, NodeIndex target);
+  // Reorders members until the data shards' leaders are as even as the replicas allow.
+  void balance_leaders();
+
+ private:
+  struct ModelNode {
+    NodeId id = NodeId::None;
+    std::size_t host = 0;
+    std::size_t zone = 0;
+    std::size_t rank = 0;  // In an order in which neighbors differ in zone and host.
+    bool is_active = true;
+    std::vector<std::size_t> shards;
+  };
+
+  void assign_ranks();
+  void update_shared_counts(std::size_t shard, NodeIndex node, int change);
+  bool shed_leadership(NodeIndex start, std::vector<std::size_t>& leader_counts);
+
+  std::vector<ModelNode> nodes_;
+  std::vector<std::vector<NodeIndex>> members_;
+  absl::flat_hash_map<std::pair<NodeIndex, NodeIndex>, int> shared_shard_counts_;
+  // The even share of one shard's replicas per host and per zone with an active node, rounded up.
+  std::size_t host_share_ = 1;
+  std::size_t zone_share_ = 1;
+};
+
+}  // namespace tandemkv
