@@ -1,0 +1,92 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "checker/history.h"
+
+// The names of enumeration values in history files.
+namespace tandemkv::checker {
+
+template <typename Enumeration, std::size_t size>
+using NameTable = std::array<std::pair<Enumeration, std::string_view>, size>;
+
+inline constexpr NameTable<OperationKind, 20> operation_names{{
+    {OperationKind::Set, "set"},
+    {OperationKind::Get, "get"},
+    {OperationKind::Increment, "increment"},
+    {OperationKind::Append, "append"},
+    {OperationKind::RequireExists, "require_exists"},
+    {OperationKind::RequireAbsent, "require_absent"},
+    {OperationKind::RequireEqual, "require_equal"},
+    {OperationKind::RequireAtLeast, "require_at_least"},
+    {OperationKind::RequireAtMost, "require_at_most"},
+    {OperationKind::RequirePrefix, "require_prefix"},
+    {OperationKind::RequireNoPrefix, "require_no_prefix"},
+    {OperationKind::DeleteField, "delete_field"},
+    {OperationKind::DeleteRecord, "delete_record"},
+    {OperationKind::ExpireAt, "expire_at"},
+    {OperationKind::ExpireAfter, "expire_after"},
+    {OperationKind::GetPrefix, "get_prefix"},
+    {OperationKind::GetListTail, "get_list_tail"},
+    {OperationKind::GetSize, "get_size"},
+    {OperationKind::CountPrefix, "count_prefix"},
+    {OperationKind::GetExpiry, "get_expiry"},
+}};
+
+inline constexpr NameTable<ErrorCode, 9> status_names{{
+    {ErrorCode::Ok, "ok"},
+    {ErrorCode::ConditionFailed, "condition_failed"},
+    {ErrorCode::Conflict, "conflict"},
+    {ErrorCode::RolledBack, "rolled_back"},
+    {ErrorCode::Unavailable, "unavailable"},
+    {ErrorCode::Overloaded, "overloaded"},
+    {ErrorCode::Indeterminate, "indeterminate"},
+    {ErrorCode::InvalidArgument, "invalid_argument"},
+    {ErrorCode::Unauthorized, "unauthorized"},
+}};
+
+inline constexpr NameTable<OutcomeKind, 5> outcome_names{{
+    {OutcomeKind::Completion, "complete"},
+    {OutcomeKind::Resolution, "resolve"},
+    {OutcomeKind::LostWrites, "lost_writes"},
+    {OutcomeKind::Export, "export"},
+    {OutcomeKind::Import, "import"},
+}};
+
+inline constexpr NameTable<Consistency, 2> consistency_names{{
+    {Consistency::Causal, "causal"},
+    {Consistency::Strong, "strong"},
+}};
+
+inline constexpr NameTable<InitialState, 3> initial_state_names{{
+    {InitialState::Empty, "empty"},
+    {InitialState::Distinct, "distinct"},
+    {InitialState::Unknown, "unknown"},
+}};
+
+template <typename Enumeration, std::size_t size>
+std::string_view get_name(const NameTable<Enumeration, size>& table, Enumeration value) {
+  for (const auto& [entry_value, entry_name] : table) {
+    if (entry_value == value) {
+      return entry_name;
+    }
+  }
+  return "invalid";
+}
+
+template <typename Enumeration, std::size_t size>
+std::optional<Enumeration> find_value(const NameTable<Enumeration, size>& table,
+                                      std::string_view name) {
+  for (const auto& [entry_value, entry_name] : table) {
+    if (entry_name == name) {
+      return entry_value;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tandemkv::checker
