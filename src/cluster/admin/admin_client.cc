@@ -1,0 +1,163 @@
+#include "cluster/admin/admin_client.h"
+
+#include <utility>
+
+#include "common/check.h"
+#include "wire/messages.h"
+
+namespace tandemkv {
+
+Result<nlohmann::json> parse_admin_reply(const Result<std::string>& body) {
+  if (!body.is_ok()) {
+    return body.get_status();
+  }
+  nlohmann::json reply = nlohmann::json::parse(*body, nullptr, /*allow_exceptions=*/false);
+  if (!reply.is_object()) {
+    return Status{ErrorCode::IoError, "the reply to an admin command is not a JSON object"};
+  }
+  return Result<nlohmann::json>(std::move(reply));
+}
+
+Result<std::unique_ptr<AdminClient>> AdminClient::open_cluster(
+    ClusterConfig config, const std::filesystem::path& credentials_directory) {
+  Result<Security> security = load_security(config, Role::Operator, credentials_directory);
+  if (!security.is_ok()) {
+    return security.get_status();
+  }
+  return std::make_unique<AdminClient>(std::move(config), std::move(*security));
+}
+
+AdminClient::AdminClient(ClusterConfig config, Security security)
+    : config_(std::move(config)), transport_(loop_, std::move(security)) {
+  for (const NodeConfig& node : config_.nodes) {
+    addresses_[node.id] = node.address;
+  }
+}
+
+std::vector<Result<std::string>> AdminClient::execute_calls(const std::vector<AdminCall>& calls,
+                                                            Duration timeout) {
+  loop_.run_iteration(Duration::zero());  // Detects connections that closed since the last call.
+  const Instant deadline = loop_.get_time() + timeout;
+  std::vector<Result<std::string>> results;
+  results.reserve(calls.size());  // pending_calls_ points into it.
+  for (const AdminCall& call : calls) {
+    results.emplace_back(
+        make_error(ErrorCode::InvalidArgument, "node {} has no known address", call.node));
+    if (addresses_.contains(call.node)) {
+      const ConnectionId connection = get_connection(call.node);
+      pending_calls_[++last_tag_] = {connection, &results.back()};
+      transport_.send_message(connection,
+                              AdminRequest{last_tag_, call.command, call.arguments.dump()});
+    }
+  }
+  loop_.wake_up();
+  while (!pending_calls_.empty() && loop_.get_time() < deadline) {
+    loop_.run_iteration(deadline - loop_.get_time());
+  }
+  while (!pending_calls_.empty()) {
+    drop_connection(pending_calls_.begin()->second.connection, ErrorCode::Indeterminate,
+                    fmt::format("no reply within {} ms", timeout.count() / 1000));
+  }
+  return results;
+}
+
+Result<nlohmann::json> AdminClient::execute_call(const AdminCall& call, Duration timeout) {
+  return parse_admin_reply(execute_calls({call}, timeout).front());
+}
+
+std::map<NodeId, Result<nlohmann::json>> AdminClient::execute_on_all(
+    const std::string& command, const nlohmann::json& arguments, Duration timeout) {
+  std::vector<AdminCall> calls;
+  for (const auto& [node, address] : addresses_) {
+    calls.push_back({node, command, arguments});
+  }
+  const std::vector<Result<std::string>> bodies = execute_calls(calls, timeout);
+  std::map<NodeId, Result<nlohmann::json>> replies;
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    replies.emplace(calls[index].node, parse_admin_reply(bodies[index]));
+  }
+  return replies;
+}
+
+std::map<NodeId, ProcessUsage> AdminClient::get_process_usage(Duration timeout) {
+  std::map<NodeId, ProcessUsage> usage;
+  for (const auto& [node, reply] : execute_on_all("process", nlohmann::json::object(), timeout)) {
+    if (reply.is_ok()) {
+      reply->get_to(usage[node]);
+    }
+  }
+  return usage;
+}
+
+Status AdminClient::throttle_replication(ShardId shard,
+                                         std::optional<std::uint64_t> bytes_per_second) {
+  nlohmann::json arguments = {{"shard", shard}};
+  if (bytes_per_second) {
+    arguments["bytes_per_second"] = *bytes_per_second;
+  }
+  Status last_error;
+  for (const auto& [node, reply] : execute_on_all("throttle", arguments)) {
+    if (reply.is_ok()) {
+      return {};
+    }
+    last_error = reply.get_status();
+  }
+  return make_error(last_error.code, "no replica of shard {} accepted the limit: {}", shard,
+                    last_error.message);
+}
+
+ConnectionId AdminClient::get_connection(NodeId node) {
+  const auto [position, is_new] = node_connections_.try_emplace(node);
+  if (is_new) {
+    position->second = transport_.open_connection(addresses_.at(node), *this);
+    connections_[position->second].node = node;
+    transport_.send_message(
+        position->second,
+        Hello{.cluster_name = config_.name, .shard_count = config_.shard_count, .target = node});
+  }
+  return position->second;
+}
+
+void AdminClient::handle_open(ConnectionId connection) {
+  connections_.at(connection).is_open = true;
+}
+
+void AdminClient::handle_frame(ConnectionId connection, std::string_view payload) {
+  const auto type = get_frame_type<MessageType>(payload);
+  if (Refusal refusal; type == Refusal::type && decode_frame(payload, refusal)) {
+    drop_connection(connection, refusal.code, refusal.message);
+  } else if (AdminReply reply; type != AdminReply::type || !decode_frame(payload, reply)) {
+    drop_connection(connection, ErrorCode::Indeterminate, "malformed reply");
+  } else if (const auto call = pending_calls_.extract(reply.tag)) {
+    *call.mapped().result =
+        reply.code == ErrorCode::Ok
+            ? Result<std::string>(std::string(reply.body))
+            : make_error(reply.code, "node {}: {}", connections_.at(connection).node, reply.body);
+  }
+}
+
+void AdminClient::handle_close(ConnectionId connection, const Status& reason) {
+  const bool is_unauthorized = reason.code == ErrorCode::Unauthorized;
+  drop_connection(connection, is_unauthorized ? reason.code : ErrorCode::Indeterminate,
+                  reason.message);
+}
+
+void AdminClient::drop_connection(ConnectionId connection, ErrorCode code,
+                                  std::string_view reason) {
+  const Connection state = connections_.extract(connection).mapped();
+  if (code == ErrorCode::Indeterminate && !state.is_open) {
+    code = ErrorCode::Unavailable;
+  }
+  for (auto call = pending_calls_.begin(); call != pending_calls_.end();) {
+    if (call->second.connection == connection) {
+      *call->second.result = make_error(code, "node {}: {}", state.node, reason);
+      call = pending_calls_.erase(call);
+    } else {
+      ++call;
+    }
+  }
+  node_connections_.erase(state.node);
+  transport_.close_connection(connection);
+}
+
+}  // namespace tandemkv

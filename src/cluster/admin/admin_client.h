@@ -1,0 +1,87 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/admin/process_usage.h"
+#include "common/config.h"
+#include "net/tcp_transport.h"
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+inline constexpr Duration default_admin_timeout = std::chrono::seconds(2);
+
+// docs/operations.md lists the commands.
+struct AdminCall {
+  NodeId node = NodeId::None;
+  std::string command;
+  nlohmann::json arguments = nlohmann::json::object();
+};
+
+// Sends an operator's commands to many nodes in parallel, and blocks for the replies. It keeps its
+// connections and reconnects on demand. Not thread-safe. A node that cannot be reached yields
+// Unavailable, and one that does not answer yields Indeterminate.
+class AdminClient final : private TransportHandler {
+ public:
+  // An empty credentials_directory selects the operator's credentials of config.
+  static Result<std::unique_ptr<AdminClient>> open_cluster(
+      ClusterConfig config, const std::filesystem::path& credentials_directory = {});
+  AdminClient(ClusterConfig config, Security security);
+
+  [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
+  // The nodes of the configuration, until set_addresses.
+  [[nodiscard]] const std::map<NodeId, std::string>& get_addresses() const { return addresses_; }
+  void set_addresses(std::map<NodeId, std::string> addresses) { addresses_ = std::move(addresses); }
+
+  // Returns the reply bodies in the order of calls.
+  std::vector<Result<std::string>> execute_calls(const std::vector<AdminCall>& calls,
+                                                 Duration timeout = default_admin_timeout);
+  Result<nlohmann::json> execute_call(const AdminCall& call,
+                                      Duration timeout = default_admin_timeout);
+  std::map<NodeId, Result<nlohmann::json>> execute_on_all(
+      const std::string& command, const nlohmann::json& arguments = nlohmann::json::object(),
+      Duration timeout = default_admin_timeout);
+
+  // Omits the nodes that do not answer.
+  std::map<NodeId, ProcessUsage> get_process_usage(Duration timeout = default_admin_timeout);
+  // Limits the log bytes per second that any leader of shard sends to each follower; 0 stops them.
+  // An empty bytes_per_second removes the limit. Fails if no replica of shard answers.
+  Status throttle_replication(ShardId shard, std::optional<std::uint64_t> bytes_per_second);
+
+ private:
+  struct Connection {
+    NodeId node = NodeId::None;
+    bool is_open = false;
+  };
+  struct PendingCall {
+    ConnectionId connection = ConnectionId::None;
+    Result<std::string>* result = nullptr;
+  };
+
+  ConnectionId get_connection(NodeId node);
+  void handle_open(ConnectionId connection) override;
+  void handle_frame(ConnectionId connection, std::string_view payload) override;
+  void handle_close(ConnectionId connection, const Status& reason) override;
+  void drop_connection(ConnectionId connection, ErrorCode code, std::string_view reason);
+
+  ClusterConfig config_;
+  std::map<NodeId, std::string> addresses_;
+  EventLoop loop_;
+  TcpTransport transport_;
+  std::map<NodeId, ConnectionId> node_connections_;
+  std::map<ConnectionId, Connection> connections_;
+  std::map<std::uint64_t, PendingCall> pending_calls_;  // By tag.
+  std::uint64_t last_tag_ = 0;
+};
+
+// Fails unless body is a JSON object.
+Result<nlohmann::json> parse_admin_reply(const Result<std::string>& body);
+
+}  // namespace tandemkv
