@@ -76,11 +76,16 @@ bool PlacementModel::is_member(std::size_t shard, NodeIndex node) const {
   return std::find(members_[shard].begin(), members_[shard].end(), node) != members_[shard].end();
 }
 
-std::size_t PlacementModel::count_on_host(std::size_t shard, NodeIndex node,
-                                          NodeIndex ignored) const {
-  return std::count_if(members_[shard].begin(), members_[shard].end(), [&](NodeIndex member) {
-    return member != ignored && nodes_[member].host == nodes_[node].host;
-  });
+DomainCounts PlacementModel::count_neighbors(std::size_t shard, NodeIndex ignored,
+                                             NodeIndex node) const {
+  DomainCounts counts;
+  for (const NodeIndex member : members_[shard]) {
+    if (member != ignored && nodes_[member].is_active) {
+      counts.host += nodes_[member].host == nodes_[node].host ? 1 : 0;
+      counts.zone += nodes_[member].zone == nodes_[node].zone ? 1 : 0;
+    }
+  }
+  return counts;
 }
 
 Placement PlacementModel::get_placement() const {
@@ -93,17 +98,10 @@ Placement PlacementModel::get_placement() const {
   return placement;
 }
 
-DomainExcess PlacementModel::get_excess(std::size_t shard, NodeIndex source, NodeIndex node) const {
-  std::size_t host_count = 1;
-  std::size_t zone_count = 1;
-  for (const NodeIndex member : members_[shard]) {
-    if (member != source && nodes_[member].is_active) {
-      host_count += nodes_[member].host == nodes_[node].host ? 1 : 0;
-      zone_count += nodes_[member].zone == nodes_[node].zone ? 1 : 0;
-    }
-  }
-  return {host_count - std::min(host_count, host_share_),
-          zone_count - std::min(zone_count, zone_share_)};
+DomainCounts PlacementModel::get_excess(std::size_t shard, NodeIndex source, NodeIndex node) const {
+  const auto [host_count, zone_count] = count_neighbors(shard, source, node);
+  return {std::max(host_count + 1, host_share_) - host_share_,
+          std::max(zone_count + 1, zone_share_) - zone_share_};
 }
 
 Candidate PlacementModel::rate_target(std::size_t shard, NodeIndex source, NodeIndex node) const {
@@ -124,7 +122,7 @@ Candidate PlacementModel::choose_target(std::size_t shard, NodeIndex source) con
   Candidate best;
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     const bool has_best = best.node != no_node_index;
-    const bool is_dominated = has_best && best.excess == DomainExcess{} &&
+    const bool is_dominated = has_best && best.excess == DomainCounts{} &&
                               nodes_[node].shards.size() > best.replica_count;
     if (nodes_[node].is_active && !is_dominated && !is_member(shard, node)) {
       const Candidate candidate = rate_target(shard, source, node);

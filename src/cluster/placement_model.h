@@ -16,17 +16,17 @@ namespace tandemkv {
 using NodeIndex = std::size_t;
 inline constexpr NodeIndex no_node_index = std::numeric_limits<NodeIndex>::max();
 
-// How far one replica's host and zone exceed their even share of a shard's replicas.
-struct DomainExcess {
+// Numbers of replicas of one shard on a host and in a zone.
+struct DomainCounts {
   std::size_t host = 0;
   std::size_t zone = 0;
 
-  auto operator<=>(const DomainExcess&) const = default;
+  auto operator<=>(const DomainCounts&) const = default;
 };
 
 // A node as the location of one replica. Fields are in order of priority, and less is better.
 struct Candidate {
-  DomainExcess excess;
+  DomainCounts excess;  // Beyond the even share of the node's host and zone.
   std::size_t replica_count = 0;
   std::size_t new_peer_count = 0;  // Members of the shard that share no shard with the node.
   std::size_t rank = 0;
@@ -51,13 +51,13 @@ class PlacementModel {
     return members_[shard];
   }
   [[nodiscard]] bool is_member(std::size_t shard, NodeIndex node) const;
-  // Counts the members of shard, except ignored, that are on the host of node.
-  [[nodiscard]] std::size_t count_on_host(std::size_t shard, NodeIndex node,
-                                          NodeIndex ignored) const;
+  // Counts the active members of shard, except ignored, that share the host or zone of node.
+  [[nodiscard]] DomainCounts count_neighbors(std::size_t shard, NodeIndex ignored,
+                                             NodeIndex node) const;
   [[nodiscard]] Placement get_placement() const;
 
   // Rates node as a member of shard in place of source, which may be no_node_index.
-  [[nodiscard]] DomainExcess get_excess(std::size_t shard, NodeIndex source, NodeIndex node) const;
+  [[nodiscard]] DomainCounts get_excess(std::size_t shard, NodeIndex source, NodeIndex node) const;
   [[nodiscard]] Candidate rate_target(std::size_t shard, NodeIndex source, NodeIndex node) const;
   // Returns the best active node outside shard; its node is no_node_index if there is none.
   [[nodiscard]] Candidate choose_target(std::size_t shard, NodeIndex source) const;

@@ -1,0 +1,160 @@
+#include "cluster/map_change.h"
+
+#include <algorithm>
+
+#include "cluster/move_planner.h"
+#include "common/check.h"
+#include "common/keys.h"
+
+namespace tandemkv {
+namespace {
+
+void erase_evacuation(ClusterMap& map, NodeId node) {
+  std::erase_if(map.evacuations, [&](const Evacuation& item) { return item.node == node; });
+}
+
+Status add_node(ClusterMap& map, const MapNode& new_node) {
+  for (const MapNode& node : map.nodes) {
+    if (node == new_node) {
+      return {};
+    }
+    if (node.id == new_node.id || node.address == new_node.address) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "the cluster map already has node {} with address {} in zone {}", node.id,
+                        quote_bytes(node.address), quote_bytes(node.zone));
+    }
+  }
+  map.nodes.insert(std::partition_point(map.nodes.begin(), map.nodes.end(),
+                                        [&](const MapNode& node) { return node.id < new_node.id; }),
+                   new_node);
+  return {};
+}
+
+Status drain_node(ClusterMap& map, NodeId node, const MapNode& successor) {
+  if (successor.id == node) {
+    return make_error(ErrorCode::InvalidArgument, "node {} cannot replace itself", node);
+  }
+  if (successor.id != NodeId::None) {
+    if (Status status = add_node(map, successor); !status.is_ok()) {
+      return status;
+    }
+  }
+  map.evacuations.push_back({node, EvacuationReason::Drained, successor.id});
+  // Lost nodes count: each stays until there is a node to take its replicas.
+  const std::size_t remaining_count =
+      map.nodes.size() -
+      std::count_if(map.evacuations.begin(), map.evacuations.end(),
+                    [](const Evacuation& item) { return item.reason != EvacuationReason::Lost; });
+  if (remaining_count < map.placement.front().size()) {
+    return make_error(
+        ErrorCode::InvalidArgument,
+        "without node {} there would be {} nodes for replica_count={}; add a node first", node,
+        remaining_count, map.placement.front().size());
+  }
+  return {};
+}
+
+Status remove_node(ClusterMap& map, NodeId node) {
+  if (const std::size_t replica_count = count_replicas(map, node); replica_count > 0) {
+    return make_error(ErrorCode::InvalidArgument, "node {} still has {} replicas; drain it first",
+                      node, replica_count);
+  }
+  erase_evacuation(map, node);
+  std::erase_if(map.nodes, [&](const MapNode& item) { return item.id == node; });
+  return {};
+}
+
+Status prefer_leader(ClusterMap& map, ShardId shard, NodeId node) {
+  if (to_integer(shard) >= map.placement.size()) {
+    return make_error(ErrorCode::InvalidArgument, "shard={} exceeds the last shard, {}", shard,
+                      map.placement.size() - 1);
+  }
+  std::vector<NodeId>& members = map.placement[to_integer(shard)];
+  const auto position = std::find(members.begin(), members.end(), node);
+  if (position == members.end()) {
+    return make_error(ErrorCode::InvalidArgument, "node {} has no replica of shard {}", node,
+                      shard);
+  }
+  std::iter_swap(members.begin(), position);
+  return {};
+}
+
+Status edit_map(ClusterMap& map, const MapChange& change) {
+  const Evacuation* evacuation = map.find_evacuation(change.node);
+  switch (change.kind) {
+    case MapChangeKind::AddNode:
+      return add_node(map, change.new_node);
+    case MapChangeKind::DrainNode:
+    case MapChangeKind::UndrainNode:
+      if (map.find_node(change.node) == nullptr) {
+        return make_error(ErrorCode::InvalidArgument, "node {} is not in the cluster map",
+                          change.node);
+      }
+      erase_evacuation(map, change.node);
+      return change.kind == MapChangeKind::DrainNode ? drain_node(map, change.node, change.new_node)
+                                                     : Status{};
+    case MapChangeKind::RemoveNode:
+      return remove_node(map, change.node);
+    case MapChangeKind::PreferLeader:
+      return prefer_leader(map, change.shard, change.node);
+    case MapChangeKind::Rebalance:
+      balance_leaders(map);
+      break;
+    case MapChangeKind::ReportLost:
+      if (can_report_lost(map, change.node)) {
+        map.evacuations.push_back({change.node, EvacuationReason::Lost});
+      }
+      break;
+    case MapChangeKind::ReportReturned:
+      if (evacuation != nullptr && evacuation->reason == EvacuationReason::Lost) {
+        erase_evacuation(map, change.node);
+      }
+      break;
+    case MapChangeKind::CompleteMove:
+      if (has_same_members(map.placement[to_integer(change.shard)], change.members)) {
+        std::erase_if(map.moves,
+                      [&](const ReplicaMove& move) { return move.shard == change.shard; });
+      }
+      break;
+  }
+  return {};
+}
+
+}  // namespace
+
+Status apply_map_change(ClusterMap& map, const MapChange& change, const Settings& settings) {
+  const bool had_moves = !map.moves.empty();
+  Status status = edit_map(map, change);
+  if (status.is_ok()) {
+    start_moves(map, settings.max_moves_per_node);
+    if (had_moves && map.moves.empty()) {
+      balance_leaders(map);
+    }
+  }
+  return status;
+}
+
+// Beyond a third of the nodes the cause is more likely an outage than a loss, and a repair would
+// grow the data of every other node by more than half. The minority of one shard is always allowed.
+bool can_report_lost(const ClusterMap& map, NodeId node) {
+  const std::size_t lost_count =
+      std::count_if(map.evacuations.begin(), map.evacuations.end(),
+                    [](const Evacuation& item) { return item.reason == EvacuationReason::Lost; });
+  return map.find_node(node) != nullptr && map.find_evacuation(node) == nullptr &&
+         lost_count < std::max(map.nodes.size() / 3, map.placement.front().size() / 2);
+}
+
+std::size_t count_replicas(const ClusterMap& map, NodeId node) {
+  std::size_t count = std::count_if(map.moves.begin(), map.moves.end(),
+                                    [&](const ReplicaMove& move) { return move.source == node; });
+  for (const std::vector<NodeId>& members : map.placement) {
+    count += std::count(members.begin(), members.end(), node);
+  }
+  return count;
+}
+
+bool has_same_members(const std::vector<NodeId>& left, const std::vector<NodeId>& right) {
+  return std::is_permutation(left.begin(), left.end(), right.begin(), right.end());
+}
+
+}  // namespace tandemkv

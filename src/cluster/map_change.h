@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+enum class MapChangeKind : std::uint8_t {
+  AddNode,       // Adds new_node.
+  DrainNode,     // Evacuates node. If new_node has an id, adds it as the successor.
+  UndrainNode,   // Revokes any evacuation of node.
+  RemoveNode,    // Deletes node, which must have no replica.
+  PreferLeader,  // Makes node the preferred leader of shard.
+  Rebalance,     // Restores even preferred leaders.
+  // Reports from nodes.
+  ReportLost,      // node has been silent for repair_delay.
+  ReportReturned,  // node is running.
+  CompleteMove,    // The voters of shard are members.
+};
+
+struct MapChange {
+  MapChangeKind kind = MapChangeKind::Rebalance;
+  NodeId node = NodeId::None;
+  ShardId shard{};
+  MapNode new_node;
+  std::vector<NodeId> members;
+};
+
+// Applies change and starts the moves that the limits allow; does not advance map.version. Every
+// change is idempotent. After an error, which is always InvalidArgument, map must be discarded.
+Status apply_map_change(ClusterMap& map, const MapChange& change, const Settings& settings);
+
+// False if a report that node is lost would be ignored.
+bool can_report_lost(const ClusterMap& map, NodeId node);
+
+// Counts the replicas that are placed on node or are still moving away from it.
+std::size_t count_replicas(const ClusterMap& map, NodeId node);
+
+bool has_same_members(const std::vector<NodeId>& left, const std::vector<NodeId>& right);
+
+}  // namespace tandemkv

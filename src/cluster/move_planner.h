@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+
+namespace tandemkv {
+
+// Returns the first max_move_count moves, most urgent first, that repair lost nodes, empty drained
+// nodes, spread each shard over hosts and zones, and even out the replicas per node.
+// A shard may occur more than once. It gives no move that the shard has no majority for, and only a
+// drain may put more replicas of a shard on one host than there were.
+std::vector<ReplicaMove> plan_moves(const ClusterMap& map, std::size_t max_move_count);
+
+// Cancels moves to evacuated nodes, then adds planned moves to map.placement and map.moves while no
+// node sends or receives more than max_moves_per_node.
+void start_moves(ClusterMap& map, std::size_t max_moves_per_node);
+
+// Chooses preferred leaders so that nodes lead equally many shards, with few transfers.
+void balance_leaders(ClusterMap& map);
+
+}  // namespace tandemkv

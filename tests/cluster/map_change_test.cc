@@ -1,0 +1,152 @@
+#include "cluster/map_change.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cluster/move_planner.h"
+#include "tests/cluster/placement_support.h"
+
+namespace tandemkv {
+namespace {
+
+using ::testing::HasSubstr;
+
+class MapChangeTest : public ::testing::Test {
+ protected:
+  void create_map(const Topology& topology) { map = make_initial_map(make_config(topology)); }
+
+  void apply_change(const MapChange& change) {
+    const Status status = apply_map_change(map, change, settings);
+    ASSERT_TRUE(status.is_ok()) << status.message;
+    std::map<NodeId, std::size_t> received_counts;
+    std::set<ShardId> shards;
+    for (const ReplicaMove& move : map.moves) {
+      EXPECT_LE(++received_counts[move.target], settings.max_moves_per_node);
+      EXPECT_TRUE(shards.insert(move.shard).second);
+    }
+  }
+
+  std::string get_error(const MapChange& change) const {
+    ClusterMap copy = map;
+    return apply_map_change(copy, change, settings).message;
+  }
+
+  static MapNode make_node(std::uint32_t id, std::string zone = "zone0") {
+    return make_map_node({NodeId{id}, fmt::format("new{}:7400", id), std::move(zone)});
+  }
+
+  // Returns the number of moves.
+  std::size_t complete_all_moves() {
+    std::size_t move_count = 0;
+    for (; !map.moves.empty(); ++move_count) {
+      const ShardId shard = map.moves.front().shard;
+      apply_change({.kind = MapChangeKind::CompleteMove,
+                    .shard = shard,
+                    .members = map.placement[to_integer(shard)]});
+    }
+    return move_count;
+  }
+
+  void expect_balanced() const {
+    const PlacementSummary summary = summarize_placement(map);
+    EXPECT_EQ(summary.max_per_host, 1);
+    EXPECT_LE(summary.replica_spread, 1);
+    EXPECT_LE(summary.leader_spread, 1);
+  }
+
+  Settings settings;
+  ClusterMap map;
+};
+
+TEST_F(MapChangeTest, PlansNothingForInitialMap) {
+  for (std::size_t host_count = 3; host_count <= 17; ++host_count) {
+    for (const std::size_t zone_count : {1, 2, 3, 5, 6}) {
+      create_map({host_count, 2, zone_count});
+      EXPECT_TRUE(plan_moves(map, 1).empty()) << host_count << " hosts, zones: " << zone_count;
+    }
+  }
+}
+
+TEST_F(MapChangeTest, MovesOnlyTheShareOfAddedNodes) {
+  create_map({.host_count = 5, .shard_count = 99});
+  apply_change({.kind = MapChangeKind::AddNode, .new_node = make_node(6)});
+  EXPECT_EQ(complete_all_moves(), 500 / 6);
+  expect_balanced();
+}
+
+TEST_F(MapChangeTest, DrainsAndRemovesNode) {
+  create_map({.host_count = 10, .shard_count = 99});
+  EXPECT_THAT(get_error({MapChangeKind::RemoveNode, NodeId{3}}), HasSubstr("50 replicas"));
+  apply_change({MapChangeKind::DrainNode, NodeId{3}});
+  // The other group of five takes the replicas, and then passes some to the group of node 3.
+  EXPECT_LE(complete_all_moves(), 50 + 4 * 6);
+  apply_change({MapChangeKind::RemoveNode, NodeId{3}});
+  EXPECT_EQ(map.nodes.size(), 9);
+  expect_balanced();
+}
+
+TEST_F(MapChangeTest, GivesAllReplicasToSuccessor) {
+  create_map({25, 2, 5});
+  const std::size_t replica_count = count_replicas(map, NodeId{1});
+  apply_change({.kind = MapChangeKind::DrainNode, .node = NodeId{1}, .new_node = make_node(51)});
+  EXPECT_EQ(complete_all_moves(), replica_count);
+  EXPECT_EQ(count_replicas(map, NodeId{51}), replica_count);
+  EXPECT_EQ(summarize_placement(map).max_peer_count, 4);
+  expect_balanced();
+}
+
+TEST_F(MapChangeTest, RepairsLostZoneAndRestoresSpreadWhenItReturns) {
+  create_map({10, 1, 5, 40});
+  for (const MapChangeKind kind : {MapChangeKind::ReportLost, MapChangeKind::ReportReturned}) {
+    apply_change({kind, NodeId{1}});
+    apply_change({kind, NodeId{6}});
+    complete_all_moves();
+    const bool is_lost = kind == MapChangeKind::ReportLost;
+    EXPECT_EQ(count_replicas(map, NodeId{1}) + count_replicas(map, NodeId{6}), is_lost ? 0 : 41);
+    EXPECT_EQ(summarize_placement(map).max_per_zone, is_lost ? 2 : 1);
+    expect_balanced();
+  }
+}
+
+TEST_F(MapChangeTest, DoesNotRepairOntoHostThatHasReplica) {
+  create_map({5, 2, 1, 20});
+  apply_change({MapChangeKind::ReportLost, NodeId{1}});
+  apply_change({MapChangeKind::ReportLost, NodeId{2}});
+  EXPECT_TRUE(map.moves.empty());
+  apply_change({.kind = MapChangeKind::AddNode, .new_node = make_node(11)});
+  EXPECT_EQ(complete_all_moves(), 21);
+  EXPECT_EQ(summarize_placement(map).max_per_host, 1);
+}
+
+TEST_F(MapChangeTest, DeclaresAtMostOneThirdOfNodesLost) {
+  create_map({.host_count = 15});
+  for (std::uint32_t id = 1; id <= 8; ++id) {
+    apply_change({MapChangeKind::ReportLost, NodeId{id}});
+  }
+  EXPECT_EQ(map.evacuations.size(), 5);
+}
+
+TEST_F(MapChangeTest, RedirectsMoveWhoseTargetIsLost) {
+  create_map({.host_count = 5, .shard_count = 3});
+  apply_change({.kind = MapChangeKind::DrainNode, .node = NodeId{1}, .new_node = make_node(6)});
+  const std::vector<NodeId> stale_members = map.placement[0];
+  apply_change({.kind = MapChangeKind::AddNode, .new_node = make_node(7)});
+  apply_change({MapChangeKind::ReportLost, NodeId{6}});
+  apply_change({.kind = MapChangeKind::CompleteMove, .members = stale_members});
+  EXPECT_EQ(complete_all_moves(), 4);
+  EXPECT_EQ(count_replicas(map, NodeId{7}), 4);
+}
+
+TEST_F(MapChangeTest, RefusesInvalidChanges) {
+  create_map({.host_count = 5});
+  EXPECT_THAT(get_error({MapChangeKind::DrainNode, NodeId{1}}), HasSubstr("add a node first"));
+  EXPECT_THAT(get_error({MapChangeKind::DrainNode, NodeId{9}}), HasSubstr("not in the cluster"));
+  EXPECT_THAT(get_error({.kind = MapChangeKind::AddNode, .new_node = make_node(2)}),
+              HasSubstr("already has node 2"));
+  EXPECT_THAT(get_error({MapChangeKind::PreferLeader, NodeId{9}}), HasSubstr("has no replica"));
+  EXPECT_THAT(get_error({MapChangeKind::PreferLeader, NodeId{1}, ShardId{401}}),
+              HasSubstr("exceeds the last shard"));
+}
+
+}  // namespace
+}  // namespace tandemkv
