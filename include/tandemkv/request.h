@@ -31,6 +31,9 @@ enum class OperationKind : std::uint8_t {
   RequireAtMost = 5,    // The field is at most `integer`.
   RequirePrefix = 6,    // Some field starts with `field`; with an empty `field`, the record exists.
   RequireNoPrefix = 7,  // The negation of RequirePrefix.
+  RequireExpiryAtLeast = 8,  // Compares the deadline with `integer`. None counts as INT64_MAX.
+  RequireExpiryAtMost = 9,
+  RequireSizeAtMost = 10,  // GetSize is at most `integer`. An absent field has size 0.
   // Mutations.
   Set = 16,
   DeleteField = 17,
@@ -39,6 +42,7 @@ enum class OperationKind : std::uint8_t {
   DeleteRecord = 20,  // Deletes every field and the expiry deadline.
   ExpireAt = 21,      // `integer` is Unix time in ms, or 0 for never. Ignored without a record.
   ExpireAfter = 22,   // `integer` is a time to live in ms. The client turns it into ExpireAt.
+  TrimList = 23,      // Keeps the last `integer` elements, at least 1. Ignored without the field.
   // Reads.
   Get = 32,          // Returns the bytes of a field, or all elements of a list.
   GetPrefix = 33,    // Returns the fields that start with `field`, in byte order.

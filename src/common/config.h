@@ -36,7 +36,7 @@ struct Settings {
   bool confirm_epochs_ahead = true;
   std::size_t follower_window_bytes = 4 * mebibyte;  // Per shard and follower.
   std::size_t retained_log_bytes = 256 * mebibyte;   // Committed entries kept for slow followers.
-  std::size_t snapshot_chunk_bytes = 4 * mebibyte;
+  std::size_t snapshot_chunk_bytes = 512 * kibibyte;
   std::size_t snapshot_bytes_per_second = 200 * mebibyte;
 
   // Admission.

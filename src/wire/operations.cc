@@ -16,8 +16,8 @@ void visit_operation(auto& operation, auto& visit) {
 
 bool is_known_kind(OperationKind kind) {
   using enum OperationKind;
-  return (kind >= RequireExists && kind <= RequireNoPrefix) ||
-         (kind >= Set && kind <= ExpireAfter) || (kind >= Get && kind <= GetExpiry);
+  return (kind >= RequireExists && kind <= RequireSizeAtMost) ||
+         (kind >= Set && kind <= TrimList) || (kind >= Get && kind <= GetExpiry);
 }
 
 // Returns the reason why operation is invalid, or an empty string.
@@ -37,7 +37,7 @@ std::string find_violation(const Operation& operation) {
     return fmt::format("value has {} bytes; the limit is {}", operation.value.size(),
                        max_value_bytes);
   }
-  if (operation.kind == Append &&
+  if ((operation.kind == Append || operation.kind == TrimList) &&
       (operation.integer < 1 || operation.integer > max_list_capacity)) {
     return fmt::format("capacity={}; expected 1 to {}", operation.integer, max_list_capacity);
   }

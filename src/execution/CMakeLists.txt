@@ -1,0 +1,1 @@
+tandemkv_add_library(execution DETERMINISTIC DEPENDS tandemkv_storage)

@@ -1,0 +1,379 @@
+#include "execution/evaluator.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "execution/entry.h"
+
+namespace tandemkv {
+namespace {
+
+// Bounds one log entry. Only a change of a list's capacity writes much more than the request holds.
+constexpr std::size_t max_resized_list_bytes = max_reply_bytes;
+
+bool is_list(std::string_view cell_value) { return cell_value.starts_with(list_value_tag); }
+
+ListHeader decode_header(std::string_view cell_value) {
+  return decode_trusted<ListHeader>(cell_value.substr(1));
+}
+
+}  // namespace
+
+Evaluation Evaluator::evaluate_operations(Operations operations, std::span<Record* const> records,
+                                          PendingVersions& versions, ReadPoint point) {
+  workspace_.begin_request(versions, point);
+  result_.clear_contents();
+  evaluation_ = {};
+  resized_bytes_ = 0;
+  for (const Record* record : records) {
+    workspace_.read_cell(record->find_cell(deadline_cell_name));
+  }
+  std::size_t skip_end = 0;
+  for (operation_index_ = 0;
+       operation_index_ < operations.size() && evaluation_.outcome == ErrorCode::Ok;
+       ++operation_index_) {
+    operation_ = &operations[operation_index_];
+    record_ = records[operation_index_];
+    if (operation_index_ + 1 == operations.size()) {
+      workspace_.skip_tentative_versions();
+    }
+    if (operation_index_ < skip_end) {
+      add_item(ResultItemKind::Skipped);
+    } else if (operation_->is_mutation()) {
+      run_mutation();
+    } else if (!operation_->is_condition()) {
+      run_read();
+    } else if (!test_condition()) {
+      if (operation_->skip_count == 0) {
+        fail_request(ErrorCode::ConditionFailed, {});
+      }
+      add_item(ResultItemKind::Skipped);
+      skip_end = std::size_t{operation_index_} + 1 + operation_->skip_count;
+      evaluation_.has_ineffective_mutation = true;
+    }
+  }
+  workspace_.end_request();
+  evaluation_.result = result_.get_view();
+  evaluation_.effects = evaluation_.outcome == ErrorCode::Ok ? workspace_.get_effects() : "";
+  evaluation_.last_write_index = workspace_.get_last_write_index();
+  return evaluation_;
+}
+
+Evaluation Evaluator::evaluate_expiry(Record& record, PendingVersions& versions) {
+  workspace_.begin_request(versions, {});
+  workspace_.skip_tentative_versions();
+  workspace_.delete_record(record);
+  return {.effects = workspace_.get_effects()};
+}
+
+std::string_view Evaluator::read_field() {
+  return workspace_.read_cell(record_->find_cell(make_field_cell_name(name_, operation_->field)));
+}
+
+std::optional<std::int64_t> Evaluator::read_size() {
+  const std::string_view value = read_field();
+  if (value.empty()) {
+    return std::nullopt;
+  }
+  return is_list(value) ? decode_header(value).length : std::ssize(value) - 1;
+}
+
+std::optional<std::int64_t> Evaluator::read_deadline() {
+  return parse_deadline(workspace_.read_cell(record_->find_cell(deadline_cell_name)));
+}
+
+std::optional<std::int64_t> Evaluator::read_integer() {
+  const std::string_view value = read_field();
+  if (value.empty()) {
+    return 0;
+  }
+  const auto integer = is_list(value) ? std::nullopt : parse_integer(value.substr(1));
+  if (!integer) {
+    fail_field("is not an integer");
+  }
+  return integer;
+}
+
+std::optional<ListHeader> Evaluator::read_list() {
+  const std::string_view value = read_field();
+  if (value.empty()) {
+    return ListHeader{};
+  }
+  if (!is_list(value)) {
+    fail_field("is not a list");
+    return std::nullopt;
+  }
+  return decode_header(value);
+}
+
+// Whoever writes an element writes the header too, and the caller has read that.
+std::string_view Evaluator::peek_element(std::string_view field, std::uint32_t slot) {
+  const std::string_view value =
+      workspace_.peek_cell(record_->find_cell(make_element_cell_name(name_, field, slot)));
+  CHECK_INVARIANT(!value.empty(), "slot={} of list {} in key {} is absent", slot,
+                  quote_bytes(field), quote_bytes(record_->key));
+  return value.substr(1);
+}
+
+void Evaluator::visit_prefix(std::string_view prefix, const auto& visit_field) {
+  const std::vector<Cell>& cells = record_->cells;
+  // Field cells sort last.
+  for (std::size_t index = record_->find_lower_bound(make_field_cell_name(name_, prefix));
+       index < cells.size() && cells[index].get_name().substr(1).starts_with(prefix); ++index) {
+    const std::string_view value = workspace_.read_cell(&cells[index]);
+    if (!value.empty() && !visit_field(cells[index].get_name().substr(1), value)) {
+      return;
+    }
+  }
+}
+
+bool Evaluator::has_prefix(std::string_view prefix) {
+  bool is_found = false;
+  visit_prefix(prefix, [&](std::string_view, std::string_view) {
+    is_found = true;
+    return false;
+  });
+  return is_found;
+}
+
+bool Evaluator::test_condition() {
+  using enum OperationKind;
+  switch (operation_->kind) {
+    case RequireExists:
+      return !read_field().empty();
+    case RequireAbsent:
+      return read_field().empty();
+    case RequireEqual: {
+      const std::string_view value = read_field();
+      return value.starts_with(bytes_value_tag) && value.substr(1) == operation_->value;
+    }
+    case RequireAtLeast:
+      return read_integer() >= operation_->integer;
+    case RequireAtMost:
+      return read_integer() <= operation_->integer;
+    case RequireExpiryAtLeast:
+      return read_deadline().value_or(INT64_MAX) >= operation_->integer;
+    case RequireExpiryAtMost:
+      return read_deadline().value_or(INT64_MAX) <= operation_->integer;
+    case RequireSizeAtMost:
+      return read_size().value_or(0) <= operation_->integer;
+    case RequirePrefix:
+      return has_prefix(operation_->field);
+    default:
+      return !has_prefix(operation_->field);
+  }
+}
+
+void Evaluator::run_mutation() {
+  using enum OperationKind;
+  const std::string_view field = operation_->field;
+  switch (operation_->kind) {
+    case Set:
+      delete_elements(field);
+      workspace_.write_cell(*record_, make_field_cell_name(name_, field), bytes_value_tag,
+                            operation_->value);
+      break;
+    case DeleteField:
+      delete_elements(field);
+      workspace_.delete_cell(*record_, make_field_cell_name(name_, field));
+      break;
+    case Increment: {
+      std::int64_t sum = 0;
+      if (__builtin_add_overflow(read_integer().value_or(0), operation_->integer, &sum)) {
+        fail_field("would overflow");
+      }
+      const fmt::format_int text(sum);
+      workspace_.write_cell(*record_, make_field_cell_name(name_, field), bytes_value_tag,
+                            {text.data(), text.size()});
+      add_integer(sum);
+      break;
+    }
+    case Append:
+      append_element();
+      break;
+    case TrimList:
+      trim_list();
+      break;
+    case DeleteRecord:
+      workspace_.delete_record(*record_);
+      break;
+    case ExpireAt:
+      write_deadline();
+      break;
+    default:
+      fail_request(ErrorCode::InvalidArgument, "the client must turn ExpireAfter into ExpireAt");
+  }
+}
+
+// A write that replaces a list stays blind: no client can observe the removal of the elements.
+void Evaluator::delete_elements(std::string_view field) {
+  const std::string_view value =
+      workspace_.peek_cell(record_->find_cell(make_field_cell_name(name_, field)));
+  if (is_list(value)) {
+    for (std::uint32_t slot = decode_header(value).length; slot > 0; --slot) {
+      workspace_.delete_cell(*record_, make_element_cell_name(name_, field, slot - 1));
+    }
+  }
+}
+
+void Evaluator::write_deadline() {
+  if (operation_->integer == 0) {
+    workspace_.delete_cell(*record_, deadline_cell_name);
+  } else if (has_prefix("")) {
+    workspace_.write_cell(*record_, deadline_cell_name, bytes_value_tag,
+                          std::to_string(operation_->integer));
+  } else {
+    evaluation_.has_ineffective_mutation = true;
+  }
+}
+
+void Evaluator::append_element() {
+  std::optional<ListHeader> header = read_list();
+  if (!header) {
+    return;
+  }
+  const auto capacity = static_cast<std::uint32_t>(operation_->integer);
+  if (header->capacity != capacity) {
+    resize_list(*header, capacity);
+  }
+  const std::uint32_t slot = header->get_slot(header->length);
+  if (header->length < capacity) {
+    ++header->length;
+  } else {
+    header->first_slot = header->get_slot(1);
+  }
+  workspace_.write_cell(*record_, make_element_cell_name(name_, operation_->field, slot),
+                        bytes_value_tag, operation_->value);
+  write_header(*header);
+  add_integer(header->length);
+}
+
+void Evaluator::trim_list() {
+  std::optional<ListHeader> header = read_list();
+  if (header && header->length > operation_->integer) {
+    resize_list(*header, static_cast<std::uint32_t>(operation_->integer));
+    write_header(*header);
+  } else {
+    evaluation_.has_ineffective_mutation = true;
+  }
+}
+
+void Evaluator::write_header(const ListHeader& header) {
+  header_bytes_.clear_contents();
+  encode_fields(header_bytes_, header);
+  workspace_.write_cell(*record_, make_field_cell_name(name_, operation_->field), list_value_tag,
+                        header_bytes_.get_view());
+}
+
+// Moves the elements that fit into capacity to the slots from 0.
+void Evaluator::resize_list(ListHeader& header, std::uint32_t capacity) {
+  const std::string_view field = operation_->field;
+  const std::uint32_t length = std::min(header.length, capacity);
+  if (header.first_slot != 0 || length < header.length) {
+    std::vector<std::string_view> elements;
+    for (std::uint32_t index = header.length - length; index < header.length; ++index) {
+      resized_bytes_ += elements.emplace_back(peek_element(field, header.get_slot(index))).size() +
+                        field.size() + 1;
+    }
+    if (resized_bytes_ > max_resized_list_bytes) {
+      fail_field("is too large for a change of its capacity");
+      elements.clear();
+    }
+    for (std::uint32_t slot = 0; slot < header.length; ++slot) {
+      const std::string_view name = make_element_cell_name(name_, field, slot);
+      if (slot < elements.size()) {
+        workspace_.write_cell(*record_, name, bytes_value_tag, elements[slot]);
+      } else {
+        workspace_.delete_cell(*record_, name);
+      }
+    }
+  }
+  header = {capacity, length, 0};
+}
+
+void Evaluator::run_read() {
+  using enum OperationKind;
+  const std::string_view field = operation_->field;
+  switch (operation_->kind) {
+    case Get:
+      if (const std::string_view value = read_field(); is_list(value)) {
+        add_elements(ResultItemKind::Element, field, decode_header(value), max_list_capacity);
+      } else if (!value.empty()) {
+        add_item(ResultItemKind::Value, value.substr(1));
+      }
+      break;
+    case GetPrefix:
+      visit_prefix(field, [&](std::string_view name, std::string_view value) {
+        if (is_list(value)) {
+          add_item(ResultItemKind::ListField, {}, name);
+          add_elements(ResultItemKind::FieldElement, name, decode_header(value), max_list_capacity);
+        } else {
+          add_item(ResultItemKind::BytesField, value.substr(1), name);
+        }
+        return evaluation_.outcome == ErrorCode::Ok;
+      });
+      break;
+    case GetListTail:
+      if (const std::optional<ListHeader> header = read_list()) {
+        add_elements(ResultItemKind::Element, field, *header, operation_->integer);
+      }
+      break;
+    case GetSize:
+      add_integer(read_size());
+      break;
+    case CountPrefix: {
+      std::int64_t field_count = 0;
+      visit_prefix(field, [&](std::string_view, std::string_view) { return ++field_count > 0; });
+      add_integer(field_count);
+      break;
+    }
+    default:
+      add_integer(read_deadline());
+  }
+}
+
+void Evaluator::add_item(ResultItemKind kind, std::string_view value, std::string_view name) {
+  if (evaluation_.outcome != ErrorCode::Ok) {
+    return;
+  }
+  encode_fields(result_, ResultItem{kind, operation_index_, name, value});
+  if (result_.get_size() > max_reply_bytes) {
+    fail_request(ErrorCode::InvalidArgument,
+                 fmt::format("the reply exceeds the limit of {} bytes", max_reply_bytes));
+  }
+}
+
+void Evaluator::add_integer(std::optional<std::int64_t> value) {
+  if (value) {
+    const fmt::format_int text(*value);
+    add_item(ResultItemKind::Value, {text.data(), text.size()});
+  }
+}
+
+void Evaluator::add_elements(ResultItemKind kind, std::string_view field, const ListHeader& header,
+                             std::int64_t max_count) {
+  const auto count = static_cast<std::uint32_t>(std::min<std::int64_t>(header.length, max_count));
+  for (std::uint32_t index = header.length - count; index < header.length; ++index) {
+    add_item(kind, peek_element(field, header.get_slot(index)));
+  }
+}
+
+// The first failure stands.
+void Evaluator::fail_request(ErrorCode outcome, std::string_view message) {
+  if (evaluation_.outcome == ErrorCode::Ok) {
+    result_.clear_contents();
+    add_item(ResultItemKind::Failure, message);
+    evaluation_.outcome = outcome;
+    evaluation_.has_ineffective_mutation = true;
+  }
+}
+
+void Evaluator::fail_field(std::string_view reason) {
+  fail_request(ErrorCode::InvalidArgument,
+               fmt::format("field {} of key {} {}", quote_bytes(operation_->field),
+                           quote_bytes(operation_->key), reason));
+}
+
+}  // namespace tandemkv

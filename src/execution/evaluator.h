@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "execution/cells.h"
+#include "execution/workspace.h"
+#include "wire/operations.h"
+#include "wire/results.h"
+
+namespace tandemkv {
+
+// The views are valid until the evaluator's next call.
+struct Evaluation {
+  ErrorCode outcome = ErrorCode::Ok;
+  std::string_view result;
+  std::string_view effects;  // Empty unless outcome is Ok.
+  // The last pending entry that writes a cell, lock or deadline on which the result depends, or 0.
+  LogIndex last_write_index = 0;
+  bool has_ineffective_mutation = false;  // The effects do not cover the write footprint.
+};
+
+// Computes the result and the effects of operations, and changes nothing. It reads no clock, so a
+// replay gives the same result.
+class Evaluator {
+ public:
+  // records[i] is the complete record of operations[i].
+  Evaluation evaluate_operations(Operations operations, std::span<Record* const> records,
+                                 PendingVersions& versions, ReadPoint point);
+  Evaluation evaluate_expiry(Record& record, PendingVersions& versions);
+
+ private:
+  // These act on operation_ and record_.
+  bool test_condition();
+  void run_mutation();
+  void run_read();
+  void append_element();
+  void trim_list();
+  void write_header(const ListHeader& header);
+  void resize_list(ListHeader& header, std::uint32_t capacity);
+  void delete_elements(std::string_view field);
+  void write_deadline();
+
+  std::string_view read_field();
+  std::optional<std::int64_t> read_size();
+  std::optional<std::int64_t> read_deadline();
+  // These two fail the request if the field has another type.
+  std::optional<std::int64_t> read_integer();
+  std::optional<ListHeader> read_list();
+  std::string_view peek_element(std::string_view field, std::uint32_t slot);
+  // Calls visit_field(field, cell value) for each field with the prefix until it returns false.
+  void visit_prefix(std::string_view prefix, const auto& visit_field);
+  bool has_prefix(std::string_view prefix);
+
+  void add_item(ResultItemKind kind, std::string_view value = {}, std::string_view name = {});
+  void add_integer(std::optional<std::int64_t> value);
+  void add_elements(ResultItemKind kind, std::string_view field, const ListHeader& header,
+                    std::int64_t max_count);
+  void fail_request(ErrorCode outcome, std::string_view message);
+  void fail_field(std::string_view reason);
+
+  Workspace workspace_;
+  ByteBuffer result_;
+  ByteBuffer header_bytes_;
+  std::string name_;
+  Evaluation evaluation_;
+  std::size_t resized_bytes_ = 0;
+  std::uint32_t operation_index_ = 0;
+  const Operation* operation_ = nullptr;
+  Record* record_ = nullptr;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,74 @@
+#include "execution/footprint.h"
+
+#include "common/check.h"
+#include "common/keys.h"
+
+namespace tandemkv {
+namespace {
+
+bool is_written_by(const Operation& operation, const Operation& mutation) {
+  using enum OperationKind;
+  if (operation.key != mutation.key) {
+    return false;
+  }
+  if (is_record_mutation(operation) || is_record_mutation(mutation)) {
+    return true;
+  }
+  switch (operation.kind) {
+    case GetExpiry:
+    case RequireExpiryAtLeast:
+    case RequireExpiryAtMost:
+      return false;
+    case RequirePrefix:
+    case RequireNoPrefix:
+    case GetPrefix:
+    case CountPrefix:
+      return mutation.field.starts_with(operation.field);
+    default:
+      return operation.field == mutation.field;
+  }
+}
+
+bool has_write_to(Operations writer, Operations other) {
+  for (const Operation& mutation : writer) {
+    if (!mutation.is_mutation()) {
+      continue;
+    }
+    for (const Operation& operation : other) {
+      if (is_written_by(operation, mutation)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+bool is_matched_by(std::string_view field, std::string_view pattern) {
+  return pattern.ends_with('*') ? field.starts_with(pattern.substr(0, pattern.size() - 1))
+                                : field == pattern;
+}
+
+}  // namespace
+
+bool has_conflict(Operations left, Operations right) {
+  return has_write_to(left, right) || has_write_to(right, left);
+}
+
+Status check_strong_only_fields(Operations operations, std::span<const std::string> patterns) {
+  for (const Operation& operation : operations) {
+    if (!operation.is_mutation()) {
+      continue;
+    }
+    for (const std::string& pattern : patterns) {
+      if (is_record_mutation(operation) || is_matched_by(operation.field, pattern)) {
+        return make_error(ErrorCode::InvalidArgument,
+                          "a causal write to key {} could touch strong-only field {}; use strong "
+                          "consistency",
+                          quote_bytes(operation.key), quote_bytes(pattern));
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace tandemkv

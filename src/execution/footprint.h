@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "tandemkv/status.h"
+#include "wire/operations.h"
+
+namespace tandemkv {
+
+// True for a mutation that writes the deadline cell, which every request on the record reads.
+inline bool is_record_mutation(const Operation& operation) {
+  return operation.kind >= OperationKind::DeleteRecord &&
+         operation.kind <= OperationKind::ExpireAfter;
+}
+
+// True if one list writes a cell that the other reads or writes.
+bool has_conflict(Operations left, Operations right);
+
+// Returns InvalidArgument if a mutation could touch a field that matches one of patterns.
+Status check_strong_only_fields(Operations operations, std::span<const std::string> patterns);
+
+}  // namespace tandemkv

@@ -1,0 +1,78 @@
+#include "execution/workspace.h"
+
+#include <algorithm>
+
+#include "wire/codec.h"
+
+namespace tandemkv {
+
+void Workspace::begin_request(PendingVersions& versions, ReadPoint point) {
+  versions_ = &versions;
+  point_ = point;
+  is_tentative_ = true;
+  last_write_index_ = 0;
+  effects_.clear_contents();
+  last_written_record_ = nullptr;
+}
+
+void Workspace::end_request() {
+  for (; !tentative_writes_.empty(); tentative_writes_.pop_back()) {
+    const TentativeWrite& write = tentative_writes_.back();
+    versions_->pop_tentative_version(*write.record, write.name, write.previous);
+  }
+}
+
+std::string_view Workspace::read_cell(const Cell* cell) {
+  if (cell != nullptr) {
+    last_write_index_ = std::max(last_write_index_, versions_->get_last_write_index(*cell));
+  }
+  return peek_cell(cell);
+}
+
+std::string_view Workspace::peek_cell(const Cell* cell) const {
+  return cell != nullptr ? versions_->read_cell(*cell, point_) : std::string_view();
+}
+
+// Encodes an Effect up to the bytes of its value.
+void Workspace::begin_effect(Record& record, std::string_view name, std::size_t value_size) {
+  const std::string_view key = &record == last_written_record_ ? std::string_view() : record.key;
+  last_written_record_ = &record;
+  encode_fields(effects_, key, name, value_size);
+}
+
+void Workspace::end_effect(Record& record, std::string_view name, std::size_t value_size) {
+  if (is_tentative_) {
+    TentativeWrite& write = tentative_writes_.emplace_back();
+    write.record = &record;
+    write.name = name;
+    write.value = get_effects().substr(effects_.get_size() - value_size);
+    write.previous = versions_->push_tentative_version(record, write.name, write.value);
+  }
+}
+
+void Workspace::write_cell(Record& record, std::string_view name, char value_tag,
+                           std::string_view value) {
+  begin_effect(record, name, value.size() + 1);
+  effects_.append_byte(value_tag);
+  effects_.append_bytes(value);
+  end_effect(record, name, value.size() + 1);
+}
+
+void Workspace::delete_cell(Record& record, std::string_view name) {
+  begin_effect(record, name, 0);
+  end_effect(record, name, 0);
+}
+
+void Workspace::delete_record(Record& record) {
+  delete_cell(record, deadline_cell_name);
+  // These cells exist, so no tentative version inserts one during the loop.
+  for (const Cell& cell : record.cells) {
+    if (cell.get_name() != deadline_cell_name &&
+        (!cell.get_value().empty() || !peek_cell(&cell).empty() ||
+         versions_->get_last_write_index(cell) != 0)) {
+      delete_cell(record, cell.get_name());
+    }
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,217 @@
+#include "storage/cell_cache.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/instrumentation.h"
+#include "common/keys.h"
+#include "storage/store_keys.h"
+#include "wire/codec.h"
+
+namespace tandemkv {
+namespace {
+
+// The table slot, the list slots and allocator rounding.
+constexpr std::size_t record_overhead_bytes = 64;
+
+}  // namespace
+
+CellCache::CellCache(RecordStore& store, CacheAccount& account, std::string generation_prefix,
+                     bool is_store_empty)
+    : store_(store),
+      account_(account),
+      generation_prefix_(std::move(generation_prefix)),
+      is_fully_cached_(is_store_empty) {}
+
+CellCache::~CellCache() {
+  account_.total_bytes -= total_bytes_;
+  account_.dirty_bytes -= dirty_bytes_;
+}
+
+Record& CellCache::get_record(std::string_view key) {
+  std::unique_ptr<Record>* link = &buckets_[hash_bytes(key)];
+  for (; *link; link = &(*link)->next_in_bucket) {
+    if ((*link)->key == key) {
+      (*link)->is_referenced = true;
+      return **link;
+    }
+  }
+  *link = std::make_unique<Record>();
+  Record& record = **link;
+  record.key = key;
+  record.is_complete = is_fully_cached_;
+  change_memory_bytes(record, 0, sizeof(Record) + record_overhead_bytes + key.size());
+  clock_queue_.push_back(&record);
+  return record;
+}
+
+Cell& CellCache::get_cell(Record& record, std::string_view name) {
+  // Dirty even if the cell stays absent, so that write-back removes it again.
+  mark_dirty(record);
+  const std::size_t index = record.find_lower_bound(name);
+  if (!record.has_cell_at(index, name)) {
+    record.cells.emplace(record.cells.begin() + static_cast<std::ptrdiff_t>(index), name, "");
+    change_memory_bytes(record, 0, record.cells[index].get_memory_bytes());
+  }
+  return record.cells[index];
+}
+
+void CellCache::write_cell(Record& record, std::string_view name, std::string_view value) {
+  Cell& cell = get_cell(record, name);
+  change_memory_bytes(record, cell.get_value().size(), value.size());
+  cell.set_value(value);
+  cell.is_written = true;
+  cell.is_dirty = true;
+}
+
+void CellCache::mark_dirty(Record& record) {
+  if (!record.is_dirty) {
+    record.is_dirty = true;
+    dirty_records_.push_back(&record);
+    dirty_bytes_ += record.memory_bytes;
+    account_.dirty_bytes += record.memory_bytes;
+  }
+}
+
+void CellCache::change_memory_bytes(Record& record, std::size_t old_bytes, std::size_t new_bytes) {
+  const std::size_t difference = new_bytes - old_bytes;  // Modular.
+  record.memory_bytes += difference;
+  total_bytes_ += difference;
+  account_.total_bytes += difference;
+  if (record.is_dirty) {
+    dirty_bytes_ += difference;
+    account_.dirty_bytes += difference;
+  }
+}
+
+void CellCache::load_record(Record& record, std::function<void()> callback) {
+  (*load_callbacks_)[&record].push_back(std::move(callback));
+  if (std::exchange(record.is_loading, true)) {
+    return;
+  }
+  ++account_.load_count;
+  std::string prefix;
+  append_record_prefix(prefix, generation_prefix_, record.key);
+  store_.load_record(std::move(prefix), [this, &record, alive = std::weak_ptr(load_callbacks_)](
+                                            const ScanResult& result) {
+    if (alive.expired()) {
+      return;
+    }
+    merge_stored_cells(record, result.pairs.get_view());
+    const auto callbacks = load_callbacks_->extract(&record);
+    for (const auto& waiting_callback : callbacks.mapped()) {
+      waiting_callback();
+    }
+  });
+}
+
+// The record has been cached since the read began, so it holds every cell written since then.
+void CellCache::merge_stored_cells(Record& record, std::string_view pairs) {
+  std::vector<Cell> merged;
+  std::size_t added_bytes = 0;
+  auto cached = record.cells.begin();
+  std::size_t prefix_size = 0;
+  for (Decoder decoder(pairs); !decoder.is_at_end();) {
+    StorePair pair;
+    decoder(pair);
+    prefix_size = prefix_size != 0 ? prefix_size : get_record_prefix_size(pair.key);
+    const std::string_view name = pair.key.substr(prefix_size);
+    for (; cached != record.cells.end() && cached->get_name() < name; ++cached) {
+      merged.push_back(std::move(*cached));
+    }
+    if (cached == record.cells.end() || cached->get_name() != name) {
+      added_bytes += merged.emplace_back(name, pair.value).get_memory_bytes();
+    } else if (!cached->is_written) {
+      COVER_BRANCH("cache_load_under_pending_version");
+      cached->set_value(pair.value);
+      added_bytes += pair.value.size();
+    }
+  }
+  std::move(cached, record.cells.end(), std::back_inserter(merged));
+  record.cells = std::move(merged);
+  record.is_complete = true;
+  record.is_loading = false;
+  change_memory_bytes(record, 0, added_bytes);
+}
+
+void CellCache::begin_write_back() { selected_count_ = dirty_records_.size(); }
+
+bool CellCache::write_back_records(ByteBuffer& pairs, std::size_t max_record_count) {
+  constexpr std::size_t max_slice_bytes = 256 * 1024;
+  const std::size_t size_limit = pairs.get_size() + max_slice_bytes;
+  for (; selected_count_ > 0 && max_record_count > 0 && pairs.get_size() < size_limit;
+       --selected_count_, --max_record_count) {
+    write_back_record(*dirty_records_.front(), pairs);
+    dirty_records_.pop_front();
+  }
+  return selected_count_ == 0;
+}
+
+void CellCache::write_back_record(Record& record, ByteBuffer& pairs) {
+  record.is_dirty = false;
+  record.store_batch = account_.open_store_batch;
+  dirty_bytes_ -= record.memory_bytes;
+  account_.dirty_bytes -= record.memory_bytes;
+  store_key_.clear();
+  append_record_prefix(store_key_, generation_prefix_, record.key);
+  const std::size_t prefix_size = store_key_.size();
+  for (Cell& cell : record.cells) {
+    if (!std::exchange(cell.is_dirty, false)) {
+      continue;
+    }
+    ++account_.written_cell_count;
+    store_key_.resize(prefix_size);
+    store_key_ += cell.get_name();
+    encode_fields(pairs, StorePair{store_key_, cell.get_value()});
+    if (cell.get_name() == deadline_cell_name) {
+      const std::string index_key = generation_prefix_ + expiry_section + record.key;
+      encode_fields(pairs, StorePair{index_key, cell.get_value()});
+    }
+  }
+  // An incomplete record keeps its absent cells, which may have to override a load in progress.
+  if (record.is_complete) {
+    std::erase_if(record.cells, [&](const Cell& cell) {
+      const bool is_unused = cell.get_value().empty() && cell.newest_version < first_live_version;
+      if (is_unused) {
+        change_memory_bytes(record, cell.get_memory_bytes(), 0);
+      }
+      return is_unused;
+    });
+  }
+}
+
+bool CellCache::evict_records(std::size_t max_record_count) {
+  bool has_progress = false;
+  for (std::size_t count = std::min(max_record_count, clock_queue_.size()); count > 0; --count) {
+    Record& record = *clock_queue_.front();
+    clock_queue_.pop_front();
+    const bool is_evictable = !record.is_dirty && !record.is_loading && record.pin_count == 0 &&
+                              record.newest_version < first_live_version &&
+                              record.store_batch <= account_.durable_store_batch;
+    has_progress |= is_evictable;
+    if (!is_evictable || std::exchange(record.is_referenced, false)) {
+      clock_queue_.push_back(&record);
+    } else {
+      erase_record(record);
+    }
+  }
+  return has_progress;
+}
+
+void CellCache::erase_record(Record& record) {
+  COVER_BRANCH("cache_eviction");
+  ++account_.eviction_count;
+  is_fully_cached_ = is_fully_cached_ && record.cells.empty();
+  change_memory_bytes(record, record.memory_bytes, 0);
+  const auto bucket = buckets_.find(hash_bytes(record.key));
+  std::unique_ptr<Record>* link = &bucket->second;
+  while (link->get() != &record) {
+    link = &(*link)->next_in_bucket;
+  }
+  *link = std::move(record.next_in_bucket);
+  if (!bucket->second) {
+    buckets_.erase(bucket);
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/byte_buffer.h"
+#include "storage/record.h"
+#include "storage/record_store.h"
+
+namespace tandemkv {
+
+// What the caches of one node share.
+struct CacheAccount {
+  std::size_t total_bytes = 0;
+  std::size_t dirty_bytes = 0;  // Of dirty records, which cannot be evicted.
+  std::uint64_t load_count = 0;
+  std::uint64_t eviction_count = 0;
+  std::uint64_t written_cell_count = 0;
+  // Write-back batches are numbered from 1. Records in a batch that is not durable stay cached.
+  std::uint64_t open_store_batch = 1;
+  std::uint64_t durable_store_batch = 0;
+};
+
+// The write-back cache of one generation of one shard. It holds committed values only. References
+// to records stay valid until evict_records; references to cells until the record next changes.
+class CellCache {
+ public:
+  CellCache(RecordStore& store, CacheAccount& account, std::string generation_prefix,
+            bool is_store_empty);
+  CellCache(const CellCache&) = delete;
+  CellCache& operator=(const CellCache&) = delete;
+  ~CellCache();
+
+  // Returns the record, which is created without cells if it is not cached.
+  Record& get_record(std::string_view key);
+  // Returns the cell, which is created as absent if it is not cached.
+  Cell& get_cell(Record& record, std::string_view name);
+  void write_cell(Record& record, std::string_view name, std::string_view value);
+
+  // Makes record complete and then calls callback, unless the cache is destroyed first.
+  // Precondition: !record.is_complete.
+  void load_record(Record& record, std::function<void()> callback);
+
+  // Selects the records that are dirty now for write_back_records.
+  void begin_write_back();
+  // Appends the dirty cells of up to max_record_count selected records to pairs, which belongs to
+  // the open store batch. Returns true when none is left.
+  bool write_back_records(ByteBuffer& pairs, std::size_t max_record_count);
+
+  // Advances the clock hand by up to max_record_count. Returns false if no record could be aged.
+  bool evict_records(std::size_t max_record_count);
+
+  [[nodiscard]] const std::string& get_generation_prefix() const { return generation_prefix_; }
+
+  // Versions below this number are committed or discarded.
+  VersionNumber first_live_version = 1;
+
+ private:
+  void mark_dirty(Record& record);
+  void change_memory_bytes(Record& record, std::size_t old_bytes, std::size_t new_bytes);
+  void merge_stored_cells(Record& record, std::string_view pairs);
+  void write_back_record(Record& record, ByteBuffer& pairs);
+  void erase_record(Record& record);
+
+  RecordStore& store_;
+  CacheAccount& account_;
+  const std::string generation_prefix_;
+  // True while every record of the store is cached and complete, so that a miss needs no read.
+  bool is_fully_cached_;
+  absl::flat_hash_map<std::uint64_t, std::unique_ptr<Record>> buckets_;  // By the key's hash.
+  std::deque<Record*> clock_queue_;
+  std::deque<Record*> dirty_records_;
+  std::size_t selected_count_ = 0;  // A prefix of dirty_records_.
+  std::size_t total_bytes_ = 0;
+  std::size_t dirty_bytes_ = 0;
+  std::string store_key_;
+  // Store callbacks hold weak references, which expire with the cache.
+  using LoadCallbacks = absl::flat_hash_map<Record*, std::vector<std::function<void()>>>;
+  std::shared_ptr<LoadCallbacks> load_callbacks_ = std::make_shared<LoadCallbacks>();
+};
+
+// Keeps records cached while a request waits. The cache must outlive it.
+class RecordPins {
+ public:
+  RecordPins() = default;
+  RecordPins(const RecordPins&) = delete;
+  RecordPins& operator=(const RecordPins&) = delete;
+  ~RecordPins() { release_records(); }
+
+  void pin_record(Record& record) {
+    ++record.pin_count;
+    records_.push_back(&record);
+  }
+  void release_records() {
+    for (Record* record : records_) {
+      --record->pin_count;
+    }
+    records_.clear();
+  }
+
+ private:
+  std::vector<Record*> records_;
+};
+
+}  // namespace tandemkv
