@@ -3,5 +3,5 @@ add_executable(tandemkv ${sources})
 target_compile_definitions(tandemkv PRIVATE TANDEMKV_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tandemkv PRIVATE
   CLI11::CLI11
-  tandemkv_wire
+  tandemkv_net
 )

@@ -3,8 +3,10 @@
 #include <exception>
 
 #include "cli/command.h"
+#include "net/socket.h"
 
 int main(int argument_count, char** arguments) try {
+  tandemkv::raise_descriptor_limit();
   CLI::App program("TandemKV: a replicated key-value store with causal and strong requests",
                    "tandemkv");
   program.set_version_flag("--version", TANDEMKV_VERSION);

@@ -1,11 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
-#include <string>
 #include <string_view>
-#include <vector>
 
 #include "common/config.h"
 #include "tandemkv/status.h"
@@ -14,6 +13,11 @@ namespace tandemkv {
 
 // Each role has one subdirectory of the credentials directory, with ca.crt, tls.crt and tls.key.
 enum class Role : std::uint8_t { Client, Gateway, Operator, Peer };
+
+inline constexpr std::array<std::string_view, 4> role_names = {"client", "gateway", "operator",
+                                                               "peer"};
+
+inline std::string_view get_role_name(Role role) { return role_names[to_integer(role)]; }
 
 // A loaded certificate, key and certificate authority. Immutable, so threads may share it.
 class TlsContext;

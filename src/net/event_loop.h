@@ -1,5 +1,8 @@
 #pragma once
 
+#include <sys/epoll.h>
+
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -8,28 +11,34 @@
 
 #include "common/types.h"
 #include "net/file_descriptor.h"
+#include "net/polling_policy.h"
 
 namespace tandemkv {
 
 // A single-threaded epoll loop. One iteration waits for an event, updates the cached time, and runs
-// descriptor handlers, posted tasks, work hooks and flush hooks, in that order.
+// descriptor handlers, posted tasks and work hooks, in that order, and then sends output.
 // Only post_task, wake_up and request_stop are thread-safe.
 class EventLoop final : public Clock {
  public:
-  // Receives the epoll events of one descriptor. It may be called spuriously.
+  // Receives the epoll events of one descriptor.
   class DescriptorHandler {
    public:
     virtual ~DescriptorHandler() = default;
     virtual void handle_events(int descriptor, std::uint32_t events) = 0;
   };
-  // Sends the output that an iteration produced.
-  class FlushHook {
+  // The per-iteration steps of an I/O layer.
+  class IoHook {
    public:
-    virtual ~FlushHook() = default;
+    virtual ~IoHook() = default;
+    // Before the wait: returns the latest time for its end.
+    [[nodiscard]] virtual Instant get_deadline() const = 0;
+    // Before the work hooks.
+    virtual void run_deferred_work() = 0;
+    // After the work hooks.
     virtual void flush_output() = 0;
   };
 
-  // The loop polls for at most poll_duration before it sleeps, and only while events are frequent.
+  // The loop polls for at most poll_duration before it sleeps; see PollingPolicy.
   explicit EventLoop(Duration poll_duration = Duration::zero());
 
   // Both are cached for one iteration.
@@ -59,26 +68,33 @@ class EventLoop final : public Clock {
                                       DescriptorHandler& handler);
   // Call before closing a watched descriptor.
   void unwatch_descriptor(int descriptor);
-  void add_flush_hook(FlushHook& hook);
-  void remove_flush_hook(FlushHook& hook);
+  void add_io_hook(IoHook& hook);
+  void remove_io_hook(IoHook& hook);
 
  private:
   enum class State : std::uint8_t { Awake, Notified, Sleeping };
 
-  void dispatch_events(Instant deadline);
-  int poll_descriptors(Duration timeout);
+  struct Subscription {
+    DescriptorHandler* handler = nullptr;
+    // Distinguishes the events of a closed descriptor from those of its number's next use.
+    std::uint32_t generation = 0;
+  };
+
+  int wait_for_events(Instant deadline);
+  int collect_events(Duration timeout);
+  void dispatch_events(int event_count);
   void run_tasks();
 
-  const Duration poll_duration_;
+  PollingPolicy polling_policy_;
   FileDescriptor epoll_;
   FileDescriptor wake_event_;
   Instant time_;
   Duration wall_time_{};
   Instant hook_deadline_;
-  Duration average_wait_{};  // Moving average of the time from the start of a wait to an event.
-  std::vector<DescriptorHandler*> handlers_;  // Indexed by descriptor.
+  std::array<epoll_event, 256> events_;
+  std::vector<Subscription> subscriptions_;  // Indexed by descriptor.
   std::vector<std::function<Instant()>> work_hooks_;
-  std::vector<FlushHook*> flush_hooks_;
+  std::vector<IoHook*> io_hooks_;
   std::vector<std::function<void()>> running_tasks_;
 
   std::atomic<State> state_ = State::Notified;

@@ -49,10 +49,11 @@ class TcpStreams {
   ByteBuffer* get_output(ConnectionId connection);
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const;
   [[nodiscard]] Rights get_rights(ConnectionId connection) const;
-  [[nodiscard]] bool is_open(ConnectionId connection) const;
+  // False if the connection is closed, paused or has too much queued output. handle_input should
+  // then return; it gets the unconsumed input again when the connection is readable.
+  [[nodiscard]] bool is_readable(ConnectionId connection) const;
 
-  // While paused, the connection is not read and handle_input is not called. After resuming,
-  // unconsumed input is passed to handle_input again.
+  // While paused, the connection is not read and handle_input is not called.
   void set_input_paused(ConnectionId connection, bool is_paused);
 
   // A small index that is unique among open connections, for arrays of per-connection state.

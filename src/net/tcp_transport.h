@@ -32,7 +32,7 @@ class TcpTransport final : public Transport, private StreamHandler {
 
  private:
   struct Framing {
-    ConnectionId connection = ConnectionId::None;  // None after close_connection.
+    ConnectionId connection = ConnectionId::None;
     TransportHandler* handler = nullptr;
     std::size_t max_payload_bytes = 0;
   };

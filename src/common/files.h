@@ -1,0 +1,23 @@
+#pragma once
+
+// Small files, such as configurations and credentials. These functions block.
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+// Returns "ACTION PATH: " and the description of errno.
+Status make_file_error(std::string_view action, const std::filesystem::path& path);
+
+// Fails if the file is longer than max_bytes.
+Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_bytes);
+
+// Replaces the file atomically with one that has the given permissions and durable contents.
+Status replace_file(const std::filesystem::path& path, std::string_view contents,
+                    unsigned permissions = 0644);
+
+}  // namespace tandemkv

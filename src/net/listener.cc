@@ -1,0 +1,88 @@
+#include "net/listener.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "common/check.h"
+#include "net/socket.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr int max_accepts_per_iteration = 32;
+constexpr std::uint64_t max_reserved_descriptor_count = 2048;
+constexpr Duration retry_delay = std::chrono::milliseconds(100);
+constexpr Duration log_interval = std::chrono::seconds(10);
+
+}  // namespace
+
+Result<FileDescriptor> open_guarded_listener(const std::string& address, const Security& security) {
+  const Result<Endpoint> endpoint = resolve_endpoint(address);
+  if (!endpoint.is_ok()) {
+    return endpoint.get_status();
+  }
+  if (!endpoint->is_loopback() && !security.tls_context && !security.is_network_trusted) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "refusing to listen on {}, which is not a loopback address, without TLS; set "
+                      "credentials_directory in the configuration, or trusted_network = true",
+                      address);
+  }
+  Result<FileDescriptor> socket = open_listener(*endpoint);
+  if (!socket.is_ok()) {
+    return make_error(ErrorCode::IoError, "{}: {}", address, socket.get_status().message);
+  }
+  return socket;
+}
+
+Listener::Listener(EventLoop& loop, FileDescriptor socket,
+                   std::function<void(FileDescriptor)> on_accept)
+    : loop_(loop), socket_(std::move(socket)), on_accept_(std::move(on_accept)) {
+  const std::uint64_t limit = get_descriptor_limit();
+  first_reserved_descriptor_ = limit - std::min(limit / 4, max_reserved_descriptor_count);
+  loop_.add_io_hook(*this);
+}
+
+Listener::~Listener() {
+  loop_.unwatch_descriptor(socket_.get_number());
+  loop_.remove_io_hook(*this);
+}
+
+void Listener::handle_events(int descriptor, std::uint32_t /*events*/) {
+  for (int attempt = 0; attempt < max_accepts_per_iteration; ++attempt) {
+    FileDescriptor accepted(::accept4(descriptor, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!accepted.is_open()) {
+      if (errno != EAGAIN && errno != ECONNABORTED) {
+        // The socket stays readable after EMFILE, so a subscription would make the loop spin.
+        log_refusal(make_socket_error("accept failed", errno).message);
+        loop_.unwatch_descriptor(descriptor);
+        resume_time_ = loop_.get_time() + retry_delay;
+      }
+      return;
+    }
+    // The kernel assigns the lowest free number, so all lower ones are in use.
+    if (static_cast<std::uint64_t>(accepted.get_number()) >= first_reserved_descriptor_) {
+      log_refusal("the process is near its limit on open files (ulimit -n)");
+    } else {
+      on_accept_(std::move(accepted));
+    }
+  }
+}
+
+void Listener::run_deferred_work() {
+  if (loop_.get_time() >= resume_time_) {
+    resume_time_ = loop_.watch_descriptor(socket_.get_number(), EPOLLIN, *this)
+                       ? Instant::max()
+                       : loop_.get_time() + retry_delay;
+  }
+}
+
+void Listener::log_refusal(std::string_view reason) {
+  if (loop_.get_time() >= next_log_time_) {
+    next_log_time_ = loop_.get_time() + log_interval;
+    spdlog::warn("refusing connections: {}", reason);
+  }
+}
+
+}  // namespace tandemkv

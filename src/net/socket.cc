@@ -1,0 +1,145 @@
+#include "net/socket.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+
+#include <cerrno>
+#include <cstring>
+#include <memory>
+#include <system_error>
+
+#include "common/address.h"
+#include "common/check.h"
+#include "common/keys.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr int keepalive_idle_seconds = 30;
+constexpr int keepalive_interval_seconds = 5;
+// Bounds retransmission backoff: after a longer partition, a new connection replaces this one.
+constexpr int unacknowledged_timeout_ms = 10000;
+
+Result<Endpoint> look_up_endpoint(const std::string& address, int flags) {
+  const Result<HostPort> parts = parse_address(address);
+  if (!parts.is_ok()) {
+    return parts.get_status();
+  }
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* first = nullptr;
+  if (const int error =
+          ::getaddrinfo(parts->host.c_str(), std::to_string(parts->port).c_str(), &hints, &first)) {
+    return make_error(ErrorCode::IoError, "cannot resolve {}: {}", quote_bytes(parts->host),
+                      ::gai_strerror(error));
+  }
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(first, ::freeaddrinfo);
+  const addrinfo* choice = first;
+  while (choice != nullptr && choice->ai_family != AF_INET) {
+    choice = choice->ai_next;
+  }
+  choice = choice != nullptr ? choice : first;
+  Endpoint endpoint{.address_bytes = choice->ai_addrlen};
+  std::memcpy(&endpoint.address, choice->ai_addr, choice->ai_addrlen);
+  return endpoint;
+}
+
+Result<FileDescriptor> create_socket(const Endpoint& endpoint) {
+  FileDescriptor socket(
+      ::socket(endpoint.address.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_open()) {
+    return make_socket_error("cannot create a socket", errno);
+  }
+  const auto set_option = [&](int level, int name, int value) {
+    ::setsockopt(socket.get_number(), level, name, &value, sizeof value);
+  };
+  // On outbound sockets too, so that an ephemeral port does not block a restarting listener.
+  set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, keepalive_idle_seconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, keepalive_interval_seconds);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, unacknowledged_timeout_ms);
+  return socket;
+}
+
+const sockaddr* get_socket_address(const Endpoint& endpoint) {
+  return reinterpret_cast<const sockaddr*>(&endpoint.address);
+}
+
+}  // namespace
+
+bool Endpoint::is_loopback() const {
+  if (address.ss_family == AF_INET) {
+    sockaddr_in ipv4{};
+    std::memcpy(&ipv4, &address, sizeof ipv4);
+    return ntohl(ipv4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+  }
+  sockaddr_in6 ipv6{};
+  std::memcpy(&ipv6, &address, sizeof ipv6);
+  return IN6_IS_ADDR_LOOPBACK(&ipv6.sin6_addr);
+}
+
+std::optional<Endpoint> parse_endpoint(const std::string& address) {
+  const Result<Endpoint> endpoint = look_up_endpoint(address, AI_NUMERICHOST);
+  return endpoint.is_ok() ? std::optional(*endpoint) : std::nullopt;
+}
+
+Result<Endpoint> resolve_endpoint(const std::string& address) {
+  return look_up_endpoint(address, 0);
+}
+
+Result<FileDescriptor> open_listener(const Endpoint& endpoint) {
+  Result<FileDescriptor> socket = create_socket(endpoint);
+  if (socket.is_ok() &&
+      (::bind(socket->get_number(), get_socket_address(endpoint), endpoint.address_bytes) != 0 ||
+       ::listen(socket->get_number(), 65535) != 0)) {
+    return make_socket_error("cannot bind", errno);
+  }
+  return socket;
+}
+
+Result<FileDescriptor> start_connecting(const Endpoint& endpoint) {
+  Result<FileDescriptor> socket = create_socket(endpoint);
+  if (socket.is_ok() &&
+      ::connect(socket->get_number(), get_socket_address(endpoint), endpoint.address_bytes) != 0 &&
+      errno != EINPROGRESS) {
+    return make_socket_error("cannot connect", errno);
+  }
+  return socket;
+}
+
+std::uint16_t get_local_port(const FileDescriptor& socket) {
+  sockaddr_in6 address{};  // sockaddr_in has its port at the same offset.
+  socklen_t address_bytes = sizeof address;
+  ::getsockname(socket.get_number(), reinterpret_cast<sockaddr*>(&address), &address_bytes);
+  return ntohs(address.sin6_port);
+}
+
+int take_socket_error(const FileDescriptor& socket) {
+  int error_number = 0;
+  socklen_t size = sizeof error_number;
+  ::getsockopt(socket.get_number(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+  return error_number;
+}
+
+Status make_socket_error(std::string_view action, int error_number) {
+  return make_error(ErrorCode::IoError, "{}: {}", action,
+                    std::generic_category().message(error_number));
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+std::uint64_t get_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,43 @@
+#pragma once
+
+// Non-blocking TCP sockets.
+
+#include <sys/socket.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "net/file_descriptor.h"
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+struct Endpoint {
+  sockaddr_storage address{};
+  socklen_t address_bytes = 0;
+
+  [[nodiscard]] bool is_loopback() const;
+};
+
+// Never blocks. Returns nothing if address needs a name lookup or is malformed.
+std::optional<Endpoint> parse_endpoint(const std::string& address);
+// May block. Returns the first IPv4 address of the host, or else its first address.
+Result<Endpoint> resolve_endpoint(const std::string& address);
+
+// Accepted sockets inherit the options of start_connecting from the listener.
+Result<FileDescriptor> open_listener(const Endpoint& endpoint);
+Result<FileDescriptor> start_connecting(const Endpoint& endpoint);
+std::uint16_t get_local_port(const FileDescriptor& socket);
+// Returns and clears the pending errno value of socket, or 0.
+int take_socket_error(const FileDescriptor& socket);
+
+// Returns IoError with "ACTION: " and the description of error_number.
+Status make_socket_error(std::string_view action, int error_number);
+
+// Raises the soft limit on open descriptors of this process to the hard limit.
+void raise_descriptor_limit();
+std::uint64_t get_descriptor_limit();
+
+}  // namespace tandemkv

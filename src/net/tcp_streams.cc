@@ -1,0 +1,501 @@
+#include "net/tcp_streams.h"
+
+#include <cerrno>
+#include <deque>
+#include <list>
+#include <utility>
+#include <vector>
+
+#include "common/check.h"
+#include "net/buffer_pool.h"
+#include "net/listener.h"
+#include "net/resolver.h"
+#include "net/socket.h"
+#include "net/tls.h"
+
+namespace tandemkv {
+namespace {
+
+// The most that one connection is read in one iteration.
+constexpr std::size_t max_read_bytes = 256 * kibibyte;
+// Longer unconsumed input is extended in its own buffer, not copied into the shared one.
+constexpr std::size_t max_copied_input_bytes = 16 * kibibyte;
+// An inbound connection with more queued output is not read.
+constexpr std::size_t max_output_backlog_bytes = 4 * mebibyte;
+// Covers the name lookup and the TCP and TLS handshakes.
+constexpr Duration setup_timeout = std::chrono::seconds(10);
+
+enum class Phase : std::uint8_t { Connecting, Handshaking, Open, Failed };
+
+struct Connection {
+  ConnectionId id = ConnectionId::None;  // None while the slot is free.
+  Phase phase = Phase::Connecting;
+  bool is_inbound = false;
+  bool is_paused = false;
+  bool is_dirty = false;            // It is in dirty_connections_.
+  bool has_deferred_input = false;  // input is to be delivered again once it is readable.
+  std::uint32_t watched_events = 0;
+  FileDescriptor socket;
+  StreamHandler* handler = nullptr;
+  std::unique_ptr<TlsSession> tls;
+  ByteBuffer output;       // Plaintext that follows wire_output.
+  ByteBuffer wire_output;  // The first sent_bytes of it have been sent.
+  std::size_t sent_bytes = 0;
+  ByteBuffer input;  // Unconsumed plaintext.
+
+  [[nodiscard]] std::size_t get_queued_bytes() const {
+    return output.get_size() + wire_output.get_size() - sent_bytes;
+  }
+  [[nodiscard]] bool is_readable() const {
+    return phase != Phase::Failed && !is_paused &&
+           !(is_inbound && get_queued_bytes() > max_output_backlog_bytes);
+  }
+};
+
+}  // namespace
+
+// Handlers may close or open any connection, so a Connection is looked up again after each call.
+class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop::IoHook {
+ public:
+  Implementation(EventLoop& loop, Security security)
+      : loop_(loop), security_(std::move(security)), resolver_(loop) {
+    loop_.add_io_hook(*this);
+  }
+
+  ~Implementation() override {
+    loop_.remove_io_hook(*this);
+    for (const auto& connection : slots_) {
+      close_socket(*connection);
+    }
+  }
+
+  Result<std::uint16_t> start_listening(const std::string& address, StreamHandler& handler) {
+    Result<FileDescriptor> socket = open_guarded_listener(address, security_);
+    if (!socket.is_ok()) {
+      return socket.get_status();
+    }
+    const std::uint16_t port = get_local_port(*socket);
+    listeners_.emplace_back(loop_, std::move(*socket), [this, &handler](FileDescriptor accepted) {
+      Connection& connection = allocate_connection(handler);
+      connection.is_inbound = true;
+      if (attach_socket(connection, std::move(accepted), EPOLLIN)) {
+        start_session(connection);
+      }
+    });
+    return port;
+  }
+
+  ConnectionId open_connection(const std::string& address, StreamHandler& handler) {
+    const ConnectionId id = allocate_connection(handler).id;
+    if (const std::optional<Endpoint> endpoint = parse_endpoint(address)) {
+      connect_endpoint(id, *endpoint);
+    } else {
+      resolver_.resolve_address(
+          address, [this, id](const Result<Endpoint>& result) { connect_endpoint(id, result); });
+    }
+    return id;
+  }
+
+  void close_connection(ConnectionId id) {
+    if (Connection* connection = find_slot(id)) {
+      send_output(*connection);
+      free_connection(*connection);
+    }
+  }
+
+  // The slot stays allocated until run_deferred_work has called handle_close.
+  void fail_connection(Connection& connection, Status reason) {
+    send_output(connection);
+    if (connection.is_inbound && connection.phase != Phase::Open) {
+      free_connection(connection);
+      return;
+    }
+    close_socket(connection);
+    connection.phase = Phase::Failed;
+    failures_.emplace_back(connection.id, std::move(reason));
+  }
+
+  // Returns null if the connection is closed or has failed.
+  [[nodiscard]] Connection* find_connection(ConnectionId id) const {
+    Connection* connection = find_slot(id);
+    return connection != nullptr && connection->phase != Phase::Failed ? connection : nullptr;
+  }
+
+  ByteBuffer& get_output(Connection& connection) {
+    mark_dirty(connection);
+    buffer_pool_.provide_capacity(connection.output);
+    return connection.output;
+  }
+
+  // Schedules a send and an update of the subscription.
+  void mark_dirty(Connection& connection) {
+    if (!std::exchange(connection.is_dirty, true)) {
+      dirty_connections_.push_back(connection.id);
+    }
+  }
+
+  [[nodiscard]] bool has_tls() const { return security_.tls_context != nullptr; }
+
+ private:
+  [[nodiscard]] Connection* find_slot(ConnectionId id) const {
+    const std::size_t index = get_slot_index(id);
+    return id != ConnectionId::None && index < slots_.size() && slots_[index]->id == id
+               ? slots_[index].get()
+               : nullptr;
+  }
+
+  Connection& allocate_connection(StreamHandler& handler) {
+    if (free_ids_.empty()) {
+      free_ids_.push_back(ConnectionId{slots_.size()});
+      slots_.push_back(std::make_unique<Connection>());
+    }
+    // The upper half of an id counts the uses of its slot.
+    const ConnectionId id{to_integer(free_ids_.back()) + (std::uint64_t{1} << 32)};
+    free_ids_.pop_back();
+    Connection& connection = *slots_[get_slot_index(id)];
+    connection.id = id;
+    connection.handler = &handler;
+    loop_.update_time();  // The caller may be outside an iteration.
+    setup_deadlines_.emplace_back(id, loop_.get_time() + setup_timeout);
+    return connection;
+  }
+
+  void free_connection(Connection& connection) {
+    close_socket(connection);
+    free_ids_.push_back(connection.id);
+    connection = {};
+  }
+
+  void close_socket(Connection& connection) {
+    if (connection.socket.is_open()) {
+      loop_.unwatch_descriptor(connection.socket.get_number());
+      connection.socket = {};
+    }
+  }
+
+  void connect_endpoint(ConnectionId id, const Result<Endpoint>& endpoint) {
+    Connection* connection = find_connection(id);
+    if (connection == nullptr) {
+      return;
+    }
+    Result<FileDescriptor> socket =
+        endpoint.is_ok() ? start_connecting(*endpoint) : endpoint.get_status();
+    if (socket.is_ok()) {
+      attach_socket(*connection, std::move(*socket), EPOLLOUT);
+    } else {
+      fail_connection(*connection, socket.get_status());
+    }
+  }
+
+  // This and watch_events return false if they failed the connection.
+  bool attach_socket(Connection& connection, FileDescriptor socket, std::uint32_t events) {
+    const std::size_t descriptor = socket.get_number();
+    if (descriptor >= connections_by_descriptor_.size()) {
+      connections_by_descriptor_.resize(descriptor + 1);
+    }
+    connections_by_descriptor_[descriptor] = &connection;
+    connection.socket = std::move(socket);
+    return watch_events(connection, events);
+  }
+
+  bool watch_events(Connection& connection, std::uint32_t events) {
+    if (std::exchange(connection.watched_events, events) == events ||
+        loop_.watch_descriptor(connection.socket.get_number(), events, *this)) {
+      return true;
+    }
+    fail_connection(connection, make_socket_error("cannot watch the socket", errno));
+    return false;
+  }
+
+  void start_session(Connection& connection) {
+    if (!has_tls()) {
+      report_open(connection);
+      return;
+    }
+    connection.phase = Phase::Handshaking;
+    connection.tls = std::make_unique<TlsSession>(*security_.tls_context, connection.is_inbound);
+    mark_dirty(connection);
+    if (Status status = connection.tls->decrypt_input({}, shared_input_, connection.wire_output);
+        !status.is_ok()) {
+      fail_connection(connection, std::move(status));
+    }
+  }
+
+  void report_open(Connection& connection) {
+    connection.phase = Phase::Open;
+    mark_dirty(connection);
+    connection.handler->handle_open(connection.id);
+  }
+
+  void handle_events(int descriptor, std::uint32_t events) override {
+    Connection& connection = *connections_by_descriptor_[descriptor];
+    if (connection.phase == Phase::Connecting) {
+      if (const int error_number = take_socket_error(connection.socket)) {
+        fail_connection(connection, make_socket_error("cannot connect", error_number));
+      } else {
+        start_session(connection);
+      }
+    } else if (!connection.is_readable() && (events & (EPOLLERR | EPOLLHUP)) != 0) {
+      fail_connection(connection, make_socket_error("cannot send", ECONNRESET));
+    } else {
+      if ((events & EPOLLOUT) != 0 || !connection.is_readable()) {
+        mark_dirty(connection);
+      }
+      // Deferred input is delivered first, which bounds it to one read.
+      if (events != EPOLLOUT && connection.is_readable() && !connection.has_deferred_input) {
+        receive_input(connection);
+      }
+    }
+  }
+
+  void receive_input(Connection& connection) {
+    ByteBuffer large_input;
+    const bool is_large = connection.input.get_size() > max_copied_input_bytes;
+    ByteBuffer& input = is_large ? large_input : shared_input_;
+    if (is_large) {
+      large_input = std::move(connection.input);
+    } else {
+      shared_input_.clear_contents();
+      shared_input_.append_bytes(connection.input.get_view());
+    }
+
+    const ConnectionId id = connection.id;
+    const Status status = read_socket(connection, input);
+    if (connection.phase == Phase::Handshaking && connection.tls->is_established()) {
+      report_open(connection);
+    }
+    if (find_connection(id) != nullptr) {
+      deliver_input(connection, input);
+    }
+    if (!status.is_ok() && find_connection(id) != nullptr) {
+      fail_connection(connection, status);
+    }
+    buffer_pool_.reclaim_capacity(large_input);
+  }
+
+  // Appends the plaintext of one recv call to input.
+  Status read_socket(Connection& connection, ByteBuffer& input) {
+    char* destination = (connection.tls ? shared_wire_input_ : input).reserve_tail(max_read_bytes);
+    const ssize_t byte_count =
+        ::recv(connection.socket.get_number(), destination, max_read_bytes, 0);
+    if (byte_count == 0) {
+      return {ErrorCode::IoError, "the other side closed the connection"};
+    }
+    if (byte_count < 0) {
+      return errno == EAGAIN ? Status() : make_socket_error("cannot receive", errno);
+    }
+    if (!connection.tls) {
+      input.set_size(input.get_size() + byte_count);
+      return {};
+    }
+    Status status = connection.tls->decrypt_input(
+        {destination, static_cast<std::size_t>(byte_count)}, input, connection.wire_output);
+    if (!connection.wire_output.is_empty()) {
+      mark_dirty(connection);
+    }
+    return status;
+  }
+
+  // Replaces connection.input with the part of input that the handler does not consume.
+  void deliver_input(Connection& connection, ByteBuffer& input) {
+    const ConnectionId id = connection.id;
+    const std::size_t consumed_bytes = !input.is_empty() && connection.is_readable()
+                                           ? connection.handler->handle_input(id, input.get_view())
+                                           : 0;
+    if (find_connection(id) == nullptr) {
+      return;
+    }
+    if (consumed_bytes == input.get_size()) {
+      connection.input = {};
+      return;
+    }
+    if (consumed_bytes == 0 && &input != &shared_input_) {
+      connection.input = std::move(input);
+    } else {
+      connection.input.clear_contents();
+      if (input.get_size() - consumed_bytes > max_copied_input_bytes) {
+        buffer_pool_.provide_capacity(connection.input);
+      }
+      connection.input.append_bytes(input.get_view().substr(consumed_bytes));
+    }
+    if (!connection.is_readable()) {
+      connection.has_deferred_input = true;
+      mark_dirty(connection);
+    }
+  }
+
+  // Sends until the socket buffer is full. An error shuts the socket down, so that it is reported
+  // by a later read, after any input that the other side sent before it closed.
+  void send_output(Connection& connection) {
+    if (connection.phase != Phase::Open && connection.phase != Phase::Handshaking) {
+      return;
+    }
+    const int descriptor = connection.socket.get_number();
+    ByteBuffer& wire_output = connection.wire_output;
+    while (!wire_output.is_empty() || refill_wire_output(connection)) {
+      const std::string_view unsent = wire_output.get_view().substr(connection.sent_bytes);
+      const ssize_t byte_count = ::send(descriptor, unsent.data(), unsent.size(), MSG_NOSIGNAL);
+      if (byte_count < 0 && errno != EAGAIN) {
+        ::shutdown(descriptor, SHUT_RDWR);
+      } else if (std::cmp_less(byte_count, unsent.size())) {
+        connection.sent_bytes += std::max<ssize_t>(byte_count, 0);
+        return;
+      }
+      connection.sent_bytes = 0;
+      buffer_pool_.reclaim_capacity(wire_output);
+    }
+  }
+
+  // Moves output to the empty wire_output. Returns false if there is nothing to send.
+  bool refill_wire_output(Connection& connection) {
+    if (connection.phase != Phase::Open) {
+      return false;
+    }
+    if (!connection.tls) {
+      std::swap(connection.output, connection.wire_output);
+    } else if (!connection.output.is_empty()) {
+      buffer_pool_.provide_capacity(connection.wire_output);
+      if (!connection.tls->encrypt_output(connection.output.get_view(), connection.wire_output)
+               .is_ok()) {
+        ::shutdown(connection.socket.get_number(), SHUT_RDWR);
+      }
+    }
+    buffer_pool_.reclaim_capacity(connection.output);
+    if (connection.wire_output.is_empty()) {
+      buffer_pool_.reclaim_capacity(connection.wire_output);
+    }
+    return !connection.wire_output.is_empty();
+  }
+
+  [[nodiscard]] Instant get_deadline() const override {
+    if (!dirty_connections_.empty() || !resumed_connections_.empty() || !failures_.empty()) {
+      return Instant();
+    }
+    return setup_deadlines_.empty() ? Instant::max() : setup_deadlines_.front().second;
+  }
+
+  void run_deferred_work() override {
+    expire_setups();
+    for (const ConnectionId id : std::exchange(resumed_connections_, {})) {
+      Connection* connection = find_connection(id);
+      if (connection != nullptr && std::exchange(connection->has_deferred_input, false)) {
+        ByteBuffer input = std::move(connection->input);
+        deliver_input(*connection, input);
+      }
+    }
+    for (const auto& [id, reason] : std::exchange(failures_, {})) {
+      if (Connection* connection = find_slot(id)) {
+        connection->handler->handle_close(id, reason);
+        close_connection(id);
+      }
+    }
+  }
+
+  void expire_setups() {
+    for (; !setup_deadlines_.empty(); setup_deadlines_.pop_front()) {
+      const auto [id, deadline] = setup_deadlines_.front();
+      if (Connection* connection = find_connection(id);
+          connection != nullptr && connection->phase != Phase::Open) {
+        if (loop_.get_time() < deadline) {
+          return;
+        }
+        fail_connection(*connection, make_socket_error("cannot connect", ETIMEDOUT));
+      }
+    }
+  }
+
+  void flush_output() override {
+    for (const ConnectionId id : dirty_connections_) {
+      Connection* connection = find_connection(id);
+      if (connection == nullptr) {
+        continue;
+      }
+      connection->is_dirty = false;
+      if (connection->phase == Phase::Connecting) {
+        continue;
+      }
+      send_output(*connection);
+      const bool is_readable = connection->is_readable();
+      if (is_readable && connection->has_deferred_input) {
+        resumed_connections_.push_back(id);
+      }
+      watch_events(*connection,
+                   (is_readable ? std::uint32_t{EPOLLIN} : 0) |
+                       (connection->wire_output.is_empty() ? 0 : std::uint32_t{EPOLLOUT}));
+    }
+    dirty_connections_.clear();
+  }
+
+  EventLoop& loop_;
+  const Security security_;
+  Resolver resolver_;
+  std::list<Listener> listeners_;
+  BufferPool buffer_pool_;
+  ByteBuffer shared_input_;       // The plaintext of the connection that is being read.
+  ByteBuffer shared_wire_input_;  // Its TLS records.
+  std::vector<std::unique_ptr<Connection>> slots_;
+  std::vector<ConnectionId> free_ids_;  // The last id of each free slot.
+  std::vector<Connection*> connections_by_descriptor_;
+  std::vector<ConnectionId> dirty_connections_;
+  std::vector<ConnectionId> resumed_connections_;
+  std::vector<std::pair<ConnectionId, Status>> failures_;
+  std::deque<std::pair<ConnectionId, Instant>> setup_deadlines_;  // In ascending order.
+};
+
+TcpStreams::TcpStreams(EventLoop& loop, Security security)
+    : implementation_(std::make_unique<Implementation>(loop, std::move(security))) {}
+
+TcpStreams::~TcpStreams() = default;
+
+Result<std::uint16_t> TcpStreams::start_listening(const std::string& address,
+                                                  StreamHandler& handler) {
+  return implementation_->start_listening(address, handler);
+}
+
+ConnectionId TcpStreams::open_connection(const std::string& address, StreamHandler& handler) {
+  return implementation_->open_connection(address, handler);
+}
+
+void TcpStreams::close_connection(ConnectionId connection) {
+  implementation_->close_connection(connection);
+}
+
+void TcpStreams::fail_connection(ConnectionId connection, Status reason) {
+  if (Connection* state = implementation_->find_connection(connection)) {
+    implementation_->fail_connection(*state, std::move(reason));
+  }
+}
+
+ByteBuffer* TcpStreams::get_output(ConnectionId connection) {
+  Connection* state = implementation_->find_connection(connection);
+  return state != nullptr ? &implementation_->get_output(*state) : nullptr;
+}
+
+std::size_t TcpStreams::get_queued_bytes(ConnectionId connection) const {
+  const Connection* state = implementation_->find_connection(connection);
+  return state != nullptr ? state->get_queued_bytes() : 0;
+}
+
+Rights TcpStreams::get_rights(ConnectionId connection) const {
+  if (!implementation_->has_tls()) {
+    return {};
+  }
+  const Connection* state = implementation_->find_connection(connection);
+  return state != nullptr && state->tls ? state->tls->get_rights() : Rights{false, false, false};
+}
+
+bool TcpStreams::is_readable(ConnectionId connection) const {
+  const Connection* state = implementation_->find_connection(connection);
+  return state != nullptr && state->is_readable();
+}
+
+void TcpStreams::set_input_paused(ConnectionId connection, bool is_paused) {
+  Connection* state = implementation_->find_connection(connection);
+  if (state == nullptr || std::exchange(state->is_paused, is_paused) == is_paused || is_paused) {
+    return;  // A paused connection is unsubscribed only when input arrives, which saves two calls.
+  }
+  state->has_deferred_input = !state->input.is_empty();
+  implementation_->mark_dirty(*state);
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,88 @@
+#include "net/tcp_transport.h"
+
+#include <utility>
+
+#include "common/check.h"
+
+namespace tandemkv {
+
+TcpTransport::TcpTransport(EventLoop& loop, Security security)
+    : streams_(loop, std::move(security)) {}
+
+Result<std::uint16_t> TcpTransport::start_listening(const std::string& address,
+                                                    TransportHandler& handler) {
+  inbound_handler_ = &handler;
+  return streams_.start_listening(address, *this);
+}
+
+ConnectionId TcpTransport::open_connection(const std::string& address, TransportHandler& handler) {
+  const ConnectionId connection = streams_.open_connection(address, *this);
+  get_framing(connection) = {connection, &handler, max_node_frame_bytes};
+  return connection;
+}
+
+void TcpTransport::close_connection(ConnectionId connection) {
+  streams_.close_connection(connection);
+}
+
+ByteBuffer* TcpTransport::get_output(ConnectionId connection) {
+  return streams_.get_output(connection);
+}
+
+std::size_t TcpTransport::get_queued_bytes(ConnectionId connection) const {
+  return streams_.get_queued_bytes(connection);
+}
+
+Rights TcpTransport::get_rights(ConnectionId connection) const {
+  return streams_.get_rights(connection);
+}
+
+void TcpTransport::set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) {
+  if (Framing& framing = get_framing(connection); framing.connection == connection) {
+    framing.max_payload_bytes = max_payload_bytes;
+  }
+}
+
+void TcpTransport::handle_open(ConnectionId connection) {
+  Framing& framing = get_framing(connection);
+  if (framing.connection != connection) {
+    framing = {connection, inbound_handler_, max_hello_frame_bytes};
+  }
+  framing.handler->handle_open(connection);
+}
+
+std::size_t TcpTransport::handle_input(ConnectionId connection, std::string_view input) {
+  std::string_view rest = input;
+  do {
+    // The handler may change the limit or reallocate framings_.
+    const Framing& framing = framings_[TcpStreams::get_slot_index(connection)];
+    if (const std::size_t size = get_payload_size(rest).value_or(0);
+        size > framing.max_payload_bytes) [[unlikely]] {
+      streams_.fail_connection(
+          connection, make_error(ErrorCode::InvalidArgument,
+                                 "payload_bytes={} of a frame exceeds max_payload_bytes={}", size,
+                                 framing.max_payload_bytes));
+      break;
+    }
+    const std::optional<std::string_view> payload = take_frame(rest);
+    if (!payload) {
+      break;
+    }
+    framing.handler->handle_frame(connection, *payload);
+  } while (!rest.empty() && streams_.is_readable(connection));
+  return input.size() - rest.size();
+}
+
+void TcpTransport::handle_close(ConnectionId connection, const Status& reason) {
+  get_framing(connection).handler->handle_close(connection, reason);
+}
+
+TcpTransport::Framing& TcpTransport::get_framing(ConnectionId connection) {
+  const std::size_t index = TcpStreams::get_slot_index(connection);
+  if (index >= framings_.size()) {
+    framings_.resize(index + 1);
+  }
+  return framings_[index];
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,119 @@
+#include "net/tls.h"
+
+#include <array>
+
+namespace tandemkv {
+namespace {
+
+// The organizational unit of the subject is the role. An unknown role has no rights.
+Rights get_certificate_rights(const X509* certificate) {
+  std::array<char, 32> unit{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_organizationalUnitName,
+                            unit.data(), unit.size());
+  const auto has_role = [&](Role role) { return get_role_name(role) == unit.data(); };
+  Rights rights;
+  rights.is_peer = has_role(Role::Peer);
+  rights.is_operator = rights.is_peer || has_role(Role::Operator);
+  rights.is_client = rights.is_operator || has_role(Role::Client) || has_role(Role::Gateway);
+  return rights;
+}
+
+}  // namespace
+
+// A BIO over wire_input_ and wire_output_. It saves the copy through a memory BIO in each
+// direction.
+const BIO_METHOD* TlsSession::get_buffer_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* result = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "tandemkv");
+    BIO_meth_set_write(result, [](BIO* bio, const char* data, int byte_count) {
+      static_cast<TlsSession*>(BIO_get_data(bio))
+          ->wire_output_->append_bytes({data, static_cast<std::size_t>(byte_count)});
+      return byte_count;
+    });
+    BIO_meth_set_read(result, [](BIO* bio, char* data, int max_bytes) {
+      std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->wire_input_;
+      BIO_clear_retry_flags(bio);
+      if (input.empty()) {
+        BIO_set_retry_read(bio);
+        return -1;
+      }
+      const std::size_t byte_count = input.copy(data, max_bytes);
+      input.remove_prefix(byte_count);
+      return static_cast<int>(byte_count);
+    });
+    BIO_meth_set_ctrl(result, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return result;
+  }();
+  return method;
+}
+
+TlsSession::TlsSession(const TlsContext& context, bool is_inbound)
+    : handle_(SSL_new(context.handle.get())) {
+  BIO* bio = BIO_new(get_buffer_method());
+  CHECK_INVARIANT(handle_ && bio != nullptr, "cannot allocate a TLS session");
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(handle_.get(), bio, bio);
+  (is_inbound ? SSL_set_accept_state : SSL_set_connect_state)(handle_.get());
+}
+
+Status TlsSession::continue_handshake() {
+  ERR_clear_error();
+  if (const int result = SSL_do_handshake(handle_.get()); result != 1) {
+    return SSL_get_error(handle_.get(), result) == SSL_ERROR_WANT_READ
+               ? Status()
+               : take_openssl_error(ErrorCode::Unauthorized, "TLS handshake failed");
+  }
+  const Rights rights = get_certificate_rights(SSL_get0_peer_certificate(handle_.get()));
+  if (SSL_is_server(handle_.get()) == 0 && !rights.is_peer) {
+    return {ErrorCode::Unauthorized, "the server does not hold a peer certificate"};
+  }
+  if (!rights.is_client) {
+    return {ErrorCode::Unauthorized, "the certificate names no known role"};
+  }
+  rights_ = rights;
+  is_established_ = true;
+  return {};
+}
+
+Status TlsSession::decrypt_input(std::string_view wire_input, ByteBuffer& plaintext,
+                                 ByteBuffer& wire_output) {
+  wire_input_ = wire_input;
+  wire_output_ = &wire_output;
+  if (!is_established_) {
+    if (Status status = continue_handshake(); !is_established_) {
+      return status;
+    }
+  }
+  // Each read returns one whole record, so no plaintext stays in the session.
+  while (!wire_input_.empty()) {
+    const int byte_count = SSL_read(handle_.get(), plaintext.reserve_tail(SSL3_RT_MAX_PLAIN_LENGTH),
+                                    SSL3_RT_MAX_PLAIN_LENGTH);
+    if (byte_count > 0) {
+      plaintext.set_size(plaintext.get_size() + byte_count);
+    } else if (SSL_want_read(handle_.get()) == 0) {
+      // In TLS 1.3 the server rejects a client certificate after the client's handshake is done.
+      const int alert = ERR_GET_REASON(ERR_peek_error()) - SSL_AD_REASON_OFFSET;
+      const bool is_rejection =
+          (alert >= SSL_AD_BAD_CERTIFICATE && alert <= SSL_AD_CERTIFICATE_UNKNOWN) ||
+          alert == SSL_AD_UNKNOWN_CA || alert == SSL_AD_DECRYPT_ERROR;
+      return take_openssl_error(is_rejection ? ErrorCode::Unauthorized : ErrorCode::IoError,
+                                "the TLS session ended");
+    }
+  }
+  return {};
+}
+
+Status TlsSession::encrypt_output(std::string_view plaintext, ByteBuffer& wire_output) {
+  wire_output_ = &wire_output;
+  wire_output.reserve_tail(plaintext.size() + plaintext.size() / 512 + 64);  // With record headers.
+  std::size_t byte_count = 0;
+  if (SSL_write_ex(handle_.get(), plaintext.data(), plaintext.size(), &byte_count) != 1) {
+    return take_openssl_error(ErrorCode::IoError, "cannot encrypt");
+  }
+  return {};
+}
+
+}  // namespace tandemkv
