@@ -5,6 +5,7 @@
 #include <netinet/tcp.h>
 #include <sys/resource.h>
 
+#include <array>
 #include <cerrno>
 #include <cstring>
 #include <memory>
@@ -115,6 +116,17 @@ std::uint16_t get_local_port(const FileDescriptor& socket) {
   socklen_t address_bytes = sizeof address;
   ::getsockname(socket.get_number(), reinterpret_cast<sockaddr*>(&address), &address_bytes);
   return ntohs(address.sin6_port);
+}
+
+std::string get_remote_host(const FileDescriptor& socket) {
+  Endpoint endpoint{.address_bytes = sizeof endpoint.address};
+  std::array<char, NI_MAXHOST> host{};
+  if (::getpeername(socket.get_number(), reinterpret_cast<sockaddr*>(&endpoint.address),
+                    &endpoint.address_bytes) == 0) {
+    ::getnameinfo(get_socket_address(endpoint), endpoint.address_bytes, host.data(), host.size(),
+                  nullptr, 0, NI_NUMERICHOST);
+  }
+  return host.data();
 }
 
 int take_socket_error(const FileDescriptor& socket) {

@@ -30,6 +30,8 @@ Result<Endpoint> resolve_endpoint(const std::string& address);
 Result<FileDescriptor> open_listener(const Endpoint& endpoint);
 Result<FileDescriptor> start_connecting(const Endpoint& endpoint);
 std::uint16_t get_local_port(const FileDescriptor& socket);
+// Returns an empty string if socket is not connected.
+std::string get_remote_host(const FileDescriptor& socket);
 // Returns and clears the pending errno value of socket, or 0.
 int take_socket_error(const FileDescriptor& socket);
 

@@ -36,7 +36,7 @@ struct Connection {
   bool has_deferred_input = false;  // input is to be delivered again once it is readable.
   std::uint32_t watched_events = 0;
   FileDescriptor socket;
-  StreamHandler* handler = nullptr;
+  StreamHandler* handler = nullptr;  // Null after close_after_flush.
   std::unique_ptr<TlsSession> tls;
   ByteBuffer output;       // Plaintext that follows wire_output.
   ByteBuffer wire_output;  // The first sent_bytes of it have been sent.
@@ -103,10 +103,25 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     }
   }
 
+  void close_after_flush(ConnectionId id) {
+    if (Connection* connection = find_connection(id);
+        connection != nullptr && connection->phase == Phase::Open) {
+      connection->handler = nullptr;
+      connection->is_paused = true;
+      mark_dirty(*connection);
+    } else if (connection = find_slot(id);
+               connection != nullptr && connection->handler != nullptr) {
+      close_connection(id);
+    }
+  }
+
+  void stop_listening() { listeners_.clear(); }
+
   // The slot stays allocated until run_deferred_work has called handle_close.
   void fail_connection(Connection& connection, Status reason) {
     send_output(connection);
-    if (connection.is_inbound && connection.phase != Phase::Open) {
+    if (connection.handler == nullptr ||
+        (connection.is_inbound && connection.phase != Phase::Open)) {
       free_connection(connection);
       return;
     }
@@ -118,7 +133,10 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   // Returns null if the connection is closed or has failed.
   [[nodiscard]] Connection* find_connection(ConnectionId id) const {
     Connection* connection = find_slot(id);
-    return connection != nullptr && connection->phase != Phase::Failed ? connection : nullptr;
+    return connection != nullptr && connection->phase != Phase::Failed &&
+                   connection->handler != nullptr
+               ? connection
+               : nullptr;
   }
 
   ByteBuffer& get_output(Connection& connection) {
@@ -406,8 +424,8 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
 
   void flush_output() override {
     for (const ConnectionId id : dirty_connections_) {
-      Connection* connection = find_connection(id);
-      if (connection == nullptr) {
+      Connection* connection = find_slot(id);
+      if (connection == nullptr || connection->phase == Phase::Failed) {
         continue;
       }
       connection->is_dirty = false;
@@ -415,6 +433,10 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
         continue;
       }
       send_output(*connection);
+      if (connection->handler == nullptr && connection->wire_output.is_empty()) {
+        free_connection(*connection);
+        continue;
+      }
       const bool is_readable = connection->is_readable();
       if (is_readable && connection->has_deferred_input) {
         resumed_connections_.push_back(id);
@@ -452,12 +474,18 @@ Result<std::uint16_t> TcpStreams::start_listening(const std::string& address,
   return implementation_->start_listening(address, handler);
 }
 
+void TcpStreams::stop_listening() { implementation_->stop_listening(); }
+
 ConnectionId TcpStreams::open_connection(const std::string& address, StreamHandler& handler) {
   return implementation_->open_connection(address, handler);
 }
 
 void TcpStreams::close_connection(ConnectionId connection) {
   implementation_->close_connection(connection);
+}
+
+void TcpStreams::close_after_flush(ConnectionId connection) {
+  implementation_->close_after_flush(connection);
 }
 
 void TcpStreams::fail_connection(ConnectionId connection, Status reason) {
@@ -482,6 +510,11 @@ Rights TcpStreams::get_rights(ConnectionId connection) const {
   }
   const Connection* state = implementation_->find_connection(connection);
   return state != nullptr && state->tls ? state->tls->get_rights() : Rights{false, false, false};
+}
+
+std::string TcpStreams::get_remote_host(ConnectionId connection) const {
+  const Connection* state = implementation_->find_connection(connection);
+  return state != nullptr ? tandemkv::get_remote_host(state->socket) : std::string();
 }
 
 bool TcpStreams::is_readable(ConnectionId connection) const {

@@ -41,14 +41,20 @@ class TcpStreams {
   // Returns the bound port, which the kernel chooses if address has port 0. Refuses an address
   // beyond loopback unless security has TLS or a trusted network. Blocks to resolve a host name.
   Result<std::uint16_t> start_listening(const std::string& address, StreamHandler& handler);
+  // Not callable from a handler.
+  void stop_listening();
 
   ConnectionId open_connection(const std::string& address, StreamHandler& handler);
   void close_connection(ConnectionId connection);
+  // Like close_connection, but keeps the socket until the kernel has taken all queued output.
+  void close_after_flush(ConnectionId connection);
   // Closes the connection and delivers reason to handle_close later.
   void fail_connection(ConnectionId connection, Status reason);
   ByteBuffer* get_output(ConnectionId connection);
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const;
   [[nodiscard]] Rights get_rights(ConnectionId connection) const;
+  // Returns the numeric host of the other side, or an empty string if the connection is closed.
+  [[nodiscard]] std::string get_remote_host(ConnectionId connection) const;
   // False if the connection is closed, paused or has too much queued output. handle_input should
   // then return; it gets the unconsumed input again when the connection is readable.
   [[nodiscard]] bool is_readable(ConnectionId connection) const;

@@ -93,7 +93,7 @@ Status TlsSession::decrypt_input(std::string_view wire_input, ByteBuffer& plaint
                                     SSL3_RT_MAX_PLAIN_LENGTH);
     if (byte_count > 0) {
       plaintext.set_size(plaintext.get_size() + byte_count);
-    } else if (SSL_want_read(handle_.get()) == 0) {
+    } else if (SSL_want_read(handle_.get()) == 0 || !wire_input_.empty()) {
       // In TLS 1.3 the server rejects a client certificate after the client's handshake is done.
       const int alert = ERR_GET_REASON(ERR_peek_error()) - SSL_AD_REASON_OFFSET;
       const bool is_rejection =
