@@ -20,9 +20,10 @@ namespace tandemkv {
 class ClientCore {
  public:
   // placement is the first guess of each shard's replicas, the metadata shard last.
-  ClientCore(const ClusterConfig& config, std::vector<std::vector<NodeId>> placement,
+  ClientCore(const ClusterConfig& config, const std::vector<std::vector<NodeId>>& placement,
              ClientOptions options, const Clock& clock, Transport& transport,
              std::uint64_t random_seed);
+  // Closes its connections, so transport must still exist. Runs no callback.
   ~ClientCore();
 
   // The caller chooses session ids, which it never reuses, and request numbers.
@@ -41,13 +42,17 @@ class ClientCore {
 
   // Sends a Cancel, decision, ConfirmRelease or DiscardResults to the leader of request.shard, with
   // retries. Fills in tag, term, epoch and timeout_ms. callback, which may be empty, gets the final
-  // reply, or one of kind TimedOut.
+  // reply, or one of kind TimedOut. DiscardResults has no reply.
   void send_control_request(ClientRequest request, Duration timeout,
                             std::function<void(const ClientReply&)> callback);
   void set_node_address(NodeId node, const std::string& address);
 
-  // Call after each batch of events and submissions. Returns the latest time for the next call.
+  // Call after each batch of events and submissions. Returns the latest time for the next call:
+  // the current time if work remains, and Instant::max() if the client is idle.
   Instant run_pending_work();
+  // Answers every request, and all later ones, with Unavailable or Indeterminate. Must not be
+  // called from a callback.
+  void fail_unanswered_requests();
 
  private:
   class Implementation;

@@ -1,0 +1,1 @@
+tandemkv_add_library(client DETERMINISTIC DEPENDS tandemkv_wire)

@@ -1,0 +1,143 @@
+#include "client/client_core.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "client/session_scheduler.h"
+#include "common/check.h"
+
+namespace tandemkv {
+
+// Owns the parts of the client, and passes events from each layer to the one above it.
+class ClientCore::Implementation final : private LinkListener, private RouteListener {
+ public:
+  Implementation(const ClusterConfig& config, const std::vector<std::vector<NodeId>>& placement,
+                 ClientOptions options, const Clock& clock, Transport& transport,
+                 std::uint64_t random_seed)
+      : context{config.name,
+                config.shard_count,
+                config.replica_count,
+                config.settings.client_expiry,
+                std::move(options),
+                clock,
+                std::mt19937_64(random_seed)},
+        links(context, transport, *this),
+        router(context, links, *this, placement),
+        ids(context, router),
+        caller(context, links, router, ids),
+        scheduler(context, router, caller, ids) {
+    for (const NodeConfig& node : config.nodes) {
+      links.add_node(node.id, node.address);
+    }
+  }
+
+  ClientContext context;
+  NodeLinks links;
+  ShardRouter router;
+  RequestIds ids;
+  ShardCaller caller;
+  SessionScheduler scheduler;
+
+ private:
+  bool decode_message(std::string_view payload, auto& message) const {
+    return get_frame_type<MessageType>(payload) == message.type && decode_frame(payload, message) &&
+           to_integer(message.shard) <= context.shard_count;
+  }
+
+  bool handle_message(NodeLink& link, std::string_view payload) override {
+    if (ClientReply reply; decode_message(payload, reply)) {
+      context.epoch = std::max(context.epoch, reply.epoch);
+      caller.handle_reply(link, reply);
+      scheduler.get_write_tracker().confirm_writes(reply.shard, {reply.term, reply.commit_index});
+      router.observe_reply(link, reply);
+    } else if (CommitNotice notice; decode_message(payload, notice)) {
+      scheduler.get_write_tracker().confirm_writes(notice.shard, notice.commit);
+    } else if (ShardInfo info; decode_message(payload, info)) {
+      router.handle_shard_info(link, info);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void handle_link_ready(NodeLink& link) override { router.handle_link_ready(link); }
+  void handle_link_failure(NodeLink& link) override { router.handle_link_failure(link); }
+
+  void handle_leader_loss(ShardId shard) override {
+    caller.hold_sent_calls(shard);
+    scheduler.get_write_tracker().handle_leader_loss(shard);
+  }
+  void handle_leader_ready(ShardId shard) override { caller.send_held_calls(shard); }
+  void handle_shard_refusal(ShardId shard, const Status& reason) override {
+    caller.fail_held_calls(shard, reason);
+  }
+};
+
+ClientCore::ClientCore(const ClusterConfig& config,
+                       const std::vector<std::vector<NodeId>>& placement, ClientOptions options,
+                       const Clock& clock, Transport& transport, std::uint64_t random_seed)
+    : implementation_(std::make_unique<Implementation>(config, placement, std::move(options), clock,
+                                                       transport, random_seed)) {}
+
+ClientCore::~ClientCore() = default;
+
+void ClientCore::open_session(SessionId /*session*/) {}
+
+void ClientCore::close_session(SessionId session) {
+  implementation_->scheduler.close_session(session);
+}
+
+void ClientCore::submit_request(SessionId session, RequestNumber number, Request request,
+                                ReplyCallback callback) {
+  implementation_->scheduler.submit_request(session, number, std::move(request), std::nullopt,
+                                            std::move(callback));
+}
+
+void ClientCore::submit_metadata_request(SessionId session, RequestNumber number, Request request,
+                                         ReplyCallback callback) {
+  implementation_->scheduler.submit_request(session, number, std::move(request),
+                                            ShardId{implementation_->context.shard_count},
+                                            std::move(callback));
+}
+
+void ClientCore::submit_flush(SessionId session, RequestNumber number, ReplyCallback callback) {
+  implementation_->scheduler.submit_flush(session, number, std::move(callback));
+}
+
+Epoch ClientCore::get_epoch() const { return implementation_->context.epoch; }
+
+void ClientCore::raise_epoch(Epoch epoch) {
+  implementation_->context.epoch = std::max(get_epoch(), epoch);
+}
+
+void ClientCore::send_control_request(ClientRequest request, Duration timeout,
+                                      std::function<void(const ClientReply&)> callback) {
+  const ClientContext& context = implementation_->context;
+  CHECK_INVARIANT(to_integer(request.shard) <= context.shard_count,
+                  "shard={} exceeds shard_count={}", request.shard, context.shard_count);
+  implementation_->caller.start_call(std::move(request), context.get_time() + timeout,
+                                     [callback = std::move(callback)](const CallResult& result) {
+                                       if (callback) {
+                                         callback(result.reply);
+                                       }
+                                     });
+}
+
+void ClientCore::set_node_address(NodeId node, const std::string& address) {
+  implementation_->links.add_node(node, address);
+}
+
+Instant ClientCore::run_pending_work() {
+  return implementation_->context.timers.run_due_timers(implementation_->context.get_time());
+}
+
+void ClientCore::fail_unanswered_requests() {
+  implementation_->context.is_closed = true;
+  implementation_->scheduler.wake_waiting_tasks();
+  implementation_->caller.expire_calls();
+  while (implementation_->scheduler.has_unanswered_request()) {
+    run_pending_work();
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,154 @@
+#include "client/node_links.h"
+
+#include "common/check.h"
+#include "common/instrumentation.h"
+
+namespace tandemkv {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration initial_reconnect_delay = milliseconds(10);
+constexpr Duration max_reconnect_delay = milliseconds(500);
+constexpr Duration initial_silence_timeout = milliseconds(2000);
+// The timeout doubles whenever it closes a ready connection, since on a slow network one large
+// frame can be the cause. It returns to the initial value after this long without a failure.
+constexpr Duration max_silence_timeout = milliseconds(64000);
+constexpr std::size_t max_responsive_queued_bytes = std::size_t{4} << 20;
+
+}  // namespace
+
+NodeLinks::~NodeLinks() {
+  for (const auto& link : links_) {
+    if (link->connection != ConnectionId::None) {
+      transport_.close_connection(link->connection);
+    }
+  }
+}
+
+NodeLink& NodeLinks::add_node(NodeId node, const std::string& address) {
+  NodeLink*& link = links_by_node_[node];
+  if (link == nullptr) {
+    link = links_.emplace_back(std::make_unique<NodeLink>()).get();
+    link->node = node;
+    link->silence_timeout = initial_silence_timeout;
+    link->silence_timer.callback = [this, added_link = link] { check_silence(*added_link); };
+  }
+  if (!address.empty()) {
+    link->address = address;
+  }
+  return *link;
+}
+
+NodeLink& NodeLinks::pick_random_link() { return *links_[context_.random() % links_.size()]; }
+
+bool NodeLinks::connect_link(NodeLink& link, ShardId shard) {
+  return link.connection != ConnectionId::None || send_lookup(link, shard);
+}
+
+bool NodeLinks::connect_responsive_link(NodeLink& link, ShardId shard) {
+  return connect_link(link, shard) && link.failure_count == 0 &&
+         transport_.get_queued_bytes(link.connection) < max_responsive_queued_bytes;
+}
+
+bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
+  if (link.connection == ConnectionId::None) {
+    if (link.address.empty() || context_.get_time() < link.reconnect_time) {
+      return false;
+    }
+    link.connection = transport_.open_connection(link.address, *this);
+    links_by_connection_[link.connection] = &link;
+    transport_.send_message(link.connection, Hello{.cluster_name = context_.cluster_name,
+                                                   .shard_count = context_.shard_count,
+                                                   .target = link.node});
+  }
+  transport_.send_message(link.connection, ShardLookup{shard});
+  expect_answer(link);
+  return true;
+}
+
+void NodeLinks::send_request(NodeLink& link, const ClientRequest& request) {
+  transport_.send_message(link.connection, request);
+  if (request.kind != RequestKind::DiscardResults) {
+    expect_answer(link);
+  }
+}
+
+void NodeLinks::expect_answer(NodeLink& link) {
+  if (link.unanswered_time == Instant::max()) {
+    link.unanswered_time = context_.get_time();
+  }
+  if (!link.silence_timer.is_linked()) {
+    context_.timers.schedule_at(link.silence_timer, link.unanswered_time + initial_silence_timeout);
+  }
+}
+
+void NodeLinks::check_silence(NodeLink& link) {
+  if (link.unanswered_time == Instant::max()) {
+    return;
+  }
+  const Instant now = context_.get_time();
+  if (now > link.reconnect_time + 2 * max_silence_timeout) {
+    link.silence_timeout = initial_silence_timeout;
+  }
+  const Duration timeout = link.is_ready ? link.silence_timeout : initial_silence_timeout;
+  if (now < link.unanswered_time + timeout) {
+    context_.timers.schedule_at(link.silence_timer, link.unanswered_time + timeout);
+    return;
+  }
+  COVER_BRANCH("client_closes_silent_connection");
+  if (link.is_ready) {
+    link.silence_timeout = std::min(2 * timeout, max_silence_timeout);
+  }
+  close_link(link,
+             make_error(ErrorCode::Unavailable, "no answer for {} ms", timeout.count() / 1000),
+             false);
+}
+
+void NodeLinks::handle_frame(ConnectionId connection, std::string_view payload) {
+  NodeLink& link = *links_by_connection_.at(connection);
+  link.unanswered_time = Instant::max();
+  if (Refusal refusal; get_frame_type<MessageType>(payload) == MessageType::Refusal &&
+                       decode_frame(payload, refusal)) {
+    const bool is_unauthorized = refusal.code == ErrorCode::Unauthorized;
+    close_link(link,
+               {is_unauthorized ? ErrorCode::Unauthorized : ErrorCode::InvalidArgument,
+                std::string(refusal.message)},
+               true);
+  } else if (!listener_.handle_message(link, payload)) {
+    close_link(link, {ErrorCode::Unavailable, "received a malformed frame"}, false);
+  } else if (!link.is_ready) {
+    link.is_ready = true;
+    link.is_refused = false;
+    link.failure_count = 0;
+    link.last_error = {};
+    listener_.handle_link_ready(link);
+  }
+}
+
+void NodeLinks::handle_close(ConnectionId connection, const Status& reason) {
+  record_failure(*links_by_connection_.at(connection), reason,
+                 reason.code == ErrorCode::Unauthorized);
+}
+
+void NodeLinks::close_link(NodeLink& link, const Status& reason, bool is_refused) {
+  transport_.close_connection(link.connection);
+  record_failure(link, reason, is_refused);
+}
+
+void NodeLinks::record_failure(NodeLink& link, const Status& reason, bool is_refused) {
+  links_by_connection_.erase(link.connection);
+  link.connection = ConnectionId::None;
+  link.is_ready = false;
+  link.is_refused = is_refused;
+  link.last_error =
+      make_error(reason.code, "node {} at {}: {}", link.node, link.address, reason.message);
+  link.unanswered_time = Instant::max();
+  link.silence_timer.unlink();
+  link.reconnect_time =
+      context_.get_time() +
+      context_.draw_backoff(initial_reconnect_delay, link.failure_count++, max_reconnect_delay);
+  listener_.handle_link_failure(link);
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/client_context.h"
+#include "net/transport.h"
+#include "wire/messages.h"
+
+namespace tandemkv {
+
+// The client's connection to one node, and the history of its failures.
+struct NodeLink {
+  NodeId node = NodeId::None;
+  std::string address;
+  ConnectionId connection = ConnectionId::None;
+  // The node has answered on this connection, so it runs and has accepted the Hello.
+  bool is_ready = false;
+  bool is_refused = false;          // last_error is a Refusal or an authentication failure.
+  std::uint32_t failure_count = 0;  // Connections that ended since the node last answered.
+  Status last_error;
+  Instant reconnect_time;
+  // When the first message after the node's last frame was sent, or Instant::max().
+  Instant unanswered_time = Instant::max();
+  Duration silence_timeout{};
+  QueuedTimer silence_timer;
+};
+
+class LinkListener {
+ public:
+  virtual ~LinkListener() = default;
+  // Returns false if payload is malformed, which closes the connection.
+  virtual bool handle_message(NodeLink& link, std::string_view payload) = 0;
+  // Follows handle_message for the first frame of a connection.
+  virtual void handle_link_ready(NodeLink& link) = 0;
+  virtual void handle_link_failure(NodeLink& link) = 0;
+};
+
+// Opens connections on demand, with backoff, and closes those that stay silent.
+class NodeLinks final : private TransportHandler {
+ public:
+  NodeLinks(ClientContext& context, Transport& transport, LinkListener& listener)
+      : context_(context), transport_(transport), listener_(listener) {}
+  ~NodeLinks() override;
+
+  // The reference stays valid. An empty address leaves the known one unchanged.
+  NodeLink& add_node(NodeId node, const std::string& address);
+  // Precondition: a node was added.
+  NodeLink& pick_random_link();
+
+  // Returns whether link has a connection, after opening one unless its backoff forbids that.
+  // A new connection begins with a ShardLookup for shard, whose answer makes it ready.
+  bool connect_link(NodeLink& link, ShardId shard);
+  // Like connect_link, but false while the node is not known to keep up with its input.
+  bool connect_responsive_link(NodeLink& link, ShardId shard);
+  // Returns false if the link has no connection and may not open one yet.
+  bool send_lookup(NodeLink& link, ShardId shard);
+  // Precondition: link has a connection.
+  void send_request(NodeLink& link, const ClientRequest& request);
+
+ private:
+  void handle_open(ConnectionId /*connection*/) override {}
+  void handle_frame(ConnectionId connection, std::string_view payload) override;
+  void handle_close(ConnectionId connection, const Status& reason) override;
+
+  void expect_answer(NodeLink& link);
+  void check_silence(NodeLink& link);
+  void close_link(NodeLink& link, const Status& reason, bool is_refused);
+  void record_failure(NodeLink& link, const Status& reason, bool is_refused);
+
+  ClientContext& context_;
+  Transport& transport_;
+  LinkListener& listener_;
+  std::vector<std::unique_ptr<NodeLink>> links_;
+  absl::flat_hash_map<NodeId, NodeLink*> links_by_node_;
+  absl::flat_hash_map<ConnectionId, NodeLink*> links_by_connection_;
+};
+
+}  // namespace tandemkv

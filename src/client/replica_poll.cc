@@ -1,0 +1,80 @@
+#include "client/replica_poll.h"
+
+#include <algorithm>
+
+#include "common/instrumentation.h"
+#include "common/keys.h"
+#include "wire/operations.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr Duration contention_hint_duration = std::chrono::milliseconds(200);
+constexpr std::size_t max_contention_hint_count = 4096;
+
+}  // namespace
+
+void ReplicaPoll::reset_poll(Position view, const std::vector<NodeLink*>& voters) {
+  view_ = view;
+  voter_count_ = voters.size();
+  silent_voters_.assign(voters.begin(), voters.end());
+  counter_ = {};
+}
+
+void ReplicaPoll::add_answer(const NodeLink& sender, Trust trust) {
+  auto* const voter = std::find(silent_voters_.begin(), silent_voters_.end(), &sender);
+  if (voter != silent_voters_.end()) {
+    silent_voters_.erase(voter);
+    counter_.add_voter(trust);
+  }
+}
+
+bool ReplicaPoll::has_superquorum() const {
+  const std::size_t required_count = IS_MUTATED("S3_majority_instead_of_superquorum")
+                                         ? voter_count_ / 2 + 1
+                                         : get_superquorum(voter_count_);
+  return voter_count_ - silent_voters_.size() >= required_count;
+}
+
+bool ReplicaPoll::has_quorum() const {
+  return counter_.has_quorum(voter_count_) || IS_MUTATED("S5_skip_probes");
+}
+
+bool WitnessPolicy::is_fast_path_possible(const ShardRoute& route, const ClientRequest& request) {
+  if (!context_.options.use_witnesses || route.view.term != route.term ||
+      route.voters.size() != context_.replica_count ||
+      request.operations.size() > max_witness_request_bytes ||
+      !decode_operations(request.operations, operations_).is_ok() ||
+      operations_.size() > max_witness_operation_count) {
+    return false;
+  }
+  for (const Operation& operation : operations_) {
+    const auto hint = hint_deadlines_.find(hash_bytes(operation.key));
+    if (hint != hint_deadlines_.end() && context_.get_time() < hint->second) {
+      COVER_BRANCH("client_skips_witnesses_for_contended_key");
+      return false;
+    }
+  }
+  std::size_t reachable_count = 0;
+  for (NodeLink* voter : route.voters) {
+    const bool is_reachable =
+        voter == route.leader || links_.connect_responsive_link(*voter, request.shard);
+    reachable_count += is_reachable ? 1 : 0;
+  }
+  return reachable_count >= get_superquorum(route.voters.size());
+}
+
+void WitnessPolicy::record_contention(const ClientRequest& request) {
+  if (request.operations.size() > max_witness_request_bytes ||
+      !decode_operations(request.operations, operations_).is_ok()) {
+    return;
+  }
+  if (hint_deadlines_.size() >= max_contention_hint_count) {
+    hint_deadlines_.clear();
+  }
+  for (const Operation& operation : operations_) {
+    hint_deadlines_[hash_bytes(operation.key)] = context_.get_time() + contention_hint_duration;
+  }
+}
+
+}  // namespace tandemkv

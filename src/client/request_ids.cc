@@ -1,0 +1,53 @@
+#include "client/request_ids.h"
+
+#include <algorithm>
+
+#include "common/instrumentation.h"
+
+namespace tandemkv {
+
+RequestId RequestIds::allocate_id(ShardId shard) {
+  Identity& identity = identities_[to_integer(shard)];
+  const Instant now = context_.get_time();
+  const bool is_idle =
+      identity.is_resolved.empty() && now - identity.allocation_time > context_.client_expiry / 4;
+  if (identity.watermark == 0 || is_idle) {
+    const auto wall_time_us = static_cast<std::uint64_t>(context_.clock.get_wall_time().count());
+    const ClientId& floor = router_.get_route(shard).client_floor;
+    identity.client = {std::max(wall_time_us, floor.creation_time_us + 1), context_.random()};
+    identity.watermark = 1;
+  }
+  identity.allocation_time = now;
+  identity.is_resolved.push_back(false);
+  return {identity.client, identity.watermark + identity.is_resolved.size() - 1};
+}
+
+void RequestIds::release_id(ShardId shard, const RequestId& id) {
+  Identity& identity = identities_[to_integer(shard)];
+  if (id.client != identity.client) {
+    return;
+  }
+  identity.is_resolved[id.sequence - identity.watermark] = true;
+  for (; !identity.is_resolved.empty() && identity.is_resolved.front(); ++identity.watermark) {
+    identity.is_resolved.pop_front();
+  }
+}
+
+std::uint64_t RequestIds::get_watermark(ShardId shard, const ClientId& client) const {
+  const Identity& identity = identities_[to_integer(shard)];
+  if (client != identity.client) {
+    return 0;
+  }
+  if (IS_MUTATED("R3_watermark_passes_unresolved")) {
+    return identity.watermark + identity.is_resolved.size() - 1;
+  }
+  return identity.watermark;
+}
+
+void RequestIds::retire_client(ShardId shard, const ClientId& client) {
+  if (Identity& identity = identities_[to_integer(shard)]; identity.client == client) {
+    identity = {};
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <boost/container/deque.hpp>
+#include <cstdint>
+#include <vector>
+
+#include "client/client_context.h"
+#include "client/shard_router.h"
+
+namespace tandemkv {
+
+// Numbers requests per shard, and maintains the acknowledgement watermarks (R3, R7).
+class RequestIds {
+ public:
+  RequestIds(ClientContext& context, const ShardRouter& router)
+      : context_(context), router_(router), identities_(context.shard_count + 1) {}
+
+  // The id holds the watermark back until release_id.
+  RequestId allocate_id(ShardId shard);
+  void release_id(ShardId shard, const RequestId& id);
+  // Returns 0 unless client is the current client id on shard.
+  [[nodiscard]] std::uint64_t get_watermark(ShardId shard, const ClientId& client) const;
+  // Makes later requests use a new client id, because the shard has expired client.
+  void retire_client(ShardId shard, const ClientId& client);
+
+ private:
+  struct Identity {
+    ClientId client;
+    std::uint64_t watermark = 0;  // 0 if there is no client id.
+    // One flag per sequence from watermark on. Invariant: the first flag is false.
+    boost::container::deque<bool> is_resolved;
+    Instant allocation_time;  // Of the last sequence.
+  };
+
+  ClientContext& context_;
+  const ShardRouter& router_;
+  std::vector<Identity> identities_;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,124 @@
+#include "client/request_plan.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "common/check.h"
+#include "common/keys.h"
+#include "wire/operations.h"
+#include "wire/results.h"
+
+namespace tandemkv {
+namespace {
+
+auto find_part(auto& parts, ShardId shard) {
+  return std::find_if(parts.begin(), parts.end(),
+                      [&](const RequestPart& part) { return part.shard == shard; });
+}
+
+// Of two outcomes, the caller gets the one with the lower rank.
+std::pair<int, std::size_t> rank_outcome(ErrorCode code, std::size_t failed_operation_index) {
+  switch (code) {
+    case ErrorCode::RolledBack:
+      return {0, 0};
+    case ErrorCode::ConditionFailed:
+    case ErrorCode::InvalidArgument:
+      return {1, failed_operation_index};
+    case ErrorCode::Conflict:
+      return {3, 0};
+    case ErrorCode::Ok:
+      return {4, 0};
+    default:
+      return {2, 0};
+  }
+}
+
+}  // namespace
+
+bool RequestPlan::uses_shard(ShardId other_shard) const {
+  return shard == other_shard || find_part(parts, other_shard) != parts.end();
+}
+
+Status RequestPlanner::plan_request(const Request& request, std::optional<ShardId> fixed_shard,
+                                    RequestPlan& plan) {
+  if (Status status = decode_operations(request.get_encoded_operations(), operations_);
+      !status.is_ok()) {
+    return status;
+  }
+  const auto get_shard = [&](std::string_view key) {
+    return fixed_shard ? *fixed_shard : get_key_shard(key, context_.shard_count);
+  };
+  bool has_many_shards = false;
+  bool has_time_to_live = false;
+  shards_.clear();
+  for (const Operation& operation : operations_) {
+    shards_.push_back(get_shard(operation.key));
+    has_many_shards |= shards_.back() != shards_.front();
+    has_time_to_live |= operation.kind == OperationKind::ExpireAfter;
+  }
+  const std::string& decider = request.get_decider();
+  plan.shard = decider.empty() ? shards_.front() : get_shard(decider);
+  plan.has_mutation = has_mutation(operations_);
+  plan.operation_count = operations_.size();
+  if (std::find(shards_.begin(), shards_.end(), plan.shard) == shards_.end()) {
+    return make_error(ErrorCode::InvalidArgument, "no operation is on the shard of decider={}",
+                      quote_bytes(decider));
+  }
+  if (request.get_consistency() == Consistency::Strong) {
+    plan.kind =
+        plan.has_mutation || has_many_shards ? RequestKind::StrongWrite : RequestKind::StrongRead;
+  } else if (plan.has_mutation && has_many_shards) {
+    return {ErrorCode::InvalidArgument,
+            "a causal write has keys on several shards; use strong consistency or a common {tag}"};
+  } else {
+    plan.kind = plan.has_mutation ? RequestKind::CausalWrite : RequestKind::CausalRead;
+  }
+  return has_many_shards || has_time_to_live ? split_operations(plan) : Status{};
+}
+
+Status RequestPlanner::split_operations(RequestPlan& plan) {
+  const std::int64_t now_ms =
+      std::max<std::int64_t>(context_.clock.get_wall_time().count() / 1000, 1);
+  plan.parts.push_back({plan.shard});
+  for (std::uint32_t index = 0; index < operations_.size(); ++index) {
+    Operation& operation = operations_[index];
+    const ShardId shard = shards_[index];
+    const auto skipped_shards = std::span(shards_).subspan(index + 1, operation.skip_count);
+    if (std::any_of(skipped_shards.begin(), skipped_shards.end(),
+                    [&](ShardId skipped_shard) { return skipped_shard != shard; })) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "operation {}: skip_count={} covers an operation on another shard", index,
+                        operation.skip_count);
+    }
+    if (operation.kind == OperationKind::ExpireAfter) {
+      operation.kind = OperationKind::ExpireAt;
+      operation.integer =
+          now_ms + std::min(operation.integer, std::numeric_limits<std::int64_t>::max() - now_ms);
+    }
+    const auto found_part = find_part(plan.parts, shard);
+    RequestPart& part =
+        found_part != plan.parts.end() ? *found_part : plan.parts.emplace_back(RequestPart{shard});
+    append_operation(part.operations, operation);
+    part.operation_indexes.push_back(index);
+  }
+  return {};
+}
+
+void merge_part_result(const CallResult& result, std::span<const std::uint32_t> operation_indexes,
+                       Reply& reply) {
+  Status earlier_status = std::exchange(reply.status, result.status);
+  const std::size_t earlier_index = std::exchange(reply.failed_operation_index, 0);
+  if (result.status.is_ok() &&
+      !decode_result(result.reply.outcome, result.reply.result, operation_indexes, reply)) {
+    reply.status = make_error(ErrorCode::Indeterminate, "shard {} sent a malformed result",
+                              result.reply.shard);
+  }
+  if (rank_outcome(earlier_status.code, earlier_index) <
+      rank_outcome(reply.status.code, reply.failed_operation_index)) {
+    reply.status = std::move(earlier_status);
+    reply.failed_operation_index = earlier_index;
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/client_context.h"
+#include "client/shard_caller.h"
+#include "tandemkv/request.h"
+
+namespace tandemkv {
+
+// The operations of a request that belong to one shard.
+struct RequestPart {
+  ShardId shard{};
+  std::string operations;
+  std::vector<std::uint32_t> operation_indexes;  // In the whole request.
+};
+
+// A validated request, divided by shard.
+struct RequestPlan {
+  RequestKind kind = RequestKind::Flush;  // Of each part, or of a transaction's decider part.
+  ShardId shard{};                        // Of the first part.
+  bool has_mutation = false;
+  std::size_t operation_count = 0;
+  // The decider's part is first. Empty if the request's own encoding goes to shard unchanged.
+  std::vector<RequestPart> parts;
+
+  [[nodiscard]] bool is_transaction() const {
+    return parts.size() > 1 && kind == RequestKind::StrongWrite;
+  }
+  [[nodiscard]] bool uses_shard(ShardId other_shard) const;
+};
+
+class RequestPlanner {
+ public:
+  explicit RequestPlanner(const ClientContext& context) : context_(context) {}
+
+  // Returns InvalidArgument if request cannot run. Turns each time to live into a deadline.
+  // fixed_shard, if set, is the shard of every key.
+  Status plan_request(const Request& request, std::optional<ShardId> fixed_shard,
+                      RequestPlan& plan);
+
+ private:
+  Status split_operations(RequestPlan& plan);
+
+  const ClientContext& context_;
+  // Scratch space, one item per operation.
+  std::vector<Operation> operations_;
+  std::vector<ShardId> shards_;
+};
+
+// Adds the result of one part to reply, whose results has one item per operation. Of several
+// errors, it keeps the most informative. operation_indexes is empty for an undivided request.
+void merge_part_result(const CallResult& result, std::span<const std::uint32_t> operation_indexes,
+                       Reply& reply);
+
+}  // namespace tandemkv

@@ -1,0 +1,367 @@
+#include "client/session_scheduler.h"
+
+#include <utility>
+
+#include "common/check.h"
+#include "common/instrumentation.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::chrono::milliseconds max_timeout = std::chrono::hours(24);
+
+}  // namespace
+
+SessionScheduler::SessionScheduler(ClientContext& context, const ShardRouter& router,
+                                   ShardCaller& caller, RequestIds& ids)
+    : context_(context),
+      caller_(caller),
+      planner_(context),
+      tracker_(context, router, caller, *this),
+      coordinator_(context, caller, ids) {}
+
+SessionScheduler::SessionState& SessionScheduler::get_session(SessionId id) {
+  SessionState*& session = sessions_[id];
+  if (session == nullptr) {
+    session = &session_pool_.acquire_slot([](SessionState& /*slot*/, std::size_t /*index*/) {});
+    session->id = id;
+    session->is_closed = false;
+  }
+  return *session;
+}
+
+void SessionScheduler::release_if_idle(SessionState& session) {
+  if (session.tasks.empty() && !session.dependency.is_set() && !session.fast_completion.is_set() &&
+      session.unresolved_task == nullptr && (session.lost_writes.empty() || session.is_closed)) {
+    session.lost_writes = {};
+    sessions_.erase(session.id);
+    session_pool_.release_slot(session);
+  }
+}
+
+void SessionScheduler::close_session(SessionId id) {
+  if (const auto found = sessions_.find(id); found != sessions_.end()) {
+    found->second->is_closed = true;
+    release_if_idle(*found->second);
+  }
+}
+
+void SessionScheduler::wake_first_task(SessionState& session) {
+  if (!session.tasks.empty() && session.tasks.front().call_count == 0) {
+    context_.timers.schedule_now(session.tasks.front().timer);
+  }
+}
+
+void SessionScheduler::wake_waiting_tasks() {
+  for (std::size_t index = 0; index < task_pool_.get_slot_count(); ++index) {
+    if (QueuedTimer& timer = task_pool_.get_slot(index).timer; timer.is_linked()) {
+      context_.timers.schedule_now(timer);
+    }
+  }
+}
+
+void SessionScheduler::submit_request(SessionId session, RequestNumber number, Request request,
+                                      std::optional<ShardId> fixed_shard, ReplyCallback callback) {
+  Task& task = create_task(session, number, std::move(callback),
+                           request.get_timeout().value_or(context_.options.default_timeout));
+  if (task.reply.is_ok()) {
+    task.reply.status = planner_.plan_request(request, fixed_shard, task.plan);
+  }
+  if (task.reply.is_ok() && task.plan.parts.empty()) {
+    task.request = std::move(request);
+  }
+  enqueue_task(task);
+}
+
+void SessionScheduler::submit_flush(SessionId session, RequestNumber number,
+                                    ReplyCallback callback) {
+  enqueue_task(create_task(session, number, std::move(callback), context_.options.default_timeout));
+}
+
+SessionScheduler::Task& SessionScheduler::create_task(SessionId session, RequestNumber number,
+                                                      ReplyCallback callback,
+                                                      std::chrono::milliseconds timeout) {
+  Task& task = task_pool_.acquire_slot([this](Task& slot, std::size_t /*index*/) {
+    slot.timer.callback = [this, &slot] { advance_task(slot); };
+  });
+  ++unanswered_count_;
+  task.session = &get_session(session);
+  task.number = number;
+  task.callback = callback ? std::move(callback) : [](const Reply& /*reply*/) {};
+  task.retry_count = 0;
+  if (timeout.count() <= 0 || timeout > max_timeout) {
+    task.reply.status = make_error(ErrorCode::InvalidArgument, "timeout is {} ms; expected 1 to {}",
+                                   timeout.count(), max_timeout.count());
+    timeout = context_.options.default_timeout;
+  } else if (task_pool_.get_used_count() > context_.options.max_pending_request_count) {
+    task.reply.status =
+        make_error(ErrorCode::Overloaded, "the client has reached max_pending_request_count={}",
+                   context_.options.max_pending_request_count);
+  }
+  task.deadline = std::chrono::floor<TimerQueue::Resolution>(context_.get_time() + timeout);
+  task.retry_deadline = task.deadline - Duration(timeout) / 8;
+  return task;
+}
+
+void SessionScheduler::enqueue_task(Task& task) {
+  if (task.session->tasks.empty() || task.reply.status.code == ErrorCode::Overloaded ||
+      context_.is_closed) {
+    context_.timers.schedule_now(task.timer);
+  } else {
+    context_.timers.schedule_at(task.timer, task.deadline);
+  }
+  task.session->tasks.push_back(task);
+}
+
+// Runs when task becomes the first of its session, when a wait ends, and at its deadline.
+void SessionScheduler::advance_task(Task& task) {
+  SessionState& session = *task.session;
+  const bool is_first = &session.tasks.front() == &task;
+  if (!task.reply.is_ok()) {
+    finish_task(task);
+  } else if (is_first && !session.lost_writes.empty()) {
+    fail_task(task, {ErrorCode::RolledBack, {}});
+  } else if (context_.is_closed) {
+    fail_task(task, {ErrorCode::Unavailable, "the client was closed"});
+  } else if (context_.get_time() >= task.deadline) {
+    fail_task(task, {ErrorCode::Unavailable,
+                     session.unresolved_task != nullptr
+                         ? "the request timed out behind an indeterminate write of its session"
+                         : "the request timed out before it was sent"});
+  } else if (!is_first || needs_resolution(task)) {
+    context_.timers.schedule_at(task.timer, task.deadline);
+  } else if (needs_barrier(task)) {
+    start_barrier(task);
+  } else if (task.plan.kind == RequestKind::Flush) {
+    finish_task(task);
+  } else {
+    start_calls(task);
+  }
+}
+
+// R5
+bool SessionScheduler::needs_resolution(const Task& task) {
+  const Task* unresolved_task = task.session->unresolved_task;
+  if (unresolved_task == nullptr || IS_MUTATED("R5_continue_while_unresolved")) {
+    return false;
+  }
+  return task.plan.kind != RequestKind::CausalRead ||
+         task.plan.uses_shard(unresolved_task->plan.shard);
+}
+
+// R4, T1, E4
+bool SessionScheduler::needs_barrier(const Task& task) {
+  if (!task.session->dependency.is_set() || task.plan.kind == RequestKind::CausalRead) {
+    return false;
+  }
+  if (task.plan.kind == RequestKind::Flush) {
+    return !IS_MUTATED("E4_skip_flush");
+  }
+  if (task.plan.is_transaction()) {
+    return !IS_MUTATED("T1_skip_barrier");
+  }
+  return task.plan.shard != task.session->dependency_shard && !IS_MUTATED("R4_skip_barrier");
+}
+
+void SessionScheduler::start_barrier(Task& task) {
+  task.call_count = 1;
+  tracker_.flush_dependency(task.session->dependency_shard, task.session->dependency, task.deadline,
+                            [this, &task](const Status& status) {
+                              task.call_count = 0;
+                              task.reply.status = status;
+                              advance_task(task);
+                            });
+}
+
+void SessionScheduler::start_calls(Task& task) {
+  const RequestPlan& plan = task.plan;
+  task.reply.results.resize(plan.operation_count);
+  task.dependency = task.session->dependency;
+  if (plan.is_transaction()) {
+    task.call_count = 1;
+    coordinator_.start_transaction(plan, task.reply, task.deadline,
+                                   [this, &task](const CallResult& result) {
+                                     handle_result(task, &task.plan.parts.front(), result);
+                                   });
+  } else if (plan.parts.empty()) {
+    start_part(task, plan.shard, task.request.get_encoded_operations(), nullptr);
+  } else {
+    for (const RequestPart& part : plan.parts) {
+      start_part(task, part.shard, part.operations, &part);
+    }
+  }
+}
+
+void SessionScheduler::start_part(Task& task, ShardId shard, std::string_view operations,
+                                  const RequestPart* part) {
+  SessionState& session = *task.session;
+  ClientRequest request{.kind = task.plan.kind, .shard = shard, .operations = operations};
+  if (session.dependency_shard == shard && !IS_MUTATED("R1_omit_dependency")) {
+    request.dependency = session.dependency;
+  }
+  if (session.fast_completion_shard == shard) {
+    request.fast_completion = std::exchange(session.fast_completion, {});
+  }
+  ++task.call_count;
+  // std::function stores two pointers without an allocation, but not three.
+  if (part == nullptr) {
+    caller_.start_call(std::move(request), task.deadline, [this, &task](const CallResult& result) {
+      handle_result(task, nullptr, result);
+    });
+  } else {
+    caller_.start_call(
+        std::move(request), task.deadline,
+        [this, &task, part](const CallResult& result) { handle_result(task, part, result); });
+  }
+}
+
+void SessionScheduler::handle_result(Task& task, const RequestPart* part,
+                                     const CallResult& result) {
+  if (!result.is_final) {
+    if (task.plan.has_mutation) {
+      task.session->unresolved_task = &task;
+    }
+    answer_caller(task, {.status = result.status});
+    return;
+  }
+  if (result.status.code == ErrorCode::RolledBack) {
+    tracker_.resolve_term(result.reply.shard, {task.dependency.term, result.reply.index});
+  } else if (result.status.is_ok() && task.callback && task.plan.has_mutation) {
+    track_write(task, result.reply);
+  }
+  merge_part_result(result,
+                    part != nullptr ? part->operation_indexes : std::span<const std::uint32_t>(),
+                    task.reply);
+  if (--task.call_count == 0 && !retry_transaction(task)) {
+    finish_task(task);
+  }
+}
+
+// A write whose condition failed has a log entry too, and its reply depends on earlier entries.
+void SessionScheduler::track_write(Task& task, const ClientReply& reply) {
+  SessionState& session = *task.session;
+  const Position position{reply.term, reply.index};
+  if (reply.kind == ReplyKind::Executed) {
+    session.dependency_shard = reply.shard;
+    session.dependency = position;
+    tracker_.add_write(reply.shard, {position, session.id, task.number, true});
+  } else if (reply.kind == ReplyKind::Fast) {
+    task.reply.used_fast_path = true;
+    session.fast_completion_shard = reply.shard;
+    session.fast_completion = position;
+    tracker_.add_write(reply.shard, {position, session.id, task.number, false});
+  }
+}
+
+bool SessionScheduler::retry_transaction(Task& task) {
+  if (task.reply.status.code != ErrorCode::Conflict) {
+    return false;
+  }
+  if (!task.callback) {
+    task.reply.status.code = ErrorCode::Unavailable;  // The resolution of an attempt that failed.
+    return false;
+  }
+  const Instant retry_time = context_.reserve_retry_time(task.retry_count++);
+  if (retry_time >= task.retry_deadline || context_.is_closed) {
+    return false;
+  }
+  COVER_BRANCH("client_retries_transaction");
+  task.reply = {};
+  context_.timers.schedule_at(task.timer, retry_time);
+  return true;
+}
+
+void SessionScheduler::fail_task(Task& task, Status status) {
+  task.reply.status = std::move(status);
+  finish_task(task);
+}
+
+void SessionScheduler::finish_task(Task& task) {
+  Reply reply = std::exchange(task.reply, {});
+  if (!reply.is_ok()) {
+    reply.results = {};
+  }
+  const bool is_indeterminate = reply.status.code == ErrorCode::Indeterminate;
+  if (task.callback && !(is_indeterminate && task.plan.has_mutation)) {
+    answer_caller(task, std::move(reply));
+    release_task(task);
+    return;
+  }
+  SessionState& session = *task.session;
+  if (task.callback) {
+    session.unresolved_task = &task;
+    answer_caller(task, reply);
+  }
+  if (task.plan.has_mutation) {
+    const SessionId id = session.id;
+    if (session.unresolved_task == &task) {
+      session.unresolved_task = nullptr;
+      wake_first_task(session);
+      release_if_idle(session);
+    }
+    reply.request_number = task.number;
+    if (context_.options.on_resolved) {
+      context_.options.on_resolved(id, reply);
+    }
+  }
+  release_task(task);
+}
+
+// Afterward task.session is valid only if task is that session's unresolved_task.
+void SessionScheduler::answer_caller(Task& task, Reply reply) {
+  SessionState& session = *task.session;
+  reply.request_number = task.number;
+  if (reply.status.code == ErrorCode::RolledBack) {
+    reply.lost_writes = std::exchange(session.lost_writes, {});
+    reply.status.message = fmt::format(
+        "a failover lost {} earlier causal writes of the session; the request was not "
+        "applied",
+        reply.lost_writes.size());
+  } else if (reply.status.code == ErrorCode::Indeterminate && !task.plan.has_mutation) {
+    reply.status.code = ErrorCode::Unavailable;
+  }
+  const bool is_first = &session.tasks.front() == &task;
+  task.unlink();
+  if (is_first) {
+    wake_first_task(session);
+  }
+  release_if_idle(session);
+  --unanswered_count_;
+  std::exchange(task.callback, nullptr)(std::move(reply));
+}
+
+void SessionScheduler::release_task(Task& task) {
+  task.timer.unlink();
+  task.plan = {};
+  // Assigning an empty string would keep the buffer.
+  const Request request = std::move(task.request);
+  task_pool_.release_slot(task);
+}
+
+void SessionScheduler::handle_confirmed_write(ShardId shard, const UnconfirmedWrite& write) {
+  const auto found = sessions_.find(write.session);
+  if (found == sessions_.end()) {
+    return;
+  }
+  SessionState& session = *found->second;
+  if (session.dependency_shard == shard && session.dependency == write.position) {
+    session.dependency = {};
+  }
+  if (session.fast_completion_shard == shard && session.fast_completion == write.position) {
+    session.fast_completion = {};
+  }
+  release_if_idle(session);
+}
+
+void SessionScheduler::handle_lost_writes(SessionId id, const std::vector<RequestNumber>& numbers) {
+  SessionState& session = get_session(id);
+  session.dependency = {};
+  session.lost_writes.insert(session.lost_writes.end(), numbers.begin(), numbers.end());
+  wake_first_task(session);
+  release_if_idle(session);
+  if (context_.options.on_lost_writes) {
+    context_.options.on_lost_writes(id, numbers);
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "client/request_plan.h"
+#include "client/slot_pool.h"
+#include "client/transaction_coordinator.h"
+#include "client/write_tracker.h"
+
+namespace tandemkv {
+
+// Runs the requests of each session in order, behind the waits of R4 and R5, and reports lost
+// writes (L1). A session has state only while it has a request, an unconfirmed write or an
+// unreported loss, so idle sessions cost no memory.
+class SessionScheduler final : private WriteListener {
+ public:
+  SessionScheduler(ClientContext& context, const ShardRouter& router, ShardCaller& caller,
+                   RequestIds& ids);
+
+  WriteTracker& get_write_tracker() { return tracker_; }
+
+  // fixed_shard, if set, is the shard of every key.
+  void submit_request(SessionId session, RequestNumber number, Request request,
+                      std::optional<ShardId> fixed_shard, ReplyCallback callback);
+  void submit_flush(SessionId session, RequestNumber number, ReplyCallback callback);
+  void close_session(SessionId id);
+  // Makes every request that has no call in flight run at the next opportunity.
+  void wake_waiting_tasks();
+  [[nodiscard]] bool has_unanswered_request() const { return unanswered_count_ != 0; }
+
+ private:
+  struct SessionState;
+
+  // One submitted request or flush.
+  struct Task : ListHook {
+    SessionState* session = nullptr;
+    RequestNumber number = 0;
+    Request request;
+    RequestPlan plan;
+    ReplyCallback callback;  // Empty once the caller has its answer.
+    Reply reply;             // An error here before the task starts is its answer.
+    Instant deadline;
+    Instant retry_deadline;  // A later transaction attempt would risk an indeterminate outcome.
+    Position dependency;     // As sent to the session's dependency_shard.
+    std::uint32_t call_count = 0;  // Calls in flight. With none, timer is scheduled.
+    std::uint32_t retry_count = 0;
+    QueuedTimer timer;
+  };
+
+  struct SessionState {
+    SessionId id = 0;
+    IntrusiveList<Task> tasks;  // Only the first may run.
+    ShardId dependency_shard{};
+    ShardId fast_completion_shard{};
+    Position dependency;
+    Position fast_completion;               // C3
+    const Task* unresolved_task = nullptr;  // R5
+    std::vector<RequestNumber> lost_writes;
+    bool is_closed = false;
+  };
+
+  SessionState& get_session(SessionId id);
+  void release_if_idle(SessionState& session);
+  void wake_first_task(SessionState& session);
+
+  Task& create_task(SessionId session, RequestNumber number, ReplyCallback callback,
+                    std::chrono::milliseconds timeout);
+  void enqueue_task(Task& task);
+  void advance_task(Task& task);
+  [[nodiscard]] static bool needs_resolution(const Task& task);
+  [[nodiscard]] static bool needs_barrier(const Task& task);
+  void start_barrier(Task& task);
+  void start_calls(Task& task);
+  void start_part(Task& task, ShardId shard, std::string_view operations, const RequestPart* part);
+
+  void handle_result(Task& task, const RequestPart* part, const CallResult& result);
+  void track_write(Task& task, const ClientReply& reply);
+  bool retry_transaction(Task& task);
+  void finish_task(Task& task);
+  void fail_task(Task& task, Status status);
+  void answer_caller(Task& task, Reply reply);
+  void release_task(Task& task);
+
+  void handle_confirmed_write(ShardId shard, const UnconfirmedWrite& write) override;
+  void handle_lost_writes(SessionId id, const std::vector<RequestNumber>& numbers) override;
+
+  ClientContext& context_;
+  ShardCaller& caller_;
+  RequestPlanner planner_;
+  WriteTracker tracker_;
+  TransactionCoordinator coordinator_;
+  absl::flat_hash_map<SessionId, SessionState*> sessions_;
+  SlotPool<SessionState> session_pool_;
+  SlotPool<Task> task_pool_;
+  std::size_t unanswered_count_ = 0;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,403 @@
+#include "client/shard_caller.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "common/instrumentation.h"
+
+namespace tandemkv {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A tag is the index of the call's slot plus this times the number of the slot's past attempts.
+constexpr std::uint64_t tag_generation_step = std::uint64_t{1} << 24;
+constexpr Duration max_server_timeout = std::chrono::hours(24);
+constexpr Duration background_server_timeout = std::chrono::seconds(5);
+// The leader's refusal, and a cancellation after it, should arrive before the deadline.
+constexpr Duration max_timeout_margin = milliseconds(100);
+constexpr Duration initial_probe_interval = milliseconds(20);
+constexpr Duration max_probe_interval = milliseconds(250);
+
+bool is_write(RequestKind kind) {
+  return kind == RequestKind::CausalWrite || kind == RequestKind::StrongWrite;
+}
+
+bool is_numbered(RequestKind kind) { return is_write(kind) || kind == RequestKind::Prepare; }
+
+// A control request is idempotent, and is retried after every refusal.
+bool is_control(RequestKind kind) {
+  return kind >= RequestKind::Flush && kind != RequestKind::Prepare;
+}
+
+std::uint32_t get_server_timeout_ms(Instant now, Instant deadline) {
+  const Duration remaining = deadline == Instant::max()
+                                 ? background_server_timeout
+                                 : std::min(deadline - now, max_server_timeout);
+  const Duration timeout = remaining - std::min(remaining / 8, max_timeout_margin);
+  return static_cast<std::uint32_t>(std::max<std::int64_t>(timeout.count() / 1000, 1));
+}
+
+Status make_refusal_error(ErrorCode code, ShardId shard) {
+  return code == ErrorCode::Overloaded
+             ? make_error(code, "shard {} is overloaded", shard)
+             : make_error(code, "shard {} did not execute the request within its timeout", shard);
+}
+
+}  // namespace
+
+ShardCaller::ShardCaller(ClientContext& context, NodeLinks& links, ShardRouter& router,
+                         RequestIds& ids)
+    : context_(context),
+      links_(links),
+      router_(router),
+      ids_(ids),
+      witness_policy_(context, links),
+      shards_(context.shard_count + 1) {}
+
+void ShardCaller::start_call(ClientRequest request, Instant deadline, CallCallback callback) {
+  Call& call = calls_.acquire_slot([this](Call& slot, std::size_t index) {
+    CHECK_INVARIANT(index < tag_generation_step, "call index={} does not fit in a tag", index);
+    slot.request.tag = index;
+    slot.timer.callback = [this, &slot] { handle_timer(slot); };
+  });
+  static_cast<CallProgress&>(call) = {.has_caller_id = request.id.sequence != 0};
+  request.tag = call.request.tag;
+  call.request = std::move(request);
+  call.deadline = deadline;
+  call.callback = std::move(callback);
+  router_.add_call(call.request.shard);
+  dispatch_call(call);
+}
+
+// Precondition: call is in no list.
+void ShardCaller::dispatch_call(Call& call) {
+  const ShardRoute& route = router_.get_route(call.request.shard);
+  ShardCalls& shard = shards_[to_integer(call.request.shard)];
+  schedule_timer(call, call.deadline);
+  if (!route.has_ready_leader()) {
+    call.state = CallState::Held;
+    shard.held_calls.push_back(call);
+    return;
+  }
+  call.state = CallState::Sent;
+  shard.sent_calls.push_back(call);
+  send_attempt(call, route);
+  if (call.request.kind == RequestKind::DiscardResults) {
+    call.callback = nullptr;
+    finish_call(call, {});
+  }
+}
+
+void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
+  ClientRequest& request = call.request;
+  request.term = route.term;
+  request.epoch = IS_MUTATED("E1_omit_epoch") ? Epoch::None : context_.epoch;
+  request.timeout_ms = get_server_timeout_ms(context_.get_time(), call.deadline);
+  if (is_numbered(request.kind)) {
+    if (request.id.sequence == 0) {
+      request.id = ids_.allocate_id(request.shard);
+    }
+    request.watermark = ids_.get_watermark(request.shard, request.id.client);
+  }
+  // A retry skips the witnesses, which may hold the records of the earlier attempt.
+  call.has_witness_records = request.kind == RequestKind::StrongWrite &&
+                             !call.has_uncertain_attempt &&
+                             witness_policy_.is_fast_path_possible(route, request);
+  request.view = call.has_witness_records ? route.view : Position{};
+  links_.send_request(*route.leader, request);
+  if (call.has_witness_records || request.kind == RequestKind::StrongRead) {
+    call.poll.reset_poll(route.view, route.voters);
+    poll_silent_voters(call, call.has_witness_records ? RequestKind::Witness : RequestKind::Probe);
+  }
+}
+
+void ShardCaller::poll_silent_voters(Call& call, RequestKind kind) {
+  ClientRequest message = kind == RequestKind::Witness
+                              ? call.request
+                              : ClientRequest{.shard = call.request.shard, .tag = call.request.tag};
+  message.kind = kind;
+  const NodeLink* leader = router_.get_route(message.shard).leader;
+  for (NodeLink* voter : call.poll.get_silent_voters()) {
+    if (voter != leader && links_.connect_responsive_link(*voter, message.shard)) {
+      links_.send_request(*voter, message);
+    }
+  }
+}
+
+// Takes call out of its list. is_refused says that the leader executed nothing in this attempt.
+void ShardCaller::end_attempt(Call& call, bool is_refused) {
+  call.unlink();
+  const bool has_witness_records =
+      call.has_witness_records && !IS_MUTATED("R6_ignore_witness_records");
+  if (call.state == CallState::Sent && (!is_refused || has_witness_records)) {
+    call.has_uncertain_attempt = true;
+  }
+  call.state = CallState::Backoff;
+  call.has_witness_records = false;
+  call.has_leader_reply = false;
+  if (!IS_MUTATED("R1_accept_old_attempt")) {
+    call.request.tag += tag_generation_step;
+  }
+}
+
+void ShardCaller::schedule_timer(Call& call, Instant time) {
+  time = std::min(time, call.deadline);
+  if (time == Instant::max()) {
+    call.timer.unlink();
+  } else {
+    context_.timers.schedule_at(call.timer, time);
+  }
+}
+
+// Precondition: end_attempt was called.
+void ShardCaller::retry_later(Call& call) {
+  schedule_timer(call, context_.reserve_retry_time(call.retry_count++));
+}
+
+void ShardCaller::hold_sent_calls(ShardId shard) {
+  ShardCalls& calls = shards_[to_integer(shard)];
+  while (!calls.sent_calls.empty()) {
+    Call& call = calls.sent_calls.front();
+    end_attempt(call, false);
+    call.state = CallState::Held;
+    calls.held_calls.push_back(call);
+    schedule_timer(call, call.deadline);
+  }
+}
+
+void ShardCaller::send_held_calls(ShardId shard) {
+  IntrusiveList<Call> held_calls;
+  held_calls.swap(shards_[to_integer(shard)].held_calls);
+  while (!held_calls.empty()) {
+    dispatch_call(take_front(held_calls));
+  }
+}
+
+void ShardCaller::fail_held_calls(ShardId shard, const Status& reason) {
+  IntrusiveList<Call> held_calls;
+  held_calls.swap(shards_[to_integer(shard)].held_calls);
+  while (!held_calls.empty()) {
+    Call& call = take_front(held_calls);
+    if (call.deadline == Instant::max()) {
+      dispatch_call(call);
+    } else {
+      abandon_call(call, reason);
+    }
+  }
+}
+
+void ShardCaller::expire_calls() {
+  for (std::size_t index = 0; index < calls_.get_slot_count(); ++index) {
+    Call& call = calls_.get_slot(index);
+    if (call.state != CallState::Free && call.deadline != Instant::max()) {
+      abandon_call(call, {ErrorCode::Unavailable, "the client was closed"});
+    }
+  }
+}
+
+void ShardCaller::handle_reply(NodeLink& sender, const ClientReply& reply) {
+  const std::size_t index = reply.tag % tag_generation_step;
+  if (index >= calls_.get_slot_count()) {
+    return;
+  }
+  Call& call = calls_.get_slot(index);
+  if (call.request.tag == reply.tag &&
+      (call.state == CallState::Sent || call.state == CallState::Probing)) {
+    handle_call_reply(call, sender, reply);
+  }
+}
+
+void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientReply& reply) {
+  if (reply.is_contended && call.request.kind == RequestKind::StrongWrite) {
+    witness_policy_.record_contention(call.request);
+  }
+  switch (reply.kind) {
+    case ReplyKind::Executed:
+    case ReplyKind::Fast:
+      handle_provisional_reply(call, sender, reply);
+      break;
+    case ReplyKind::Committed:
+      finish_call(call, {.reply = reply});
+      break;
+    case ReplyKind::Cancelled:
+    case ReplyKind::Forgotten:
+    case ReplyKind::Expired:
+      handle_unusable_id(call, reply);
+      break;
+    case ReplyKind::RolledBack:
+      finish_call(call, {{ErrorCode::RolledBack, {}}, reply});
+      break;
+    case ReplyKind::Invalid:
+      finish_call(call, {{reply.outcome, std::string(reply.result)}, reply});
+      break;
+    case ReplyKind::NotLeader:
+    case ReplyKind::Interrupted:
+      end_attempt(call, reply.kind == ReplyKind::NotLeader);
+      router_.forget_leader(call.request.shard);
+      dispatch_call(call);
+      break;
+    case ReplyKind::Overloaded:
+    case ReplyKind::TimedOut:
+      handle_refusal(call, reply);
+      break;
+    case ReplyKind::Accepted:
+    case ReplyKind::ProbeAnswer:
+      if (reply.term == call.request.term || IS_MUTATED("S5_ignore_probe_term")) {
+        call.poll.add_answer(sender, reply.trust);
+        complete_if_confirmed(call);
+      }
+      break;
+    case ReplyKind::Rejected:
+      break;
+  }
+}
+
+// The result of such a reply is not committed, so it is valid only in the attempt's term.
+void ShardCaller::handle_provisional_reply(Call& call, NodeLink& sender, const ClientReply& reply) {
+  const RequestKind kind = call.request.kind;
+  if (reply.term != call.request.term && !IS_MUTATED("R1_accept_old_attempt")) {
+    end_attempt(call, false);
+    retry_later(call);
+    return;
+  }
+  if (kind == RequestKind::CausalRead || kind == RequestKind::CausalWrite) {
+    finish_call(call, {.reply = reply});
+    return;
+  }
+  if (kind == RequestKind::StrongRead) {
+    if (reply.view != call.poll.get_view()) {
+      COVER_BRANCH("client_repeats_strong_read_in_new_view");
+      end_attempt(call, true);
+      retry_later(call);
+      return;
+    }
+    call.state = CallState::Probing;
+    schedule_timer(call, context_.get_time() + initial_probe_interval);
+  } else if (!call.has_witness_records || reply.view != call.poll.get_view()) {
+    return;
+  }
+  call.has_leader_reply = true;
+  call.leader_result = reply.result;
+  call.leader_reply = reply;
+  call.leader_reply.result = call.leader_result;
+  call.poll.add_answer(sender, Trust::Verified);
+  complete_if_confirmed(call);
+}
+
+void ShardCaller::complete_if_confirmed(Call& call) {
+  if (!call.has_leader_reply ||
+      !(call.has_witness_records ? call.poll.has_superquorum() : call.poll.has_quorum())) {
+    return;
+  }
+  const std::string result = std::move(call.leader_result);
+  call.leader_reply.result = result;
+  finish_call(call, {.reply = call.leader_reply});
+}
+
+void ShardCaller::handle_unusable_id(Call& call, const ClientReply& reply) {
+  ClientRequest& request = call.request;
+  if (is_control(request.kind) && !call.is_cancelling) {
+    finish_call(call, {.reply = reply});
+    return;
+  }
+  if (reply.kind == ReplyKind::Expired) {
+    COVER_BRANCH("client_id_expired");
+    ids_.retire_client(request.shard, request.id.client);
+  }
+  // The witness records of the current attempt do not count: this leader has not replayed them,
+  // and a later one skips them (F2).
+  if (reply.kind != ReplyKind::Cancelled && call.has_uncertain_attempt &&
+      !IS_MUTATED("R7_retry_expired_under_new_id")) {
+    finish_call(call,
+                {make_error(ErrorCode::Indeterminate,
+                            "shard {} no longer holds the outcome of the request", request.shard)});
+  } else if (call.is_cancelling) {
+    finish_call(call, {make_refusal_error(call.cancellation_cause, request.shard)});
+  } else if (call.has_caller_id) {
+    finish_call(call, {{ErrorCode::Conflict, "a lock of the transaction timed out"}});
+  } else {
+    COVER_BRANCH("client_retries_under_new_id");
+    end_attempt(call, true);
+    call.has_uncertain_attempt = false;
+    ids_.release_id(request.shard, std::exchange(request.id, {}));
+    retry_later(call);
+  }
+}
+
+void ShardCaller::handle_refusal(Call& call, const ClientReply& reply) {
+  end_attempt(call, true);
+  const ErrorCode code =
+      reply.kind == ReplyKind::Overloaded ? ErrorCode::Overloaded : ErrorCode::Unavailable;
+  if (is_control(call.request.kind)) {
+    retry_later(call);
+  } else if (is_write(call.request.kind) && call.has_uncertain_attempt) {
+    COVER_BRANCH("client_cancels_refused_write");
+    call.cancellation_cause = code;
+    start_cancellation(call);
+  } else {
+    finish_call(call, {make_refusal_error(code, call.request.shard)});
+  }
+}
+
+void ShardCaller::handle_timer(Call& call) {
+  const Instant now = context_.get_time();
+  if (now >= call.deadline) {
+    abandon_call(call, make_error(ErrorCode::Unavailable, "the request timed out: {}",
+                                  router_.describe_outage(call.request.shard)));
+  } else if (call.state == CallState::Backoff) {
+    dispatch_call(call);
+  } else if (router_.get_route(call.request.shard).view != call.poll.get_view()) {
+    end_attempt(call, true);
+    dispatch_call(call);
+  } else {
+    COVER_BRANCH("client_repeats_probes");
+    poll_silent_voters(call, RequestKind::Probe);
+    schedule_timer(call, now + context_.draw_backoff(initial_probe_interval, ++call.retry_count,
+                                                     max_probe_interval));
+  }
+}
+
+// A prepare needs no cancellation: without its decider's part, its lock ends in an abort (T4).
+void ShardCaller::abandon_call(Call& call, const Status& reason) {
+  end_attempt(call, false);
+  const bool is_uncertain = (is_write(call.request.kind) || call.is_cancelling) &&
+                            call.has_uncertain_attempt && !IS_MUTATED("R5_timeout_is_unavailable");
+  if (!is_uncertain) {
+    finish_call(call, {reason});
+    return;
+  }
+  COVER_BRANCH("client_write_is_indeterminate");
+  call.deadline = Instant::max();
+  start_cancellation(call);
+  call.callback({.status = {ErrorCode::Indeterminate, reason.message}, .is_final = false});
+}
+
+void ShardCaller::start_cancellation(Call& call) {
+  call.is_cancelling = true;
+  call.request = {.kind = RequestKind::Cancel,
+                  .shard = call.request.shard,
+                  .tag = call.request.tag,
+                  .id = call.request.id};
+  dispatch_call(call);
+}
+
+void ShardCaller::finish_call(Call& call, const CallResult& result) {
+  const ClientRequest& request = call.request;
+  if ((is_numbered(request.kind) || call.is_cancelling) && request.id.sequence != 0) {
+    ids_.release_id(request.shard, request.id);
+  }
+  router_.remove_call(request.shard);
+  call.unlink();
+  call.timer.unlink();
+  call.state = CallState::Free;
+  call.request.tag += tag_generation_step;
+  const CallCallback callback = std::exchange(call.callback, nullptr);
+  calls_.release_slot(call);
+  if (callback) {
+    callback(result);
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "client/replica_poll.h"
+#include "client/request_ids.h"
+#include "client/shard_router.h"
+#include "client/slot_pool.h"
+
+namespace tandemkv {
+
+struct CallResult {
+  // Ok if reply holds a result, or is the answer to a control request. Conflict if the id that the
+  // caller supplied can never execute.
+  Status status;
+  // Of kind TimedOut unless status is Ok or RolledBack. Its views are valid during the callback.
+  ClientReply reply{.kind = ReplyKind::TimedOut};
+  // False if status is Indeterminate and a second result will follow the cancellation (R5).
+  bool is_final = true;
+};
+
+using CallCallback = std::function<void(const CallResult&)>;
+
+// Runs calls. A call is one request to one shard, with all its attempts (R1, R5 to R7, S1, S3, S5).
+class ShardCaller {
+ public:
+  ShardCaller(ClientContext& context, NodeLinks& links, ShardRouter& router, RequestIds& ids);
+
+  // Fills in tag, term, epoch, timeout_ms, watermark and view, and the id of a write or a prepare
+  // that has none. Releases the id of a write or a prepare. request.operations must stay valid
+  // until the first result. callback may be empty, and never runs inside this function.
+  void start_call(ClientRequest request, Instant deadline, CallCallback callback);
+
+  void handle_reply(NodeLink& sender, const ClientReply& reply);
+  void hold_sent_calls(ShardId shard);
+  void send_held_calls(ShardId shard);
+  // Ends the held calls that have a deadline.
+  void fail_held_calls(ShardId shard, const Status& reason);
+  // Ends every call that has a deadline, as if that had passed.
+  void expire_calls();
+
+ private:
+  enum class CallState : std::uint8_t {
+    Free,
+    Held,     // Waits for a leader.
+    Sent,     // Waits for the leader's final reply.
+    Probing,  // A strong read that has the leader's reply, and waits for a quorum of probes.
+    Backoff,
+  };
+
+  struct CallProgress {
+    CallState state = CallState::Free;
+    bool has_caller_id = false;
+    bool is_cancelling = false;  // request has become the Cancel of this client's own write.
+    // R6: an attempt before the current one may take effect.
+    bool has_uncertain_attempt = false;
+    bool has_witness_records = false;  // The current attempt went to the witnesses.
+    bool has_leader_reply = false;     // leader_reply is of the current attempt.
+    ErrorCode cancellation_cause = ErrorCode::Unavailable;
+    std::uint32_t retry_count = 0;
+  };
+
+  struct Call : ListHook, CallProgress {
+    ClientRequest request;  // Its tag names this slot and the current attempt.
+    Instant deadline;
+    CallCallback callback;
+    QueuedTimer timer;
+    ReplicaPoll poll;
+    ClientReply leader_reply;  // Its result points into leader_result.
+    std::string leader_result;
+  };
+
+  struct ShardCalls {
+    IntrusiveList<Call> held_calls;
+    IntrusiveList<Call> sent_calls;
+  };
+
+  void dispatch_call(Call& call);
+  void send_attempt(Call& call, const ShardRoute& route);
+  void poll_silent_voters(Call& call, RequestKind kind);
+  static void end_attempt(Call& call, bool is_refused);
+  void schedule_timer(Call& call, Instant time);
+  void retry_later(Call& call);
+
+  void handle_call_reply(Call& call, NodeLink& sender, const ClientReply& reply);
+  void handle_provisional_reply(Call& call, NodeLink& sender, const ClientReply& reply);
+  void complete_if_confirmed(Call& call);
+  void handle_unusable_id(Call& call, const ClientReply& reply);
+  void handle_refusal(Call& call, const ClientReply& reply);
+  void handle_timer(Call& call);
+  void abandon_call(Call& call, const Status& reason);
+  void start_cancellation(Call& call);
+  void finish_call(Call& call, const CallResult& result);
+
+  ClientContext& context_;
+  NodeLinks& links_;
+  ShardRouter& router_;
+  RequestIds& ids_;
+  WitnessPolicy witness_policy_;
+  std::vector<ShardCalls> shards_;
+  SlotPool<Call> calls_;
+};
+
+}  // namespace tandemkv

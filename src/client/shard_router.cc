@@ -1,0 +1,209 @@
+#include "client/shard_router.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/instrumentation.h"
+
+namespace tandemkv {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Lookups begin when a leader with outstanding calls has not replied for this long.
+constexpr Duration leader_silence_timeout = milliseconds(100);
+constexpr Duration min_lookup_interval = milliseconds(20);
+constexpr Duration max_lookup_interval = milliseconds(250);
+// Between those limits, the interval is the duration of the outage divided by this.
+constexpr int outage_to_interval_ratio = 32;
+
+absl::InlinedVector<NodeLink*, 8> list_replicas(const ShardRoute& route) {
+  absl::InlinedVector<NodeLink*, 8> replicas(route.placement.begin(), route.placement.end());
+  for (NodeLink* voter : route.voters) {
+    if (std::find(replicas.begin(), replicas.end(), voter) == replicas.end()) {
+      replicas.push_back(voter);
+    }
+  }
+  return replicas;
+}
+
+}  // namespace
+
+ShardRouter::ShardRouter(ClientContext& context, NodeLinks& links, RouteListener& listener,
+                         const std::vector<std::vector<NodeId>>& placement)
+    : context_(context), links_(links), listener_(listener), routes_(context.shard_count + 1) {
+  CHECK_INVARIANT(placement.size() == routes_.size(), "placement has {} shards; expected {}",
+                  placement.size(), routes_.size());
+  for (std::uint32_t index = 0; index < routes_.size(); ++index) {
+    for (const NodeId node : placement[index]) {
+      routes_[index].placement.push_back(&links_.add_node(node, {}));
+    }
+    routes_[index].lookup_timer.callback = [this, index] { check_route(ShardId{index}); };
+  }
+}
+
+std::string ShardRouter::describe_outage(ShardId shard) const {
+  const ShardRoute& route = get_route(shard);
+  if (route.has_ready_leader()) {
+    return fmt::format("node {}, the leader of shard {}, did not complete it", route.leader->node,
+                       shard);
+  }
+  std::string description = fmt::format("shard {} has no reachable leader", shard);
+  for (const NodeLink* replica : list_replicas(route)) {
+    if (!replica->last_error.is_ok()) {
+      return fmt::format("{} ({})", description, replica->last_error.message);
+    }
+  }
+  return description;
+}
+
+void ShardRouter::add_call(ShardId shard) {
+  ShardRoute& route = routes_[to_integer(shard)];
+  if (route.call_count++ != 0) {
+    return;
+  }
+  route.progress_time = context_.get_time();
+  if (!route.has_ready_leader()) {
+    context_.timers.schedule_now(route.lookup_timer);
+  } else if (!route.lookup_timer.is_linked()) {
+    context_.timers.schedule_at(route.lookup_timer, route.progress_time + leader_silence_timeout);
+  }
+}
+
+void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
+  ShardRoute& route = routes_[to_integer(info.shard)];
+  if (route.lookup_target == &sender) {
+    route.lookup_target = nullptr;
+  }
+  route.client_floor = std::max(route.client_floor, info.client_floor);
+  if (info.view > route.view || (!info.view.is_set() && !info.voters.empty())) {
+    std::vector<NodeLink*>& replicas = info.view.is_set() ? route.voters : route.placement;
+    replicas.clear();
+    for (const NodeAddress& voter : info.voters) {
+      replicas.push_back(&links_.add_node(voter.node, voter.address));
+    }
+    route.view = std::max(route.view, info.view);
+  }
+  const bool is_new_leader =
+      info.term > route.term || (info.term == route.term && route.leader == nullptr);
+  if (info.leader == NodeId::None || !is_new_leader) {
+    return;
+  }
+  route.term = info.term;
+  route.leader = &links_.add_node(info.leader, {});
+  listener_.handle_leader_loss(info.shard);
+  if (route.leader->is_ready) {
+    listener_.handle_leader_ready(info.shard);
+  } else if (route.call_count != 0) {
+    links_.connect_link(*route.leader, info.shard);
+  }
+}
+
+void ShardRouter::observe_reply(NodeLink& sender, const ClientReply& reply) {
+  ShardRoute& route = routes_[to_integer(reply.shard)];
+  const Instant now = context_.get_time();
+  if (&sender == route.leader) {
+    route.progress_time = now;
+  }
+  if ((reply.term > route.term || reply.view > route.view) && now >= route.next_lookup_time) {
+    COVER_BRANCH("client_refreshes_stale_route");
+    send_lookup(reply.shard, sender);
+  }
+}
+
+void ShardRouter::forget_leader(ShardId shard) {
+  ShardRoute& route = routes_[to_integer(shard)];
+  route.leader = nullptr;
+  context_.timers.schedule_now(route.lookup_timer);
+  listener_.handle_leader_loss(shard);
+}
+
+void ShardRouter::handle_link_ready(NodeLink& link) {
+  for (std::uint32_t index = 0; index < routes_.size(); ++index) {
+    if (routes_[index].leader == &link) {
+      listener_.handle_leader_ready(ShardId{index});
+    }
+  }
+}
+
+void ShardRouter::handle_link_failure(NodeLink& link) {
+  for (std::uint32_t index = 0; index < routes_.size(); ++index) {
+    ShardRoute& route = routes_[index];
+    if (route.lookup_target == &link) {
+      route.lookup_target = nullptr;
+      route.next_lookup_time = {};
+      context_.timers.schedule_now(route.lookup_timer);
+    }
+    if (route.leader == &link) {
+      context_.timers.schedule_now(route.lookup_timer);
+      listener_.handle_leader_loss(ShardId{index});
+    }
+  }
+}
+
+void ShardRouter::check_route(ShardId shard) {
+  ShardRoute& route = routes_[to_integer(shard)];
+  if (route.call_count == 0) {
+    return;
+  }
+  Instant due_time = route.next_lookup_time;
+  if (route.has_ready_leader()) {
+    due_time = std::max(due_time, route.progress_time + leader_silence_timeout);
+  }
+  const Instant now = context_.get_time();
+  if (now < due_time) {
+    context_.timers.schedule_at(route.lookup_timer, due_time);
+    return;
+  }
+  if (route.leader != nullptr) {
+    links_.connect_link(*route.leader, shard);
+  }
+  const bool is_sent = send_next_lookup(shard);
+  context_.timers.schedule_at(route.lookup_timer,
+                              is_sent ? route.next_lookup_time : now + min_lookup_interval);
+  report_refusal(shard);
+}
+
+// Rotates over the replicas and one other node, whose cluster map names replicas that have moved.
+bool ShardRouter::send_next_lookup(ShardId shard) {
+  ShardRoute& route = routes_[to_integer(shard)];
+  auto targets = list_replicas(route);
+  targets.push_back(&links_.pick_random_link());
+  for (std::size_t count = 0; count < targets.size(); ++count) {
+    if (send_lookup(shard, *targets[route.lookup_count++ % targets.size()])) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool ShardRouter::send_lookup(ShardId shard, NodeLink& target) {
+  if (!links_.send_lookup(target, shard)) {
+    return false;
+  }
+  ShardRoute& route = routes_[to_integer(shard)];
+  const Instant now = context_.get_time();
+  const Duration interval = std::clamp((now - route.progress_time) / outage_to_interval_ratio,
+                                       min_lookup_interval, max_lookup_interval);
+  route.lookup_target = &target;
+  route.next_lookup_time = now + context_.add_jitter(interval);
+  return true;
+}
+
+// One refusal is no verdict: another node may have taken over the address of a removed replica.
+void ShardRouter::report_refusal(ShardId shard) {
+  const NodeLink* refusing_replica = nullptr;
+  for (const NodeLink* replica : list_replicas(get_route(shard))) {
+    if (replica->failure_count == 0) {
+      return;
+    }
+    refusing_replica = replica->is_refused ? replica : refusing_replica;
+  }
+  if (refusing_replica != nullptr) {
+    listener_.handle_shard_refusal(shard, refusing_replica->last_error);
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "client/client_context.h"
+#include "client/node_links.h"
+#include "wire/messages.h"
+
+namespace tandemkv {
+
+// What the client knows about the replicas of one shard.
+struct ShardRoute {
+  // The highest term whose leader is known. A candidate's term does not count, because the
+  // candidate may be partitioned from a leader that still serves.
+  Term term = Term::None;
+  NodeLink* leader = nullptr;  // Null after the leader of term has stepped down.
+  Position view;
+  std::vector<NodeLink*> voters;     // Of view. Empty while view is unset.
+  std::vector<NodeLink*> placement;  // From a cluster map; only a target of lookups.
+  ClientId client_floor;
+
+  std::uint32_t call_count = 0;  // Calls that need the leader. With none, there are no lookups.
+  Instant progress_time;         // The leader's last reply, or when call_count left 0.
+  Instant next_lookup_time;
+  NodeLink* lookup_target = nullptr;  // Of the unanswered lookup, if there is one.
+  std::uint32_t lookup_count = 0;
+  QueuedTimer lookup_timer;
+
+  [[nodiscard]] bool has_ready_leader() const { return leader != nullptr && leader->is_ready; }
+};
+
+class RouteListener {
+ public:
+  virtual ~RouteListener() = default;
+  // The attempts that were sent to the shard's leader will get no useful reply.
+  virtual void handle_leader_loss(ShardId shard) = 0;
+  virtual void handle_leader_ready(ShardId shard) = 0;
+  // No replica is reachable, and one of them refused this client for reason.
+  virtual void handle_shard_refusal(ShardId shard, const Status& reason) = 0;
+};
+
+// Finds the leader of each shard that has calls, with one lookup in flight per shard (B2).
+class ShardRouter {
+ public:
+  ShardRouter(ClientContext& context, NodeLinks& links, RouteListener& listener,
+              const std::vector<std::vector<NodeId>>& placement);
+
+  [[nodiscard]] const ShardRoute& get_route(ShardId shard) const {
+    return routes_[to_integer(shard)];
+  }
+  // Returns why shard has not answered, for an error message.
+  [[nodiscard]] std::string describe_outage(ShardId shard) const;
+
+  void add_call(ShardId shard);
+  void remove_call(ShardId shard) { --routes_[to_integer(shard)].call_count; }
+
+  void handle_shard_info(NodeLink& sender, const ShardInfo& info);
+  void observe_reply(NodeLink& sender, const ClientReply& reply);
+  // The leader of the route's term answered that it no longer leads.
+  void forget_leader(ShardId shard);
+  void handle_link_ready(NodeLink& link);
+  void handle_link_failure(NodeLink& link);
+
+ private:
+  void check_route(ShardId shard);
+  bool send_next_lookup(ShardId shard);
+  bool send_lookup(ShardId shard, NodeLink& target);
+  void report_refusal(ShardId shard);
+
+  ClientContext& context_;
+  NodeLinks& links_;
+  RouteListener& listener_;
+  std::vector<ShardRoute> routes_;
+};
+
+}  // namespace tandemkv

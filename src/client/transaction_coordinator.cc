@@ -1,0 +1,125 @@
+#include "client/transaction_coordinator.h"
+
+#include <utility>
+
+#include "common/instrumentation.h"
+
+namespace tandemkv {
+namespace {
+
+// Decisions and discards only save time: after this timeout, T4 has the same effect.
+constexpr Duration cleanup_timeout = std::chrono::seconds(2);
+constexpr Duration discard_batch_window = std::chrono::milliseconds(20);
+constexpr std::size_t max_discard_batch_size = 1024;
+
+}  // namespace
+
+TransactionCoordinator::TransactionCoordinator(ClientContext& context, ShardCaller& caller,
+                                               RequestIds& ids)
+    : context_(context), caller_(caller), ids_(ids) {
+  discard_timer_.callback = [this] { send_discards(); };
+}
+
+void TransactionCoordinator::start_transaction(const RequestPlan& plan, Reply& reply,
+                                               Instant deadline, CallCallback callback) {
+  const TransactionId id{plan.shard, ids_.allocate_id(plan.shard)};
+  const auto transaction = std::make_shared<Transaction>(
+      Transaction{plan, reply, deadline, std::move(callback), id, {}, plan.parts.size() - 1});
+  for (const RequestPart& part : std::span(plan.parts).subspan(1)) {
+    caller_.start_call({.kind = RequestKind::Prepare,
+                        .shard = part.shard,
+                        .operations = part.operations,
+                        .transactions = {id}},
+                       deadline, [this, transaction, &part](const CallResult& result) {
+                         handle_vote(transaction, part, result);
+                       });
+  }
+}
+
+void TransactionCoordinator::handle_vote(const std::shared_ptr<Transaction>& transaction,
+                                         const RequestPart& part, const CallResult& result) {
+  Reply& reply = transaction->reply;
+  merge_part_result(result, part.operation_indexes, reply);
+  if (result.reply.outcome == ErrorCode::Ok) {  // A yes, or no vote at all.
+    transaction->participants.push_back(part.shard);
+  }
+  if (--transaction->unanswered_count != 0) {
+    return;
+  }
+  if (reply.is_ok() && context_.is_closed) {
+    reply.status = {ErrorCode::Unavailable, "the client was closed"};
+  }
+  if (IS_MUTATED("T2_ignore_conflict_vote") && reply.status.code == ErrorCode::Conflict) {
+    reply.status = {};
+  }
+  const TransactionId& id = transaction->id;
+  if (reply.is_ok()) {
+    caller_.start_call({.kind = RequestKind::StrongWrite,
+                        .shard = id.decider,
+                        .operations = transaction->plan.parts.front().operations,
+                        .id = id.request,
+                        .participants = transaction->participants},
+                       transaction->deadline, [this, transaction](const CallResult& outcome) {
+                         handle_decider_result(transaction, outcome);
+                       });
+    return;
+  }
+  COVER_BRANCH("client_aborts_after_vote");
+  if (reply.status.code == ErrorCode::Indeterminate) {
+    reply.status.code = ErrorCode::Unavailable;  // Only the decider's part can commit it.
+  }
+  ids_.release_id(id.decider, id.request);
+  send_decision(transaction, RequestKind::AbortTransaction);
+  transaction->callback({reply.status});
+}
+
+// The decisions precede the callback, so that the caller's next request finds no stale lock.
+void TransactionCoordinator::handle_decider_result(const std::shared_ptr<Transaction>& transaction,
+                                                   const CallResult& result) {
+  if (result.status.is_ok() && result.reply.outcome == ErrorCode::Ok) {
+    send_decision(transaction, RequestKind::CommitTransaction);
+  } else if (result.status.code != ErrorCode::Indeterminate ||
+             IS_MUTATED("T2_abort_when_indeterminate")) {
+    send_decision(transaction, RequestKind::AbortTransaction);
+  }
+  transaction->callback(result);
+}
+
+void TransactionCoordinator::send_decision(const std::shared_ptr<Transaction>& transaction,
+                                           RequestKind decision) {
+  CallCallback callback;
+  if (decision == RequestKind::CommitTransaction) {
+    transaction->unanswered_count = transaction->participants.size();
+    callback = [this, transaction](const CallResult& result) {
+      const bool is_released =
+          result.reply.kind == ReplyKind::Committed || IS_MUTATED("T4_discard_before_release");
+      if (is_released && --transaction->unanswered_count == 0) {
+        queue_discard(transaction->id);
+      }
+    };
+  }
+  for (const ShardId shard : transaction->participants) {
+    caller_.start_call({.kind = decision, .shard = shard, .transactions = {transaction->id}},
+                       context_.get_time() + cleanup_timeout, callback);
+  }
+}
+
+void TransactionCoordinator::queue_discard(const TransactionId& id) {
+  std::vector<TransactionId>& batch = queued_discards_[id.decider];
+  batch.push_back(id);
+  if (batch.size() == max_discard_batch_size) {
+    send_discards();
+  } else if (!discard_timer_.is_linked()) {
+    context_.timers.schedule_at(discard_timer_, context_.get_time() + discard_batch_window);
+  }
+}
+
+void TransactionCoordinator::send_discards() {
+  for (auto& [shard, batch] : std::exchange(queued_discards_, {})) {
+    caller_.start_call(
+        {.kind = RequestKind::DiscardResults, .shard = shard, .transactions = std::move(batch)},
+        context_.get_time() + cleanup_timeout, nullptr);
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "client/request_plan.h"
+#include "client/shard_caller.h"
+
+namespace tandemkv {
+
+// Runs single attempts of cross-shard transactions (T1, T2), and releases their locks and results.
+class TransactionCoordinator {
+ public:
+  TransactionCoordinator(ClientContext& context, ShardCaller& caller, RequestIds& ids);
+
+  // Merges the participants' votes into reply. If all are yes, callback gets the results of the
+  // decider's call. Otherwise it gets the error in reply. plan and reply must stay valid until the
+  // first result. Precondition: the session has no dependency.
+  void start_transaction(const RequestPlan& plan, Reply& reply, Instant deadline,
+                         CallCallback callback);
+
+ private:
+  struct Transaction {
+    const RequestPlan& plan;
+    Reply& reply;
+    Instant deadline;
+    CallCallback callback;
+    TransactionId id;
+    std::vector<ShardId> participants;  // Those that may hold a lock.
+    std::size_t unanswered_count = 0;   // Of prepares, and later of decisions.
+  };
+
+  void handle_vote(const std::shared_ptr<Transaction>& transaction, const RequestPart& part,
+                   const CallResult& result);
+  void handle_decider_result(const std::shared_ptr<Transaction>& transaction,
+                             const CallResult& result);
+  void send_decision(const std::shared_ptr<Transaction>& transaction, RequestKind decision);
+  void queue_discard(const TransactionId& id);
+  void send_discards();
+
+  ClientContext& context_;
+  ShardCaller& caller_;
+  RequestIds& ids_;
+  std::map<ShardId, std::vector<TransactionId>> queued_discards_;
+  QueuedTimer discard_timer_;
+};
+
+}  // namespace tandemkv
