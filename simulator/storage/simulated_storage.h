@@ -18,7 +18,8 @@ using ScheduleFunction = std::function<void(Duration, std::function<void()>)>;
 struct SimulatedStorageOptions {
   std::uint64_t seed = 0;
   ScheduleFunction schedule;
-  // Scheduled once when a write has failed, which is when a real process exits. May be empty.
+  // Called from a scheduled function when a write has failed, which is when a real process exits.
+  // May be empty. Call crash_process in it or later.
   std::function<void()> handle_failure;
   std::size_t segment_bytes = 4096;
   // Each operation takes a uniformly distributed time in this range.
@@ -42,7 +43,7 @@ class SimulatedStorage {
   // After either, no callback of the opened objects runs; they may only be destroyed.
   // Keeps the marker and unsynced writes. A write in progress is applied in part.
   void crash_process();
-  // Also clears the marker, and keeps, drops or garbles each unsynced sector.
+  // Also clears the marker, and keeps, drops or garbles each unsynced block.
   void lose_power();
 
   // At any time. The image is what a power loss would certainly keep.

@@ -1,1 +1,2 @@
 tandemkv_add_library(storage DETERMINISTIC DEPENDS tandemkv_wire)
+add_subdirectory(posix)

@@ -15,7 +15,7 @@ class EventLoop;
 struct RocksdbStoreOptions {
   // Created if it is missing. A corrupt store is renamed to a sibling, "<directory>.corrupt-<n>".
   std::filesystem::path directory;
-  // False if no other replica exists. Opening a corrupt store then fails and changes nothing.
+  // False if no other replica exists. Opening a corrupt store then fails and leaves it in place.
   bool can_set_aside_corrupt_store = false;
   // Covers data, index and filter blocks.
   std::size_t block_cache_bytes = 64 * mebibyte;

@@ -1,0 +1,78 @@
+#pragma once
+
+// The state that SimulatedStorage shares with the simulated disk and store.
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <random>
+#include <string>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "simulator/storage/simulated_storage.h"
+#include "storage/wal_disk.h"
+
+namespace tandemkv {
+
+inline constexpr std::uint32_t simulated_block_bytes = 64;
+
+using StoreContents = std::map<std::string, std::string, std::less<>>;
+
+struct DiskImage {
+  std::map<SegmentNumber, std::string> segments;
+  StoreContents store;
+  bool has_lost_store = false;
+};
+
+struct BlockWrite {
+  WalPosition position;
+  std::string blocks;
+};
+struct SegmentCreation {
+  SegmentNumber segment = 0;
+  std::uint32_t byte_count = 0;
+};
+struct SegmentRename {
+  SegmentNumber old_number = 0;
+  SegmentNumber new_number = 0;
+};
+struct SegmentRemoval {
+  SegmentNumber segment = 0;
+};
+using DiskChange = std::variant<BlockWrite, SegmentCreation, SegmentRename, SegmentRemoval>;
+
+struct SimulatedMachine {
+  explicit SimulatedMachine(SimulatedStorageOptions machine_options)
+      : options(std::move(machine_options)), random(options.seed) {}
+
+  std::uint64_t draw_below(std::uint64_t limit) { return random() % limit; }
+  // Runs completion after a random latency, unless the process has stopped by then.
+  void schedule_completion(std::function<void()> completion);
+  // The same, but fails the process instead if writes are failing.
+  void schedule_write_completion(std::function<void()> completion);
+  // Cancels every scheduled completion.
+  void stop_process() { *std::exchange(is_running, std::make_shared<bool>(true)) = false; }
+
+  void apply_change(const DiskChange& change);
+
+  SimulatedStorageOptions options;
+  std::mt19937_64 random;
+  DiskImage durable;
+  std::optional<WalMarker> marker;
+  WalPosition last_write_end;
+  bool are_writes_failing = false;
+  bool has_failed = false;
+  std::shared_ptr<bool> is_running = std::make_shared<bool>(true);
+  // By DiskQueue, the changes of the running job.
+  std::map<DiskQueue, std::vector<DiskChange>> job_changes;
+  // Changes of crashed processes that a read sees and a power loss may undo.
+  std::vector<DiskChange> unsynced_changes;
+  // Applies any part of the batch in progress that a crash permits.
+  std::function<void()> interrupt_store_write;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "simulator/storage/simulated_machine.h"
+#include "storage/record_store.h"
+
+namespace tandemkv {
+
+// A record store on the machine's DiskImage. Each operation takes effect at a random time between
+// its call and its callback, and reads complete in any order.
+class SimulatedStore final : public RecordStore {
+ public:
+  explicit SimulatedStore(std::shared_ptr<SimulatedMachine> machine)
+      : machine_(std::move(machine)) {}
+  ~SimulatedStore() override { *is_alive_ = false; }
+
+  [[nodiscard]] bool has_lost_contents() const override { return machine_->durable.has_lost_store; }
+  std::optional<std::string> read_value(std::string_view key) override;
+  void load_record(std::string record_prefix, ScanCallback callback) override;
+  void scan_range(KeyRange range, std::size_t max_bytes,
+                  std::shared_ptr<const StoreSnapshot> snapshot, ScanCallback callback) override;
+  void write_batch(StoreBatch batch, std::function<void()> callback) override;
+  void open_snapshot(SnapshotCallback callback) override;
+
+ private:
+  // Wraps function so that it does nothing after this store is destroyed.
+  std::function<void()> guard_lifetime(std::function<void()> function);
+  // Queues the start of a write or snapshot, which must end with finish_ordered_operation.
+  void add_ordered_operation(std::function<void()> start);
+  void finish_ordered_operation();
+
+  const std::shared_ptr<SimulatedMachine> machine_;
+  const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
+  std::deque<std::function<void()>> ordered_operations_;  // The first is in progress.
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,55 @@
+#include "simulator/storage/simulated_wal_disk.h"
+
+#include <utility>
+
+#include "common/check.h"
+
+namespace tandemkv {
+
+SegmentMap SimulatedWalDisk::list_segments() {
+  for (const DiskChange& change : std::exchange(machine_->unsynced_changes, {})) {
+    machine_->apply_change(change);
+  }
+  SegmentMap segments;
+  for (const auto& [segment, contents] : machine_->durable.segments) {
+    segments[segment] = contents.size();
+  }
+  return segments;
+}
+
+ByteBuffer SimulatedWalDisk::read_segment(SegmentNumber segment, std::size_t byte_count) {
+  ByteBuffer contents;
+  contents.append_bytes(
+      std::string_view(machine_->durable.segments.at(segment)).substr(0, byte_count));
+  return contents;
+}
+
+void SimulatedWalDisk::start_job(DiskQueue queue, std::function<void()> job,
+                                 std::function<void()> completion) {
+  job_changes_ = &machine_->job_changes[queue];
+  CHECK_INVARIANT(job_changes_->empty(), "queue {} already has a job", queue);
+  job();
+  job_changes_ = nullptr;
+  CHECK_INVARIANT(is_directory_synced_, "a job of queue {} left the directory unsynced", queue);
+  machine_->schedule_write_completion(
+      [this, is_alive = is_alive_, queue, completion = std::move(completion)] {
+        if (!*is_alive) {
+          return;
+        }
+        for (const DiskChange& change : std::exchange(machine_->job_changes[queue], {})) {
+          machine_->apply_change(change);
+        }
+        completion();
+      });
+}
+
+void SimulatedWalDisk::add_change(DiskChange change) {
+  is_directory_synced_ = is_directory_synced_ && std::holds_alternative<BlockWrite>(change);
+  if (job_changes_ != nullptr) {
+    job_changes_->push_back(std::move(change));
+  } else {
+    machine_->apply_change(change);
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+
+#include "simulator/storage/simulated_machine.h"
+#include "storage/wal_disk.h"
+
+namespace tandemkv {
+
+// A job runs at once, but its changes reach the disk only when its completion is due, so that a
+// crash in between can apply any part of them. Calls outside a job take effect at once.
+class SimulatedWalDisk : public WalDisk {
+ public:
+  explicit SimulatedWalDisk(std::shared_ptr<SimulatedMachine> machine)
+      : machine_(std::move(machine)) {}
+  ~SimulatedWalDisk() override { *is_alive_ = false; }
+
+  [[nodiscard]] std::uint32_t get_block_bytes() const override { return simulated_block_bytes; }
+  SegmentMap list_segments() override;
+  ByteBuffer read_segment(SegmentNumber segment, std::size_t byte_count) override;
+  void write_blocks(WalPosition position, std::string_view blocks) override {
+    add_change(BlockWrite{position, std::string(blocks)});
+  }
+  void create_segment(SegmentNumber segment, std::uint32_t byte_count) override {
+    add_change(SegmentCreation{segment, byte_count});
+  }
+  void rename_segment(SegmentNumber old_number, SegmentNumber new_number) override {
+    add_change(SegmentRename{old_number, new_number});
+  }
+  void remove_segment(SegmentNumber segment) override { add_change(SegmentRemoval{segment}); }
+  void sync_directory() override { is_directory_synced_ = true; }
+  void start_job(DiskQueue queue, std::function<void()> job,
+                 std::function<void()> completion) override;
+  std::optional<WalMarker> read_marker() override { return machine_->marker; }
+  void write_marker(const WalMarker& marker) override { machine_->marker = marker; }
+
+ private:
+  void add_change(DiskChange change);
+
+  const std::shared_ptr<SimulatedMachine> machine_;
+  const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
+  std::vector<DiskChange>* job_changes_ = nullptr;  // Set while a job runs.
+  bool is_directory_synced_ = true;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,184 @@
+#include "storage/posix/rocksdb_database.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/slice_transform.h>
+#include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <fstream>
+#include <string>
+#include <utility>
+
+#include "common/check.h"
+#include "storage/posix/file_operations.h"
+#include "storage/posix/worker_pool.h"
+#include "storage/store_keys.h"
+
+namespace tandemkv {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Present in a store in which a running process found corruption. Contains the reason.
+constexpr const char* corruption_file_name = "CORRUPT";
+
+// Makes the Bloom filters answer whether a file has any cell of a record.
+class RecordPrefixExtractor final : public rocksdb::SliceTransform {
+ public:
+  [[nodiscard]] const char* Name() const override { return "tandemkv.RecordPrefix.1"; }
+  [[nodiscard]] rocksdb::Slice Transform(const rocksdb::Slice& key) const override {
+    return {key.data(), get_record_prefix_size(key.ToStringView())};
+  }
+  [[nodiscard]] bool InDomain(const rocksdb::Slice& key) const override {
+    return get_record_prefix_size(key.ToStringView()) > 0;
+  }
+};
+
+class BackgroundListener final : public rocksdb::EventListener {
+ public:
+  explicit BackgroundListener(fs::path directory) : directory_(std::move(directory)) {}
+
+  void OnSubcompactionBegin(const rocksdb::SubcompactionJobInfo& /*job*/) override {
+    set_thread_nice_value(background_nice_value);
+  }
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
+                         rocksdb::Status* status) override {
+    check_store_status(*status, directory_);
+  }
+
+ private:
+  const fs::path directory_;
+};
+
+// journal/record-store.md has the measurements behind these values.
+rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options) {
+  rocksdb::BlockBasedTableOptions table;
+  table.format_version = 5;
+  table.checksum = rocksdb::kXXH3;
+  table.block_size = 16 * kibibyte;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.whole_key_filtering = false;
+  // Partitioned indexes and filters are paged through the cache, which then bounds all three.
+  table.block_cache = rocksdb::NewLRUCache(store_options.block_cache_bytes, /*num_shard_bits=*/2);
+  table.cache_index_and_filter_blocks = true;
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.prefix_extractor = std::make_shared<RecordPrefixExtractor>();
+  options.listeners.push_back(std::make_shared<BackgroundListener>(store_options.directory));
+  options.compression = rocksdb::kNoCompression;
+  options.bottommost_compression = rocksdb::kLZ4Compression;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_background_jobs = 2;
+  options.bytes_per_sync = mebibyte;  // Avoids bursts of writeback that delay WAL commits.
+  options.max_open_files = 512;
+  options.max_file_opening_threads = 4;
+  options.skip_stats_update_on_db_open = true;
+  options.allow_fallocate = false;
+  options.max_manifest_file_size = 16 * mebibyte;
+  options.max_log_file_size = 4 * mebibyte;
+  options.keep_log_file_num = 2;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+// RocksDB reports a missing file as either kind of error, and wraps other I/O errors in Corruption.
+bool is_corruption(const rocksdb::Status& status) {
+  const std::string text = status.ToString();
+  return status.IsPathNotFound() || text.find("No such file") != std::string::npos ||
+         (status.IsCorruption() && text.find("IO error") == std::string::npos);
+}
+
+rocksdb::Status open_handle(const RocksdbStoreOptions& options, RocksdbDatabase& database) {
+  const fs::path& directory = options.directory;
+  if (exists(directory / corruption_file_name)) {
+    std::string reason;
+    std::getline(std::ifstream(directory / corruption_file_name), reason);
+    return rocksdb::Status::Corruption(
+        fmt::format("its file {} records an earlier error", corruption_file_name), reason);
+  }
+  // RocksDB would create an empty database and delete the table files.
+  if (!exists(directory / "CURRENT") &&
+      std::any_of(fs::directory_iterator(directory), {},
+                  [](const auto& entry) { return entry.path().extension() == ".sst"; })) {
+    return rocksdb::Status::Corruption("the file CURRENT is missing");
+  }
+  rocksdb::DB* handle = nullptr;
+  rocksdb::Status status = rocksdb::DB::Open(make_database_options(options), directory, &handle);
+  database.handle.reset(handle);
+  return status;
+}
+
+fs::path get_set_aside_path(const fs::path& directory, int number) {
+  return fmt::format("{}.corrupt-{}", canonical(directory).native(), number);
+}
+
+Result<RocksdbDatabase> lock_and_open_database(const RocksdbStoreOptions& options) {
+  const fs::path& directory = options.directory;
+  Result<FileDescriptor> lock = lock_directory(directory);
+  if (!lock.is_ok()) {
+    return lock.get_status();
+  }
+  RocksdbDatabase database = {directory, std::move(*lock)};
+  const rocksdb::Status status = open_handle(options, database);
+  if (status.ok()) {
+    database.has_set_aside_predecessor = exists(get_set_aside_path(directory, 1));
+    return database;
+  }
+  if (!is_corruption(status)) {
+    return make_error(ErrorCode::IoError, "cannot open the record store {}: {}", directory.native(),
+                      status.ToString());
+  }
+  if (!options.can_set_aside_corrupt_store) {
+    return make_error(ErrorCode::IoError,
+                      "the record store {} is corrupt and no other replica can rebuild it; repair "
+                      "it or restore a backup ({})",
+                      directory.native(), status.ToString());
+  }
+  int number = 1;
+  while (exists(get_set_aside_path(directory, number))) {
+    ++number;
+  }
+  const fs::path new_path = get_set_aside_path(directory, number);
+  spdlog::error("moving the corrupt record store {} to {} ({})", directory.native(),
+                new_path.native(), status.ToString());
+  const fs::path old_path = canonical(directory);  // directory may be a symbolic link.
+  rename(old_path, new_path);
+  create_directory(old_path, new_path);
+  if (Status sync_status = sync_directory_entries(old_path.parent_path()); !sync_status.is_ok()) {
+    return sync_status;
+  }
+  RocksdbStoreOptions retry_options = options;
+  retry_options.can_set_aside_corrupt_store = false;
+  return lock_and_open_database(retry_options);
+}
+
+}  // namespace
+
+Result<RocksdbDatabase> open_database(const RocksdbStoreOptions& options) {
+  try {
+    return lock_and_open_database(options);
+  } catch (const fs::filesystem_error& error) {
+    return make_error(ErrorCode::IoError, "cannot open the record store: {}", error.what());
+  }
+}
+
+void check_store_status(const rocksdb::Status& status, const fs::path& directory) {
+  if (status.ok()) {
+    return;
+  }
+  if (is_corruption(status)) {
+    // If this fails or is lost, the next process finds the corruption again.
+    std::ofstream(directory / corruption_file_name) << status.ToString() << '\n';
+  }
+  exit_on_storage_error(fmt::format("record store {}: {}", directory.native(), status.ToString()));
+}
+
+}  // namespace tandemkv

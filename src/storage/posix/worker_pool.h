@@ -1,0 +1,62 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace tandemkv {
+
+class EventLoop;
+
+// The nice value of work that no request waits for. It gets a tenth of a core that a busy event
+// loop also uses; at 19 it would get 1.5%, and checkpoints would fall behind without bound.
+inline constexpr int background_nice_value = 10;
+
+// Lowers the CPU priority of the calling thread to at most that of nice_value.
+void set_thread_nice_value(int nice_value);
+
+// Runs blocking jobs beside an event loop. Threads start on demand. With one thread, jobs and
+// their completions run in the order of submission.
+class WorkerPool {
+ public:
+  WorkerPool(EventLoop& loop, const char* thread_name, std::size_t max_thread_count,
+             int nice_value = 0);
+  // Waits for running jobs and drops the others. No completion runs afterwards.
+  ~WorkerPool();
+
+  // Call on the loop's thread. completion runs there after job.
+  void submit_job(std::function<void()> job, std::function<void()> completion);
+
+ private:
+  struct Task {
+    std::function<void()> job;
+    std::function<void()> completion;
+  };
+
+  void run_tasks();
+  // Unlocks lock, and wakes or starts a thread if a task waits and none is waking up already. That
+  // thread wakes the next, so a burst of jobs costs the event loop one system call.
+  void wake_thread(std::unique_lock<std::mutex>& lock);
+
+  EventLoop& loop_;
+  const char* const thread_name_;
+  const std::size_t max_thread_count_;
+  const int nice_value_;
+  // Read and written on the loop's thread, by completions that may outlive the pool.
+  const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
+
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable condition_;
+  std::deque<Task> tasks_;
+  std::vector<std::thread> threads_;
+  std::size_t idle_thread_count_ = 0;
+  bool is_wake_up_pending_ = false;
+  bool is_stopping_ = false;
+};
+
+}  // namespace tandemkv
