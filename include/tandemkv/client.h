@@ -81,13 +81,20 @@ class Client {
                                      ClientOptions options = {});
   Client(Client&& other) noexcept;
   Client& operator=(Client&& other) noexcept;
-  // Fails unanswered requests with Unavailable or Indeterminate.
+  // Fails unanswered requests with Unavailable or Indeterminate. Must not run in a callback of this
+  // client. A later request of a surviving Session fails inside the call that submits it, and one
+  // that the callback of such a failure submits is discarded.
   ~Client();
+
+  // Opens an independent client on the event loop and with the credentials of this one, so that one
+  // thread can drive thousands. poll_events on any of them drives all. Neither may use_io_thread.
+  Result<Client> open_sibling(ClientOptions options);
 
   Session open_session();
   Result<Session> import_session(std::string_view token);
 
   // Without use_io_thread: sends, receives and runs callbacks. Waits at most timeout for an event.
+  // Must not be called from a callback.
   void poll_events(std::chrono::microseconds timeout);
 
   [[nodiscard]] std::uint32_t get_shard_count() const;

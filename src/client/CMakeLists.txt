@@ -1,1 +1,2 @@
 tandemkv_add_library(client DETERMINISTIC DEPENDS tandemkv_wire)
+add_subdirectory(runtime)

@@ -131,6 +131,10 @@ Instant ClientCore::run_pending_work() {
   return implementation_->context.timers.run_due_timers(implementation_->context.get_time());
 }
 
+void ClientCore::set_wake_handler(std::function<void(Instant)> handler) {
+  implementation_->context.timers.set_wake_handler(std::move(handler));
+}
+
 void ClientCore::fail_unanswered_requests() {
   implementation_->context.is_closed = true;
   implementation_->scheduler.wake_waiting_tasks();

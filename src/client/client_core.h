@@ -50,6 +50,9 @@ class ClientCore {
   // Call after each batch of events and submissions. Returns the latest time for the next call:
   // the current time if work remains, and Instant::max() if the client is idle.
   Instant run_pending_work();
+  // For a caller that drives many cores and calls run_pending_work only when it is due: handler
+  // gets the new time whenever that becomes earlier, Instant::min() for "at once".
+  void set_wake_handler(std::function<void(Instant)> handler);
   // Answers every request, and all later ones, with Unavailable or Indeterminate. Must not be
   // called from a callback.
   void fail_unanswered_requests();

@@ -6,11 +6,6 @@
 #include "common/instrumentation.h"
 
 namespace tandemkv {
-namespace {
-
-constexpr std::chrono::milliseconds max_timeout = std::chrono::hours(24);
-
-}  // namespace
 
 SessionScheduler::SessionScheduler(ClientContext& context, const ShardRouter& router,
                                    ShardCaller& caller, RequestIds& ids)
@@ -89,9 +84,9 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
   task.number = number;
   task.callback = callback ? std::move(callback) : [](const Reply& /*reply*/) {};
   task.retry_count = 0;
-  if (timeout.count() <= 0 || timeout > max_timeout) {
+  if (timeout.count() <= 0 || timeout > max_request_timeout) {
     task.reply.status = make_error(ErrorCode::InvalidArgument, "timeout is {} ms; expected 1 to {}",
-                                   timeout.count(), max_timeout.count());
+                                   timeout.count(), max_request_timeout.count());
     timeout = context_.options.default_timeout;
   } else if (task_pool_.get_used_count() > context_.options.max_pending_request_count) {
     task.reply.status =

@@ -13,7 +13,6 @@ using std::chrono::milliseconds;
 
 // A tag is the index of the call's slot plus this times the number of the slot's past attempts.
 constexpr std::uint64_t tag_generation_step = std::uint64_t{1} << 24;
-constexpr Duration max_server_timeout = std::chrono::hours(24);
 constexpr Duration background_server_timeout = std::chrono::seconds(5);
 // The leader's refusal, and a cancellation after it, should arrive before the deadline.
 constexpr Duration max_timeout_margin = milliseconds(100);
@@ -32,9 +31,8 @@ bool is_control(RequestKind kind) {
 }
 
 std::uint32_t get_server_timeout_ms(Instant now, Instant deadline) {
-  const Duration remaining = deadline == Instant::max()
-                                 ? background_server_timeout
-                                 : std::min(deadline - now, max_server_timeout);
+  const Duration remaining =
+      deadline == Instant::max() ? background_server_timeout : deadline - now;
   const Duration timeout = remaining - std::min(remaining / 8, max_timeout_margin);
   return static_cast<std::uint32_t>(std::max<std::int64_t>(timeout.count() / 1000, 1));
 }

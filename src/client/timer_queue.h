@@ -34,21 +34,30 @@ class TimerQueue {
  public:
   using Resolution = std::chrono::milliseconds;
 
+  // handler learns of each timer before the time that it or run_due_timers last reported.
+  void set_wake_handler(std::function<void(Instant)> handler) {
+    wake_handler_ = std::move(handler);
+  }
+
   // Replaces an earlier schedule. The timer runs at time, rounded up to the resolution.
   void schedule_at(QueuedTimer& timer, Instant time) {
     timer.unlink();
-    buckets_[std::chrono::ceil<Resolution>(time)].push_back(timer);
+    time = std::chrono::ceil<Resolution>(time);
+    buckets_[time].push_back(timer);
+    advance_next_time(time);
   }
 
   // Replaces an earlier schedule. The timer runs in the next call of run_due_timers.
   void schedule_now(QueuedTimer& timer) {
     timer.unlink();
     immediate_timers_.push_back(timer);
+    advance_next_time(Instant::min());
   }
 
   // Returns the time of the next timer, or Instant::max(). A timer that a callback schedules waits
   // for the next call, so that callbacks cannot starve the event loop.
   Instant run_due_timers(Instant now) {
+    next_time_ = Instant::min();
     IntrusiveList<QueuedTimer> due_timers;
     due_timers.swap(immediate_timers_);
     for (; !buckets_.empty() && buckets_.begin()->first <= now; buckets_.erase(buckets_.begin())) {
@@ -63,10 +72,20 @@ class TimerQueue {
     if (!immediate_timers_.empty()) {
       return now;
     }
-    return buckets_.empty() ? Instant::max() : buckets_.begin()->first;
+    next_time_ = buckets_.empty() ? Instant::max() : buckets_.begin()->first;
+    return next_time_;
   }
 
  private:
+  void advance_next_time(Instant time) {
+    if (time < next_time_ && wake_handler_) {
+      next_time_ = time;
+      wake_handler_(time);
+    }
+  }
+
+  std::function<void(Instant)> wake_handler_;
+  Instant next_time_ = Instant::max();
   IntrusiveList<QueuedTimer> immediate_timers_;
   std::map<Instant, IntrusiveList<QueuedTimer>> buckets_;
 };

@@ -1,0 +1,171 @@
+#include "tandemkv/client.h"
+
+#include <future>
+#include <system_error>
+#include <utility>
+
+#include "client/runtime/client_runtime.h"
+#include "client/session_token.h"
+#include "common/check.h"
+#include "common/config_file.h"
+#include "common/keys.h"
+
+namespace tandemkv {
+namespace {
+
+// Calls submit with a callback, and returns the value that the callback receives.
+template <typename Value>
+Value wait_for_callback(ClientRuntime& runtime, const auto& submit) {
+  if (ClientRuntime::is_in_callback()) {
+    return Value{Status{ErrorCode::InvalidArgument, "a blocking call was made in a callback"}};
+  }
+  if (runtime.has_io_thread()) {
+    // Shared, because the I/O thread may still be inside set_value when the wait ends.
+    const auto promise = std::make_shared<std::promise<Value>>();
+    std::future<Value> future = promise->get_future();
+    submit([promise](Value value) { promise->set_value(std::move(value)); });
+    return future.get();
+  }
+  std::optional<Value> result;
+  submit([&result](Value value) { result = std::move(value); });
+  while (!result) {
+    runtime.poll_events(Duration::max());
+  }
+  return std::move(*result);
+}
+
+Status validate_options(const ClientOptions& options) {
+  if (options.default_timeout.count() <= 0 || options.default_timeout > max_request_timeout) {
+    return make_error(ErrorCode::InvalidArgument, "default_timeout is {} ms; expected 1 to {}",
+                      options.default_timeout.count(), max_request_timeout.count());
+  }
+  if (options.max_pending_request_count == 0) {
+    return {ErrorCode::InvalidArgument, "max_pending_request_count is 0; expected at least 1"};
+  }
+  return {};
+}
+
+}  // namespace
+
+Session::Session(std::shared_ptr<ClientRuntime> runtime, SessionId id)
+    : runtime_(std::move(runtime)), id_(id) {}
+
+Session::Session(Session&& other) noexcept = default;
+
+Session& Session::operator=(Session&& other) noexcept {
+  Session previous(std::move(other));
+  std::swap(runtime_, previous.runtime_);
+  std::swap(id_, previous.id_);
+  std::swap(last_request_number_, previous.last_request_number_);
+  return *this;
+}
+
+Session::~Session() {
+  if (runtime_) {
+    runtime_->close_session(id_);
+  }
+}
+
+RequestNumber Session::submit_request(Request request, ReplyCallback callback) {
+  return runtime_->submit_request(id_, last_request_number_, std::move(request),
+                                  std::move(callback));
+}
+
+RequestNumber Session::submit_flush(ReplyCallback callback) {
+  return runtime_->submit_request(id_, last_request_number_, std::nullopt, std::move(callback));
+}
+
+void Session::submit_export(TokenCallback callback) {
+  submit_flush([runtime = runtime_.get(), callback = std::move(callback)](const Reply& reply) {
+    if (reply.is_ok()) {
+      callback(encode_session_token(runtime->get_host()->config.name, runtime->get_epoch()));
+    } else {
+      callback(reply.status);
+    }
+  });
+}
+
+Reply Session::execute_request(Request request) {
+  return wait_for_callback<Reply>(*runtime_, [&](ReplyCallback callback) {
+    submit_request(std::move(request), std::move(callback));
+  });
+}
+
+Reply Session::flush_writes() {
+  return wait_for_callback<Reply>(
+      *runtime_, [&](ReplyCallback callback) { submit_flush(std::move(callback)); });
+}
+
+Result<std::string> Session::export_token() {
+  return wait_for_callback<Result<std::string>>(
+      *runtime_, [&](TokenCallback callback) { submit_export(std::move(callback)); });
+}
+
+Client::Client(std::shared_ptr<ClientRuntime> runtime) : runtime_(std::move(runtime)) {}
+
+Result<Client> Client::open_cluster(const std::filesystem::path& config_path,
+                                    ClientOptions options) {
+  if (Status status = validate_options(options); !status.is_ok()) {
+    return status;
+  }
+  Result<ClusterConfig> config = load_config(config_path);
+  if (!config.is_ok()) {
+    return config.get_status();
+  }
+  Result<Security> security = load_security(*config, Role::Client, options.credentials_directory);
+  if (!security.is_ok()) {
+    return security.get_status();
+  }
+  try {
+    auto host = std::make_shared<ClientHost>(std::move(*config), std::move(*security));
+    return Client(std::make_shared<ClientRuntime>(std::move(host), std::move(options)));
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCode::IoError, "cannot start the client: {}", error.what());
+  }
+}
+
+Result<Client> Client::open_sibling(ClientOptions options) {
+  if (runtime_->has_io_thread() || options.use_io_thread) {
+    return Status{ErrorCode::InvalidArgument,
+                  "open_sibling requires use_io_thread=false for both clients"};
+  }
+  if (Status status = validate_options(options); !status.is_ok()) {
+    return status;
+  }
+  return Client(std::make_shared<ClientRuntime>(runtime_->get_host(), std::move(options)));
+}
+
+Client::Client(Client&& other) noexcept = default;
+
+Client& Client::operator=(Client&& other) noexcept {
+  Client previous(std::move(other));
+  std::swap(runtime_, previous.runtime_);
+  return *this;
+}
+
+Client::~Client() {
+  if (runtime_) {
+    runtime_->close_client();
+  }
+}
+
+Session Client::open_session() { return {runtime_, runtime_->allocate_session_id()}; }
+
+Result<Session> Client::import_session(std::string_view token) {
+  const Result<Epoch> epoch = decode_session_token(runtime_->get_host()->config.name, token);
+  if (!epoch.is_ok()) {
+    return epoch.get_status();
+  }
+  runtime_->raise_epoch(*epoch);
+  return open_session();
+}
+
+void Client::poll_events(std::chrono::microseconds timeout) { runtime_->poll_events(timeout); }
+
+std::uint32_t Client::get_shard_count() const { return runtime_->get_host()->config.shard_count; }
+
+std::uint32_t Client::get_shard(std::string_view key) const {
+  return to_integer(get_key_shard(key, get_shard_count()));
+}
+
+}  // namespace tandemkv

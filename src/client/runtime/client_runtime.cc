@@ -1,0 +1,150 @@
+#include "client/runtime/client_runtime.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <random>
+
+#include "cluster/cluster_map.h"
+#include "common/check.h"
+
+namespace tandemkv {
+namespace {
+
+// The host whose callbacks this thread is running, if any.
+thread_local const ClientHost* running_host = nullptr;
+// This thread is running the callback of a request that failed because its client is closed.
+thread_local bool is_failing_request = false;
+
+// Sets variable to value until the result is destroyed.
+template <typename Value>
+[[nodiscard]] auto override_value(Value& variable, std::type_identity_t<Value> value) {
+  return absl::Cleanup(
+      [&variable, previous = std::exchange(variable, value)] { variable = previous; });
+}
+
+}  // namespace
+
+std::uint64_t make_random_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>()(device);
+}
+
+ClientHost::ClientHost(ClusterConfig cluster_config, Security security)
+    : config(std::move(cluster_config)),
+      placement(make_initial_map(config).placement),
+      loop(config.settings.poll_duration),
+      transport(loop, std::move(security)) {
+  loop.add_work_hook([this] { return core_timers.run_due_timers(loop.get_time()); });
+}
+
+ClientRuntime::ClientRuntime(std::shared_ptr<ClientHost> host, ClientOptions options)
+    : host_(std::move(host)),
+      has_io_thread_(options.use_io_thread),
+      core_(std::make_unique<ClientCore>(host_->config, host_->placement, std::move(options),
+                                         host_->loop, host_->transport, make_random_seed())) {
+  core_timer_.callback = [this] { schedule_core(core_->run_pending_work()); };
+  core_->set_wake_handler([this](Instant time) {
+    schedule_core(time);
+    if (running_host != host_.get()) {
+      host_->loop.wake_up();
+    }
+  });
+  if (has_io_thread_) {
+    io_thread_ = std::thread([this] {
+      running_host = host_.get();
+      host_->loop.run_until_stopped();
+    });
+  }
+}
+
+bool ClientRuntime::is_in_callback() { return running_host != nullptr || is_failing_request; }
+
+void ClientRuntime::schedule_core(Instant time) {
+  if (time <= host_->loop.get_time()) {
+    host_->core_timers.schedule_now(core_timer_);
+  } else if (time != Instant::max()) {
+    host_->core_timers.schedule_at(core_timer_, time);
+  }
+}
+
+std::unique_lock<std::mutex> ClientRuntime::lock_state() {
+  return has_io_thread_ ? std::unique_lock(mutex_) : std::unique_lock<std::mutex>();
+}
+
+template <typename Task>
+void ClientRuntime::run_on_loop(Task task) {
+  if (has_io_thread_) {
+    host_->loop.post_task(std::move(task));
+  } else {
+    task();
+  }
+}
+
+RequestNumber ClientRuntime::submit_request(SessionId session, RequestNumber& last_number,
+                                            std::optional<Request> request,
+                                            ReplyCallback callback) {
+  std::unique_lock lock = lock_state();
+  const RequestNumber number = ++last_number;
+  if (is_closed_) {
+    lock = {};
+    if (!is_failing_request && callback) {
+      const auto scope = override_value(is_failing_request, true);
+      callback({{ErrorCode::Unavailable, "the client was closed"}, number});
+    }
+    return number;
+  }
+  if (!has_io_thread_ && running_host != host_.get()) {
+    host_->loop.update_time();  // The timeout starts now, not at the last poll_events.
+  }
+  run_on_loop([this, session, number, request = std::move(request),
+               callback = std::move(callback)]() mutable {
+    if (request) {
+      core_->submit_request(session, number, std::move(*request), std::move(callback));
+    } else {
+      core_->submit_flush(session, number, std::move(callback));
+    }
+  });
+  return number;
+}
+
+void ClientRuntime::close_session(SessionId session) {
+  if (const std::unique_lock lock = lock_state(); !is_closed_) {
+    run_on_loop([this, session] { core_->close_session(session); });
+  }
+}
+
+void ClientRuntime::raise_epoch(Epoch epoch) {
+  if (const std::unique_lock lock = lock_state(); !is_closed_) {
+    run_on_loop([this, epoch] { core_->raise_epoch(epoch); });
+  }
+}
+
+void ClientRuntime::poll_events(Duration timeout) {
+  CHECK_INVARIANT(!has_io_thread_, "poll_events requires use_io_thread=false");
+  CHECK_INVARIANT(running_host != host_.get(), "poll_events was called from a callback");
+  const auto scope = override_value(running_host, host_.get());
+  host_->loop.run_iteration(timeout);
+}
+
+void ClientRuntime::close_client() {
+  CHECK_INVARIANT(running_host != host_.get(), "a Client was destroyed in one of its callbacks");
+  {
+    const std::unique_lock lock = lock_state();
+    is_closed_ = true;
+  }
+  run_on_loop([this] {
+    const auto host_scope = override_value(running_host, host_.get());
+    const auto failure_scope = override_value(is_failing_request, true);
+    core_->fail_unanswered_requests();
+    core_timer_.unlink();
+    core_.reset();
+    if (has_io_thread_) {
+      host_->loop.request_stop();
+    }
+  });
+  if (has_io_thread_) {
+    io_thread_.join();
+  }
+}
+
+}  // namespace tandemkv

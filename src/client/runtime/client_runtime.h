@@ -1,0 +1,72 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "client/client_core.h"
+#include "client/timer_queue.h"
+#include "net/event_loop.h"
+#include "net/tcp_transport.h"
+
+namespace tandemkv {
+
+// Returns a seed for ClientCore from the system's entropy.
+std::uint64_t make_random_seed();
+
+// The event loop and the configuration that a client shares with its siblings.
+struct ClientHost {
+  ClientHost(ClusterConfig cluster_config, Security security);
+
+  const ClusterConfig config;
+  const std::vector<std::vector<NodeId>> placement;
+  TimerQueue core_timers;  // One timer per ClientCore that has work.
+  EventLoop loop;
+  TcpTransport transport;
+};
+
+// Runs one ClientCore on a host, from an I/O thread or from poll_events.
+class ClientRuntime {
+ public:
+  ClientRuntime(std::shared_ptr<ClientHost> host, ClientOptions options);
+
+  [[nodiscard]] const std::shared_ptr<ClientHost>& get_host() const { return host_; }
+  [[nodiscard]] bool has_io_thread() const { return has_io_thread_; }
+  [[nodiscard]] static bool is_in_callback();
+  SessionId allocate_session_id() { return ++last_session_id_; }
+
+  // Numbers a request and passes it to the core. Without request, it is a flush.
+  RequestNumber submit_request(SessionId session, RequestNumber& last_number,
+                               std::optional<Request> request, ReplyCallback callback);
+  void close_session(SessionId session);
+  void raise_epoch(Epoch epoch);
+  // Callable only from the callback of a successful request.
+  [[nodiscard]] Epoch get_epoch() const { return core_->get_epoch(); }
+
+  void poll_events(Duration timeout);
+  // Answers every request, closes the connections and ends the I/O thread.
+  void close_client();
+
+ private:
+  // Runs task on the loop's thread, in the order of the calls.
+  template <typename Task>
+  void run_on_loop(Task task);
+  std::unique_lock<std::mutex> lock_state();
+  void schedule_core(Instant time);
+
+  const std::shared_ptr<ClientHost> host_;
+  const bool has_io_thread_;
+  std::unique_ptr<ClientCore> core_;  // Used only on the loop's thread.
+  QueuedTimer core_timer_;
+  std::atomic<SessionId> last_session_id_ = 0;
+  std::mutex mutex_;  // With an I/O thread, guards is_closed_ and the sessions' request numbers.
+  bool is_closed_ = false;
+  std::thread io_thread_;
+};
+
+}  // namespace tandemkv
