@@ -30,20 +30,20 @@ WalRecovery SegmentedWal::recover_frames(
   if (!cursor.empty()) {
     recovery = replay_batches(fresh_boot_id, handle_frame);
   }
-  if (recovery.condition == WalCondition::Empty || recovery.condition == WalCondition::Damaged) {
-    // A new chain in a new segment leaves the old contents intact. Recovery from the old cursor
-    // finds it as a later batch, so Damaged persists without the marker.
+  const bool starts_chain = cursor.empty() || recovery.condition == WalCondition::Damaged;
+  if (starts_chain) {  // In a new segment, which leaves the old contents intact.
     end_.position = pool_.append_segment(end_.position.segment);
     end_.checksum = to_integer(fresh_boot_id);
   }
   pool_.set_live_range(cursor.empty() ? end_.position : start, end_.position);
-
-  // An empty batch overwrites the header of a torn tail. Otherwise a later torn write could supply
-  // the missing blocks and restore a batch that this recovery has reported as absent.
-  while (!allocate_fragments()) {
-    pool_.append_segment(end_.position.segment);
+  // This overwrites the header of a torn tail. Otherwise a later torn write could supply the
+  // missing blocks and restore a batch that this recovery has reported as absent.
+  write_empty_batch();
+  if (starts_chain) {
+    // Recovery from the old cursor finds either empty batch as a later one, so Damaged persists
+    // without the marker, even if one of them is corrupted.
+    write_empty_batch();
   }
-  write_fragments();
   boot_id_ = recovery.boot_id;
   disk_->write_marker({end_, boot_id_});
   start_pending_jobs();
@@ -71,6 +71,13 @@ WalRecovery SegmentedWal::replay_batches(
   }
   return marker ? WalRecovery{WalCondition::Current, marker->boot_id}
                 : WalRecovery{WalCondition::Unknown, fresh_boot_id};
+}
+
+void SegmentedWal::write_empty_batch() {
+  while (!allocate_fragments()) {
+    pool_.append_segment(end_.position.segment);
+  }
+  write_fragments();
 }
 
 void SegmentedWal::start_write() {

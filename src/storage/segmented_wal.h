@@ -38,6 +38,8 @@ class SegmentedWal final : public Wal {
   // Advances end_ across the readable batches.
   WalRecovery replay_batches(BootId fresh_boot_id,
                              const std::function<void(std::string_view)>& handle_frame);
+  // Blocks.
+  void write_empty_batch();
   // Submits the closed batch if it waits for space and now fits, and maintains the spare space.
   void start_pending_jobs();
   // Assigns space to closed_buffer_. Returns false, with no effect, if it does not fit.

@@ -34,34 +34,31 @@ std::optional<std::string_view> WalReader::read_batch() {
 }
 
 bool WalReader::has_later_batch() {
-  // Spare segments may amount to a whole checkpoint cycle, so one is searched only if it or its
-  // predecessor is known to be in use.
+  const std::uint32_t block_bytes = disk_.get_block_bytes();
+  const auto contains_later_batch = [&](SegmentNumber segment, std::string_view contents) {
+    for (std::uint32_t offset = 0; offset < contents.size(); offset += block_bytes) {
+      const auto header =
+          decode_fragment_header(contents.substr(offset), end_.log_id, {segment, offset});
+      if (header && header->batch_start > end_.position) {
+        return true;
+      }
+    }
+    return false;
+  };
+  // Spare segments may amount to a whole checkpoint cycle, so only their first two blocks are
+  // searched, unless they follow a segment that is in use.
   bool is_predecessor_used = true;
-  for (auto segment = segments_.lower_bound(end_.position.segment); segment != segments_.end();
-       ++segment) {
-    const bool is_used = segment->first == end_.position.segment || has_first_header(segment);
-    if ((is_used || is_predecessor_used) && contains_later_batch(segment)) {
+  for (auto entry = segments_.lower_bound(end_.position.segment); entry != segments_.end();
+       ++entry) {
+    const auto [segment, byte_count] = *entry;
+    const ByteBuffer start = disk_.read_segment(segment, std::min(2 * block_bytes, byte_count));
+    const bool is_used = segment == end_.position.segment ||
+                         decode_fragment_header(start.get_view(), end_.log_id, {segment, 0});
+    if (contains_later_batch(
+            segment, is_used || is_predecessor_used ? get_contents(entry) : start.get_view())) {
       return true;
     }
     is_predecessor_used = is_used;
-  }
-  return false;
-}
-
-bool WalReader::has_first_header(SegmentMap::const_iterator segment) {
-  const ByteBuffer block =
-      disk_.read_segment(segment->first, std::min(disk_.get_block_bytes(), segment->second));
-  return decode_fragment_header(block.get_view(), end_.log_id, {segment->first, 0}).has_value();
-}
-
-bool WalReader::contains_later_batch(SegmentMap::const_iterator segment) {
-  const std::string_view contents = get_contents(segment);
-  for (std::uint32_t offset = 0; offset < contents.size(); offset += disk_.get_block_bytes()) {
-    const auto header =
-        decode_fragment_header(contents.substr(offset), end_.log_id, {segment->first, offset});
-    if (header && header->batch_start > end_.position) {
-      return true;
-    }
   }
   return false;
 }

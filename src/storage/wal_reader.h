@@ -24,8 +24,6 @@ class WalReader {
   bool has_later_batch();
 
  private:
-  bool has_first_header(SegmentMap::const_iterator segment);
-  bool contains_later_batch(SegmentMap::const_iterator segment);
   std::string_view get_contents(SegmentMap::const_iterator segment);
 
   WalDisk& disk_;

@@ -8,9 +8,9 @@
 
 #include <cerrno>
 #include <cstdlib>
-#include <system_error>
 
 #include "common/check.h"
+#include "common/files.h"
 
 namespace tandemkv {
 namespace {
@@ -35,11 +35,6 @@ void exit_on_storage_error(std::string_view message) {
   spdlog::critical("stopping after a storage error: {}", message);
   spdlog::default_logger()->flush();
   std::_Exit(EXIT_FAILURE);
-}
-
-Status make_file_error(std::string_view operation, const std::filesystem::path& path) {
-  const std::string reason = std::generic_category().message(errno);
-  return make_error(ErrorCode::IoError, "cannot {} {}: {}", operation, path.native(), reason);
 }
 
 Status sync_directory_entries(const std::filesystem::path& directory) {

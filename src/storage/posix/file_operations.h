@@ -11,9 +11,6 @@ namespace tandemkv {
 // Logs message and exits with status 1 at once, so that nothing more is acknowledged. Thread-safe.
 [[noreturn]] void exit_on_storage_error(std::string_view message);
 
-// Returns an IoError that names operation, path and errno.
-Status make_file_error(std::string_view operation, const std::filesystem::path& path);
-
 // Makes the entries of directory durable.
 Status sync_directory_entries(const std::filesystem::path& directory);
 

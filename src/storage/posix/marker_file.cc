@@ -9,7 +9,8 @@
 #include <cerrno>
 #include <cstdint>
 
-#include "storage/posix/file_operations.h"
+#include "common/files.h"
+#include "net/file_descriptor.h"
 
 namespace tandemkv {
 namespace {

@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/files.h"
 #include "storage/posix/file_operations.h"
 #include "storage/posix/marker_file.h"
 #include "storage/posix/worker_pool.h"

@@ -1,0 +1,166 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "simulator/storage/simulated_machine.h"
+#include "storage/wal_format.h"
+#include "tests/storage/storage_support.h"
+
+namespace tandemkv {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::size_t segment_bytes = 4096;
+
+class SegmentedWalTest : public testing::Test {
+ protected:
+  SegmentedWalTest() {
+    restart_process();
+    cursor_ = wal_->start_checkpoint();
+    commit_payload("first");
+  }
+
+  RecoveredWal restart_process() {
+    storage_.crash_process();
+    wal_ = storage_.open_wal();
+    return recover_payloads(*wal_, cursor_, BootId{++boot_count_});
+  }
+
+  RecoveredWal reboot_with_disk(const DiskImage& image) {
+    storage_.lose_power();
+    storage_.restore_disk(image);
+    return restart_process();
+  }
+
+  // Returns the position that precedes the batch.
+  WalPosition commit_payload(std::string_view payload) {
+    const WalPosition position = decode_cursor(wal_->start_checkpoint()).position;
+    append_payload(*wal_, payload);
+    wal_->start_write();
+    tasks_.run_all_tasks();
+    return position;
+  }
+
+  void run_checkpoint_cycle(int batch_count) {
+    for (int batch = 0; batch < batch_count; ++batch) {
+      commit_payload(std::string(900, 'x'));
+    }
+    cursor_ = wal_->start_checkpoint();
+    commit_payload("checkpoint");
+    wal_->release_segments(cursor_);
+    tasks_.run_all_tasks();
+  }
+
+  [[nodiscard]] DiskImage copy_with_changed_byte(WalPosition position) const {
+    DiskImage image = *storage_.copy_disk();
+    image.segments.at(position.segment).at(position.offset) ^= 1;
+    return image;
+  }
+
+  [[nodiscard]] std::size_t get_disk_bytes() const {
+    const auto image = storage_.copy_disk();
+    return std::accumulate(
+        image->segments.begin(), image->segments.end(), std::size_t{0},
+        [](std::size_t total, const auto& segment) { return total + segment.second.size(); });
+  }
+
+  TaskQueue tasks_;
+  int failure_count_ = 0;
+  SimulatedStorage storage_{{.schedule = tasks_.get_schedule_function(),
+                             .handle_failure = [this] { ++failure_count_; },
+                             .segment_bytes = segment_bytes}};
+  std::unique_ptr<Wal> wal_;
+  std::string cursor_;
+  std::uint64_t boot_count_ = 0;
+};
+
+TEST_F(SegmentedWalTest, DamageToLastBatchIsDetectedOnlyByMarker) {
+  const DiskImage image = copy_with_changed_byte(commit_payload("second"));
+  storage_.restore_disk(image);
+  EXPECT_EQ(restart_process().condition, WalCondition::Damaged);
+  const RecoveredWal recovered = reboot_with_disk(image);
+  EXPECT_EQ(recovered.condition, WalCondition::Unknown);
+  EXPECT_THAT(recovered.payloads, ElementsAre("first"));
+}
+
+TEST_F(SegmentedWalTest, DetectsDamageToEveryBlockOfBatchThatSpansSegments) {
+  const WalPosition start = commit_payload(std::string(5 * segment_bytes, 'x'));
+  const WalPosition end = commit_payload("later");
+  const DiskImage intact_image = *storage_.copy_disk();
+  int block_count = 0;
+  for (const auto& [segment, contents] : intact_image.segments) {
+    for (std::uint32_t offset = 0; offset < contents.size(); offset += simulated_block_bytes) {
+      if (const WalPosition position = {segment, offset}; position >= start && position < end) {
+        storage_.restore_disk(intact_image);
+        ASSERT_EQ(reboot_with_disk(copy_with_changed_byte(position)).condition,
+                  WalCondition::Damaged)
+            << "segment=" << segment << " offset=" << offset;
+        ++block_count;
+      }
+    }
+  }
+  EXPECT_GT(block_count, 5 * segment_bytes / simulated_block_bytes);
+}
+
+TEST_F(SegmentedWalTest, DetectsMissingOrTruncatedSegment) {
+  commit_payload(std::string(3 * segment_bytes, 'x'));
+  const WalPosition end = commit_payload("later");
+  const DiskImage intact_image = *storage_.copy_disk();
+  for (SegmentNumber segment = 1; segment < end.segment; ++segment) {
+    DiskImage image = intact_image;
+    image.segments.at(segment).resize(100);
+    EXPECT_EQ(reboot_with_disk(image).condition, WalCondition::Damaged) << "segment=" << segment;
+    image.segments.erase(segment);
+    EXPECT_EQ(reboot_with_disk(image).condition, WalCondition::Damaged) << "segment=" << segment;
+  }
+  const RecoveredWal recovered = reboot_with_disk({});
+  EXPECT_EQ(recovered.condition, WalCondition::Damaged);
+  EXPECT_THAT(recovered.payloads, IsEmpty());
+}
+
+TEST_F(SegmentedWalTest, TornTailIsNotCompletedByLaterWrite) {
+  WalPosition last_block = commit_payload(std::string(3 * simulated_block_bytes, 'x'));
+  last_block.offset += 3 * simulated_block_bytes;
+  EXPECT_THAT(reboot_with_disk(copy_with_changed_byte(last_block)).payloads, ElementsAre("first"));
+  // A later torn write happens to store the one block that the torn tail lacks.
+  EXPECT_THAT(reboot_with_disk(copy_with_changed_byte(last_block)).payloads, ElementsAre("first"));
+}
+
+TEST_F(SegmentedWalTest, OldDiskStaysDamagedAfterReboot) {
+  const auto old_image = storage_.copy_disk();
+  commit_payload("second");
+  storage_.restore_disk(*old_image);
+  EXPECT_EQ(restart_process().condition, WalCondition::Damaged);
+  storage_.lose_power();
+  EXPECT_EQ(restart_process().condition, WalCondition::Damaged);
+}
+
+TEST_F(SegmentedWalTest, DiskUsageFollowsCheckpointCycle) {
+  constexpr int batch_count = 100;
+  for (int cycle = 0; cycle < 5; ++cycle) {
+    run_checkpoint_cycle(batch_count);
+  }
+  EXPECT_GT(get_disk_bytes(), batch_count * 900);  // Recycled, not removed.
+  EXPECT_LT(get_disk_bytes(), batch_count * 1024 + 5 * segment_bytes);
+  EXPECT_EQ(wal_->get_live_bytes(), simulated_block_bytes);
+  run_checkpoint_cycle(0);
+  EXPECT_LE(get_disk_bytes(), 2 * segment_bytes);
+}
+
+TEST_F(SegmentedWalTest, FailedWriteNeverBecomesDurable) {
+  storage_.set_writes_failing(true);
+  commit_payload("second");
+  EXPECT_EQ(wal_->get_durable_batch(), 1);
+  EXPECT_EQ(failure_count_, 1);
+}
+
+TEST_F(SegmentedWalTest, RefusesCursorOfAnotherFormatVersion) {
+  cursor_[0] = 2;
+  EXPECT_DEATH(restart_process(), "format version 2");
+}
+
+}  // namespace
+}  // namespace tandemkv
