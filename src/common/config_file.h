@@ -22,7 +22,7 @@ std::string format_config(const ClusterConfig& config);
 // Validates config and replaces the file atomically.
 Status write_config(const std::filesystem::path& path, const ClusterConfig& config);
 
-// Applies one TOML assignment, such as "settings.cache_bytes = 1048576".
+// Applies one TOML assignment, such as "settings.cache_bytes=64MiB". Quotes are optional.
 Status apply_config_assignment(ClusterConfig& config, std::string_view assignment);
 
 }  // namespace tandemkv

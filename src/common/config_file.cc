@@ -1,0 +1,390 @@
+#include "common/config_file.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/time/time.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <sstream>
+
+#include "common/address.h"
+#include "common/check.h"
+#include "common/config_keys.h"
+#include "common/files.h"
+#include "common/keys.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::size_t max_config_bytes = 16 * mebibyte;
+constexpr std::size_t max_name_bytes = 255;
+constexpr std::array<std::string_view, 5> size_units = {"B", "KiB", "MiB", "GiB", "TiB"};
+
+template <typename Value>
+concept Numeric = std::is_same_v<Value, Duration> || std::is_enum_v<Value> ||
+    (std::is_integral_v<Value> && !std::is_same_v<Value, bool>);
+
+bool is_size_key(std::string_view name) { return name.find("_bytes") != std::string_view::npos; }
+
+Status make_key_error(std::string_view prefix, std::string_view name, std::string_view reason) {
+  return make_error(ErrorCode::InvalidArgument, "{}{}: {}", prefix, name, reason);
+}
+
+template <Numeric Value>
+std::int64_t get_number(Value value) {
+  if constexpr (std::is_same_v<Value, Duration>) {
+    return value.count();
+  } else {
+    return static_cast<std::int64_t>(value);
+  }
+}
+
+std::string format_toml(const auto& node) {
+  std::ostringstream text;
+  text << toml::toml_formatter(node, toml::format_flags::allow_unicode_strings);
+  return text.str();
+}
+
+template <Numeric Value>
+std::string format_number(std::string_view name, std::int64_t number) {
+  if (std::is_same_v<Value, Duration>) {
+    return fmt::format("\"{}\"", absl::FormatDuration(absl::Microseconds(number)));
+  }
+  std::size_t unit_index = 0;
+  while (is_size_key(name) && number != 0 && number % 1024 == 0 &&
+         unit_index + 1 < size_units.size()) {
+    number /= 1024;
+    ++unit_index;
+  }
+  return unit_index == 0 ? std::to_string(number)
+                         : fmt::format("\"{}{}\"", number, size_units[unit_index]);
+}
+
+template <typename Value>
+std::string format_value(std::string_view name, const Value& value) {
+  if constexpr (Numeric<Value>) {
+    return format_number<Value>(name, get_number(value));
+  } else if constexpr (std::is_same_v<Value, std::vector<std::string>>) {
+    toml::array array;
+    array.insert(array.end(), value.begin(), value.end());
+    return format_toml(array);
+  } else {
+    return format_toml(toml::value<Value>(value));
+  }
+}
+
+std::optional<std::int64_t> parse_size(std::string_view text) {
+  const std::size_t unit_start = std::min(text.find_first_not_of("0123456789 "), text.size());
+  const auto* unit = std::find(size_units.begin(), size_units.end(), text.substr(unit_start));
+  std::int64_t size = 0;
+  if (unit == size_units.end() || !absl::SimpleAtoi({text.data(), unit_start}, &size) ||
+      __builtin_mul_overflow(size, std::int64_t{1} << 10 * (unit - size_units.begin()), &size)) {
+    return std::nullopt;
+  }
+  return size;
+}
+
+std::optional<std::int64_t> parse_microseconds(const toml::node& node) {
+  absl::Duration duration;
+  if (node.value_exact<std::int64_t>() != 0 &&
+      (!absl::ParseDuration(node.value_or(std::string()), &duration) ||
+       duration % absl::Microseconds(1) != absl::ZeroDuration())) {
+    return std::nullopt;
+  }
+  return absl::ToInt64Microseconds(duration);
+}
+
+// Each read_value stores node in field and returns an empty string, or returns what it expected.
+template <Numeric Value>
+std::string read_value(const toml::node& node, std::string_view name, Value& field,
+                       ValueRange range) {
+  std::optional<std::int64_t> number = node.value_exact<std::int64_t>();
+  std::string_view kind = "an integer";
+  if (std::is_same_v<Value, Duration>) {
+    number = parse_microseconds(node);
+    kind = "a duration with a unit (us, ms, s, m or h)";
+  } else if (is_size_key(name)) {
+    number = number ? number : parse_size(node.value_or(std::string_view()));
+    kind = "a byte count, or an integer with a unit (KiB, MiB, GiB or TiB),";
+  }
+  if (!number || *number < range.min || *number > range.max) {
+    return fmt::format("{} from {} to {}", kind, format_number<Value>(name, range.min),
+                       format_number<Value>(name, range.max));
+  }
+  field = static_cast<Value>(*number);
+  return {};
+}
+
+template <typename Value>
+requires(!Numeric<Value>) std::string
+    read_value(const toml::node& node, std::string_view, Value& field, ValueRange) {
+  if (!node.is<Value>()) {
+    return std::is_same_v<Value, bool> ? "true or false" : "a string";
+  }
+  field = node.ref<Value>();
+  return {};
+}
+
+std::string read_value(const toml::node& node, std::string_view, std::vector<std::string>& field,
+                       ValueRange) {
+  const toml::array* array = node.as_array();
+  if (array == nullptr || !(array->empty() || array->is_homogeneous<std::string>())) {
+    return "an array of strings";
+  }
+  field.clear();
+  for (const toml::node& element : *array) {
+    field.push_back(element.ref<std::string>());
+  }
+  return {};
+}
+
+std::string describe_node(const toml::node& node) {
+  if (!node.is_value()) {
+    return node.is_table() ? "a table" : "an array";
+  }
+  return node.is_string() ? quote_bytes(node.ref<std::string>()) : format_toml(node);
+}
+
+// Stores the values of table in the fields that visit_keys lists.
+Status read_table(const toml::table& table, std::string_view prefix, const auto& visit_keys) {
+  for (const auto& entry : table) {
+    std::optional<std::string> expected;
+    visit_keys([&](std::string_view name, auto& field, std::string_view, ValueRange range = {}) {
+      if (name == entry.first.str()) {
+        expected = read_value(entry.second, name, field, range);
+      }
+    });
+    if (!expected) {
+      return make_error(ErrorCode::InvalidArgument, "unknown key {}",
+                        quote_bytes(fmt::format("{}{}", prefix, entry.first.str())));
+    }
+    if (!expected->empty()) {
+      return make_key_error(
+          prefix, entry.first.str(),
+          fmt::format("expected {}, but found {}", *expected, describe_node(entry.second)));
+    }
+  }
+  return {};
+}
+
+std::string get_node_prefix(std::size_t index) { return fmt::format("nodes[{}].", index); }
+
+Status read_nodes(const toml::node& nodes, ClusterConfig& config) {
+  if (!nodes.is_array_of_tables()) {
+    return make_key_error("", "nodes", "expected one [[nodes]] table per node");
+  }
+  config.nodes.clear();
+  for (const toml::node& table : *nodes.as_array()) {
+    const std::string prefix = get_node_prefix(config.nodes.size());
+    NodeConfig& node = config.nodes.emplace_back();
+    if (Status status = read_table(*table.as_table(), prefix,
+                                   [&](const auto& visit) { visit_node_keys(node, visit); });
+        !status.is_ok()) {
+      return status;
+    }
+  }
+  return {};
+}
+
+// Overwrites the fields of config that text mentions.
+Status read_document(std::string_view text, ClusterConfig& config) {
+  toml::table document;
+  try {
+    document = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::InvalidArgument, "line {}, column {}: {}",
+                      error.source().begin.line, error.source().begin.column, error.description());
+  }
+  if (const toml::node* settings = document.get("settings")) {
+    Status status = !settings->is_table()
+                        ? make_key_error("", "settings", "expected a [settings] table")
+                        : read_table(*settings->as_table(), "settings.", [&](const auto& visit) {
+                            visit_settings_keys(config.settings, visit);
+                          });
+    if (!status.is_ok()) {
+      return status;
+    }
+    document.erase("settings");
+  }
+  if (const toml::node* nodes = document.get("nodes")) {
+    if (Status status = read_nodes(*nodes, config); !status.is_ok()) {
+      return status;
+    }
+    document.erase("nodes");
+  }
+  return read_table(document, "", [&](const auto& visit) { visit_cluster_keys(config, visit); });
+}
+
+Status validate_nodes(const std::vector<NodeConfig>& nodes) {
+  std::set<NodeId> ids;
+  std::set<std::string_view> addresses;
+  const auto validate_address = [&](const std::string& address) -> std::string {
+    const Result<HostPort> parts = parse_address(address);
+    if (!parts.is_ok()) {
+      return parts.get_status().message;
+    }
+    return parts->port == 0 ? "the port must not be 0" : "";
+  };
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const NodeConfig& node = nodes[index];
+    const std::string prefix = get_node_prefix(index);
+    if (node.id == NodeId::None || node.address.empty()) {
+      return make_key_error(prefix, node.id == NodeId::None ? "id" : "address", "is required");
+    }
+    if (!ids.insert(node.id).second) {
+      return make_key_error(prefix, "id", fmt::format("{} is used twice", node.id));
+    }
+    if (const std::string reason = validate_address(node.address); !reason.empty()) {
+      return make_key_error(prefix, "address", reason);
+    }
+    if (!addresses.insert(node.address).second) {
+      return make_key_error(prefix, "address", quote_bytes(node.address) + " is used twice");
+    }
+    if (const std::string reason = validate_address(node.metrics_address);
+        !node.metrics_address.empty() && !reason.empty()) {
+      return make_key_error(prefix, "metrics_address", reason);
+    }
+  }
+  return {};
+}
+
+// Checks what the types and ranges of single keys do not.
+Status validate_constraints(const ClusterConfig& config) {
+  if (config.name.empty() || config.name.size() > max_name_bytes) {
+    return make_key_error("", "name", fmt::format("expected 1 to {} bytes", max_name_bytes));
+  }
+  if (config.replica_count % 2 == 0) {
+    return make_key_error("", "replica_count",
+                          fmt::format("expected 1, 3 or 5, but found {}", config.replica_count));
+  }
+  for (const std::string& pattern : config.strong_only_fields) {
+    if (pattern.empty() || pattern.find('*') < pattern.size() - 1) {
+      return make_key_error("", "strong_only_fields",
+                            quote_bytes(pattern) + " is empty or has '*' before its end");
+    }
+  }
+  if (config.settings.failure_timeout <= config.settings.heartbeat_interval) {
+    return make_key_error("settings.", "failure_timeout", "must exceed heartbeat_interval");
+  }
+  if (Status status = validate_nodes(config.nodes); !status.is_ok()) {
+    return status;
+  }
+  const auto founder_count = std::count_if(config.nodes.begin(), config.nodes.end(),
+                                           [](const NodeConfig& node) { return node.is_founder; });
+  if (founder_count < config.replica_count) {
+    return make_key_error("", "nodes",
+                          fmt::format("replica_count={} needs as many founder nodes, but found {}",
+                                      config.replica_count, founder_count));
+  }
+  return {};
+}
+
+struct FormattedKey {
+  std::string assignment;
+  std::string_view description;
+};
+
+auto make_key_formatter(std::vector<FormattedKey>& keys) {
+  return [&keys](std::string_view name, const auto& field, std::string_view description,
+                 ValueRange = {}) {
+    keys.push_back({fmt::format("{} = {}\n", name, format_value(name, field)), description});
+  };
+}
+
+}  // namespace
+
+Result<ClusterConfig> load_config(const std::filesystem::path& path) {
+  const Result<std::string> text = read_file(path, max_config_bytes);
+  if (!text.is_ok()) {
+    return Status{ErrorCode::InvalidArgument, text.get_status().message};
+  }
+  Result<ClusterConfig> config = parse_config(*text);
+  if (!config.is_ok()) {
+    return make_error(ErrorCode::InvalidArgument, "{}: {}", path.native(),
+                      config.get_status().message);
+  }
+  if (!config->credentials_directory.empty()) {
+    config->credentials_directory =
+        std::filesystem::absolute(path).parent_path() / config->credentials_directory;
+  }
+  return config;
+}
+
+Result<ClusterConfig> parse_config(std::string_view text) {
+  ClusterConfig config;
+  Status status = read_document(text, config);
+  if (status.is_ok()) {
+    status = validate_constraints(config);
+  }
+  if (!status.is_ok()) {
+    return status;
+  }
+  return config;
+}
+
+Status validate_config(const ClusterConfig& config) {
+  return parse_config(format_config(config)).get_status();
+}
+
+std::string format_config(const ClusterConfig& config) {
+  std::string text = "# TandemKV cluster configuration. Nodes and clients read the same file.\n";
+  std::vector<FormattedKey> keys;
+  visit_cluster_keys(config, make_key_formatter(keys));
+  for (const FormattedKey& key : keys) {
+    text += fmt::format("\n# {}\n{}", key.description, key.assignment);
+  }
+
+  text += "\n[settings]\n";
+  keys.clear();
+  std::vector<FormattedKey> defaults;
+  const Settings default_settings;
+  visit_settings_keys(config.settings, make_key_formatter(keys));
+  visit_settings_keys(default_settings, make_key_formatter(defaults));
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    text += fmt::format("\n# {}\n{}{}", keys[index].description,
+                        keys[index].assignment == defaults[index].assignment ? "# " : "",
+                        keys[index].assignment);
+  }
+
+  text += "\n# Keys of a node:\n";
+  defaults.clear();
+  const NodeConfig default_node;
+  visit_node_keys(default_node, [&](std::string_view name, const auto& field,
+                                    std::string_view description, ValueRange = {}) {
+    text += fmt::format("#   {}: {}\n", name, description);
+    make_key_formatter(defaults)(name, field, description);
+  });
+  for (const NodeConfig& node : config.nodes) {
+    text += "\n[[nodes]]\n";
+    keys.clear();
+    visit_node_keys(node, make_key_formatter(keys));
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      text += keys[index].assignment == defaults[index].assignment ? "" : keys[index].assignment;
+    }
+  }
+  return text;
+}
+
+Status write_config(const std::filesystem::path& path, const ClusterConfig& config) {
+  const Status status = validate_config(config);
+  return status.is_ok() ? replace_file(path, format_config(config)) : status;
+}
+
+Status apply_config_assignment(ClusterConfig& config, std::string_view assignment) {
+  const std::size_t separator = assignment.find('=');
+  if (separator == std::string_view::npos) {
+    return make_error(ErrorCode::InvalidArgument, "{} is not KEY=VALUE", quote_bytes(assignment));
+  }
+  // A shell removes the quotes of a string, so a value that is not TOML is a string.
+  std::string value(assignment.substr(separator + 1));
+  try {
+    static_cast<void>(toml::parse("value=" + value));
+  } catch (const toml::parse_error&) {
+    value = format_value("", value);
+  }
+  return read_document(fmt::format("{}={}", assignment.substr(0, separator), value), config);
+}
+
+}  // namespace tandemkv
