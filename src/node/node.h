@@ -1,11 +1,26 @@
 #pragma once
 
-#include <cstdint>
-#include <memory>
+#include <absl/container/node_hash_map.h>
 
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "client/client_core.h"
+#include "cluster/cluster_map.h"
 #include "common/config.h"
 #include "common/types.h"
 #include "net/transport.h"
+#include "node/checkpointer.h"
+#include "node/commit_notices.h"
+#include "node/frozen_shard.h"
+#include "node/peer_links.h"
+#include "node/replica_set.h"
+#include "replication/replica_host.h"
 #include "storage/record_store.h"
 #include "storage/wal.h"
 
@@ -20,8 +35,9 @@ struct NodeEnvironment {
 };
 
 // All replicas of one process, without I/O or threads. The server and the simulator both run it.
-// It is the handler of inbound connections. The environment must make no call after destruction.
-class Node : public TransportHandler {
+// It is the handler of inbound connections. The environment must outlive it, and must make no call
+// after its destruction. Start-up is in node_recovery.cc, and frame handling in node_dispatch.cc.
+class Node final : public TransportHandler, public ReplicaHost {
  public:
   // Recovers from the store and the WAL. Fails if they belong to another node, cluster or format.
   static Result<std::unique_ptr<Node>> open_node(ClusterConfig config, NodeId id,
@@ -34,6 +50,86 @@ class Node : public TransportHandler {
   // Starts a planned stop: transfers every leadership after draining its log.
   void begin_shutdown();
   [[nodiscard]] bool is_shutdown_complete() const;
+
+  // False until a node with an empty or damaged disk has persisted its exclusion (V3).
+  [[nodiscard]] bool is_ready() const {
+    return !needs_first_checkpoint_ || counters.checkpoints > 0;
+  }
+  [[nodiscard]] const std::vector<Replica*>& get_replicas() const {
+    return replicas_.get_replicas();
+  }
+  [[nodiscard]] Replica* find_replica(ShardId shard) const { return replicas_.find_replica(shard); }
+  [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
+  [[nodiscard]] const ClusterMap& get_cluster_map() const { return replicas_.get_map(); }
+  // Stores and follows map if its version is later than the current one.
+  void set_cluster_map(ClusterMap map);
+  // For the node's own requests.
+  [[nodiscard]] ClientCore& get_client() { return client_; }
+
+  // Gets the AdminRequests of operators, and sends each an AdminReply, at once or later.
+  std::function<void(ConnectionId, const AdminRequest&)> admin_handler;
+  // Decides whether this node freezes a replica at a marker entry with this label.
+  std::function<bool(const Replica&, std::string_view label)> marker_filter;
+  std::function<void(FrozenShard)> frozen_shard_handler;
+
+  void handle_open(ConnectionId connection) override;
+  void handle_frame(ConnectionId connection, std::string_view payload) override;
+  void handle_close(ConnectionId connection, const Status& reason) override;
+
+  const PeerState& get_peer(NodeId node) override { return links_.get_peer(node); }
+  void schedule_flush(Replica& replica, bool is_urgent) override {
+    replicas_.schedule_flush(replica, is_urgent);
+  }
+  void send_shard_info(ConnectionId connection, ShardId shard) override;
+  void schedule_commit_notice(ConnectionId connection, ShardId shard, Position position) override;
+  void send_control_request(ClientRequest request,
+                            std::function<void(const ClientReply&)> callback) override;
+  void request_checkpoint() override { checkpointer_->request_checkpoint(); }
+  void handle_marker(Replica& replica, std::string_view label) override;
+
+ private:
+  struct Connection {
+    bool has_hello = false;
+    Rights rights;
+    NodeId peer = NodeId::None;  // Set on a replication link.
+    NoticeList notices;
+  };
+
+  Node(ClusterConfig cluster_config, NodeId id, NodeEnvironment environment);
+  Status recover_state();
+  void recover_record(std::string_view payload);
+  void follow_map(ClusterMap map);
+
+  Connection* find_connection(ConnectionId connection);
+  void drop_connection(ConnectionId connection);
+  [[nodiscard]] Status check_hello(const Hello& hello, Rights rights) const;
+  // These return false if the frame is malformed or not allowed.
+  bool handle_hello(ConnectionId connection, Connection& state, std::string_view payload);
+  bool handle_client_frame(ConnectionId connection, Connection& state, std::string_view payload);
+  bool handle_peer_frame(NodeId sender, std::string_view payload);
+  template <typename Message>
+  bool deliver_message(NodeId sender, std::string_view payload);
+  void handle_request(ConnectionId connection, Rights rights, const ClientRequest& request,
+                      std::string_view encoded_request);
+
+  void run_timers();
+  void push_commit_notices();
+  void spread_epoch();
+
+  Wal& wal_;
+  ReplicaSet replicas_;
+  const std::uint64_t placement_hash_;
+  PeerLinks links_;
+  ClientCore client_;
+  std::optional<Checkpointer> checkpointer_;
+  bool needs_first_checkpoint_ = false;
+  absl::node_hash_map<ConnectionId, Connection> connections_;
+  std::pair<ConnectionId, Connection*> recent_connection_{};
+  std::deque<std::pair<Instant, ConnectionId>> notice_queue_;
+  Epoch spread_epoch_ = Epoch::None;
+  Instant next_tick_time_;
+  Instant next_link_refresh_time_;
+  Instant previous_work_time_;
 };
 
 }  // namespace tandemkv

@@ -6,6 +6,7 @@
 //   expiry index    shard:2 generation:4 'x' key
 //   shard metadata  0xFF 0xFF 's' shard:2
 //   node metadata   0xFF 0xFF 'n'
+//   cluster map     0xFF 0xFF 'm'
 //
 // escaped_key has 0x00 0xFF for each 0x00, which keeps the cells of a record adjacent and records
 // in key order. A snapshot is installed into the next generation of its shard.
@@ -24,6 +25,7 @@ inline constexpr std::size_t generation_prefix_bytes = 6;
 inline constexpr char cell_section = 'c';
 inline constexpr char expiry_section = 'x';
 inline constexpr std::string_view node_metadata_key = "\xFF\xFFn";
+inline constexpr std::string_view cluster_map_store_key = "\xFF\xFFm";
 
 std::string get_shard_metadata_key(ShardId shard);
 std::string get_generation_prefix(ShardId shard, std::uint32_t generation);

@@ -21,6 +21,19 @@ static_assert(std::endian::native == std::endian::little);
 
 inline constexpr std::size_t max_varint_bytes = 10;
 
+inline std::size_t get_varint_size(std::uint64_t value) {
+  return (std::bit_width(value | 1) + 6) / 7;
+}
+
+// Returns the end of the written bytes.
+inline char* write_varint(char* cursor, std::uint64_t value) {
+  for (; value >= 0x80; value >>= 7) {
+    *cursor++ = static_cast<char>(value | 0x80);
+  }
+  *cursor++ = static_cast<char>(value);
+  return cursor;
+}
+
 class Encoder {
  public:
   explicit Encoder(ByteBuffer& output) : output_(output) {}
@@ -36,15 +49,15 @@ class Encoder {
   template <typename Field>
   void write_field(const Field& field) {
     if constexpr (std::is_enum_v<Field> || std::is_unsigned_v<Field>) {
-      write_varint(static_cast<std::uint64_t>(field));
+      append_varint(static_cast<std::uint64_t>(field));
     } else if constexpr (std::same_as<Field, std::int64_t>) {
-      write_varint((static_cast<std::uint64_t>(field) << 1) ^
-                   static_cast<std::uint64_t>(field >> 63));
+      append_varint((static_cast<std::uint64_t>(field) << 1) ^
+                    static_cast<std::uint64_t>(field >> 63));
     } else if constexpr (std::convertible_to<Field, std::string_view>) {
-      write_varint(field.size());
+      append_varint(field.size());
       output_.append_bytes(field);
     } else if constexpr (requires { field.begin(); }) {
-      write_varint(field.size());
+      append_varint(field.size());
       for (const auto& item : field) {
         write_field(item);
       }
@@ -53,15 +66,10 @@ class Encoder {
     }
   }
 
-  void write_varint(std::uint64_t value) {
+  void append_varint(std::uint64_t value) {
     char* const start = output_.reserve_tail(max_varint_bytes);
     const std::size_t size = output_.get_size();
-    char* cursor = start;
-    for (; value >= 0x80; value >>= 7) {
-      *cursor++ = static_cast<char>(value | 0x80);
-    }
-    *cursor++ = static_cast<char>(value);
-    output_.set_size(size + static_cast<std::size_t>(cursor - start));
+    output_.set_size(size + static_cast<std::size_t>(write_varint(start, value) - start));
   }
 
   ByteBuffer& output_;

@@ -1,0 +1,1 @@
+tandemkv_add_library(node DETERMINISTIC DEPENDS tandemkv_replication tandemkv_client tandemkv_cluster)

@@ -1,0 +1,162 @@
+#include "node/checkpointer.h"
+
+#include <absl/algorithm/container.h>
+
+#include <utility>
+
+#include "storage/store_keys.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::uint64_t max_unwritten_batches = 2;
+
+}  // namespace
+
+Checkpointer::Checkpointer(ReplicaHost& host, Wal& wal, ReplicaSet& replicas, NodeMetadata metadata)
+    : host_(host),
+      wal_(wal),
+      replicas_(replicas),
+      metadata_(std::move(metadata)),
+      end_time_(host.get_time()),
+      // The nodes of a group fill their WALs at one rate, and should not checkpoint at one time.
+      wal_byte_limit_(host.settings.checkpoint_wal_bytes / 16 * (8 + host.random() % 9)) {}
+
+bool Checkpointer::is_due() const {
+  const Settings& settings = host_.settings;
+  const CacheAccount& cache = host_.cache_account;
+  const Duration idle_time = host_.get_time() - end_time_;
+  if (is_requested_ || idle_time < settings.tick_interval) {
+    return is_requested_;
+  }
+  const auto has_stale_generation = [](const Replica* replica) {
+    return replica->has_stale_generation;
+  };
+  return (wal_.get_live_bytes() >= wal_byte_limit_ && wal_.get_durable_batch() > last_wal_batch_) ||
+         (cache.total_bytes > settings.cache_bytes &&
+          cache.dirty_bytes > settings.cache_bytes / 2) ||
+         (idle_time >= settings.checkpoint_interval &&
+          (cache.dirty_bytes > 0 ||
+           absl::c_any_of(replicas_.get_replicas(), has_stale_generation)));
+}
+
+bool Checkpointer::run_slice(std::size_t record_count) {
+  if (phase_ == Phase::Idle && !host_.group_commit.is_writing() && is_due()) {
+    start_checkpoint();
+  }
+  const CacheAccount& cache = host_.cache_account;
+  const Settings& settings = host_.settings;
+  host_.is_cache_exhausted =
+      phase_ != Phase::Idle &&
+      (cache.dirty_bytes > settings.cache_bytes + settings.checkpoint_batch_bytes ||
+       wal_.get_live_bytes() > 4 * (settings.checkpoint_wal_bytes + settings.max_pending_bytes));
+  const auto can_write = [&] {
+    return phase_ == Phase::WritingCells &&
+           cache.open_store_batch - 1 - cache.durable_store_batch < max_unwritten_batches;
+  };
+  if (can_write()) {
+    write_cells(record_count);
+  }
+  if (phase_ == Phase::AwaitingWal && wal_.get_durable_batch() >= last_wal_batch_) {
+    commit_checkpoint();
+  }
+  return can_write();
+}
+
+void Checkpointer::start_checkpoint() {
+  COVER_BRANCH("checkpoint_started");
+  phase_ = Phase::WritingCells;
+  is_requested_ = false;
+  metadata_.wal_cursor = wal_.start_checkpoint();
+  // The cursor becomes valid with the open batch, which is written only if it is not empty.
+  host_.group_commit.append_record(WalCheckpoint{});
+  last_wal_batch_ = wal_.get_open_batch();
+  // A replica that is created later has all of its records after the cursor.
+  remaining_replicas_.assign(replicas_.get_replicas().rbegin(), replicas_.get_replicas().rend());
+}
+
+void Checkpointer::capture_replica(Replica& replica) {
+  ShardState& state = replica.state;
+  state.write_carry_over();
+  last_wal_batch_ = wal_.get_open_batch();
+  if (state.get_commit_index() != replica.checkpoint_index) {
+    captures_.push_back({&replica, state.get_metadata()});
+  }
+  state.get_cache().begin_write_back();
+}
+
+void Checkpointer::write_cells(std::size_t record_count) {
+  if (current_replica_ == nullptr && !remaining_replicas_.empty()) {
+    current_replica_ = remaining_replicas_.back();
+    remaining_replicas_.pop_back();
+    capture_replica(*current_replica_);
+  }
+  if (current_replica_ != nullptr &&
+      current_replica_->state.get_cache().write_back_records(pairs_, record_count)) {
+    current_replica_ = nullptr;
+  }
+  if (current_replica_ == nullptr && remaining_replicas_.empty()) {
+    phase_ = Phase::AwaitingWal;
+  }
+  if (phase_ == Phase::AwaitingWal || pairs_.get_size() >= host_.settings.checkpoint_batch_bytes) {
+    submit_cells();
+  }
+  if (phase_ == Phase::WritingCells && pairs_.get_capacity() == 0) {
+    // Growing by doubling would stall the loop with large copies.
+    pairs_.reserve_tail(host_.settings.checkpoint_batch_bytes / 8 * 9);
+  }
+}
+
+void Checkpointer::submit_cells() {
+  COVER_BRANCH("checkpoint_cells_submitted");
+  host_.store.write_batch(
+      {.pairs = std::move(pairs_)},
+      [&account = host_.cache_account, batch = host_.cache_account.open_store_batch++] {
+        account.durable_store_batch = batch;
+      });
+}
+
+void Checkpointer::write_back_replica(Replica& replica) {
+  CellCache& cache = replica.state.get_cache();
+  cache.begin_write_back();
+  while (!cache.write_back_records(pairs_, SIZE_MAX)) {
+  }
+  submit_cells();
+}
+
+void Checkpointer::commit_checkpoint() {
+  COVER_BRANCH("checkpoint_commit_submitted");
+  phase_ = Phase::Committing;
+  // A snapshot that was installed meanwhile has stored newer metadata.
+  std::erase_if(captures_, [](const Capture& capture) {
+    return capture.replica->is_replacing_state() ||
+           capture.replica->state.get_generation() != capture.metadata.generation;
+  });
+  StoreBatch batch;
+  for (Capture& capture : captures_) {
+    encode_fields(batch.pairs, StorePair{get_shard_metadata_key(capture.replica->get_shard()),
+                                         encode_to_string(capture.metadata)});
+  }
+  for (Replica* replica : replicas_.get_replicas()) {
+    if (std::exchange(replica->has_stale_generation, false)) {
+      batch.deleted_ranges.push_back(
+          {get_generation_prefix(replica->get_shard(), 0),
+           get_generation_prefix(replica->get_shard(), replica->state.get_generation())});
+    }
+  }
+  encode_fields(batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata_)});
+  host_.store.write_batch(std::move(batch), [this] {
+    COVER_BRANCH("checkpoint_committed");
+    for (const Capture& capture : std::exchange(captures_, {})) {
+      capture.replica->checkpoint_index = capture.metadata.position.index;
+    }
+    wal_.release_segments(metadata_.wal_cursor);
+    ++host_.counters.checkpoints;
+    phase_ = Phase::Idle;
+    is_requested_ = false;  // Whoever still needs one asks again.
+    end_time_ = host_.get_time();
+    wal_byte_limit_ = host_.settings.checkpoint_wal_bytes;
+  });
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "node/node_metadata.h"
+#include "node/replica_set.h"
+#include "storage/wal.h"
+
+namespace tandemkv {
+
+// Writes the dirty cells of all replicas to the store in small slices, and then frees the WAL (V6).
+//
+// A checkpoint notes a WAL cursor. For each shard in turn it captures the metadata, repeats in the
+// WAL what that does not cover, and writes back the cells that are dirty at that time, with the
+// values that they have when it reaches them. One last batch stores the metadata and the cursor.
+class Checkpointer {
+ public:
+  Checkpointer(ReplicaHost& host, Wal& wal, ReplicaSet& replicas, NodeMetadata metadata);
+
+  void request_checkpoint() { is_requested_ = true; }
+  // Call before GroupCommit::start_write. Handles up to record_count records. Returns true if it
+  // can go on without an event.
+  bool run_slice(std::size_t record_count);
+  // Hands all dirty cells of one replica to the store now.
+  void write_back_replica(Replica& replica);
+
+ private:
+  enum class Phase : std::uint8_t { Idle, WritingCells, AwaitingWal, Committing };
+  struct Capture {
+    Replica* replica = nullptr;
+    ShardMetadata metadata;
+  };
+
+  [[nodiscard]] bool is_due() const;
+  void start_checkpoint();
+  void write_cells(std::size_t record_count);
+  void capture_replica(Replica& replica);
+  void submit_cells();
+  void commit_checkpoint();
+
+  ReplicaHost& host_;
+  Wal& wal_;
+  ReplicaSet& replicas_;
+  NodeMetadata metadata_;
+  Phase phase_ = Phase::Idle;
+  bool is_requested_ = false;
+  Instant end_time_;
+  std::size_t wal_byte_limit_ = 0;
+  std::vector<Replica*> remaining_replicas_;
+  Replica* current_replica_ = nullptr;
+  std::vector<Capture> captures_;
+  BatchNumber last_wal_batch_ = 0;  // Holds the last record that the checkpoint repeated.
+  ByteBuffer pairs_;                // The open store batch.
+};
+
+}  // namespace tandemkv

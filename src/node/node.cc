@@ -1,0 +1,212 @@
+#include "node/node.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+#include "common/keys.h"
+#include "replication/leader.h"
+#include "storage/store_keys.h"
+
+namespace tandemkv {
+
+Node::Node(ClusterConfig cluster_config, NodeId id, NodeEnvironment environment)
+    : ReplicaHost(std::move(cluster_config), id, environment.clock, environment.transport,
+                  environment.wal, environment.store, environment.random_seed),
+      wal_(environment.wal),
+      replicas_(*this),
+      placement_hash_(hash_bytes(encode_to_string(replicas_.get_map().placement))),
+      links_(*this, placement_hash_,
+             [this](NodeId node) {
+               for (Replica* replica : get_replicas()) {
+                 replica->handle_peer_change(node);
+               }
+             }),
+      client_(config, replicas_.get_map().placement, {}, clock, transport, random()) {}
+
+void Node::follow_map(ClusterMap map) {
+  const auto set_address = [&](NodeId node, const std::string& address) {
+    links_.set_address(node, address);
+    client_.set_node_address(node, address);
+  };
+  for (const MapNode& node : map.nodes) {
+    set_address(node.id, node.address);
+  }
+  // The configuration wins, so that an operator can change an address by editing it.
+  for (const NodeConfig& node : config.nodes) {
+    set_address(node.id, node.address);
+  }
+  replicas_.set_map(std::move(map));
+}
+
+void Node::set_cluster_map(ClusterMap map) {
+  if (map.version <= get_cluster_map().version ||
+      map.placement.size() != get_cluster_map().placement.size()) {
+    return;
+  }
+  StoreBatch batch;
+  encode_fields(batch.pairs, StorePair{cluster_map_store_key, encode_to_string(map)});
+  store.write_batch(std::move(batch), [] {});
+  follow_map(std::move(map));
+}
+
+void Node::begin_shutdown() {
+  is_stopping = true;
+  links_.send_heartbeats();
+  next_tick_time_ = get_time();
+}
+
+bool Node::is_shutdown_complete() const {
+  return absl::c_all_of(get_replicas(), [](const Replica* replica) {
+    return replica->get_leader() == nullptr ||
+           replica->get_leader()->is_drained_without_successor();
+  });
+}
+
+Instant Node::run_pending_work() {
+  const Instant now = get_time();
+  Instant wake_time = Instant::max();
+  group_commit.release_messages(
+      [this](std::string_view payload) { handle_peer_frame(node_id, payload); });
+  const bool is_tick_due = now >= next_tick_time_;
+  next_tick_time_ = is_tick_due ? now + settings.tick_interval : next_tick_time_;
+  if (is_ready()) {
+    if (is_tick_due) {
+      run_timers();
+    }
+    wake_time = client_.run_pending_work();
+    spread_epoch();
+    wake_time = std::min(wake_time, replicas_.flush_logs());
+  }
+  // Background work takes a share of the time, so it keeps pace when iterations are long.
+  const auto record_count = static_cast<std::size_t>(std::clamp<Duration::rep>(
+      (now - std::exchange(previous_work_time_, now)).count() / 2, 32, 512));
+  bool has_more_work = checkpointer_->run_slice(record_count);
+  has_more_work |= replicas_.evict_records(4 * record_count);
+  group_commit.start_write();
+  return has_more_work || group_commit.has_releasable_messages()
+             ? now
+             : std::min(wake_time, next_tick_time_);
+}
+
+void Node::run_timers() {
+  // Followers exchange nothing until an election, which should find their links open.
+  if (get_time() >= next_link_refresh_time_) {
+    next_link_refresh_time_ = get_time() + get_idle_interval();
+    for (const Replica* replica : get_replicas()) {
+      for (const Member& member : replica->state.get_last_view().members) {
+        if (!replica->is_dormant()) {
+          get_peer(member.node);
+        }
+      }
+    }
+  }
+  links_.run_timers();
+  for (Replica* replica : get_replicas()) {
+    replica->run_timers();
+  }
+  replicas_.trim_logs();
+  push_commit_notices();
+}
+
+// After any election, clients carry its epoch to every shard, where they would wait for E2. Leaders
+// that hear of the epoch first confirm it while the election's winner still commits its view.
+void Node::spread_epoch() {
+  if (highest_epoch == spread_epoch_ || !settings.confirm_epochs_ahead) {
+    return;
+  }
+  spread_epoch_ = highest_epoch;
+  links_.send_heartbeats();
+  for (const Replica* replica : get_replicas()) {
+    if (Leader* leader = replica->get_leader()) {
+      leader->propose_epoch(spread_epoch_);
+    }
+  }
+}
+
+void Node::schedule_commit_notice(ConnectionId connection, ShardId shard, Position position) {
+  Connection* const state = find_connection(connection);
+  if (state == nullptr || settings.commit_notice_delay == Duration(0) ||
+      !add_write(state->notices, shard, position)) {
+    return;
+  }
+  NoticeList& notices = state->notices;
+  notices.piggyback_time = get_time() + 2 * settings.batch_window;
+  if (std::exchange(notices.push_time, get_time() + settings.commit_notice_delay) ==
+      Instant::max()) {
+    notice_queue_.emplace_back(notices.push_time, connection);
+  }
+}
+
+void Node::push_commit_notices() {
+  const Instant now = get_time();
+  for (std::size_t count = notice_queue_.size(); count > 0 && notice_queue_.front().first <= now;
+       --count) {
+    const ConnectionId connection = notice_queue_.front().second;
+    notice_queue_.pop_front();
+    Connection* const state = find_connection(connection);
+    if (state == nullptr) {
+      continue;
+    }
+    NoticeList& notices = state->notices;
+    if (notices.push_time <= now) {
+      send_notices(notices, connection, *this, replicas_);
+      notices.push_time = now + settings.commit_notice_delay;
+    }
+    if (notices.writes.empty()) {
+      notices.push_time = Instant::max();
+    } else {
+      notice_queue_.emplace_back(notices.push_time, connection);
+    }
+  }
+}
+
+void Node::send_shard_info(ConnectionId connection, ShardId shard) {
+  ShardInfo info{.shard = shard};
+  std::vector<NodeId> voters = get_cluster_map().placement[to_integer(shard)];
+  if (const Replica* replica = find_replica(shard); replica != nullptr && !replica->is_dormant()) {
+    const View& view = replica->state.get_last_view();
+    info.term = replica->get_term();
+    info.leader = replica->get_leader_node();
+    info.view = view.position;
+    info.client_floor = replica->state.get_committed().get_client_floor();
+    if (view.position.is_set()) {
+      voters.clear();
+      for (const Member& member : view.members) {
+        if (member.is_voter) {
+          voters.push_back(member.node);
+        }
+      }
+    }
+  }
+  for (const NodeId voter : voters) {
+    info.voters.push_back({voter, links_.get_address(voter)});
+  }
+  transport.send_message(connection, info);
+}
+
+void Node::send_control_request(ClientRequest request,
+                                std::function<void(const ClientReply&)> callback) {
+  client_.raise_epoch(request.epoch);
+  client_.send_control_request(std::move(request), 2 * settings.lock_timeout, std::move(callback));
+}
+
+void Node::handle_marker(Replica& replica, std::string_view label) {
+  if (!marker_filter || !marker_filter(replica, label)) {
+    return;
+  }
+  const ShardState& state = replica.state;
+  checkpointer_->write_back_replica(replica);
+  store.open_snapshot(
+      [this,
+       frozen =
+           FrozenShard{replica.get_shard(), state.log.get_position(state.get_commit_index()),
+                       std::string(label), state.get_commit_index() >= replica.newest_cell_index,
+                       state.get_committed(), state.get_cache().get_generation_prefix()}](
+          std::shared_ptr<const StoreSnapshot> snapshot) mutable {
+        frozen.snapshot = std::move(snapshot);
+        frozen_shard_handler(std::move(frozen));
+      });
+}
+
+}  // namespace tandemkv

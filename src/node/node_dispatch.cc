@@ -1,0 +1,216 @@
+// The part of Node that authorizes inbound frames and passes them to replicas.
+
+#include "common/keys.h"
+#include "node/node.h"
+#include "replication/request_validation.h"
+
+namespace tandemkv {
+
+void Node::handle_open(ConnectionId connection) {
+  connections_[connection].rights = transport.get_rights(connection);
+}
+
+Node::Connection* Node::find_connection(ConnectionId connection) {
+  if (recent_connection_.first != connection) {
+    const auto item = connections_.find(connection);
+    if (item == connections_.end()) {
+      return nullptr;
+    }
+    recent_connection_ = {connection, &item->second};
+  }
+  return recent_connection_.second;
+}
+
+void Node::handle_close(ConnectionId connection, const Status& /*reason*/) {
+  recent_connection_ = {};
+  const auto item = connections_.extract(connection);
+  if (!item.empty() && item.mapped().peer != NodeId::None) {
+    links_.handle_inbound_close(item.mapped().peer);
+  }
+}
+
+void Node::drop_connection(ConnectionId connection) {
+  transport.close_connection(connection);
+  handle_close(connection, {});
+}
+
+void Node::handle_frame(ConnectionId connection, std::string_view payload) {
+  Connection* const state = find_connection(connection);
+  bool is_valid = state != nullptr;
+  if (is_valid && state->peer != NodeId::None) {
+    links_.note_contact(state->peer);
+    is_valid = handle_peer_frame(state->peer, payload);
+  } else if (is_valid) {
+    is_valid = state->has_hello ? handle_client_frame(connection, *state, payload)
+                                : handle_hello(connection, *state, payload);
+  }
+  if (!is_valid) {
+    drop_connection(connection);
+  }
+}
+
+Status Node::check_hello(const Hello& hello, Rights rights) const {
+  constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
+  const bool is_link = hello.sender != NodeId::None;
+  if (is_link ? !rights.is_peer : !rights.is_client && !rights.is_operator && !rights.is_peer) {
+    return make_error(ErrorCode::Unauthorized, "the credentials do not permit this connection");
+  }
+  if (hello.cluster_name != config.name || hello.shard_count != config.shard_count ||
+      hello.target != node_id || hello.sender == node_id) {
+    return make_error(
+        invalid,
+        "expected node {} of cluster {} with shard_count={}, but reached node {} of {} "
+        "with shard_count={}",
+        hello.target, quote_bytes(hello.cluster_name), hello.shard_count, node_id,
+        quote_bytes(config.name), config.shard_count);
+  }
+  if (is_link && hello.placement_hash != placement_hash_) {
+    return make_error(invalid,
+                      "the configurations of nodes {} and {} differ in replica_count or in "
+                      "the founding nodes",
+                      hello.sender, node_id);
+  }
+  return {};
+}
+
+bool Node::handle_hello(ConnectionId connection, Connection& state, std::string_view payload) {
+  if (get_frame_type<MessageType>(payload) != Hello::type || !is_ready()) {
+    return false;
+  }
+  Hello hello;
+  const bool is_decoded = decode_frame(payload, hello);
+  const Status status = is_decoded && hello.version == wire_version
+                            ? check_hello(hello, state.rights)
+                            : make_error(ErrorCode::InvalidArgument,
+                                         "expected a Hello of wire version {}, but got version {}",
+                                         wire_version, hello.version);
+  if (!status.is_ok()) {
+    transport.send_message(connection, Refusal{status.code, status.message});
+    return false;
+  }
+  state.has_hello = true;
+  state.peer = hello.sender;
+  transport.set_frame_limit(
+      connection, state.peer == NodeId::None ? max_client_frame_bytes : max_node_frame_bytes);
+  if (state.peer != NodeId::None) {
+    // Only the latest connection counts, so every message is of the boot that the link names.
+    if (const ConnectionId previous = links_.accept_connection(connection, hello);
+        previous != ConnectionId::None) {
+      find_connection(previous)->peer = NodeId::None;
+      drop_connection(previous);
+    }
+  }
+  return true;
+}
+
+bool Node::handle_client_frame(ConnectionId connection, Connection& state,
+                               std::string_view payload) {
+  const auto type = get_frame_type<MessageType>(payload);
+  if (ClientRequest request; type == ClientRequest::type && decode_frame(payload, request) &&
+                             request.shard <= config.get_metadata_shard()) {
+    handle_request(connection, state.rights, request, payload.substr(1));
+    if (!state.notices.writes.empty() && get_time() >= state.notices.piggyback_time) {
+      send_notices(state.notices, connection, *this, replicas_);
+    }
+    return true;
+  }
+  if (ShardLookup lookup; type == ShardLookup::type && decode_frame(payload, lookup) &&
+                          lookup.shard <= config.get_metadata_shard()) {
+    send_shard_info(connection, lookup.shard);
+    return true;
+  }
+  if (AdminRequest request;
+      type == AdminRequest::type && decode_frame(payload, request) && admin_handler) {
+    if (state.rights.is_operator) {
+      admin_handler(connection, request);
+    } else {
+      transport.send_message(connection, AdminReply{request.tag, ErrorCode::Unauthorized,
+                                                    "this command needs operator credentials"});
+    }
+    return true;
+  }
+  return false;
+}
+
+void Node::handle_request(ConnectionId connection, Rights rights, const ClientRequest& request,
+                          std::string_view encoded_request) {
+  const Status status =
+      request.shard != config.get_metadata_shard() || rights.is_operator || rights.is_peer
+          ? validate_request(request, config, operations)
+          : make_error(ErrorCode::Unauthorized, "the metadata shard needs operator credentials");
+  Replica* const replica = find_replica(request.shard);
+  if (status.is_ok() && replica != nullptr) [[likely]] {
+    if (request.kind <= RequestKind::StrongWrite &&
+        ++counters.keyed_requests % Counters::key_sample_period == 0) {
+      KeySample& sample =
+          counters.key_samples[counters.keyed_requests / Counters::key_sample_period %
+                               counters.key_samples.size()];
+      sample.key = operations.front().key;
+      sample.time = get_time();
+    }
+    replica->handle_request(connection, request, encoded_request);
+    return;
+  }
+  ClientReply reply{.shard = request.shard, .tag = request.tag, .trust = Trust::Excluded};
+  if (request.kind == RequestKind::Witness || request.kind == RequestKind::Probe) {
+    reply.kind =
+        request.kind == RequestKind::Witness ? ReplyKind::Rejected : ReplyKind::ProbeAnswer;
+  } else if (status.is_ok()) {
+    send_shard_info(connection, request.shard);
+    reply.kind = ReplyKind::NotLeader;
+  } else {
+    reply.kind = ReplyKind::Invalid;
+    reply.term = request.term;
+    reply.outcome = status.code;
+    reply.result = status.message;
+  }
+  transport.send_message(connection, reply);
+}
+
+template <typename Message>
+bool Node::deliver_message(NodeId sender, std::string_view payload) {
+  Message message;
+  if (!decode_frame(payload, message) || message.shard > config.get_metadata_shard()) {
+    return false;
+  }
+  // A leader may know of a new replica before this node's cluster map does.
+  Replica* replica = find_replica(message.shard);
+  if (replica == nullptr && (Message::type == Append::type || Message::type == VoteRequest::type)) {
+    replica = &replicas_.open_replica(message.shard);
+  }
+  if (replica != nullptr) {
+    replica->handle_message(sender, message);
+  }
+  return true;
+}
+
+bool Node::handle_peer_frame(NodeId sender, std::string_view payload) {
+  switch (get_frame_type<MessageType>(payload)) {
+    case MessageType::Append:
+      return deliver_message<Append>(sender, payload);
+    case MessageType::AppendReply:
+      return deliver_message<AppendReply>(sender, payload);
+    case MessageType::VoteRequest:
+      return deliver_message<VoteRequest>(sender, payload);
+    case MessageType::VoteReply:
+      return deliver_message<VoteReply>(sender, payload);
+    case MessageType::SnapshotChunk:
+      return deliver_message<SnapshotChunk>(sender, payload);
+    case MessageType::SnapshotReply:
+      return deliver_message<SnapshotReply>(sender, payload);
+    case MessageType::ShardSignal:
+      return deliver_message<ShardSignal>(sender, payload);
+    case MessageType::StaleRecord:
+      return deliver_message<StaleRecord>(sender, payload);
+    case MessageType::Heartbeat:
+      if (Heartbeat heartbeat; decode_frame(payload, heartbeat)) {
+        links_.handle_heartbeat(sender, heartbeat);
+        return true;
+      }
+      return false;
+    default:
+      return false;
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,116 @@
+// The part of Node that rebuilds its state from the store and the WAL.
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include "common/keys.h"
+#include "node/node.h"
+#include "storage/store_keys.h"
+
+namespace tandemkv {
+namespace {
+
+Status check_metadata(std::string_view bytes, NodeMetadata& expected) {
+  constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
+  NodeMetadata stored;
+  const bool is_decoded = decode_fields(bytes, stored);
+  if (!is_decoded || stored.version != expected.version) {
+    return make_error(invalid, "the data directory has format version {}; this program reads {}",
+                      stored.version, expected.version);
+  }
+  if (stored.cluster_name != expected.cluster_name || stored.node != expected.node) {
+    return make_error(invalid,
+                      "the data directory belongs to node {} of cluster {}, not node {} of {}",
+                      stored.node, quote_bytes(stored.cluster_name), expected.node,
+                      quote_bytes(expected.cluster_name));
+  }
+  if (stored.shard_count != expected.shard_count) {
+    return make_error(invalid, "shard_count={} differs from the data directory's shard_count={}",
+                      expected.shard_count, stored.shard_count);
+  }
+  if (stored.placement_hash != expected.placement_hash) {
+    return make_error(
+        invalid,
+        "replica_count, or the ids, zones or hosts of the founding nodes, differ from "
+        "those that the data directory was created with");
+  }
+  expected.wal_cursor = stored.wal_cursor;
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::open_node(ClusterConfig config, NodeId id,
+                                              NodeEnvironment environment) {
+  if (absl::c_none_of(config.nodes, [&](const NodeConfig& node) { return node.id == id; })) {
+    return make_error(ErrorCode::InvalidArgument, "the configuration has no node with id={}", id);
+  }
+  std::unique_ptr<Node> node(new Node(std::move(config), id, environment));
+  if (Status status = node->recover_state(); !status.is_ok()) {
+    return status;
+  }
+  return node;
+}
+
+Status Node::recover_state() {
+  NodeMetadata metadata{data_format_version, config.name, node_id, config.shard_count,
+                        placement_hash_};
+  if (const std::optional<std::string> stored = store.read_value(node_metadata_key)) {
+    if (Status status = check_metadata(*stored, metadata); !status.is_ok()) {
+      return status;
+    }
+  }
+  const std::optional<std::string> map = store.read_value(cluster_map_store_key);
+  follow_map(map ? decode_trusted<ClusterMap>(*map) : get_cluster_map());
+  for (ShardId shard{}; shard <= config.get_metadata_shard(); shard = get_successor(shard)) {
+    if (const std::optional<std::string> stored = store.read_value(get_shard_metadata_key(shard))) {
+      Replica& replica = replicas_.open_replica(shard);
+      replica.state.install_metadata(decode_trusted<ShardMetadata>(*stored));
+      replica.checkpoint_index = replica.state.get_commit_index();
+      replica.has_stale_generation = replica.state.get_generation() > 0;
+    }
+  }
+  const WalRecovery recovery =
+      wal_.recover_frames(metadata.wal_cursor, BootId{random() | 1},
+                          [this](std::string_view payload) { recover_record(payload); });
+  boot_id = recovery.boot_id;
+  checkpointer_.emplace(*this, wal_, replicas_, std::move(metadata));
+  for (Replica* replica : get_replicas()) {
+    replica->newest_cell_index = replica->state.log.get_last_index();
+  }
+
+  // V3. The first checkpoint moves the cursor and stores the exclusions in one step.
+  needs_first_checkpoint_ =
+      recovery.condition == WalCondition::Empty || recovery.condition == WalCondition::Damaged;
+  if (needs_first_checkpoint_) {
+    request_checkpoint();
+  }
+  if ((recovery.condition == WalCondition::Damaged || store.has_lost_contents()) &&
+      !IS_MUTATED("V3_keep_damaged_disk")) {
+    COVER_BRANCH("V3_damaged_disk");
+    spdlog::warn("node {} has a corrupt or old disk; its replicas catch up before they count",
+                 node_id);
+    for (Replica* replica : get_replicas()) {
+      HardState hard_state = replica->state.get_hard_state();
+      hard_state.is_excluded = true;
+      // A replica that has lost state must never help to create its shard again.
+      hard_state.term =
+          std::max({hard_state.term, Term{1},
+                    replica->state.log.get_position(replica->newest_cell_index).term});
+      replica->state.set_hard_state(hard_state);
+    }
+  }
+  return {};
+}
+
+void Node::recover_record(std::string_view payload) {
+  if (get_frame_type<WalRecordType>(payload) == WalRecordType::Checkpoint) {
+    return;
+  }
+  ShardId shard{};
+  Decoder(payload.substr(1))(shard);
+  replicas_.open_replica(shard).state.recover_record(payload);
+  replicas_.trim_logs();
+}
+
+}  // namespace tandemkv

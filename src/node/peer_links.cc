@@ -1,0 +1,187 @@
+#include "node/peer_links.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace tandemkv {
+
+PeerLinks::PeerLinks(ReplicaHost& host, std::uint64_t placement_hash,
+                     std::function<void(NodeId)> handle_change)
+    : host_(host),
+      placement_hash_(placement_hash),
+      handle_change_(std::move(handle_change)),
+      own_state_{.connection = GroupCommit::own_connection, .is_alive = true} {}
+
+std::string PeerLinks::get_address(NodeId node) const {
+  const auto address = addresses_.find(node);
+  return address == addresses_.end() ? std::string() : address->second;
+}
+
+PeerLinks::Link& PeerLinks::get_link(NodeId node) {
+  const auto [item, is_new] = links_.try_emplace(node);
+  if (is_new) {
+    item->second.state.change_time = host_.get_time();
+    item->second.needed_time = host_.get_time();
+    connect_link(node, item->second);
+  }
+  return item->second;
+}
+
+const PeerState& PeerLinks::get_peer(NodeId node) {
+  if (node == host_.node_id) {
+    own_state_.boot_id = host_.boot_id;
+    return own_state_;
+  }
+  Link& link = get_link(node);
+  link.needed_time = host_.get_time();
+  return link.state;
+}
+
+bool PeerLinks::is_heard(const Link& link) const {
+  return link.inbound != ConnectionId::None &&
+         host_.get_time() - link.contact_time < host_.settings.failure_timeout;
+}
+
+bool PeerLinks::is_recent(Instant time) const {
+  return host_.get_time() - time < 2 * host_.get_shard_timeout();
+}
+
+void PeerLinks::connect_link(NodeId node, Link& link) {
+  const std::string address = get_address(node);
+  if (address.empty()) {
+    return;
+  }
+  link.connect_time = host_.get_time();
+  link.state.connection = host_.transport.open_connection(address, *this);
+  host_.transport.send_message(
+      link.state.connection,
+      Hello{wire_version, host_.config.name, host_.config.shard_count, node, host_.node_id,
+            host_.boot_id, placement_hash_, get_address(host_.node_id)});
+  send_heartbeat(link);
+}
+
+void PeerLinks::close_outbound(Link& link) {
+  if (link.state.connection != ConnectionId::None) {
+    host_.transport.close_connection(std::exchange(link.state.connection, ConnectionId::None));
+  }
+  link.is_heard_by_peer = false;
+}
+
+void PeerLinks::send_heartbeat(Link& link) {
+  link.has_confirmed_hearing = is_heard(link);
+  host_.transport.send_message(link.state.connection,
+                               Heartbeat{link.has_confirmed_hearing, is_recent(link.needed_time),
+                                         host_.is_stopping, host_.highest_epoch});
+}
+
+void PeerLinks::send_heartbeats() {
+  for (auto& [node, link] : links_) {
+    send_heartbeat(link);
+  }
+}
+
+void PeerLinks::update_liveness(NodeId node, Link& link) {
+  const bool is_alive =
+      link.state.connection != ConnectionId::None && link.is_heard_by_peer && is_heard(link);
+  if (std::exchange(link.state.is_alive, is_alive) != is_alive) {
+    spdlog::info("node {}: the link to node {} is {}", host_.node_id, node,
+                 is_alive ? "up" : "down");
+    link.state.change_time = host_.get_time();
+    handle_change_(node);
+  }
+}
+
+ConnectionId PeerLinks::accept_connection(ConnectionId connection, const Hello& hello) {
+  addresses_.try_emplace(hello.sender, hello.sender_address);
+  Link& link = get_link(hello.sender);
+  const ConnectionId previous = link.inbound;
+  handle_inbound_close(hello.sender);
+  link.inbound = connection;
+  link.state.boot_id = hello.boot_id;
+  link.requested_time = host_.get_time();
+  if (link.state.connection == ConnectionId::None) {
+    connect_link(hello.sender, link);
+  }
+  return previous;
+}
+
+void PeerLinks::handle_inbound_close(NodeId node) {
+  Link& link = get_link(node);
+  link.inbound = ConnectionId::None;
+  link.is_heard_by_peer = false;
+  link.has_confirmed_hearing = false;
+  update_liveness(node, link);
+}
+
+void PeerLinks::note_contact(NodeId node) { get_link(node).contact_time = host_.get_time(); }
+
+void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
+  Link& link = get_link(node);
+  link.is_heard_by_peer = heartbeat.hears_receiver;
+  link.state.is_stopping = heartbeat.is_stopping;
+  link.requested_time = heartbeat.needs_link ? host_.get_time() : link.requested_time;
+  host_.highest_epoch = std::max(host_.highest_epoch, heartbeat.epoch);
+  if (!link.has_confirmed_hearing) {
+    send_heartbeat(link);
+  }
+  update_liveness(node, link);
+}
+
+void PeerLinks::run_timers() {
+  const Instant now = host_.get_time();
+  const bool is_heartbeat_due = now >= next_heartbeat_time_;
+  if (is_heartbeat_due) {
+    next_heartbeat_time_ =
+        now + host_.settings.heartbeat_interval - host_.settings.tick_interval / 2;
+  }
+  for (auto& [node, link] : links_) {
+    const bool is_needed = is_recent(link.needed_time) || is_recent(link.requested_time);
+    // After a partition, a new connection recovers sooner than TCP's retransmission backoff.
+    const bool is_stalled =
+        !link.state.is_alive &&
+        now - std::max(link.connect_time, link.state.change_time) > host_.get_idle_interval();
+    if (!is_needed || is_stalled) {
+      close_outbound(link);
+    }
+    if (is_heartbeat_due && is_needed && link.state.connection == ConnectionId::None) {
+      connect_link(node, link);
+    } else if (is_heartbeat_due) {
+      send_heartbeat(link);
+    }
+    update_liveness(node, link);
+  }
+}
+
+void PeerLinks::report_error(ConnectionId connection, std::string_view message) {
+  for (auto& [node, link] : links_) {
+    if (link.state.connection == connection && link.last_error != message) {
+      link.last_error = message;
+      spdlog::error("node {} refuses the link from node {}: {}", node, host_.node_id,
+                    absl::CHexEscape(std::string(message)));
+    }
+  }
+}
+
+void PeerLinks::handle_frame(ConnectionId connection, std::string_view payload) {
+  Refusal refusal;
+  if (get_frame_type<MessageType>(payload) == Refusal::type && decode_frame(payload, refusal)) {
+    report_error(connection, refusal.message);
+  }
+}
+
+void PeerLinks::handle_close(ConnectionId connection, const Status& reason) {
+  if (reason.code == ErrorCode::Unauthorized) {
+    report_error(connection, reason.message);
+  }
+  for (auto& [node, link] : links_) {
+    if (link.state.connection == connection) {
+      link.state.connection = ConnectionId::None;
+      link.is_heard_by_peer = false;
+      update_liveness(node, link);
+    }
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "replication/messages.h"
+#include "replication/replica_host.h"
+
+namespace tandemkv {
+
+// The links to other nodes, and failure detection per pair of nodes. A node sends on the connection
+// that it opened and receives on the one that the peer opened. It handles the outbound connections.
+class PeerLinks final : public TransportHandler {
+ public:
+  // handle_change runs when a link comes up or goes down, never inside get_peer.
+  PeerLinks(ReplicaHost& host, std::uint64_t placement_hash,
+            std::function<void(NodeId)> handle_change);
+
+  void set_address(NodeId node, std::string address) { addresses_[node] = std::move(address); }
+  // Empty if unknown.
+  [[nodiscard]] std::string get_address(NodeId node) const;
+  // Keeps the link to node open for a while.
+  const PeerState& get_peer(NodeId node);
+
+  // Returns the peer's previous inbound connection, which the caller closes, or None.
+  ConnectionId accept_connection(ConnectionId connection, const Hello& hello);
+  void handle_inbound_close(NodeId node);
+  // Call for every frame from node.
+  void note_contact(NodeId node);
+  void handle_heartbeat(NodeId node, const Heartbeat& heartbeat);
+  void run_timers();
+  void send_heartbeats();
+
+  void handle_open(ConnectionId /*connection*/) override {}
+  void handle_frame(ConnectionId connection, std::string_view payload) override;
+  void handle_close(ConnectionId connection, const Status& reason) override;
+
+ private:
+  struct Link {
+    PeerState state;
+    ConnectionId inbound = ConnectionId::None;
+    bool is_heard_by_peer = false;
+    bool has_confirmed_hearing = false;  // The last heartbeat said that this node hears the peer.
+    Instant contact_time;
+    Instant connect_time;
+    Instant needed_time;     // By this node.
+    Instant requested_time;  // By the peer.
+    std::string last_error;
+  };
+
+  Link& get_link(NodeId node);
+  void connect_link(NodeId node, Link& link);
+  void close_outbound(Link& link);
+  void send_heartbeat(Link& link);
+  void update_liveness(NodeId node, Link& link);
+  void report_error(ConnectionId connection, std::string_view message);
+  [[nodiscard]] bool is_heard(const Link& link) const;
+  [[nodiscard]] bool is_recent(Instant time) const;
+
+  ReplicaHost& host_;
+  const std::uint64_t placement_hash_;
+  const std::function<void(NodeId)> handle_change_;
+  std::map<NodeId, std::string> addresses_;
+  std::map<NodeId, Link> links_;
+  PeerState own_state_;
+  Instant next_heartbeat_time_;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+#include "replication/replica.h"
+
+namespace tandemkv {
+
+// The replicas of one node: their creation, their batch window, and their shared memory budgets.
+class ReplicaSet {
+ public:
+  explicit ReplicaSet(ReplicaHost& host);
+
+  // Sorted by shard. A replica is never removed; it may become dormant.
+  [[nodiscard]] const std::vector<Replica*>& get_replicas() const { return replicas_; }
+  // Returns null if the node has no replica of shard, or there is no such shard.
+  [[nodiscard]] Replica* find_replica(ShardId shard) const {
+    return to_integer(shard) < by_shard_.size() ? by_shard_[to_integer(shard)].get() : nullptr;
+  }
+  // Creates an empty replica if there is none. Precondition: the shard exists.
+  Replica& open_replica(ShardId shard);
+
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  void set_map(ClusterMap map);
+
+  void schedule_flush(Replica& replica, bool is_urgent);
+  // Flushes the logs that are due, and returns the time of the next flush.
+  Instant flush_logs();
+  // Trims committed entries until the logs fit into retained_log_bytes.
+  void trim_logs();
+  // Evicts about record_count records if the cache is over its limit. Returns true if more remain.
+  bool evict_records(std::size_t record_count);
+
+ private:
+  void flush_replicas(std::vector<Replica*>& replicas, bool Replica::*is_listed);
+
+  ReplicaHost& host_;
+  ClusterMap map_;
+  const Placement initial_placement_;
+  std::vector<std::unique_ptr<Replica>> by_shard_;
+  std::vector<Replica*> replicas_;
+  std::vector<Replica*> scheduled_replicas_;
+  std::vector<Replica*> urgent_replicas_;
+  std::vector<Replica*> flushing_replicas_;
+  Instant batch_deadline_ = Instant::max();
+  std::size_t eviction_cursor_ = 0;
+};
+
+}  // namespace tandemkv

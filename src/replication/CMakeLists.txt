@@ -1,0 +1,1 @@
+tandemkv_add_library(replication DETERMINISTIC DEPENDS tandemkv_execution)

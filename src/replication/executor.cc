@@ -1,0 +1,161 @@
+#include "replication/executor.h"
+
+#include <array>
+#include <utility>
+
+#include "execution/cells.h"
+
+namespace tandemkv {
+
+Executor::Executor(ReplicaHost& host, Replica& replica)
+    : host_(host),
+      replica_(replica),
+      state_(replica.state),
+      latest_(state_.get_committed()),
+      versions_(state_.get_cache()) {
+  for (LogIndex index = state_.get_commit_index() + 1; index <= state_.log.get_last_index();
+       ++index) {
+    const std::string_view stored_entry = state_.log.get_entry(index);
+    add_pending_entry(decode_trusted<Entry>(stored_entry), stored_entry, index);
+  }
+}
+
+Executor::~Executor() { host_.pending_bytes -= pending_bytes_; }
+
+void Executor::add_pending_entry(const Entry& entry, std::string_view stored_entry,
+                                 LogIndex index) {
+  latest_.apply_entry(entry, index);
+  versions_.add_effects(stored_entry.substr(stored_entry.size() - entry.effects.size()), index);
+  const std::size_t size = get_varint_size(stored_entry.size()) + stored_entry.size();
+  pending_bytes_ += size;
+  host_.pending_bytes += size;
+}
+
+void Executor::append_entry(const Entry& entry) {
+  host_.entry_buffer.clear_contents();
+  encode_fields(host_.entry_buffer, entry);
+  const std::string_view stored_entry =
+      state_.append_entry(replica_.get_term(), host_.entry_buffer.get_view());
+  add_pending_entry(entry, stored_entry, state_.log.get_last_index());
+  if (!replica_.has_scheduled_flush) {
+    host_.schedule_flush(replica_, false);
+  }
+}
+
+void Executor::release_entries(LogIndex old_commit_index) {
+  const std::size_t size = state_.log.get_byte_count(old_commit_index, state_.get_commit_index());
+  pending_bytes_ -= size;
+  host_.pending_bytes -= size;
+  versions_.release_versions(state_.get_commit_index());
+}
+
+bool Executor::find_records() {
+  host_.records.clear();
+  bool is_complete = true;
+  Record* record = nullptr;
+  for (const Operation& operation : host_.operations) {
+    if (record == nullptr || record->key != operation.key) {
+      record = &state_.get_cache().get_record(operation.key);
+      is_complete = is_complete && record->is_complete;
+    }
+    host_.records.push_back(record);
+  }
+  return is_complete;
+}
+
+void Executor::load_records(const std::vector<Record*>& records, RecordPins& pins,
+                            std::function<void()> callback) {
+  struct Progress {
+    std::size_t remaining_count = 1;
+    std::function<void()> callback;
+  };
+  const auto progress = std::make_shared<Progress>(Progress{.callback = std::move(callback)});
+  const auto finish_load = [progress, lifetime = std::weak_ptr(lifetime_)] {
+    if (--progress->remaining_count == 0 && !lifetime.expired()) {
+      progress->callback();
+    }
+  };
+  for (Record* record : records) {
+    pins.pin_record(*record);
+    if (!record->is_complete) {
+      ++progress->remaining_count;
+      state_.get_cache().load_record(*record, finish_load);
+    }
+  }
+  finish_load();
+}
+
+Evaluation Executor::evaluate_operations(ReadPoint point) {
+  return host_.evaluator.evaluate_operations(host_.operations, host_.records, versions_, point);
+}
+
+std::string_view Executor::encode_detail(const auto& detail) {
+  host_.detail_buffer.clear_contents();
+  encode_fields(host_.detail_buffer, detail);
+  return host_.detail_buffer.get_view();
+}
+
+Evaluation Executor::execute_write(const ClientRequest& request, bool is_replay) {
+  const bool is_prepare = request.kind == RequestKind::Prepare;
+  const bool has_lock_conflict = (is_prepare || !request.participants.empty()) &&
+                                 latest_.get_locks().find_conflict(host_.operations) != nullptr &&
+                                 !IS_MUTATED("T1_ignore_locks");
+  const Evaluation evaluation = has_lock_conflict ? Evaluation{.outcome = ErrorCode::Conflict,
+                                                               .has_ineffective_mutation = true}
+                                                  : evaluate_operations();
+  Entry entry{.id = request.id,
+              .watermark = is_replay && !IS_MUTATED("F2_store_watermark") ? 0 : request.watermark,
+              .outcome = evaluation.outcome,
+              .result = evaluation.result,
+              .effects = evaluation.effects};
+  if (is_prepare) {
+    entry.kind = EntryKind::Prepare;
+    entry.detail = encode_detail(PrepareDetail{request.transactions.front(), request.operations,
+                                               std::exchange(entry.effects, {})});
+  } else if (request.kind != RequestKind::CausalWrite) {
+    entry.kind = EntryKind::StrongWrite;
+    entry.detail = encode_detail(
+        StrongWriteDetail{is_replay ? request.epoch : Epoch::None, request.participants});
+  }
+  append_entry(entry);
+  if (is_prepare && !IS_MUTATED("S2_ignore_pending_lock")) {
+    versions_.mark_records(host_.operations, state_.log.get_last_index());
+  } else if (!is_prepare && evaluation.has_ineffective_mutation) {
+    versions_.mark_mutations(host_.operations, state_.log.get_last_index());
+  }
+  return evaluation;
+}
+
+void Executor::execute_decision(const TransactionId& transaction, bool is_commit) {
+  const Lock lock = *latest_.get_locks().find_item(transaction);
+  append_entry({.kind = EntryKind::Decision,
+                .detail = encode_detail(transaction),
+                .effects = is_commit ? std::string_view(lock.prepared_effects) : ""});
+  const Status status = decode_operations(lock.operations, host_.operations);
+  CHECK_INVARIANT(status.is_ok(), "{}", status.message);
+  if (!IS_MUTATED("S2_ignore_pending_lock")) {
+    versions_.mark_records(host_.operations, state_.log.get_last_index());
+  }
+}
+
+bool Executor::is_overdue(const Record& record, ReadPoint point) const {
+  const Cell* cell = record.find_cell(deadline_cell_name);
+  if (cell == nullptr) {
+    return false;
+  }
+  const std::optional<std::int64_t> deadline = parse_deadline(versions_.read_cell(*cell, point));
+  const auto now = std::chrono::floor<std::chrono::milliseconds>(host_.clock.get_wall_time());
+  const std::array deletion = {Operation{OperationKind::DeleteRecord, record.key}};
+  return deadline && *deadline <= now.count() &&
+         (latest_.get_locks().find_conflict(deletion) == nullptr ||
+          IS_MUTATED("T3_expire_locked_record"));
+}
+
+void Executor::expire_record(Record& record) {
+  COVER_BRANCH("record_expired");
+  ++host_.counters.expired_records;
+  append_entry({.kind = EntryKind::ExpireRecord,
+                .effects = host_.evaluator.evaluate_expiry(record, versions_).effects});
+}
+
+}  // namespace tandemkv

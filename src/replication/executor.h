@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "execution/control_state.h"
+#include "execution/evaluator.h"
+#include "execution/pending_versions.h"
+#include "replication/election.h"
+#include "replication/replica.h"
+
+namespace tandemkv {
+
+// A leader's latest state: the committed state plus every pending entry. It turns requests into
+// entries. Functions that take a request use host.operations and host.records.
+class Executor {
+ public:
+  Executor(ReplicaHost& host, Replica& replica);
+  ~Executor();
+
+  [[nodiscard]] const ControlState& get_latest() const { return latest_; }
+  [[nodiscard]] const PendingVersions& get_versions() const { return versions_; }
+  [[nodiscard]] std::size_t get_pending_bytes() const { return pending_bytes_; }
+
+  // Fills host.records. Returns true if all of them are complete.
+  bool find_records();
+  // Pins records, loads those that are not complete, and then calls callback. It may call it at
+  // once. It never does once the executor is destroyed.
+  void load_records(const std::vector<Record*>& records, RecordPins& pins,
+                    std::function<void()> callback);
+
+  Evaluation evaluate_operations(ReadPoint point = {});
+  // Appends a write or a prepare. Precondition: its id is new, and it conflicts with no lock unless
+  // it is a prepare or a decider's part, which then fail with Conflict.
+  Evaluation execute_write(const ClientRequest& request, bool is_replay);
+  void execute_decision(const TransactionId& transaction, bool is_commit);
+  // True if the record, which is complete, is past its deadline at point and is not locked.
+  [[nodiscard]] bool is_overdue(const Record& record, ReadPoint point = {}) const;
+  void expire_record(Record& record);
+  void append_entry(const Entry& entry);
+
+  // Call before the log is trimmed.
+  void release_entries(LogIndex old_commit_index);
+
+ private:
+  void add_pending_entry(const Entry& entry, std::string_view stored_entry, LogIndex index);
+  std::string_view encode_detail(const auto& detail);
+
+  ReplicaHost& host_;
+  Replica& replica_;
+  ShardState& state_;
+  ControlState latest_;
+  PendingVersions versions_;
+  std::size_t pending_bytes_ = 0;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,71 @@
+#include "replication/replay.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+namespace tandemkv {
+
+Replay::Replay(ReplicaHost& host, Replica& replica, Executor& executor,
+               const std::vector<Vote>& votes)
+    : host_(host), replica_(replica), executor_(executor) {
+  std::size_t threshold = get_replay_threshold(host.config.replica_count);
+  threshold = IS_MUTATED("F2_threshold_one") ? 1 : threshold;
+  threshold = IS_MUTATED("F2_threshold_plus_one") ? threshold + 1 : threshold;
+  // Voters have sent only the records that are stamped with this log's last view entry.
+  std::map<RequestId, std::size_t> holder_counts;
+  for (const Vote& vote : votes) {
+    for (const std::string& encoded_request : vote.witness_records) {
+      const auto request = decode_trusted<ClientRequest>(encoded_request);
+      if (++holder_counts[request.id] == threshold && !IS_MUTATED("F2_skip_replay")) {
+        requests_.push_back(encoded_request);
+        epoch_ = std::max(epoch_, request.epoch);
+      }
+    }
+  }
+}
+
+ClientRequest Replay::open_request(const std::string& encoded_request) {
+  auto request = decode_trusted<ClientRequest>(encoded_request);
+  const Status status = decode_operations(request.operations, host_.operations);
+  CHECK_INVARIANT(status.is_ok(), "{}", status.message);
+  executor_.find_records();
+  return request;
+}
+
+void Replay::replay_requests(std::function<void()> callback) {
+  std::vector<Record*> records;
+  for (const std::string& encoded_request : requests_) {
+    open_request(encoded_request);
+    records.insert(records.end(), host_.records.begin(), host_.records.end());
+  }
+  executor_.load_records(records, pins_, [this, callback = std::move(callback)] {
+    for (const std::string& encoded_request : std::exchange(requests_, {})) {
+      execute_request(encoded_request);
+    }
+    pins_.release_records();
+    callback();
+  });
+}
+
+void Replay::execute_request(const std::string& encoded_request) {
+  const ClientRequest request = open_request(encoded_request);
+  const ControlState& latest = executor_.get_latest();
+  if (latest.find_request(request.id).state != RequestState::New &&
+      !IS_MUTATED("F2_ignore_request_id")) {
+    COVER_BRANCH("F2_request_in_log");
+  } else if (!replica_.state.log.has_position(request.dependency) &&
+             !IS_MUTATED("F2_ignore_dependency")) {
+    COVER_BRANCH("F2_dependency_lost");
+  } else if (request.participants.empty() &&
+             latest.get_locks().find_conflict(host_.operations) != nullptr &&
+             !IS_MUTATED("F2_ignore_lock")) {
+    COVER_BRANCH("F2_record_locked");
+  } else {
+    COVER_BRANCH("F2_replayed");
+    ++host_.counters.replayed_writes;
+    executor_.execute_write(request, true);
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "replication/election.h"
+#include "replication/executor.h"
+
+namespace tandemkv {
+
+// F2: executes the witness records that a client may have completed in the previous view.
+class Replay {
+ public:
+  Replay(ReplicaHost& host, Replica& replica, Executor& executor, const std::vector<Vote>& votes);
+
+  // E3: the highest epoch of a request that may be replayed.
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  // Loads the records, appends the entries, and calls callback, possibly at once.
+  void replay_requests(std::function<void()> callback);
+
+ private:
+  // Fills host.operations and host.records.
+  ClientRequest open_request(const std::string& encoded_request);
+  void execute_request(const std::string& encoded_request);
+
+  ReplicaHost& host_;
+  Replica& replica_;
+  Executor& executor_;
+  std::vector<std::string> requests_;
+  Epoch epoch_ = Epoch::None;
+  RecordPins pins_;
+};
+
+}  // namespace tandemkv

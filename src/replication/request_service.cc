@@ -1,0 +1,303 @@
+#include "replication/request_service.h"
+
+#include <absl/algorithm/container.h>
+
+#include <utility>
+
+#include "replication/leader.h"
+#include "replication/request_validation.h"
+
+namespace tandemkv {
+namespace {
+
+// Beyond this many writes that wait for room in the backlog, the next is refused at once.
+constexpr std::size_t max_room_waiters = 1024;
+
+}  // namespace
+
+RequestService::RequestService(ReplicaHost& host, Replica& replica, Leader& leader,
+                               Executor& executor)
+    : host_(host),
+      replica_(replica),
+      state_(replica.state),
+      leader_(leader),
+      executor_(executor),
+      queues_(host) {}
+
+RequestService::~RequestService() {
+  for (const auto& [index, pending] : pending_replies_) {
+    host_.waiting_bytes -= pending.result.size();
+  }
+}
+
+void RequestService::handle_request(ConnectionId connection, const ClientRequest& request,
+                                    std::string_view encoded_request) {
+  Attempt attempt{connection, request, encoded_request};
+  run_attempt(attempt);
+  if (!queues_.ready_queue.empty()) {
+    run_ready_waiters();
+  }
+}
+
+void RequestService::run_attempt(Attempt& attempt) {
+  const ClientRequest& request = attempt.request;
+  if (!leader_.admit_epoch(request.epoch) || !leader_.is_serving()) {
+    await_admission(attempt);
+    return;
+  }
+  if (request.dependency.is_set() && !state_.log.has_position(request.dependency) &&
+      !IS_MUTATED("R2_ignore_dependency")) {
+    COVER_BRANCH("R2_rolled_back");
+    ++host_.counters.rolled_back_replies;
+    send_reply(attempt, {.kind = ReplyKind::RolledBack,
+                         .index = state_.log.get_last_index_of(request.dependency.term)});
+    return;
+  }
+  if (const Position completion = request.fast_completion;
+      completion.index > state_.get_commit_index() && state_.log.has_position(completion) &&
+      !absl::c_linear_search(completed_indexes_, completion.index)) {
+    completed_indexes_.push_back(completion.index);
+  }
+  switch (request.kind) {
+    case RequestKind::CausalRead:
+      return run_causal_read(attempt);
+    case RequestKind::StrongRead:
+      return run_strong_read(attempt);
+    case RequestKind::Flush:
+      return run_flush(attempt);
+    case RequestKind::Cancel:
+      return run_cancel(attempt);
+    case RequestKind::CommitTransaction:
+    case RequestKind::AbortTransaction:
+      return run_decision(attempt);
+    case RequestKind::ConfirmRelease:
+      return run_confirmation(attempt);
+    case RequestKind::DiscardResults:
+      return run_discard(attempt);
+    default:
+      return run_write(attempt);
+  }
+}
+
+void RequestService::resume_waiter(Waiter& waiter) {
+  const auto request = decode_trusted<ClientRequest>(waiter.encoded_request);
+  if (has_operations(request.kind)) {
+    const Status status = decode_operations(request.operations, host_.operations);
+    CHECK_INVARIANT(status.is_ok(), "{}", status.message);
+  }
+  Attempt attempt{waiter.connection, request, waiter.encoded_request, &waiter};
+  run_attempt(attempt);
+  if (!attempt.is_waiting) {
+    host_.counters.queue_wait_time.record_duration(host_.get_time() - waiter.arrival_time);
+    queues_.erase_waiter(waiter.id);
+  }
+}
+
+void RequestService::run_ready_waiters() {
+  for (;;) {
+    Waiter* waiter = queues_.pop_waiter(queues_.ready_queue);
+    if (waiter == nullptr && !queues_.room_queue.empty() && has_room(Room::Causal)) {
+      waiter = queues_.pop_waiter(queues_.room_queue);
+    }
+    if (waiter == nullptr) {
+      return;
+    }
+    resume_waiter(*waiter);
+  }
+}
+
+Waiter* RequestService::suspend_attempt(Attempt& attempt) {
+  if (attempt.waiter == nullptr) {
+    attempt.waiter =
+        queues_.add_waiter(attempt.connection, attempt.request, attempt.encoded_request);
+  }
+  attempt.is_waiting = attempt.waiter != nullptr;
+  if (!attempt.is_waiting) {
+    COVER_BRANCH("B2_wait_queue_full");
+    send_reply(attempt, {.kind = ReplyKind::Overloaded});
+  }
+  return attempt.waiter;
+}
+
+void RequestService::await_admission(Attempt& attempt) {
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.admission_queue.push_back(waiter->id);
+  }
+}
+
+void RequestService::await_commit(Attempt& attempt, LogIndex index) {
+  leader_.expedite_commit(index);
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.commit_queue.emplace(index, waiter->id);
+  }
+}
+
+void RequestService::await_lock(Attempt& attempt, const TransactionId& transaction) {
+  COVER_BRANCH("T3_request_waits_for_lock");
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.lock_queue.emplace(transaction, waiter->id);
+  }
+}
+
+bool RequestService::has_room(Room room) const {
+  const Settings& settings = host_.settings;
+  const auto is_below = [&](std::size_t value, std::size_t capacity) {
+    return 8 * value < to_integer(room) * capacity;
+  };
+  return is_below(state_.log.get_last_index() - state_.get_commit_index(),
+                  settings.max_shard_pending_entries) &&
+         is_below(executor_.get_pending_bytes(), settings.max_shard_pending_bytes) &&
+         is_below(host_.pending_bytes, settings.max_pending_bytes) &&
+         (room == Room::Control || !host_.is_cache_exhausted);
+}
+
+// At the cap, writes wait in arrival order for commits to make room, which paces them.
+bool RequestService::reserve_entry(Attempt& attempt, Room room) {
+  if (leader_.is_paused()) {
+    await_admission(attempt);
+    return false;
+  }
+  if (has_room(room)) {
+    return true;
+  }
+  COVER_BRANCH("B1_backlog_full");
+  leader_.expedite_commit(state_.log.get_last_index());
+  if (queues_.room_queue.size() >= max_room_waiters) {
+    send_reply(attempt, {.kind = ReplyKind::Overloaded, .is_contended = true});
+  } else if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.room_queue.push_back(waiter->id);
+  }
+  return false;
+}
+
+bool RequestService::open_records(Attempt& attempt) {
+  if (!executor_.find_records()) {
+    COVER_BRANCH("request_waits_for_load");
+    if (Waiter* waiter = suspend_attempt(attempt)) {
+      executor_.load_records(host_.records, waiter->pins, [this, id = waiter->id] {
+        queues_.ready_queue.push_back(id);
+        run_ready_waiters();
+      });
+    }
+    return false;
+  }
+  for (Record* record : host_.records) {
+    if (executor_.is_overdue(*record)) {
+      if (!reserve_entry(attempt, Room::Control)) {
+        return false;
+      }
+      executor_.expire_record(*record);
+    }
+  }
+  return true;
+}
+
+// The backlog bounds the replies that wait for their own entries. This bounds all others.
+bool RequestService::reserve_reply(const Attempt& attempt) {
+  if (pending_replies_.size() < host_.settings.max_shard_waiting_requests &&
+      host_.waiting_bytes < host_.settings.max_waiting_bytes) {
+    return true;
+  }
+  COVER_BRANCH("B2_reply_queue_full");
+  send_reply(attempt, {.kind = ReplyKind::Overloaded});
+  return false;
+}
+
+void RequestService::complete_reply(ClientReply& reply) const {
+  reply.shard = replica_.get_shard();
+  reply.term = leader_.get_term();
+  reply.epoch = leader_.get_served_epoch();
+  reply.commit_index = leader_.is_serving() ? state_.get_commit_index() : 0;
+}
+
+void RequestService::send_reply(ConnectionId connection, ClientReply reply) {
+  complete_reply(reply);
+  if (reply.kind == ReplyKind::Expired) {
+    host_.send_shard_info(connection, reply.shard);
+  }
+  host_.counters.overloaded_replies += reply.kind == ReplyKind::Overloaded ? 1 : 0;
+  host_.transport.send_message(connection, reply);
+}
+
+void RequestService::send_reply(const Attempt& attempt, ClientReply reply) {
+  reply.tag = attempt.request.tag;
+  send_reply(attempt.connection, reply);
+}
+
+void RequestService::send_reply_after_commit(const Attempt& attempt, ClientReply reply,
+                                             LogIndex index) {
+  reply.view = state_.get_last_view().position;
+  if (index <= state_.get_commit_index()) {
+    send_reply(attempt, reply);
+    return;
+  }
+  leader_.expedite_commit(index);
+  reply.tag = attempt.request.tag;
+  host_.waiting_bytes += reply.result.size();
+  pending_replies_.emplace_hint(
+      pending_replies_.end(), index,
+      PendingReply{attempt.connection, reply, std::string(reply.result), host_.get_time()});
+}
+
+void RequestService::handle_commit() {
+  const LogIndex commit_index = state_.get_commit_index();
+  if (!pending_replies_.empty()) {
+    auto item = pending_replies_.begin();
+    for (; item != pending_replies_.end() && item->first <= commit_index; ++item) {
+      PendingReply& pending = item->second;
+      host_.waiting_bytes -= pending.result.size();
+      host_.counters.commit_wait_time.record_duration(host_.get_time() - pending.start_time);
+      pending.reply.result = pending.result;
+      send_reply(pending.connection, pending.reply);
+    }
+    pending_replies_.erase(pending_replies_.begin(), item);
+  }
+  std::erase_if(completed_indexes_, [&](LogIndex index) { return index <= commit_index; });
+  if (!queues_.get_waiters().empty()) {
+    queues_.wake_commit_queue(commit_index);
+    run_ready_waiters();
+  }
+}
+
+void RequestService::admit_requests() {
+  queues_.wake_admission_queue();
+  run_ready_waiters();
+}
+
+void RequestService::run_timers() {
+  queues_.expire_waiters([&](const Waiter& waiter) {
+    COVER_BRANCH("B2_waiter_timed_out");
+    send_reply(waiter.connection, {.kind = ReplyKind::TimedOut, .tag = waiter.tag});
+  });
+  run_ready_waiters();
+}
+
+void RequestService::interrupt_requests() {
+  ConnectionId informed_connection = ConnectionId::None;
+  const auto refuse_request = [&](ConnectionId connection, ReplyKind kind, std::uint64_t tag) {
+    if (std::exchange(informed_connection, connection) != connection) {
+      host_.send_shard_info(connection, replica_.get_shard());
+    }
+    host_.transport.send_message(connection,
+                                 ClientReply{kind, replica_.get_shard(), tag, replica_.get_term()});
+  };
+  for (const auto& [id, waiter] : queues_.get_waiters()) {
+    refuse_request(waiter.connection, ReplyKind::NotLeader, waiter.tag);
+  }
+  for (const auto& [index, pending] : pending_replies_) {
+    COVER_BRANCH("reply_interrupted");
+    refuse_request(pending.connection, ReplyKind::Interrupted, pending.reply.tag);
+  }
+}
+
+void RequestService::cancel_stale_record(const RequestId& id) {
+  const auto is_waiting = [&](const auto& item) { return item.second.request_id == id; };
+  if (leader_.is_serving() && !leader_.is_paused() && has_room(Room::Control) &&
+      executor_.get_latest().find_request(id).state == RequestState::New &&
+      absl::c_none_of(queues_.get_waiters(), is_waiting)) {
+    COVER_BRANCH("S4_record_cancelled");
+    executor_.append_entry({.kind = EntryKind::Cancel, .id = id});
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,71 @@
+#pragma once
+
+// V6: the transfer of a shard's stored cells and of the metadata of its last checkpoint. The cells
+// are read while they change; the log after the checkpoint then makes them consistent.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "replication/messages.h"
+#include "replication/replica.h"
+
+namespace tandemkv {
+
+// Keeps one chunk in flight and reads the next meanwhile.
+class SnapshotSender {
+ public:
+  SnapshotSender(ReplicaHost& host, Replica& replica, NodeId receiver);
+  ~SnapshotSender();
+
+  void handle_reply(const SnapshotReply& reply);
+  // Returns false once the transfer has ended, with or without success.
+  bool run_timers();
+  // The snapshot's index once the receiver has taken the last chunk, or else 0.
+  [[nodiscard]] LogIndex get_delivered_index() const;
+
+ private:
+  void read_chunk(std::string first_key);
+  void send_next_chunk();
+  void send_chunk();
+
+  ReplicaHost& host_;
+  Replica& replica_;
+  const NodeId receiver_;
+  const std::uint64_t transfer_id_;
+  std::string metadata_;
+  LogIndex snapshot_index_ = 0;
+  std::optional<ScanResult> next_chunk_;
+  ByteBuffer sent_pairs_;
+  std::uint64_t sent_sequence_ = 0;
+  bool is_last_sent_ = false;
+  bool is_acknowledged_ = true;
+  bool is_refused_ = false;
+  Instant send_time_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+// Writes the chunks into the next generation, so that the replica keeps its state until the end.
+class SnapshotReceiver {
+ public:
+  SnapshotReceiver(ReplicaHost& host, Replica& replica, NodeId sender, const SnapshotChunk& chunk);
+
+  [[nodiscard]] std::uint64_t get_transfer_id() const { return reply_.transfer_id; }
+  // Returns true after the last chunk.
+  bool handle_chunk(const SnapshotChunk& chunk);
+
+ private:
+  void write_full_batch();
+
+  ReplicaHost& host_;
+  Replica& replica_;
+  const NodeId sender_;
+  const std::string generation_prefix_;
+  SnapshotReply reply_;
+  StoreBatch batch_;
+  bool is_writing_ = false;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace tandemkv

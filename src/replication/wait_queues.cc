@@ -1,0 +1,103 @@
+#include "replication/wait_queues.h"
+
+#include <algorithm>
+
+namespace tandemkv {
+namespace {
+
+// A client repeats a request whose own timeout is longer.
+constexpr std::chrono::milliseconds max_wait_time = std::chrono::seconds(10);
+
+std::size_t get_memory_bytes(const Waiter& waiter) {
+  return 2 * sizeof(Waiter) + waiter.encoded_request.size();
+}
+
+}  // namespace
+
+WaitQueues::~WaitQueues() {
+  while (!waiters_.empty()) {
+    erase_waiter(waiters_.begin()->first);
+  }
+}
+
+Waiter* WaitQueues::add_waiter(ConnectionId connection, const ClientRequest& request,
+                               std::string_view encoded_request) {
+  if (waiters_.size() >= host_.settings.max_shard_waiting_requests ||
+      host_.waiting_bytes >= host_.settings.max_waiting_bytes) {
+    return nullptr;
+  }
+  Waiter& waiter = waiters_.try_emplace(waiters_.end(), ++last_id_)->second;
+  waiter.id = last_id_;
+  waiter.connection = connection;
+  waiter.tag = request.tag;
+  waiter.request_id = request.id;
+  waiter.encoded_request = encoded_request;
+  waiter.arrival_time = host_.get_time();
+  host_.waiting_bytes += get_memory_bytes(waiter);
+  ++host_.counters.waits;
+  deadlines_.emplace(
+      waiter.arrival_time + std::min(std::chrono::milliseconds(request.timeout_ms), max_wait_time),
+      waiter.id);
+  return &waiter;
+}
+
+void WaitQueues::erase_waiter(WaiterId id) {
+  const auto waiter = waiters_.find(id);
+  host_.waiting_bytes -= get_memory_bytes(waiter->second);
+  waiters_.erase(waiter);
+}
+
+void WaitQueues::wake_admission_queue() {
+  ready_queue.insert(ready_queue.end(), admission_queue.begin(), admission_queue.end());
+  admission_queue.clear();
+}
+
+void WaitQueues::wake_commit_queue(LogIndex commit_index) {
+  while (!commit_queue.empty() && commit_queue.begin()->first <= commit_index) {
+    ready_queue.push_back(commit_queue.begin()->second);
+    commit_queue.erase(commit_queue.begin());
+  }
+}
+
+void WaitQueues::wake_lock_queue(const TransactionId& transaction) {
+  const auto [begin, end] = lock_queue.equal_range(transaction);
+  for (auto item = begin; item != end; ++item) {
+    ready_queue.push_back(item->second);
+  }
+  lock_queue.erase(begin, end);
+}
+
+Waiter* WaitQueues::pop_waiter(std::deque<WaiterId>& queue) {
+  while (!queue.empty()) {
+    const auto waiter = waiters_.find(queue.front());
+    queue.pop_front();
+    if (waiter != waiters_.end()) {
+      return &waiter->second;
+    }
+  }
+  return nullptr;
+}
+
+void WaitQueues::expire_waiters(const std::function<void(const Waiter&)>& handle_timeout) {
+  if (waiters_.empty()) {
+    deadlines_ = {};
+  }
+  for (; !deadlines_.empty() && deadlines_.top().first <= host_.get_time(); deadlines_.pop()) {
+    if (const auto waiter = waiters_.find(deadlines_.top().second); waiter != waiters_.end()) {
+      handle_timeout(waiter->second);
+      erase_waiter(waiter->first);
+    }
+  }
+  const std::size_t id_count =
+      admission_queue.size() + room_queue.size() + commit_queue.size() + lock_queue.size();
+  if (id_count > 2 * waiters_.size()) {
+    const auto is_gone = [&](WaiterId id) { return !waiters_.contains(id); };
+    const auto is_item_gone = [&](const auto& item) { return is_gone(item.second); };
+    std::erase_if(admission_queue, is_gone);
+    std::erase_if(room_queue, is_gone);
+    absl::erase_if(commit_queue, is_item_gone);
+    std::erase_if(lock_queue, is_item_gone);
+  }
+}
+
+}  // namespace tandemkv

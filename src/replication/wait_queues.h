@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <queue>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "replication/replica_host.h"
+
+namespace tandemkv {
+
+using WaiterId = std::uint64_t;
+
+// A request that has not executed yet.
+struct Waiter {
+  WaiterId id = 0;
+  ConnectionId connection = ConnectionId::None;
+  std::uint64_t tag = 0;
+  RequestId request_id;
+  std::string encoded_request;
+  Instant arrival_time;
+  bool has_awaited_fast_entries = false;  // C3.
+  RecordPins pins;
+};
+
+// B2: the waiting requests of one leader, each with a deadline. A waiter is in one queue at a time.
+// Queues hold ids, and skip those of waiters that have timed out.
+class WaitQueues {
+ public:
+  explicit WaitQueues(ReplicaHost& host) : host_(host) {}
+  WaitQueues(const WaitQueues&) = delete;
+  WaitQueues& operator=(const WaitQueues&) = delete;
+  ~WaitQueues();
+
+  // Returns null if the shard or the node is at its capacity.
+  Waiter* add_waiter(ConnectionId connection, const ClientRequest& request,
+                     std::string_view encoded_request);
+  void erase_waiter(WaiterId id);
+  [[nodiscard]] const std::map<WaiterId, Waiter>& get_waiters() const { return waiters_; }
+
+  // These move ids to the ready queue.
+  void wake_admission_queue();
+  void wake_commit_queue(LogIndex commit_index);
+  void wake_lock_queue(const TransactionId& transaction);
+
+  // Removes ids from queue until one names a waiter. Returns null if none does.
+  Waiter* pop_waiter(std::deque<WaiterId>& queue);
+  // Calls handle_timeout for each waiter that is past its deadline, and erases it.
+  void expire_waiters(const std::function<void(const Waiter&)>& handle_timeout);
+
+  std::deque<WaiterId> ready_queue;
+  std::vector<WaiterId> admission_queue;  // For the first view, an epoch or the end of a pause.
+  std::deque<WaiterId> room_queue;        // B1.
+  absl::btree_multimap<LogIndex, WaiterId> commit_queue;
+  std::multimap<TransactionId, WaiterId> lock_queue;  // T3.
+
+ private:
+  using Deadline = std::pair<Instant, WaiterId>;
+
+  ReplicaHost& host_;
+  WaiterId last_id_ = 0;
+  std::map<WaiterId, Waiter> waiters_;
+  std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
+};
+
+}  // namespace tandemkv
