@@ -24,7 +24,7 @@ Status create_directory_durably(const std::filesystem::path& directory) {
     return status;
   }
   if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-    return make_file_error("create directory", directory);
+    return make_file_error("cannot create directory", directory);
   }
   return sync_directory_entries(directory.parent_path());
 }
@@ -39,8 +39,9 @@ void exit_on_storage_error(std::string_view message) {
 
 Status sync_directory_entries(const std::filesystem::path& directory) {
   const FileDescriptor file(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return file.is_open() && fsync(file.get_number()) == 0 ? Status{}
-                                                         : make_file_error("sync", directory);
+  return file.is_open() && fsync(file.get_number()) == 0
+             ? Status{}
+             : make_file_error("cannot sync", directory);
 }
 
 Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
@@ -49,12 +50,12 @@ Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
   }
   FileDescriptor file(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!file.is_open()) {
-    return make_file_error("open", directory);
+    return make_file_error("cannot open", directory);
   }
   if (flock(file.get_number(), LOCK_EX | LOCK_NB) != 0) {
     return errno == EWOULDBLOCK ? make_error(ErrorCode::IoError, "{} is in use by another process",
                                              directory.native())
-                                : make_file_error("lock", directory);
+                                : make_file_error("cannot lock", directory);
   }
   return file;
 }

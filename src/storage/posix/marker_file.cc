@@ -33,17 +33,17 @@ Result<MarkerFile> MarkerFile::open_file(const std::filesystem::path& path) {
   const FileDescriptor file(
       open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file.is_open()) {
-    return make_file_error("open the runtime marker", path);
+    return make_file_error("cannot open the runtime marker", path);
   }
   // Without an allocated page, a store to the mapping raises SIGBUS if the file system is full.
   errno = posix_fallocate(file.get_number(), 0, sizeof(Contents));
   if (errno != 0) {
-    return make_file_error("allocate the runtime marker", path);
+    return make_file_error("cannot allocate the runtime marker", path);
   }
   void* const address =
       mmap(nullptr, sizeof(Contents), PROT_READ | PROT_WRITE, MAP_SHARED, file.get_number(), 0);
   if (address == MAP_FAILED) {
-    return make_file_error("map the runtime marker", path);
+    return make_file_error("cannot map the runtime marker", path);
   }
   return MarkerFile(static_cast<Contents*>(address));
 }

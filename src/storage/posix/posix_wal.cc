@@ -44,7 +44,7 @@ class SegmentFile {
  public:
   SegmentFile(std::filesystem::path path, int flags)
       : path_(std::move(path)), file_(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
-    check_call(file_.is_open(), "open", path_);
+    check_call(file_.is_open(), "cannot open", path_);
     if ((flags & O_WRONLY) != 0) {
       // A file system without direct I/O, such as tmpfs, refuses this; durability is unaffected.
       fcntl(file_.get_number(), F_SETFL, O_DIRECT);
@@ -55,7 +55,7 @@ class SegmentFile {
     while (!bytes.empty()) {
       const ssize_t byte_count = TEMP_FAILURE_RETRY(
           pwrite(file_.get_number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
-      check_call(byte_count > 0, "write", path_);
+      check_call(byte_count > 0, "cannot write", path_);
       bytes.remove_prefix(byte_count);
       offset += byte_count;
     }
@@ -67,7 +67,7 @@ class SegmentFile {
       const std::size_t missing_bytes = total_bytes - contents.get_size();
       const ssize_t byte_count = TEMP_FAILURE_RETRY(
           read(file_.get_number(), contents.reserve_tail(missing_bytes), missing_bytes));
-      check_call(byte_count > 0, "read", path_);
+      check_call(byte_count > 0, "cannot read", path_);
       contents.set_size(contents.get_size() + byte_count);
     }
     // Cached pages would have to be invalidated by later direct writes.
@@ -77,10 +77,12 @@ class SegmentFile {
 
   void allocate_space(std::size_t byte_count) const {
     errno = posix_fallocate(file_.get_number(), 0, static_cast<off_t>(byte_count));
-    check_call(errno == 0, "allocate", path_);
+    check_call(errno == 0, "cannot allocate", path_);
   }
 
-  void sync_contents() const { check_call(fdatasync(file_.get_number()) == 0, "sync", path_); }
+  void sync_contents() const {
+    check_call(fdatasync(file_.get_number()) == 0, "cannot sync", path_);
+  }
 
  private:
   std::filesystem::path path_;
@@ -152,10 +154,12 @@ class PosixWalDisk final : public WalDisk {
 
   void remove_segment(SegmentNumber segment) override {
     const std::filesystem::path path = get_path(segment);
-    check_call(unlink(path.c_str()) == 0, "remove", path);
+    check_call(unlink(path.c_str()) == 0, "cannot remove", path);
   }
 
-  void sync_directory() override { check_call(fsync(lock_.get_number()) == 0, "sync", directory_); }
+  void sync_directory() override {
+    check_call(fsync(lock_.get_number()) == 0, "cannot sync", directory_);
+  }
 
   void start_job(DiskQueue queue, std::function<void()> job,
                  std::function<void()> completion) override {
@@ -173,7 +177,7 @@ class PosixWalDisk final : public WalDisk {
 
   void rename_file(const std::filesystem::path& old_path, SegmentNumber new_number) const {
     const std::filesystem::path new_path = get_path(new_number);
-    check_call(::rename(old_path.c_str(), new_path.c_str()) == 0, "rename", old_path);
+    check_call(::rename(old_path.c_str(), new_path.c_str()) == 0, "cannot rename", old_path);
   }
 
   const std::filesystem::path directory_;

@@ -74,8 +74,16 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   options.listeners.push_back(std::make_shared<BackgroundListener>(store_options.directory));
   options.compression = rocksdb::kNoCompression;
   options.bottommost_compression = rocksdb::kLZ4Compression;
-  options.level_compaction_dynamic_level_bytes = true;
-  options.max_background_jobs = 2;
+  // Checkpoints overwrite few cells of many records, so leveled compaction would mostly rewrite
+  // unchanged cells.
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.compaction_options_universal.size_ratio = 20;
+  options.compaction_options_universal.max_size_amplification_percent = 50;
+  options.level0_file_num_compaction_trigger = 12;  // These three count sorted runs.
+  options.level0_slowdown_writes_trigger = 36;
+  options.level0_stop_writes_trigger = 48;
+  // One flush and two compactions, so that a full compaction does not block the small ones.
+  options.max_background_jobs = 3;
   options.bytes_per_sync = mebibyte;  // Avoids bursts of writeback that delay WAL commits.
   options.max_open_files = 512;
   options.max_file_opening_threads = 4;

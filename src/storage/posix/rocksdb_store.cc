@@ -176,6 +176,9 @@ class RocksdbStore final : public RecordStore {
     }
     check_status(writer.Finish());
     wait_for_compaction();
+    // While a snapshot exists, the file goes to level 0 with a new sequence number. Otherwise
+    // RocksDB 7.8 reuses that of a lower level, which an older version of a key may also have.
+    const rocksdb::ManagedSnapshot snapshot(&handle_);
     rocksdb::IngestExternalFileOptions ingestion;
     ingestion.move_files = true;
     ingestion.write_global_seqno = false;
