@@ -33,6 +33,10 @@ foreach(directory
   endif()
 endforeach()
 
+# Everything but the tests.
+add_custom_target(programs)
+tandemkv_depend_on_programs(programs ${PROJECT_SOURCE_DIR})
+
 if(TANDEMKV_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

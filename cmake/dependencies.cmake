@@ -10,3 +10,9 @@ find_package(mimalloc REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+
+# Programs link this to replace malloc. The sanitizers bring their own allocator.
+add_library(tandemkv_allocator INTERFACE)
+if(NOT TANDEMKV_SANITIZERS)
+  target_link_libraries(tandemkv_allocator INTERFACE mimalloc)
+endif()

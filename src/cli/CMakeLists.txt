@@ -1,7 +1,11 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
+if(NOT TARGET tandemkv_node)
+  list(FILTER sources EXCLUDE REGEX "server_commands")
+endif()
 add_executable(tandemkv ${sources})
 target_compile_definitions(tandemkv PRIVATE TANDEMKV_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tandemkv PRIVATE
   CLI11::CLI11
-  tandemkv_net
+  tandemkv_allocator
+  tandemkv_server
 )

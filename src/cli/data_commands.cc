@@ -1,0 +1,231 @@
+#include <algorithm>
+#include <cstdio>
+#include <memory>
+
+#include "cli/command.h"
+#include "common/check.h"
+#include "common/files.h"
+#include "common/keys.h"
+#include "tandemkv/client.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr int absent_value_exit_status = 2;
+constexpr std::string_view value_parameter = "VALUE";
+
+// KEY, FIELD, PREFIX and VALUE are bytes. Any other parameter is the operation's integer.
+struct OperationSyntax {
+  std::string name;
+  OperationKind kind;
+  std::vector<std::string> parameters;
+  std::string description;  // Empty for a condition, which is not a command of its own.
+};
+
+const std::vector<OperationSyntax>& get_operation_table() {
+  using Kind = OperationKind;
+  static const std::vector<OperationSyntax> table = {
+      {"get", Kind::Get, {"KEY", "FIELD"}, "Print a field"},
+      {"set", Kind::Set, {"KEY", "FIELD", "VALUE"}, "Set a field"},
+      {"increment", Kind::Increment, {"KEY", "FIELD", "AMOUNT"}, "Add to a field; print the sum"},
+      {"delete", Kind::DeleteField, {"KEY", "FIELD"}, "Delete a field"},
+      {"append", Kind::Append, {"KEY", "FIELD", "VALUE", "CAPACITY"}, "Append to a capped list"},
+      {"get-tail", Kind::GetListTail, {"KEY", "FIELD", "COUNT"}, "Print a list's last elements"},
+      {"get-size", Kind::GetSize, {"KEY", "FIELD"}, "Print a field's byte or element count"},
+      {"get-record", Kind::GetPrefix, {"KEY"}, "Print all fields of a record"},
+      {"get-prefix", Kind::GetPrefix, {"KEY", "PREFIX"}, "Print the fields with a prefix"},
+      {"count-prefix", Kind::CountPrefix, {"KEY", "PREFIX"}, "Count the fields with a prefix"},
+      {"delete-record", Kind::DeleteRecord, {"KEY"}, "Delete a record"},
+      {"set-expiry", Kind::ExpireAfter, {"KEY", "MILLISECONDS"}, "Set a record's time to live"},
+      {"get-expiry", Kind::GetExpiry, {"KEY"}, "Print a record's deadline in Unix milliseconds"},
+      {"clear-expiry", Kind::ExpireAt, {"KEY"}, "Remove a record's deadline"},
+      {"require-exists", Kind::RequireExists, {"KEY", "FIELD"}},
+      {"require-absent", Kind::RequireAbsent, {"KEY", "FIELD"}},
+      {"require-equal", Kind::RequireEqual, {"KEY", "FIELD", "VALUE"}},
+      {"require-at-least", Kind::RequireAtLeast, {"KEY", "FIELD", "MINIMUM"}},
+      {"require-at-most", Kind::RequireAtMost, {"KEY", "FIELD", "MAXIMUM"}},
+      {"require-record", Kind::RequirePrefix, {"KEY"}},
+      {"require-no-record", Kind::RequireNoPrefix, {"KEY"}},
+  };
+  return table;
+}
+
+struct DataArguments {
+  ConnectionOptions connection;
+  std::string consistency = "strong";
+  std::uint32_t timeout_ms = 5000;
+  bool is_value_a_path = false;
+  bool omit_newline = false;
+  std::vector<std::string> words;  // Each operation's name, followed by its arguments.
+};
+
+// Adds the operation that starts at words[index] to request, and advances index past it.
+Status parse_operation(const DataArguments& arguments, std::size_t& index, Request& request) {
+  const auto& table = get_operation_table();
+  const std::string& name = arguments.words[index++];
+  const auto syntax = std::find_if(table.begin(), table.end(),
+                                   [&](const OperationSyntax& row) { return row.name == name; });
+  if (syntax == table.end()) {
+    return make_error(ErrorCode::InvalidArgument, "unknown operation {}; see --help",
+                      quote_bytes(name));
+  }
+  Operation operation{.kind = syntax->kind};
+  Result<std::string> file_contents = std::string();
+  for (const std::string& parameter : syntax->parameters) {
+    if (index == arguments.words.size()) {
+      return make_error(ErrorCode::InvalidArgument, "{} lacks its {}", name, parameter);
+    }
+    const std::string& word = arguments.words[index++];
+    if (parameter == "KEY") {
+      operation.key = word;
+    } else if (parameter == "FIELD" || parameter == "PREFIX") {
+      operation.field = word;
+    } else if (parameter == value_parameter) {
+      file_contents = arguments.is_value_a_path ? read_file(word, max_value_bytes) : word;
+      if (!file_contents.is_ok()) {
+        return file_contents.get_status();
+      }
+      operation.value = *file_contents;
+    } else if (const std::optional<std::int64_t> integer = parse_integer(word)) {
+      operation.integer = *integer;
+    } else {
+      return make_error(ErrorCode::InvalidArgument, "{} of {} is {}, not a 64-bit decimal integer",
+                        parameter, name, quote_bytes(word));
+    }
+  }
+  request.add_operation(operation);
+  return {};
+}
+
+// Keeps each name or element on one line and in one column.
+std::string escape_separators(std::string_view bytes) {
+  std::string text;
+  for (const unsigned char byte : bytes) {
+    const bool is_plain = byte >= ' ' && byte != '\\' && byte != 0x7f;
+    text += is_plain ? std::string(1, static_cast<char>(byte)) : fmt::format("\\x{:02x}", byte);
+  }
+  return text;
+}
+
+std::string format_result(const OperationResult& result) {
+  std::string text = result.value ? *result.value + '\n' : "";
+  for (const std::string& element : result.elements) {
+    text += escape_separators(element) + '\n';
+  }
+  for (const Field& field : result.fields) {
+    for (const std::string& value : field.is_list ? field.elements : std::vector{field.value}) {
+      text += fmt::format("{}\t{}\n", escape_separators(field.name), escape_separators(value));
+    }
+  }
+  return text;
+}
+
+Status print_results(const DataArguments& arguments, const Request& request, const Reply& reply) {
+  const std::vector<Operation> operations = request.get_operations();
+  std::string output;
+  for (std::size_t index = 0; index < operations.size(); ++index) {
+    const OperationKind kind = operations[index].kind;
+    const std::string text = format_result(reply.results[index]);
+    const bool is_absent =
+        text.empty() && (kind == OperationKind::Get || kind == OperationKind::GetSize ||
+                         kind == OperationKind::GetExpiry);
+    if (is_absent && operations.size() == 1) {
+      fmt::print(stderr, "tandemkv: no such value\n");
+      throw CLI::RuntimeError(absent_value_exit_status);
+    }
+    output += is_absent ? "\n" : text;
+  }
+  const std::size_t size = output.size() - (arguments.omit_newline && !output.empty() ? 1 : 0);
+  if (std::fwrite(output.data(), 1, size, stdout) != size || std::fflush(stdout) != 0) {
+    return make_file_error("the request succeeded, but cannot write to", "standard output");
+  }
+  return {};
+}
+
+Status run_operations(const DataArguments& arguments) {
+  Request request(arguments.consistency == "causal" ? Consistency::Causal : Consistency::Strong);
+  for (std::size_t index = 0; index < arguments.words.size();) {
+    if (Status status = parse_operation(arguments, index, request); !status.is_ok()) {
+      return status;
+    }
+  }
+  Result<Client> client =
+      Client::open_cluster(arguments.connection.config_path,
+                           {.use_io_thread = false,
+                            .default_timeout = std::chrono::milliseconds(arguments.timeout_ms),
+                            .credentials_directory = arguments.connection.credentials_directory});
+  if (!client.is_ok()) {
+    return client.get_status();
+  }
+  Session session = client->open_session();
+  const Reply reply = session.execute_request(request);
+  if (reply.status.code == ErrorCode::ConditionFailed) {
+    return make_error(reply.status.code, "the condition of operation {} is false",
+                      reply.failed_operation_index + 1);
+  }
+  if (!reply.is_ok()) {
+    return reply.status;
+  }
+  // The session ends here, so this is its only chance to learn that a causal write was lost.
+  if (const Status flush = session.flush_writes().status; !flush.is_ok()) {
+    return make_error(flush.code == ErrorCode::RolledBack ? flush.code : ErrorCode::Indeterminate,
+                      "the causal write was executed but not confirmed: {}", flush.message);
+  }
+  return print_results(arguments, request, reply);
+}
+
+CLI::App* add_data_command(CLI::App& program, const std::string& name,
+                           const std::string& description, DataArguments& arguments) {
+  CLI::App* command = program.add_subcommand(name, description)->group("Data commands");
+  add_connection_options(*command, arguments.connection);
+  command->add_option("--consistency", arguments.consistency)
+      ->check(CLI::IsMember({"causal", "strong"}))
+      ->capture_default_str();
+  command->add_option("--timeout-ms", arguments.timeout_ms)
+      ->check(CLI::Range(1, 3600000))
+      ->capture_default_str();
+  command->add_flag("--no-newline", arguments.omit_newline, "Omit the output's last newline");
+  return command;
+}
+
+void add_value_file_flag(CLI::App& command, DataArguments& arguments) {
+  command.add_flag("--from-file", arguments.is_value_a_path,
+                   "VALUE is the path of a file with the value, such as /dev/stdin");
+}
+
+void add_data_commands(CLI::App& program) {
+  std::string usage = "Operations:";
+  for (const OperationSyntax& syntax : get_operation_table()) {
+    usage += fmt::format("\n  {} {}", syntax.name, fmt::join(syntax.parameters, " "));
+    if (syntax.description.empty()) {
+      continue;
+    }
+    const auto arguments = std::make_shared<DataArguments>();
+    CLI::App* command = add_data_command(program, syntax.name, syntax.description, *arguments);
+    arguments->words.resize(1 + syntax.parameters.size());
+    arguments->words[0] = syntax.name;
+    for (std::size_t index = 0; index < syntax.parameters.size(); ++index) {
+      command->add_option(syntax.parameters[index], arguments->words[index + 1])->required();
+      if (syntax.parameters[index] == value_parameter) {
+        add_value_file_flag(*command, *arguments);
+      }
+    }
+    set_action(*command, [arguments] { return run_operations(*arguments); });
+  }
+
+  // The words are extras, because CLI11 would split a list argument of the form "[a,b]".
+  const auto arguments = std::make_shared<DataArguments>();
+  CLI::App* command = add_data_command(
+      program, "execute", "Run conditions, writes and reads as one atomic request", *arguments);
+  add_value_file_flag(*command, *arguments);
+  command->prefix_command()->footer("The operations follow all options. " + usage);
+  set_action(*command, [arguments, command] {
+    arguments->words = command->remaining();
+    return run_operations(*arguments);
+  });
+}
+
+const CommandFamily data_family(add_data_commands);
+
+}  // namespace
+}  // namespace tandemkv

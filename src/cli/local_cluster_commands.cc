@@ -1,0 +1,168 @@
+#include <csignal>
+#include <memory>
+#include <numeric>
+#include <optional>
+
+#include "cli/command.h"
+#include "common/check.h"
+#include "common/config_file.h"
+#include "net/certificate_authority.h"
+#include "net/listener.h"
+#include "server/local_cluster.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr Duration serving_timeout = std::chrono::seconds(60);
+
+// An absent option means the default for a new cluster, and no change for an existing one.
+struct ClusterArguments {
+  std::filesystem::path directory;
+  std::optional<std::uint32_t> node_count;
+  std::optional<std::uint32_t> shard_count;
+  std::optional<std::uint32_t> replica_count;
+  std::optional<std::uint32_t> base_port;
+  std::vector<std::string> assignments;
+  bool use_tls = false;
+};
+
+Result<ClusterConfig> make_new_config(const ClusterArguments& arguments) {
+  std::vector<std::uint16_t> ports(arguments.node_count.value_or(5));
+  const std::uint32_t base_port = arguments.base_port.value_or(7400);
+  if (base_port + ports.size() > 65536) {
+    return make_error(ErrorCode::InvalidArgument, "--base-port {} leaves no room for {} ports",
+                      base_port, ports.size());
+  }
+  std::iota(ports.begin(), ports.end(), base_port);
+  ClusterConfig config = make_local_config(ports);
+  for (const NodeConfig& node : config.nodes) {
+    if (const auto listener = open_guarded_listener(node.address, {}); !listener.is_ok()) {
+      return make_error(ErrorCode::IoError, "{}; choose another --base-port",
+                        listener.get_status().message);
+    }
+  }
+  return config;
+}
+
+Status apply_arguments(const ClusterArguments& arguments, ClusterConfig& config) {
+  config.shard_count = arguments.shard_count.value_or(config.shard_count);
+  config.replica_count = arguments.replica_count.value_or(config.replica_count);
+  if (arguments.use_tls && config.credentials_directory.empty()) {
+    config.credentials_directory = "credentials";
+  }
+  for (const std::string& assignment : arguments.assignments) {
+    if (Status status = apply_config_assignment(config, assignment); !status.is_ok()) {
+      return status;
+    }
+  }
+  return validate_config(config);
+}
+
+Status check_compatibility(const ClusterArguments& arguments, const ClusterConfig& stored,
+                           const ClusterConfig& config) {
+  const std::string& first_address = stored.nodes.front().address;
+  if (arguments.node_count.value_or(stored.nodes.size()) != stored.nodes.size() ||
+      config.shard_count != stored.shard_count || config.replica_count != stored.replica_count ||
+      config.name != stored.name ||
+      (arguments.base_port && !first_address.ends_with(fmt::format(":{}", *arguments.base_port)))) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "{} holds a cluster with {} nodes from {}, {} shards and {} replicas; these "
+                      "and its name cannot change, so omit the options or use another directory",
+                      arguments.directory.native(), stored.nodes.size(), first_address,
+                      stored.shard_count, stored.replica_count);
+  }
+  return {};
+}
+
+// Creates or updates cluster.toml. An unchanged file keeps the operator's comments.
+Status prepare_config_file(const ClusterArguments& arguments) {
+  const std::filesystem::path path = LocalCluster::get_config_path(arguments.directory);
+  const bool is_new = !std::filesystem::exists(path);
+  const Result<ClusterConfig> stored = is_new ? make_new_config(arguments) : load_config(path);
+  if (!stored.is_ok()) {
+    return stored.get_status();
+  }
+  ClusterConfig config = *stored;
+  Status status = apply_arguments(arguments, config);
+  if (status.is_ok() && !is_new) {
+    status = check_compatibility(arguments, *stored, config);
+  }
+  if (!status.is_ok() || (!is_new && format_config(config) == format_config(*stored))) {
+    return status;
+  }
+  std::filesystem::create_directories(arguments.directory);
+  if (const auto credentials = arguments.directory / config.credentials_directory;
+      arguments.use_tls && !std::filesystem::exists(credentials)) {
+    status = create_credentials(credentials);
+  }
+  return status.is_ok() ? write_config(path, config) : status;
+}
+
+Result<LocalCluster> open_local_cluster(const std::filesystem::path& directory) {
+  const Result<ClusterConfig> config = load_config(LocalCluster::get_config_path(directory));
+  if (!config.is_ok()) {
+    return config.get_status();
+  }
+  return LocalCluster(directory, *config,
+                      {std::filesystem::read_symlink("/proc/self/exe"), "server"});
+}
+
+Status start_cluster(const ClusterArguments& arguments) {
+  Status status = prepare_config_file(arguments);
+  const Result<LocalCluster> cluster =
+      status.is_ok() ? open_local_cluster(arguments.directory) : status;
+  if (!cluster.is_ok()) {
+    return cluster.get_status();
+  }
+  status = cluster->start_nodes(cluster->get_node_ids());
+  if (status.is_ok()) {
+    status = cluster->wait_until_serving(serving_timeout);
+  }
+  if (!status.is_ok()) {
+    status.message += "; `tandemkv cluster stop` stops the nodes that are running";
+    return status;
+  }
+  fmt::print("{} shards are serving on {} nodes. Configuration: {}\n",
+             cluster->get_config().shard_count, cluster->get_config().nodes.size(),
+             LocalCluster::get_config_path(arguments.directory).native());
+  return {};
+}
+
+Status stop_cluster(const ClusterArguments& arguments) {
+  const Result<LocalCluster> cluster = open_local_cluster(arguments.directory);
+  return cluster.is_ok() ? cluster->stop_nodes(cluster->get_node_ids(), SIGTERM)
+                         : cluster.get_status();
+}
+
+void add_local_cluster_commands(CLI::App& program) {
+  const auto arguments = std::make_shared<ClusterArguments>();
+  CLI::App* family = program.add_subcommand("cluster", "Start or stop a cluster on this machine");
+  family->require_subcommand(1);
+  CLI::App* start = family->add_subcommand(
+      "start", "Start the nodes that are not running, and wait until every shard serves");
+  CLI::App* stop = family->add_subcommand("stop", "Stop all nodes and keep their data");
+  for (CLI::App* command : {start, stop}) {
+    command->add_option("--data-directory", arguments->directory, "Holds all files of the cluster")
+        ->type_name("DIR")
+        ->required();
+  }
+  start->add_option("--nodes", arguments->node_count, "Number of nodes (default: 5)")
+      ->check(CLI::Range(1, 4096));
+  start->add_option("--shards", arguments->shard_count, "Number of shards (default: 16)");
+  start->add_option("--replicas", arguments->replica_count,
+                    "Replicas per shard: 1, 3 or 5 (default: the most that the nodes allow)");
+  start->add_option("--base-port", arguments->base_port, "Port of node 1 (default: 7400)")
+      ->check(CLI::Range(1, 65535));
+  start
+      ->add_option("--set", arguments->assignments,
+                   "Configuration value, such as settings.cache_bytes=256MiB (repeatable)")
+      ->type_name("KEY=VALUE");
+  start->add_flag("--tls", arguments->use_tls, "Create DIR/credentials and require them");
+  set_action(*start, [arguments] { return start_cluster(*arguments); });
+  set_action(*stop, [arguments] { return stop_cluster(*arguments); });
+}
+
+const CommandFamily local_cluster_family(add_local_cluster_commands);
+
+}  // namespace
+}  // namespace tandemkv

@@ -1,0 +1,45 @@
+#include <memory>
+
+#include "cli/command.h"
+#include "common/config_file.h"
+#include "server/server.h"
+
+namespace tandemkv {
+namespace {
+
+struct ServerArguments {
+  ConnectionOptions connection;
+  ServerOptions server;
+};
+
+void add_server_command(CLI::App& program) {
+  const auto arguments = std::make_shared<ServerArguments>();
+  ServerOptions& server = arguments->server;
+  CLI::App* command = program.add_subcommand("server", "Run one node");
+  add_connection_options(*command, arguments->connection);
+  command->add_option("--node-id", server.node_id, "The node's id in the configuration")
+      ->type_name("N")
+      ->required();
+  command->add_option("--data-directory", server.data_directory, "Created if it is missing")
+      ->type_name("DIR")
+      ->required();
+  command
+      ->add_option("--runtime-directory", server.runtime_directory,
+                   "Directory that a reboot clears (default: /dev/shm/tandemkv-UID)")
+      ->type_name("DIR")
+      ->envname("TANDEMKV_RUNTIME_DIRECTORY");
+  command
+      ->add_option("--listen-address", server.listen_address,
+                   "Address to bind (default: the node's address in the configuration)")
+      ->type_name("HOST:PORT");
+  set_action(*command, [arguments] {
+    const Result<ClusterConfig> config = load_config(arguments->connection.config_path);
+    arguments->server.credentials_directory = arguments->connection.credentials_directory;
+    return config.is_ok() ? run_server(*config, arguments->server) : config.get_status();
+  });
+}
+
+const CommandFamily server_family(add_server_command);
+
+}  // namespace
+}  // namespace tandemkv

@@ -1,0 +1,84 @@
+#include "server/data_directory.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+
+#include "common/check.h"
+#include "common/files.h"
+#include "common/keys.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::string_view lock_file_name = "lock";
+
+// Only the owner can enter a directory that this creates.
+Status create_private_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  if (std::filesystem::create_directories(directory, error)) {
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
+  }
+  return error ? make_error(ErrorCode::IoError, "cannot create {}: {}", directory.native(),
+                            error.message())
+               : Status();
+}
+
+}  // namespace
+
+Result<FileDescriptor> lock_data_directory(const std::filesystem::path& data_directory) {
+  if (Status status = create_private_directory(data_directory); !status.is_ok()) {
+    return status;
+  }
+  const std::filesystem::path path = data_directory / lock_file_name;
+  FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.is_open()) {
+    return make_file_error("cannot open", path);
+  }
+  // A POSIX record lock, unlike flock, reveals its holder.
+  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  if (::fcntl(file.get_number(), F_SETLK, &lock) != 0) {
+    return errno == EAGAIN || errno == EACCES
+               ? make_error(ErrorCode::IoError, "data directory {} is in use by process {}",
+                            data_directory.native(), find_lock_holder(data_directory).value_or(0))
+               : make_file_error("cannot lock", path);
+  }
+  return file;
+}
+
+std::optional<pid_t> find_lock_holder(const std::filesystem::path& data_directory) {
+  const FileDescriptor file(
+      ::open((data_directory / lock_file_name).c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  if (::fcntl(file.get_number(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK ||
+      lock.l_pid <= 0) {
+    return std::nullopt;
+  }
+  return lock.l_pid;
+}
+
+Result<std::filesystem::path> prepare_marker_path(std::filesystem::path runtime_directory,
+                                                  const std::filesystem::path& data_directory,
+                                                  std::string_view identity) {
+  if (runtime_directory.empty()) {
+    runtime_directory = fmt::format("/dev/shm/tandemkv-{}", ::geteuid());
+    ::mkdir(runtime_directory.c_str(), 0700);  // Private from its first moment.
+  }
+  if (Status status = create_private_directory(runtime_directory); !status.is_ok()) {
+    return status;
+  }
+  struct stat attributes = {};
+  if (::lstat(runtime_directory.c_str(), &attributes) != 0 || !S_ISDIR(attributes.st_mode) ||
+      attributes.st_uid != ::geteuid() || (attributes.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
+    return make_error(ErrorCode::IoError,
+                      "runtime directory {} must be a directory, not a link, that only user {} can "
+                      "write; correct it or pass --runtime-directory",
+                      runtime_directory.native(), ::geteuid());
+  }
+  const std::string key =
+      fmt::format("{}\n{}", std::filesystem::canonical(data_directory).native(), identity);
+  return runtime_directory / fmt::format("{:016x}.marker", hash_bytes(key));
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,128 @@
+#include "server/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <random>
+
+#include "common/check.h"
+#include "net/event_loop.h"
+#include "net/listener.h"
+#include "net/signal_watcher.h"
+#include "net/tcp_transport.h"
+#include "node/node.h"
+#include "server/data_directory.h"
+#include "storage/posix/posix_wal.h"
+#include "storage/posix/rocksdb_store.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr Duration shutdown_timeout = std::chrono::seconds(3);
+
+struct Storage {
+  FileDescriptor lock;
+  std::unique_ptr<Wal> wal;
+  std::unique_ptr<RecordStore> store;
+};
+
+Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& options,
+                             EventLoop& loop) {
+  Result<FileDescriptor> lock = lock_data_directory(options.data_directory);
+  if (!lock.is_ok()) {
+    return lock.get_status();
+  }
+  const Result<std::filesystem::path> marker_path =
+      prepare_marker_path(options.runtime_directory, options.data_directory,
+                          fmt::format("{} {}", options.node_id, config.name));
+  if (!marker_path.is_ok()) {
+    return marker_path.get_status();
+  }
+  spdlog::info("data directory {}, runtime marker {}", options.data_directory.native(),
+               marker_path->native());
+  auto wal = open_posix_wal({.directory = options.data_directory / "wal",
+                             .marker_file = *marker_path,
+                             .segment_bytes = config.settings.wal_segment_bytes},
+                            loop);
+  if (!wal.is_ok()) {
+    return wal.get_status();
+  }
+  auto store = open_rocksdb_store({.directory = options.data_directory / "store",
+                                   .can_set_aside_corrupt_store = config.replica_count > 1},
+                                  loop);
+  if (!store.is_ok()) {
+    return store.get_status();
+  }
+  return Storage{std::move(*lock), std::move(*wal), std::move(*store)};
+}
+
+std::uint64_t draw_random_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>()(device);
+}
+
+// Returns when a planned stop is complete or has timed out, or at a second signal.
+void serve_until_signal(EventLoop& loop, const SignalWatcher& signals, Node& node) {
+  loop.add_work_hook([&node] { return node.run_pending_work(); });
+  while (signals.get_signal_count() == 0) {
+    loop.run_iteration();
+  }
+  spdlog::info("stopping: transferring leaderships");
+  node.begin_shutdown();
+  loop.wake_up();
+  const Instant deadline = loop.get_time() + shutdown_timeout;
+  do {
+    loop.run_iteration(deadline - loop.get_time());
+  } while (!node.is_shutdown_complete() && loop.get_time() < deadline &&
+           signals.get_signal_count() == 1);
+  spdlog::info(node.is_shutdown_complete() ? "stopped" : "stopped before all transfers completed");
+}
+
+}  // namespace
+
+Status run_server(const ClusterConfig& config, const ServerOptions& options) {
+  const auto self =
+      std::find_if(config.nodes.begin(), config.nodes.end(),
+                   [&](const NodeConfig& node) { return node.id == options.node_id; });
+  if (self == config.nodes.end()) {
+    return make_error(ErrorCode::InvalidArgument, "the configuration has no node with id = {}",
+                      options.node_id);
+  }
+  const std::string& address =
+      options.listen_address.empty() ? self->address : options.listen_address;
+  const Result<Security> security =
+      load_security(config, Role::Peer, options.credentials_directory);
+  if (!security.is_ok()) {
+    return security.get_status();
+  }
+  // Refuses an unusable address before the data directory changes. The real listener opens after
+  // recovery, so that clients are refused during it instead of waiting.
+  if (const auto listener = open_guarded_listener(address, *security);
+      !listener.is_ok() && !find_lock_holder(options.data_directory)) {
+    return listener.get_status();
+  }
+
+  EventLoop loop(config.settings.poll_duration);
+  SignalWatcher signals(loop);
+  TcpTransport transport(loop, *security);
+  Result<Storage> storage = open_storage(config, options, loop);
+  if (!storage.is_ok()) {
+    return storage.get_status();
+  }
+  loop.update_time();
+  const Result<std::unique_ptr<Node>> node =
+      Node::open_node(config, options.node_id,
+                      {loop, transport, *storage->wal, *storage->store, draw_random_seed()});
+  if (!node.is_ok()) {
+    return node.get_status();
+  }
+  if (const auto port = transport.start_listening(address, **node); !port.is_ok()) {
+    return port.get_status();
+  }
+  spdlog::info("node {} listens on {} {} TLS", options.node_id, address,
+               security->tls_context ? "with" : "without");
+  serve_until_signal(loop, signals, **node);
+  return {};
+}
+
+}  // namespace tandemkv

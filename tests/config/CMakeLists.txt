@@ -1,0 +1,1 @@
+tandemkv_add_test(config DEPENDS tandemkv_common)

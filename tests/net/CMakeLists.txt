@@ -1,0 +1,1 @@
+tandemkv_add_test(net DEPENDS tandemkv_test_support)

@@ -1,0 +1,205 @@
+#include <sys/resource.h>
+
+#include <random>
+
+#include "net/certificate_authority.h"
+#include "net/socket.h"
+#include "tests/net/transport_fixture.h"
+#include "tests/support/process.h"
+#include "tests/support/temporary_directory.h"
+
+namespace tandemkv {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// The parameter says whether to use TLS.
+class TcpTransportTest : public testing::TestWithParam<bool> {
+ protected:
+  TcpTransportTest() : security(make_security()), pair(security, security) {}
+
+  static Security make_security() {
+    if (!GetParam()) {
+      return {};
+    }
+    const TemporaryDirectory directory;
+    EXPECT_EQ(create_credentials(directory.get_path()).message, "");
+    return *load_security({.credentials_directory = directory.get_path()}, Role::Peer);
+  }
+
+  Security security;
+  TransportPair pair;
+};
+
+TEST_P(TcpTransportTest, EchoesFramesOfAllSizesInOrder) {
+  pair.enable_echo();
+  const ConnectionId connection = pair.open_connection();
+  std::mt19937 random(1);
+  std::vector<std::string> expected = {"", std::string(max_client_frame_bytes, 'm')};
+  for (int count = 0; count < 300; ++count) {
+    std::string& payload = expected.emplace_back(random() % (1 << random() % 21), '\0');
+    for (std::size_t index = 0; index < payload.size(); index += 97) {
+      payload[index] = static_cast<char>(random());
+    }
+  }
+  for (const std::string& payload : expected) {
+    send_payload(pair.client, connection, payload);
+    if (random() % 4 == 0) {
+      pair.loop.run_iteration(0us);
+    }
+  }
+  ASSERT_TRUE(
+      run_until(pair.loop, [&] { return pair.client_handler.frames.size() == expected.size(); }));
+  EXPECT_TRUE(pair.client_handler.frames == expected);
+  EXPECT_EQ(pair.client.get_queued_bytes(connection), 0);
+}
+
+TEST_P(TcpTransportTest, ReassemblesInterleavedFramesThatArriveByteByByte) {
+  const std::array connections = {pair.open_connection(), pair.open_connection()};
+  const std::array frames = {make_frame("first"), make_frame("other")};
+  for (std::size_t offset = 0; offset < frames[0].size(); ++offset) {
+    EXPECT_THAT(pair.server_handler.frames, IsEmpty());
+    for (const std::size_t index : {0, 1}) {
+      pair.client.get_output(connections[index])->append_byte(frames[index][offset]);
+    }
+    run_for(pair.loop, 2ms);
+  }
+  ASSERT_TRUE(run_until(pair.loop, [&] { return pair.server_handler.frames.size() == 2; }));
+  EXPECT_THAT(pair.server_handler.frames, testing::UnorderedElementsAre("first", "other"));
+}
+
+TEST_P(TcpTransportTest, ClosesAtTheHeaderOfAnOversizedFrame) {
+  const ConnectionId connection = pair.open_connection();
+  send_payload(pair.client, connection, "small");
+  pair.client.get_output(connection)
+      ->append_bytes(make_frame(std::string(max_hello_frame_bytes + 1, 'x')).substr(0, 4));
+  ASSERT_TRUE(run_until(pair.loop, [&] { return !pair.client_handler.close_reasons.empty(); }));
+  EXPECT_THAT(pair.server_handler.frames, ElementsAre("small"));
+  EXPECT_THAT(pair.server_handler.close_reasons.at(0).message, HasSubstr("4097"));
+  EXPECT_EQ(pair.client.get_output(connection), nullptr);
+}
+
+TEST_P(TcpTransportTest, SendsQueuedOutputAndMakesNoFurtherCallAfterClose) {
+  pair.server_handler.on_frame = [&](ConnectionId connection, std::string_view) {
+    send_payload(pair.server, connection, "refusal");
+    pair.server.close_connection(connection);
+  };
+  const ConnectionId connection = pair.open_connection();
+  send_payload(pair.client, connection, "first");
+  send_payload(pair.client, connection, "second");
+  ASSERT_TRUE(run_until(pair.loop, [&] { return !pair.client_handler.close_reasons.empty(); }));
+  EXPECT_THAT(pair.server_handler.frames, ElementsAre("first"));
+  EXPECT_THAT(pair.server_handler.close_reasons, IsEmpty());
+  EXPECT_THAT(pair.client_handler.frames, ElementsAre("refusal"));
+}
+
+TEST_P(TcpTransportTest, IgnoresTheIdOfAClosedConnectionWhoseSlotIsReused) {
+  const ConnectionId closed = pair.open_connection();
+  pair.client.close_connection(closed);
+  const ConnectionId open = pair.open_connection();
+  EXPECT_NE(closed, open);
+  EXPECT_EQ(pair.client.get_output(closed), nullptr);
+  EXPECT_EQ(pair.client.get_output(ConnectionId::None), nullptr);
+  pair.client.close_connection(closed);
+  send_payload(pair.client, open, "payload");
+  EXPECT_TRUE(run_until(pair.loop, [&] { return pair.server_handler.frames.size() == 1; }));
+}
+
+TEST_P(TcpTransportTest, ReportsARefusedConnectionAndAMalformedAddressWithoutOpening) {
+  pair.client.open_connection(fmt::format("127.0.0.1:{}", reserve_ports()), pair.client_handler);
+  pair.client.open_connection("no port", pair.client_handler);
+  EXPECT_THAT(pair.client_handler.close_reasons, IsEmpty());
+  ASSERT_TRUE(run_until(pair.loop, [&] { return pair.client_handler.close_reasons.size() == 2; }));
+  EXPECT_THAT(pair.client_handler.opened, IsEmpty());
+}
+
+TEST_P(TcpTransportTest, ResolvesAHostName) {
+  send_payload(pair.client, pair.open_connection("localhost"), "payload");
+  EXPECT_TRUE(run_until(pair.loop, [&] { return pair.server_handler.frames.size() == 1; }));
+}
+
+struct CountingHandler : StreamHandler {
+  void handle_open(ConnectionId connection) override { last_connection = connection; }
+  std::size_t handle_input(ConnectionId, std::string_view input) override {
+    received_bytes += input.size();
+    return input.size();
+  }
+  void handle_close(ConnectionId, const Status&) override { is_closed = true; }
+
+  ConnectionId last_connection = ConnectionId::None;
+  std::size_t received_bytes = 0;
+  bool is_closed = false;
+};
+
+TEST_P(TcpTransportTest, StopsReadingWhileOutputIsBackedUpAndResumesLater) {
+  constexpr std::size_t request_count = 200;
+  const std::string reply(mebibyte, 'r');
+  pair.server_handler.on_frame = [&](ConnectionId connection, std::string_view) {
+    send_payload(pair.server, connection, reply);
+    EXPECT_LT(pair.server.get_queued_bytes(connection), 6 * mebibyte);
+  };
+  TcpStreams streams(pair.loop, security);
+  CountingHandler reader;
+  const ConnectionId connection =
+      streams.open_connection(fmt::format("127.0.0.1:{}", pair.port), reader);
+  ASSERT_TRUE(run_until(pair.loop, [&] { return reader.last_connection == connection; }));
+  streams.set_input_paused(connection, true);
+  for (std::size_t count = 0; count < request_count; ++count) {
+    streams.get_output(connection)->append_bytes(make_frame("request"));
+  }
+  run_for(pair.loop, 200ms);
+  EXPECT_LT(pair.server_handler.frames.size(), request_count / 2);
+  EXPECT_EQ(reader.received_bytes, 0);
+
+  streams.set_input_paused(connection, false);
+  EXPECT_TRUE(run_until(pair.loop, [&] {
+    return reader.received_bytes == request_count * (frame_header_bytes + reply.size());
+  }));
+}
+
+TEST_P(TcpTransportTest, CloseAfterFlushDeliversAllOutput) {
+  TcpStreams streams(pair.loop, security);
+  CountingHandler writer;
+  CountingHandler reader;
+  streams.open_connection(
+      fmt::format("127.0.0.1:{}", *streams.start_listening("127.0.0.1:0", writer)), reader);
+  ASSERT_TRUE(run_until(pair.loop, [&] { return writer.last_connection != ConnectionId::None; }));
+  EXPECT_EQ(streams.get_remote_host(writer.last_connection), "127.0.0.1");
+  streams.get_output(writer.last_connection)->append_bytes(std::string(32 * mebibyte, 'x'));
+  streams.close_after_flush(writer.last_connection);
+  ASSERT_TRUE(run_until(pair.loop, [&] { return reader.is_closed; }));
+  EXPECT_EQ(reader.received_bytes, 32 * mebibyte);
+  EXPECT_FALSE(writer.is_closed);
+}
+
+INSTANTIATE_TEST_SUITE_P(, TcpTransportTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Tls" : "Plain"; });
+
+TEST(ListenerTest, AcceptsAgainAfterDescriptorsWereExhausted) {
+  TransportPair pair;
+  pair.enable_echo();
+  // UndefinedBehaviorSanitizer needs descriptors at the first virtual call on each type.
+  send_payload(pair.client, pair.open_connection(), "first");
+  ASSERT_TRUE(run_until(pair.loop, [&] { return pair.client_handler.frames.size() == 1; }));
+  send_payload(pair.client, pair.open_connection(), "second");
+
+  rlimit original{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &original), 0);
+  const rlimit exhausted{3, original.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &exhausted), 0);
+  int iteration_count = 0;
+  for (const Instant end = pair.loop.get_time() + 150ms; pair.loop.get_time() < end;) {
+    pair.loop.run_iteration(50ms);
+    ++iteration_count;
+  }
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &original), 0);
+  EXPECT_LT(iteration_count, 20);
+  EXPECT_EQ(pair.server_handler.opened.size(), 1);
+  EXPECT_TRUE(run_until(pair.loop, [&] { return pair.client_handler.frames.size() == 2; }));
+}
+
+}  // namespace
+}  // namespace tandemkv

@@ -1,0 +1,119 @@
+#include "common/files.h"
+#include "net/certificate_authority.h"
+#include "tests/net/transport_fixture.h"
+#include "tests/support/process.h"
+#include "tests/support/temporary_directory.h"
+
+namespace tandemkv {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class TlsTest : public testing::Test {
+ protected:
+  TlsTest() {
+    EXPECT_EQ(create_credentials(own, {.gateway_hosts = {"gateway.example", "192.0.2.7"}}).message,
+              "");
+    EXPECT_EQ(create_credentials(foreign).message, "");
+  }
+
+  static Security load_role(const fs::path& credentials, Role role) {
+    return *load_security({.credentials_directory = credentials}, role);
+  }
+
+  // Returns the client's close reason.
+  static Status expect_refusal(const Security& server, const Security& client) {
+    TransportPair pair(server, client);
+    send_payload(pair.client, pair.open_connection(), "secret request");
+    EXPECT_TRUE(run_until(pair.loop, [&] { return !pair.client_handler.close_reasons.empty(); }));
+    run_for(pair.loop, std::chrono::milliseconds(20));
+    EXPECT_THAT(pair.server_handler.frames, IsEmpty());
+    EXPECT_THAT(pair.client_handler.frames, IsEmpty());
+    return pair.client_handler.close_reasons.at(0);
+  }
+
+  TemporaryDirectory directory;
+  fs::path own = directory.get_path() / "own";
+  fs::path foreign = directory.get_path() / "foreign";
+};
+
+TEST_F(TlsTest, GrantsTheRightsOfTheCertificateRole) {
+  for (const Role role : {Role::Client, Role::Gateway, Role::Operator, Role::Peer}) {
+    SCOPED_TRACE(get_role_name(role));
+    TransportPair pair(load_role(own, Role::Peer), load_role(own, role));
+    pair.open_connection();
+    ASSERT_TRUE(run_until(pair.loop, [&] { return !pair.server_handler.opened.empty(); }));
+    const Rights rights = pair.server.get_rights(pair.server_handler.opened[0]);
+    EXPECT_TRUE(rights.is_client);
+    EXPECT_EQ(rights.is_operator, role == Role::Operator || role == Role::Peer);
+    EXPECT_EQ(rights.is_peer, role == Role::Peer);
+    EXPECT_FALSE(pair.server.get_rights(ConnectionId::None).is_client);
+  }
+}
+
+TEST_F(TlsTest, RefusesAClientWithoutTls) { expect_refusal(load_role(own, Role::Peer), {}); }
+
+TEST_F(TlsTest, RefusesACertificateOfAnotherAuthority) {
+  // The client trusts the server, so that the refusal is the server's.
+  fs::copy_file(own / "ca.crt", foreign / "peer/ca.crt", fs::copy_options::overwrite_existing);
+  EXPECT_EQ(expect_refusal(load_role(own, Role::Peer), load_role(foreign, Role::Peer)).code,
+            ErrorCode::Unauthorized);
+}
+
+TEST_F(TlsTest, ClientRefusesAServerWithoutAPeerCertificateOfItsAuthority) {
+  for (const Security& server : {load_role(own, Role::Client), load_role(own, Role::Gateway),
+                                 load_role(own, Role::Operator), load_role(foreign, Role::Peer)}) {
+    EXPECT_EQ(expect_refusal(server, load_role(own, Role::Client)).code, ErrorCode::Unauthorized);
+  }
+}
+
+TEST_F(TlsTest, NamesTheFileThatIsMissingMismatchedOrExpired) {
+  const auto get_error = [](const fs::path& role_directory) {
+    return load_security({}, Role::Client, role_directory).get_status().message;
+  };
+  EXPECT_THAT(get_error(own / "absent"), HasSubstr("absent/ca.crt: No such file"));
+  fs::copy_file(own / "client/tls.key", own / "peer/tls.key", fs::copy_options::overwrite_existing);
+  EXPECT_THAT(get_error(own / "peer"), HasSubstr("peer/tls.key"));
+  ASSERT_EQ(issue_credential(own, Role::Client, own / "old", {.validity_days = -1}).message, "");
+  EXPECT_THAT(get_error(own / "old"), HasSubstr("tls.crt has expired"));
+}
+
+TEST_F(TlsTest, KeepsKeysPrivateAndNeverOverwritesThem) {
+  const std::string key = *read_file(own / "ca.key", mebibyte);
+  EXPECT_THAT(create_credentials(own).message, HasSubstr("not empty"));
+  EXPECT_EQ(*read_file(own / "ca.key", mebibyte), key);
+  for (const char* name : {"ca.key", "client/tls.key", "peer/tls.key"}) {
+    EXPECT_EQ(fs::status(own / name).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  }
+}
+
+TEST_F(TlsTest, GatewayCertificatePassesStrictHostVerification) {
+  const auto verify_host = [&](const std::string& option, const std::string& host) {
+    return run_program({"openssl", "verify", "-x509_strict", "-purpose", "sslserver", "-CAfile",
+                        own / "ca.crt", option, host, own / "gateway/tls.crt"})
+        .exit_status;
+  };
+  EXPECT_EQ(verify_host("-verify_hostname", "gateway.example"), 0);
+  EXPECT_EQ(verify_host("-verify_ip", "192.0.2.7"), 0);
+  EXPECT_EQ(verify_host("-verify_ip", "127.0.0.1"), 0);
+  EXPECT_NE(verify_host("-verify_hostname", "other.example"), 0);
+}
+
+TEST(ListenerTest, RefusesAnAddressBeyondLoopbackWithoutTlsOrTrust) {
+  // No machine has this documentation address, so a listener that passes the check cannot bind.
+  const std::string address = "192.0.2.7:0";
+  EventLoop loop;
+  RecordingHandler handler;
+  EXPECT_THAT(TcpTransport(loop).start_listening(address, handler).get_status().message,
+              HasSubstr("trusted_network"));
+  EXPECT_THAT(TcpTransport(loop, {.is_network_trusted = true})
+                  .start_listening(address, handler)
+                  .get_status()
+                  .message,
+              HasSubstr("cannot bind"));
+}
+
+}  // namespace
+}  // namespace tandemkv

@@ -1,0 +1,4 @@
+tandemkv_add_library(test_support DEPENDS tandemkv_server GTest::gtest)
+target_compile_definitions(tandemkv_test_support PUBLIC
+  TANDEMKV_PROGRAM_PATH="$<TARGET_FILE:tandemkv>")
+add_dependencies(tandemkv_test_support tandemkv)
