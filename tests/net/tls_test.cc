@@ -23,15 +23,15 @@ class TlsTest : public testing::Test {
     return *load_security({.credentials_directory = credentials}, role);
   }
 
-  // Returns the client's close reason.
-  static Status expect_refusal(const Security& server, const Security& client) {
+  // Returns the code of the client's close reason.
+  static ErrorCode expect_refusal(const Security& server, const Security& client) {
     TransportPair pair(server, client);
     send_payload(pair.client, pair.open_connection(), "secret request");
     EXPECT_TRUE(run_until(pair.loop, [&] { return !pair.client_handler.close_reasons.empty(); }));
     run_for(pair.loop, std::chrono::milliseconds(20));
     EXPECT_THAT(pair.server_handler.frames, IsEmpty());
     EXPECT_THAT(pair.client_handler.frames, IsEmpty());
-    return pair.client_handler.close_reasons.at(0);
+    return pair.client_handler.close_reasons.at(0).code;
   }
 
   TemporaryDirectory directory;
@@ -58,14 +58,14 @@ TEST_F(TlsTest, RefusesAClientWithoutTls) { expect_refusal(load_role(own, Role::
 TEST_F(TlsTest, RefusesACertificateOfAnotherAuthority) {
   // The client trusts the server, so that the refusal is the server's.
   fs::copy_file(own / "ca.crt", foreign / "peer/ca.crt", fs::copy_options::overwrite_existing);
-  EXPECT_EQ(expect_refusal(load_role(own, Role::Peer), load_role(foreign, Role::Peer)).code,
+  EXPECT_EQ(expect_refusal(load_role(own, Role::Peer), load_role(foreign, Role::Peer)),
             ErrorCode::Unauthorized);
 }
 
 TEST_F(TlsTest, ClientRefusesAServerWithoutAPeerCertificateOfItsAuthority) {
   for (const Security& server : {load_role(own, Role::Client), load_role(own, Role::Gateway),
                                  load_role(own, Role::Operator), load_role(foreign, Role::Peer)}) {
-    EXPECT_EQ(expect_refusal(server, load_role(own, Role::Client)).code, ErrorCode::Unauthorized);
+    EXPECT_EQ(expect_refusal(server, load_role(own, Role::Client)), ErrorCode::Unauthorized);
   }
 }
 
@@ -102,8 +102,9 @@ TEST_F(TlsTest, GatewayCertificatePassesStrictHostVerification) {
 }
 
 TEST(ListenerTest, RefusesAnAddressBeyondLoopbackWithoutTlsOrTrust) {
-  // No machine has this documentation address, so a listener that passes the check cannot bind.
-  const std::string address = "192.0.2.7:0";
+  // The port is taken on loopback, so a listener that passes the check cannot bind.
+  const TransportPair port_owner;
+  const std::string address = fmt::format("0.0.0.0:{}", port_owner.port);
   EventLoop loop;
   RecordingHandler handler;
   EXPECT_THAT(TcpTransport(loop).start_listening(address, handler).get_status().message,
