@@ -153,7 +153,7 @@ class SessionAnalyzer {
                         request_number, outcome.session.client, outcome.session.session),
             {});
       }
-      callback_time = outcome.time;
+      callback_time = outcome.time + model_.history.header.max_clock_error;
     }
   }
 
@@ -212,7 +212,7 @@ class SessionAnalyzer {
     const bool is_resolved = state.outcome && state.outcome->kind == OutcomeKind::Resolution;
     state.previous = last_answered_;
     if (last_resolved_ != no_index &&
-        model_.requests[last_resolved_].outcome->time < get_invocation_time(state)) {
+        model_.requests[last_resolved_].interval.latest < state.interval.earliest) {
       state.previous_resolved = last_resolved_;
     }
     state.fate = current_losses_.empty() ? Fate::Undecided : Fate::Lost;
@@ -229,10 +229,6 @@ class SessionAnalyzer {
     (is_resolved ? last_resolved_ : last_answered_) = request;
   }
 
-  static Timestamp get_invocation_time(const RequestState& state) {
-    return state.invocation != nullptr ? state.invocation->time : Timestamp::min();
-  }
-
   void check_request_after_loss(Index request) {
     const RequestState& state = model_.requests[request];
     if (state.is_linearizable && !is_reported_lost_) {
@@ -241,7 +237,7 @@ class SessionAnalyzer {
                                        "the lost write request={}: the loss is no suffix.",
                                        model_.format_request_name(request), current_losses_[0]),
                            {first_lost_request_, request});
-    } else if (get_invocation_time(state) > callback_time_) {
+    } else if (state.interval.earliest > callback_time_) {
       model_.add_violation(ViolationKind::LossReport,
                            fmt::format("{} follows on_lost_writes, but was not rolled_back.",
                                        model_.format_request_name(request)),
@@ -259,6 +255,9 @@ class SessionAnalyzer {
                            {request});
     }
     current_losses_.clear();
+    while (last_answered_ != no_index && model_.requests[last_answered_].fate == Fate::Lost) {
+      last_answered_ = model_.requests[last_answered_].previous;
+    }
   }
 
   Model& model_;

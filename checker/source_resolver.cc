@@ -69,7 +69,7 @@ bool SourceResolver::resolve_observation(Observation& observation, bool searches
   const RequestState& reader = model_.requests[observation.reader];
   Index newer_version = no_index;
   const auto raise_floor = [&](Index version) {
-    if (model_.get_writer(version).interval.earliest > observation.floor) {
+    if (model_.get_writer(version).interval.earliest >= observation.floor) {
       observation.floor = model_.get_writer(version).interval.earliest;
       newer_version = version;
     }

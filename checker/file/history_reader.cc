@@ -187,7 +187,7 @@ Status read_file(const std::filesystem::path& path, std::uint64_t file_index, Hi
       continue;
     }
     try {
-      const auto parsed = parser.parse(line);
+      auto parsed = parser.parse(line);
       if (parsed.error() != simdjson::SUCCESS && stream.eof()) {
         break;
       }
