@@ -1,0 +1,121 @@
+#include "bench/coordinator.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "common/keys.h"
+
+namespace tandemkv::bench {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::steady_clock;
+
+constexpr milliseconds retry_interval(200);
+constexpr std::size_t result_chunk_bytes = 1 << 20;
+constexpr std::size_t max_listed_worker_count = 20;
+
+}  // namespace
+
+Coordinator::Coordinator(Target& target, Partition worker, std::chrono::seconds timeout)
+    : worker_(worker),
+      timeout_(timeout),
+      backend_(target.open_backend(
+          {1, 1, {.default_timeout = milliseconds(10'000), .use_witnesses = false}})) {}
+
+std::string Coordinator::make_worker_name(std::uint64_t worker_index) const {
+  return fmt::format("{}/{}", worker_index, worker_.count);
+}
+
+std::string Coordinator::make_count_field() const { return fmt::format("count/{}", worker_.count); }
+
+// request must be idempotent. A false condition counts as success.
+Reply Coordinator::execute_request(const Request& request) {
+  const auto deadline = steady_clock::now() + timeout_;
+  while (true) {
+    Reply reply = backend_->execute_request(request, retry_interval);
+    const ErrorCode code = reply.status.code;
+    if (reply.is_ok() || code == ErrorCode::ConditionFailed) {
+      return reply;
+    }
+    if (code == ErrorCode::InvalidArgument || code == ErrorCode::Unauthorized ||
+        steady_clock::now() > deadline) {
+      throw std::runtime_error(fmt::format("a request between workers failed with {}: {}",
+                                           get_error_name(code), reply.status.message));
+    }
+    std::this_thread::sleep_for(retry_interval);
+  }
+}
+
+void Coordinator::join_barrier(const std::string& key) {
+  const std::string name = make_worker_name(worker_.index);
+  execute_request(Request()
+                      .require_absent(key, name)
+                      .set_field(key, name, "joined")
+                      .increment_field(key, make_count_field(), 1));
+}
+
+bool Coordinator::has_joined_barrier(const std::string& key) {
+  const Reply reply = execute_request(Request().get_field(key, make_worker_name(worker_.index)));
+  return reply.results.at(0).value.has_value();
+}
+
+void Coordinator::wait_for_barrier(const std::string& key) {
+  const auto deadline = steady_clock::now() + timeout_;
+  const Request request = Request().get_field(key, make_count_field());
+  while (execute_request(request).results.at(0).value != std::to_string(worker_.count)) {
+    if (steady_clock::now() > deadline) {
+      std::vector<std::uint64_t> missing_workers;
+      for (std::uint64_t index = 0;
+           index < worker_.count && missing_workers.size() < max_listed_worker_count; ++index) {
+        if (!execute_request(Request().get_field(key, make_worker_name(index)))
+                 .results.at(0)
+                 .value) {
+          missing_workers.push_back(index);
+        }
+      }
+      throw std::runtime_error(
+          fmt::format("barrier {} timed out after {} s; the first missing workers are {}",
+                      quote_bytes(key), timeout_.count(), fmt::join(missing_workers, ", ")));
+    }
+    std::this_thread::sleep_for(retry_interval);
+  }
+}
+
+std::chrono::system_clock::time_point Coordinator::agree_on_time(
+    const std::string& key, std::chrono::system_clock::time_point proposal) {
+  const auto unix_time = std::chrono::ceil<milliseconds>(proposal.time_since_epoch());
+  execute_request(
+      Request().require_absent(key, "unix_ms").set_integer(key, "unix_ms", unix_time.count()));
+  const Reply reply = execute_request(Request().get_field(key, "unix_ms"));
+  return std::chrono::system_clock::time_point(
+      milliseconds(reply.results.at(0).get_integer().value()));
+}
+
+void Coordinator::publish_result(const std::string& key, const RunResult& result) {
+  const std::string result_key = fmt::format("{}:{}", key, make_worker_name(worker_.index));
+  const std::string bytes = encode_result(result);
+  execute_request(Request().delete_record(result_key));
+  for (std::size_t offset = 0; offset < bytes.size(); offset += result_chunk_bytes) {
+    execute_request(
+        Request().set_field(result_key, fmt::format("{:012}", offset),
+                            std::string_view(bytes).substr(offset, result_chunk_bytes)));
+  }
+  join_barrier(key);
+}
+
+void Coordinator::collect_results(const std::string& key, RunResult& total) {
+  wait_for_barrier(key);
+  for (std::uint64_t index = 0; index < worker_.count; ++index) {
+    const std::string result_key = fmt::format("{}:{}", key, make_worker_name(index));
+    const Reply reply = execute_request(Request().get_record(result_key));
+    std::string bytes;
+    for (const Field& chunk : reply.results.at(0).fields) {
+      bytes += chunk.value;
+    }
+    total.merge_from(decode_result(bytes, quote_bytes(result_key)));
+  }
+}
+
+}  // namespace tandemkv::bench

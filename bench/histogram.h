@@ -1,0 +1,68 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstddef>
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <vector>
+
+namespace tandemkv::bench {
+
+// A mergeable log-linear histogram. A percentile is the upper bound of its bucket, so it is never
+// too low, and too high by less than 2 ^ -precision_bits.
+template <int precision_bits>
+class BasicHistogram {
+ public:
+  void add_value(std::uint64_t value) {
+    const int shift = std::max(static_cast<int>(std::bit_width(value)) - precision_bits - 1, 0);
+    const std::size_t index =
+        (static_cast<std::size_t>(shift) << precision_bits) + (value >> shift);
+    if (index >= bucket_counts_.size()) {
+      bucket_counts_.resize(index + 1);
+    }
+    ++bucket_counts_[index];
+    ++value_count_;
+    max_value_ = std::max(max_value_, value);
+  }
+
+  void merge_from(const BasicHistogram& other) {
+    bucket_counts_.resize(std::max(bucket_counts_.size(), other.bucket_counts_.size()));
+    for (std::size_t index = 0; index < other.bucket_counts_.size(); ++index) {
+      bucket_counts_[index] += other.bucket_counts_[index];
+    }
+    value_count_ += other.value_count_;
+    max_value_ = std::max(max_value_, other.max_value_);
+  }
+
+  [[nodiscard]] std::uint64_t get_count() const { return value_count_; }
+  [[nodiscard]] std::uint64_t get_max() const { return max_value_; }
+
+  // Returns 0 if the histogram is empty.
+  [[nodiscard]] std::uint64_t get_percentile(double percent) const {
+    const double rank = std::ceil(static_cast<double>(value_count_) * percent / 100);
+    std::uint64_t cumulative_count = 0;
+    for (std::size_t index = 0; index < bucket_counts_.size(); ++index) {
+      cumulative_count += bucket_counts_[index];
+      if (static_cast<double>(cumulative_count) >= rank) {
+        const std::size_t shift = std::max<std::size_t>(index >> precision_bits, 1) - 1;
+        return std::min(((index - (shift << precision_bits) + 1) << shift) - 1, max_value_);
+      }
+    }
+    return max_value_;
+  }
+
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(BasicHistogram, bucket_counts_, value_count_, max_value_)
+
+ private:
+  std::vector<std::uint64_t> bucket_counts_;
+  std::uint64_t value_count_ = 0;
+  std::uint64_t max_value_ = 0;
+};
+
+using FineHistogram = BasicHistogram<6>;
+// For tables with thousands of histograms: one per timeline bucket or shard.
+using CoarseHistogram = BasicHistogram<3>;
+
+}  // namespace tandemkv::bench

@@ -1,0 +1,87 @@
+#include "bench/key_space.h"
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+
+#include "common/keys.h"
+
+namespace tandemkv::bench {
+namespace {
+
+// Equal for two persistent sets exactly if one can stand in for the other.
+std::uint64_t hash_definition(const RecordSet& set) {
+  std::uint64_t hash = set.record_count;
+  Random random(0);
+  for (const FieldSpec& field : set.fields) {
+    hash = combine_hashes(hash, hash_bytes(field.name));
+    for (int sample_index = 0; field.initial_size && sample_index < 1000; ++sample_index) {
+      hash = combine_hashes(hash, field.initial_size->draw_size(random));
+    }
+  }
+  return hash;
+}
+
+}  // namespace
+
+KeySpace::KeySpace(const Workload& workload, std::string_view run_id, std::uint32_t shard_count)
+    : workload_(workload), shard_count_(shard_count) {
+  for (const RecordSet& set : workload.record_sets) {
+    key_prefixes_.push_back(set.is_persistent
+                                ? fmt::format("{:08x}:{}:", hash_definition(set) >> 32, set.name)
+                                : fmt::format("{}:{}:", run_id, set.name));
+  }
+  if (!workload.reserved_shard) {
+    return;
+  }
+  if (shard_count < 2 || *workload.reserved_shard >= shard_count) {
+    throw std::runtime_error(
+        fmt::format("reserved_shard={} must be one of at least 2 shards, but shard_count={}",
+                    *workload.reserved_shard, shard_count));
+  }
+  std::uint64_t tag_number = 0;
+  do {
+    reserved_shard_tag_ = fmt::format("{{{}}}", tag_number++);
+  } while (get_shard(reserved_shard_tag_) != *workload.reserved_shard);
+}
+
+std::uint32_t KeySpace::get_shard(std::string_view key) const {
+  return to_integer(get_key_shard(key, shard_count_));
+}
+
+bool KeySpace::is_on_reserved_shard(std::size_t set_index, std::uint64_t record_index) const {
+  if (set_index == player_set_index) {
+    for (const Group& group : workload_.groups) {
+      if (record_index < group.first_session + group.session_count) {
+        return group.is_on_reserved_shard;
+      }
+    }
+  }
+  return workload_.record_sets[set_index].is_on_reserved_shard;
+}
+
+std::uint32_t KeySpace::make_key(std::size_t set_index, std::uint64_t record_index,
+                                 std::string& key) const {
+  const fmt::format_int digits(record_index);
+  key.assign(key_prefixes_[set_index]).append(digits.data(), digits.size());
+  if (workload_.reserved_shard && is_on_reserved_shard(set_index, record_index)) {
+    key += reserved_shard_tag_;
+    return *workload_.reserved_shard;
+  }
+  std::uint32_t shard = get_shard(key);
+  while (shard == workload_.reserved_shard) {
+    key += '+';
+    shard = get_shard(key);
+  }
+  return shard;
+}
+
+std::string make_initial_item_field(std::uint64_t player_index, std::uint64_t item_index) {
+  return fmt::format("{}{}.{}", item_prefix, player_index, item_index);
+}
+
+std::string make_drop_item_field(std::size_t set_index, std::uint64_t record_index) {
+  return fmt::format("{}d{}.{}", item_prefix, set_index, record_index);
+}
+
+}  // namespace tandemkv::bench

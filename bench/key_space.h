@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "bench/workload.h"
+
+namespace tandemkv::bench {
+
+// Names the records of one run. Keys start with the run id, so runs do not disturb each other.
+class KeySpace {
+ public:
+  // Throws std::runtime_error if the workload's reserved shard does not fit shard_count.
+  KeySpace(const Workload& workload, std::string_view run_id, std::uint32_t shard_count);
+
+  // Replaces the content of key, and returns the record's shard.
+  std::uint32_t make_key(std::size_t set_index, std::uint64_t record_index, std::string& key) const;
+  [[nodiscard]] const std::string& get_key_prefix(std::size_t set_index) const {
+    return key_prefixes_[set_index];
+  }
+  [[nodiscard]] std::uint32_t get_shard_count() const { return shard_count_; }
+
+ private:
+  [[nodiscard]] std::uint32_t get_shard(std::string_view key) const;
+  [[nodiscard]] bool is_on_reserved_shard(std::size_t set_index, std::uint64_t record_index) const;
+
+  const Workload& workload_;
+  std::uint32_t shard_count_;
+  std::vector<std::string> key_prefixes_;
+  std::string reserved_shard_tag_;
+};
+
+// The inventory field of a player's initial item, and of the item from a drop record.
+std::string make_initial_item_field(std::uint64_t player_index, std::uint64_t item_index);
+std::string make_drop_item_field(std::size_t set_index, std::uint64_t record_index);
+
+}  // namespace tandemkv::bench
