@@ -74,9 +74,9 @@ class Target {
   [[nodiscard]] virtual std::uint32_t get_shard_count() const = 0;
   // Omits servers that do not answer.
   virtual std::vector<ServerSample> sample_servers() = 0;
-  // An empty bytes_per_second removes the limit.
+  // An empty entries_per_second removes the limit.
   virtual void throttle_replication(std::uint32_t shard,
-                                    std::optional<std::uint64_t> bytes_per_second) = 0;
+                                    std::optional<std::uint64_t> entries_per_second) = 0;
 };
 
 }  // namespace tandemkv::bench

@@ -59,7 +59,7 @@ class BulkPass {
 
  private:
   struct Batch {
-    Request request;
+    Request request{Consistency::Strong};
     std::vector<RecordReference> records;
     std::chrono::steady_clock::time_point deadline;
   };

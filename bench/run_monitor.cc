@@ -79,9 +79,9 @@ RunResult monitor_run(const Workload& workload, Target& target, bool controls_se
     }
   };
   std::optional<std::uint64_t> throttle;
-  const auto set_throttle = [&](std::optional<std::uint64_t> bytes_per_second) {
-    if (controls_servers && std::exchange(throttle, bytes_per_second) != bytes_per_second) {
-      target.throttle_replication(workload.reserved_shard.value(), bytes_per_second);
+  const auto set_throttle = [&](std::optional<std::uint64_t> entries_per_second) {
+    if (controls_servers && std::exchange(throttle, entries_per_second) != entries_per_second) {
+      target.throttle_replication(workload.reserved_shard.value(), entries_per_second);
     }
   };
   if (controls_servers) {
@@ -90,7 +90,7 @@ RunResult monitor_run(const Workload& workload, Target& target, bool controls_se
   take_sample_at(0);
   const double start_cpu_seconds = get_own_cpu_seconds();
   for (const Phase& phase : workload.phases) {
-    set_throttle(phase.throttle_bytes_per_second);
+    set_throttle(phase.throttle_entries_per_second);
     fmt::print(stderr, "measuring phase {} for {:.3g} s\n", phase.name,
                phase.end_seconds - phase.start_seconds);
     for (double time = phase.start_seconds; time < phase.end_seconds;) {

@@ -373,13 +373,13 @@ class WorkloadParser {
         phase.rate_factors.push_back(rate_factors.get_number(group.name, 0, 1000, 1));
       }
       rate_factors.reject_unknown_keys();
-      if (table.find_node("throttle_bytes_per_second") != nullptr) {
+      if (table.find_node("throttle_entries_per_second") != nullptr) {
         if (!workload_.reserved_shard) {
-          table.reject_key("throttle_bytes_per_second",
+          table.reject_key("throttle_entries_per_second",
                            "requires the top-level key reserved_shard");
         }
-        phase.throttle_bytes_per_second =
-            table.get_integer("throttle_bytes_per_second", 0, max_count);
+        phase.throttle_entries_per_second =
+            table.get_integer("throttle_entries_per_second", 0, max_count);
       }
       table.reject_unknown_keys();
       workload_.phases.push_back(std::move(phase));

@@ -110,7 +110,7 @@ struct Phase {
   double end_seconds = 0;
   std::vector<double> rate_factors;  // One per group.
   // Limits the replication of the reserved shard during the phase.
-  std::optional<std::uint64_t> throttle_bytes_per_second;
+  std::optional<std::uint64_t> throttle_entries_per_second;
 };
 
 struct Workload {

@@ -89,8 +89,8 @@ class ClusterTarget final : public Target {
   }
 
   void throttle_replication(std::uint32_t shard,
-                            std::optional<std::uint64_t> bytes_per_second) override {
-    throw_on_error(get_admin_client().throttle_replication(ShardId{shard}, bytes_per_second));
+                            std::optional<std::uint64_t> entries_per_second) override {
+    throw_on_error(get_admin_client().throttle_replication(ShardId{shard}, entries_per_second));
   }
 
  private:

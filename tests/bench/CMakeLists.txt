@@ -1,0 +1,3 @@
+tandemkv_add_test(bench DEPENDS tandemkv_bench)
+target_compile_definitions(bench_test PRIVATE
+  WORKLOAD_DIRECTORY="${PROJECT_SOURCE_DIR}/bench/workloads")
