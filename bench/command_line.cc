@@ -1,11 +1,11 @@
 #include "bench/command_line.h"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include "bench/benchmark.h"
 #include "bench/report.h"
 #include "common/files.h"
+#include "net/socket.h"
 
 namespace tandemkv::bench {
 namespace {
@@ -88,14 +88,6 @@ RunResult merge_result_files(const std::vector<std::string>& paths) {
     }
   }
   return total.value();
-}
-
-// Thousands of clients need more sockets than the usual soft limit.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace
