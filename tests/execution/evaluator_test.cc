@@ -1,0 +1,169 @@
+#include "execution/evaluator.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <random>
+
+#include "execution/entry.h"
+#include "storage/store_keys.h"
+#include "tests/storage/storage_support.h"
+
+namespace tandemkv {
+namespace {
+
+using testing::ElementsAre;
+using testing::ElementsAreArray;
+using testing::HasSubstr;
+
+// One shard's cache and pending versions, with a log that commits on request.
+class EvaluatorTest : public testing::Test {
+ protected:
+  Reply run_request(const Request& request, ReadPoint point = {}) {
+    const std::vector<Operation> operations = request.get_operations();
+    std::vector<Record*> records;
+    for (const Operation& operation : operations) {
+      records.push_back(&cache_.get_record(operation.key));
+      if (!records.back()->is_complete) {
+        cache_.load_record(*records.back(), [] {});
+        tasks_.run_all_tasks();
+      }
+    }
+    const Evaluation evaluation =
+        evaluator_.evaluate_operations(operations, records, versions_, point);
+    last_write_index_ = evaluation.last_write_index;
+    if (has_mutation(operations)) {
+      const std::string& effects = log_.emplace_back(evaluation.effects);
+      versions_.add_effects(effects, log_.size());
+      if (evaluation.has_ineffective_mutation) {
+        versions_.mark_mutations(operations, log_.size());
+      }
+    }
+    Reply reply;
+    reply.results.resize(operations.size());
+    EXPECT_TRUE(decode_result(evaluation.outcome, evaluation.result, {}, reply));
+    return reply;
+  }
+
+  void commit_entries(LogIndex index) {
+    for (; commit_index_ < index; ++commit_index_) {
+      visit_effects(log_[commit_index_], cache_, [&](Record& record, const Effect& effect) {
+        cache_.write_cell(record, effect.cell_name, effect.value);
+      });
+    }
+    versions_.release_versions(index);
+  }
+
+  void write_back_and_evict() {
+    StoreBatch batch;
+    cache_.begin_write_back();
+    while (!cache_.write_back_records(batch.pairs, 1)) {
+    }
+    store_->write_batch(std::move(batch), [this, number = account_.open_store_batch++] {
+      account_.durable_store_batch = number;
+    });
+    tasks_.run_all_tasks();
+    while (cache_.evict_records(100)) {
+    }
+  }
+
+  std::optional<std::string> read_field(std::string_view field, ReadPoint point = {}) {
+    return run_request(Request().get_field("key", field), point).results[0].value;
+  }
+
+  TaskQueue tasks_;
+  SimulatedStorage storage_{{.schedule = tasks_.get_schedule_function()}};
+  std::unique_ptr<RecordStore> store_ = storage_.open_store();
+  CacheAccount account_;
+  CellCache cache_{*store_, account_, get_generation_prefix(ShardId{0}, 0), true};
+  PendingVersions versions_{cache_};
+  Evaluator evaluator_;
+  std::deque<std::string> log_;
+  LogIndex commit_index_ = 0;
+  LogIndex last_write_index_ = 0;
+};
+
+TEST_F(EvaluatorTest, AppliesNothingIfALaterConditionFails) {
+  const Reply reply = run_request(
+      Request().increment_field("key", "coins", -5).require_at_least("key", "coins", 0));
+  EXPECT_EQ(reply.status.code, ErrorCode::ConditionFailed);
+  EXPECT_EQ(reply.failed_operation_index, 1);
+  EXPECT_EQ(read_field("coins"), std::nullopt);
+}
+
+TEST_F(EvaluatorTest, NamesTheFieldOfATypeErrorOrOverflow) {
+  run_request(Request().set_field("key", "name", "x").set_integer("key", "large", INT64_MAX));
+  EXPECT_THAT(run_request(Request().increment_field("key", "name", 1)).status.message,
+              HasSubstr("\"name\" of key \"key\" is not an integer"));
+  EXPECT_THAT(run_request(Request().append_element("key", "name", "x", 3)).status.message,
+              HasSubstr("is not a list"));
+  EXPECT_THAT(run_request(Request().increment_field("key", "large", 1)).status.message,
+              HasSubstr("would overflow"));
+  EXPECT_EQ(read_field("large"), std::to_string(INT64_MAX));
+}
+
+TEST_F(EvaluatorTest, ReadsTheVersionOfEachReadPoint) {
+  for (const char* value : {"1", "2", "3"}) {
+    run_request(Request().set_field("key", "field", value));
+  }
+  commit_entries(1);
+  EXPECT_EQ(read_field("field", {1}), "1");
+  EXPECT_EQ(read_field("field", {2}), "2");
+  EXPECT_EQ(read_field("field", {1, std::vector<LogIndex>{3}}), "3");
+}
+
+TEST_F(EvaluatorTest, DependsOnTheFootprintOfAFailedWrite) {
+  run_request(Request().require_exists("key", "absent").set_field("key", "item:1", "sword"));
+  run_request(Request().get_prefix("key", "item:"));
+  EXPECT_EQ(last_write_index_, 1);
+  run_request(Request().get_field("key", "coins").set_field("key", "item:1", "axe"));
+  EXPECT_EQ(last_write_index_, 0);
+}
+
+TEST_F(EvaluatorTest, CompletedDeletionHidesAFieldThatAPendingEntryDeleted) {
+  run_request(Request().set_field("key", "field", "1"));
+  commit_entries(1);
+  run_request(Request().delete_field("key", "field"));
+  run_request(Request().delete_record("key"));
+  EXPECT_EQ(read_field("field", {1, std::vector<LogIndex>{3}}), std::nullopt);
+}
+
+TEST_F(EvaluatorTest, KeepsListsRightThroughResizesCommitsAndEviction) {
+  std::mt19937_64 random(1);
+  std::deque<std::string> expected_elements;
+  for (int step = 0; step < 20000; ++step) {
+    const auto capacity = static_cast<std::int64_t>(random() % 8 == 0 ? 1 + random() % 9 : 5);
+    if (const auto choice = random() % 40; choice == 0) {
+      run_request(random() % 2 == 0 ? Request().delete_record("key")
+                                    : Request().delete_field("key", "list"));
+      expected_elements.clear();
+    } else if (choice < 4) {
+      run_request(Request().add_operation({OperationKind::TrimList, "key", "list", {}, capacity}));
+    } else {
+      expected_elements.push_back(std::to_string(step));
+      run_request(Request().append_element("key", "list", expected_elements.back(), capacity));
+    }
+    while (std::ssize(expected_elements) > capacity) {
+      expected_elements.pop_front();
+    }
+    commit_entries(std::max<LogIndex>(commit_index_, log_.size() - random() % 2));
+    if (random() % 5 == 0) {
+      write_back_and_evict();
+    }
+    ASSERT_THAT(run_request(Request().get_field("key", "list")).results[0].elements,
+                ElementsAreArray(expected_elements))
+        << "step=" << step;
+  }
+  EXPECT_GT(account_.load_count, 1000);
+
+  run_request(Request().set_field("key", "list", "bytes"));
+  commit_entries(log_.size());
+  write_back_and_evict();
+  EXPECT_EQ(account_.total_bytes, 0);
+  EXPECT_THAT(run_request(Request().get_record("key")).results[0].fields,
+              ElementsAre(Field{"list", false, "bytes"}));
+  EXPECT_EQ(cache_.get_record("key").cells.size(), 1) << "an element was not deleted";
+}
+
+}  // namespace
+}  // namespace tandemkv

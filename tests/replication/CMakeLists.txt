@@ -1,0 +1,1 @@
+tandemkv_add_test(replication DEPENDS tandemkv_replication)
