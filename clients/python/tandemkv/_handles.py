@@ -1,0 +1,98 @@
+"""Ownership of the C API's clients and sessions, common to the blocking and asyncio interfaces."""
+
+import os
+import weakref
+from collections.abc import Callable
+
+from . import _native
+from .errors import ERROR_CLASSES, InvalidArgumentError, TandemKVError
+from .reply import Event, Reply
+from .request import check_range, convert_timeout
+
+_process_id = os.getpid()
+
+
+def _record_fork() -> None:
+    global _process_id
+    _process_id = os.getpid()
+
+
+os.register_at_fork(after_in_child=_record_fork)
+
+
+def _encode_text(name: str, text: str | os.PathLike[str]) -> bytes:
+    encoded_text = os.fsencode(text)
+    if b"\0" in encoded_text:
+        raise InvalidArgumentError(f"{name}={text!r} contains a zero byte")
+    return encoded_text
+
+
+def _free_address(free: Callable[[int], None], address: int, process_id: int) -> None:
+    if process_id == _process_id:
+        free(address)
+
+
+class NativeHandle:
+    """Frees a C object when it is garbage collected. A forked process can neither use nor free it,
+    because the client's I/O thread does not exist there."""
+
+    def __init__(self, address: int | None, free: Callable[[int], None]) -> None:
+        if address is None:
+            message = _native.get_last_error_message().decode(errors="replace")
+            raise ERROR_CLASSES[_native.get_last_error_code()](message)
+        self._address = address
+        self._process_id = _process_id
+        # At exit, daemon threads may still use the object.
+        weakref.finalize(self, _free_address, free, address, _process_id).atexit = False
+
+    def _get_address(self) -> int:
+        if self._process_id != _process_id:
+            raise InvalidArgumentError("the client was opened before fork(); open a new one")
+        return self._address
+
+
+class ClientHandle(NativeHandle):
+    """Opens a client. Timeouts are in seconds, and None selects the default of the C++ client.
+
+    on_lost_writes(session_id, request_numbers) reports causal writes that a failover lost.
+    on_resolved(session_id, outcome) reports the outcome of a request that was indeterminate.
+    """
+
+    def __init__(self, config_path: str | os.PathLike[str], *,
+                 default_timeout: float | None = None,
+                 max_pending_request_count: int | None = None,
+                 credentials_directory: str | os.PathLike[str] = "",
+                 use_witnesses: bool = True,
+                 on_lost_writes: Callable[[int, list[int]], object] | None = None,
+                 on_resolved: Callable[[int, Reply | TandemKVError], object] | None = None) -> None:
+        options = _native.NativeOptions(
+            convert_timeout("default_timeout", default_timeout),
+            0 if max_pending_request_count is None
+            else check_range("max_pending_request_count", max_pending_request_count, 1),
+            _encode_text("credentials_directory", credentials_directory), not use_witnesses,
+            on_lost_writes is not None or on_resolved is not None)
+        super().__init__(_native.open_client(_encode_text("config_path", config_path), options),
+                         _native.free_client)
+        self._on_lost_writes = on_lost_writes
+        self._on_resolved = on_resolved
+        self._start_event_delivery()
+
+    def _start_event_delivery(self) -> None:
+        raise NotImplementedError
+
+    def _report_outcome(self, event: Event) -> None:
+        if event.kind == _native.EVENT_LOST_WRITES and self._on_lost_writes is not None:
+            self._on_lost_writes(event.session_id, event.lost_writes)
+        elif event.kind == _native.EVENT_RESOLVED and self._on_resolved is not None:
+            self._on_resolved(event.session_id, event.outcome)
+
+
+class SessionHandle(NativeHandle):
+    """One causal order of requests. id names it in the client's callbacks."""
+
+    def __init__(self, client: ClientHandle, token: str | None) -> None:
+        encoded_token = None if token is None else _encode_text("token", token)
+        super().__init__(_native.open_session(client._get_address(), encoded_token),
+                         _native.free_session)
+        self._client = client
+        self.id: int = _native.get_session_id(self._address)

@@ -1,0 +1,101 @@
+"""Replies, and their conversion from the C API's events."""
+
+import struct
+from collections.abc import Iterable
+from ctypes import string_at
+from dataclasses import dataclass
+from typing import Any
+
+from . import _native
+from .errors import ERROR_CLASSES, ConditionFailedError, RolledBackError, TandemKVError
+
+
+@dataclass(slots=True)
+class OperationResult:
+    """The result of one operation. A list field's value in fields is its list of elements."""
+
+    value: bytes | None
+    elements: list[bytes]
+    fields: dict[bytes, bytes | list[bytes]]
+    is_skipped: bool
+
+    def get_integer(self) -> int | None:
+        """Return value as an integer, or None if it is absent. Raises ValueError for other text."""
+        return None if self.value is None else int(self.value)
+
+
+@dataclass(slots=True)
+class Reply:
+    """The answer to a successful request, with one result per operation."""
+
+    request_number: int
+    results: list[OperationResult]
+    used_fast_path: bool
+
+
+@dataclass(slots=True)
+class Event:
+    """A TandemkvEvent."""
+
+    kind: int
+    session_id: int
+    user_data: int
+    lost_writes: list[int]
+    outcome: Reply | TandemKVError
+
+    def get_reply(self) -> Reply:
+        """Return the outcome, or raise it if it is an error."""
+        if isinstance(self.outcome, TandemKVError):
+            raise self.outcome
+        return self.outcome
+
+    def get_token(self) -> str:
+        """Return the token in the reply to an export."""
+        return (self.get_reply().results[0].value or b"").decode()
+
+
+def _read_array(layout: struct.Struct, address: int, count: int) -> Iterable[tuple[Any, ...]]:
+    return layout.iter_unpack(string_at(address, count * layout.size)) if count else ()
+
+
+def _read_elements(address: int, count: int) -> list[bytes]:
+    return [string_at(*element) for element in _read_array(_native.BYTES_LAYOUT, address, count)]
+
+
+def _read_fields(address: int, count: int) -> dict[bytes, bytes | list[bytes]]:
+    return {
+        string_at(name, name_size):
+            string_at(value, value_size) if value else _read_elements(elements, element_count)
+        for name, name_size, value, value_size, elements, element_count
+        in _read_array(_native.FIELD_LAYOUT, address, count)}
+
+
+def _read_results(address: int, count: int) -> list[OperationResult]:
+    return [
+        OperationResult(string_at(value, value_size) if value else None,
+                        _read_elements(elements, element_count) if element_count else [],
+                        _read_fields(fields, field_count) if field_count else {}, is_skipped)
+        for value, value_size, elements, element_count, fields, field_count, is_skipped
+        in _read_array(_native.RESULT_LAYOUT, address, count)]
+
+
+def consume_event(address: int) -> Event:
+    """Copy and free the TandemkvEvent at address."""
+    try:
+        (kind, code, used_fast_path, session_id, request_number, user_data, message, message_size,
+         results, result_count, failed_operation_index, lost_address, lost_count
+         ) = _native.EVENT_LAYOUT.unpack(string_at(address, _native.EVENT_LAYOUT.size))
+        lost_writes = [number for number,
+                       in _read_array(_native.NUMBER_LAYOUT, lost_address, lost_count)]
+        if code == 0:
+            reply = Reply(request_number, _read_results(results, result_count), used_fast_path)
+            return Event(kind, session_id, user_data, lost_writes, reply)
+        error = ERROR_CLASSES[code](string_at(message, message_size).decode(errors="replace"))
+        error.request_number = request_number
+        if isinstance(error, ConditionFailedError):
+            error.failed_operation_index = failed_operation_index
+        elif isinstance(error, RolledBackError):
+            error.lost_writes = lost_writes
+        return Event(kind, session_id, user_data, lost_writes, error)
+    finally:
+        _native.free_event(address)

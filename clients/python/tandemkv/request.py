@@ -1,0 +1,172 @@
+"""The request builder."""
+
+import math
+import operator
+from enum import IntEnum
+from typing import Literal, Self
+
+from ._native import NativeOperation, NativeRequest
+from .errors import InvalidArgumentError
+
+# A str is encoded as UTF-8, and an int as its decimal text.
+Name = str | bytes
+Value = str | bytes | bytearray | memoryview | int
+
+
+class OperationKind(IntEnum):
+    """The operations of include/tandemkv/request.h."""
+
+    REQUIRE_EXISTS = 1
+    REQUIRE_ABSENT = 2
+    REQUIRE_EQUAL = 3
+    REQUIRE_AT_LEAST = 4
+    REQUIRE_AT_MOST = 5
+    REQUIRE_PREFIX = 6
+    REQUIRE_NO_PREFIX = 7
+    REQUIRE_EXPIRY_AT_LEAST = 8
+    REQUIRE_EXPIRY_AT_MOST = 9
+    REQUIRE_SIZE_AT_MOST = 10
+    SET = 16
+    DELETE_FIELD = 17
+    INCREMENT = 18
+    APPEND = 19
+    DELETE_RECORD = 20
+    EXPIRE_AT = 21
+    EXPIRE_AFTER = 22
+    TRIM_LIST = 23
+    GET = 32
+    GET_PREFIX = 33
+    GET_LIST_TAIL = 34
+    GET_SIZE = 35
+    COUNT_PREFIX = 36
+    GET_EXPIRY = 37
+
+
+def encode_bytes(name: str, value: Value) -> bytes:
+    """Return the bytes of value, the argument called name."""
+    if isinstance(value, str):
+        return value.encode()
+    if isinstance(value, bytes):
+        return value
+    if isinstance(value, int) and not isinstance(value, bool):
+        return b"%d" % value
+    if isinstance(value, (bytearray, memoryview)):
+        return bytes(value)
+    raise TypeError(f"{name} has type {type(value).__name__}; expected str, bytes or int")
+
+
+def check_range(name: str, value: int, minimum: int, maximum: int = 2**63 - 1) -> int:
+    """Return value if it is an integer in the range. ctypes would truncate it silently."""
+    if not minimum <= operator.index(value) <= maximum:
+        raise InvalidArgumentError(f"{name}={value}; expected {minimum} to {maximum}")
+    return value
+
+
+def convert_timeout(name: str, seconds: float | None) -> int:
+    """Return seconds in whole milliseconds, or 0, the C API's default, for None."""
+    if seconds is None:
+        return 0
+    if not 0 < seconds < 1e15:
+        raise InvalidArgumentError(f"{name}={seconds}; expected a positive number of seconds")
+    return math.ceil(seconds * 1000)
+
+
+class Request:
+    """Operations that run in order and take effect all together or not at all.
+
+    Each builder method adds one operation and returns the request. timeout is in seconds, and
+    decider is a key on the shard that decides a transaction.
+    """
+
+    __slots__ = ("_operations", "_is_causal", "_timeout_ms", "_decider")
+
+    def __init__(self, consistency: Literal["causal", "strong"] = "strong", *,
+                 timeout: float | None = None, decider: Name = b"") -> None:
+        if consistency not in ("causal", "strong"):
+            raise InvalidArgumentError(
+                f"consistency={consistency!r}; expected 'causal' or 'strong'")
+        self._operations: list[NativeOperation] = []
+        self._is_causal = consistency == "causal"
+        self._timeout_ms = convert_timeout("timeout", timeout)
+        self._decider = encode_bytes("decider", decider)
+
+    def add_operation(self, kind: OperationKind, key: Name, field: Name = b"", value: Value = b"",
+                      integer: int = 0, skip_count: int = 0) -> Self:
+        """Add any operation. A false condition with skip_count skips that many operations."""
+        key = encode_bytes("key", key)
+        field = encode_bytes("field", field)
+        value = encode_bytes("value", value)
+        self._operations.append(NativeOperation(
+            check_range("kind", kind, 0, 255), key, len(key), field, len(field), value, len(value),
+            check_range("integer", integer, -2**63),
+            check_range("skip_count", skip_count, 0, 2**32 - 1)))
+        return self
+
+    def require_exists(self, key: Name, field: Name) -> Self:
+        return self.add_operation(OperationKind.REQUIRE_EXISTS, key, field)
+
+    def require_absent(self, key: Name, field: Name) -> Self:
+        return self.add_operation(OperationKind.REQUIRE_ABSENT, key, field)
+
+    def require_equal(self, key: Name, field: Name, value: Value) -> Self:
+        return self.add_operation(OperationKind.REQUIRE_EQUAL, key, field, value)
+
+    def require_at_least(self, key: Name, field: Name, minimum: int) -> Self:
+        return self.add_operation(OperationKind.REQUIRE_AT_LEAST, key, field, integer=minimum)
+
+    def require_at_most(self, key: Name, field: Name, maximum: int) -> Self:
+        return self.add_operation(OperationKind.REQUIRE_AT_MOST, key, field, integer=maximum)
+
+    def require_record(self, key: Name) -> Self:
+        return self.add_operation(OperationKind.REQUIRE_PREFIX, key)
+
+    def require_no_record(self, key: Name) -> Self:
+        return self.add_operation(OperationKind.REQUIRE_NO_PREFIX, key)
+
+    def set_field(self, key: Name, field: Name, value: Value) -> Self:
+        return self.add_operation(OperationKind.SET, key, field, value)
+
+    def delete_field(self, key: Name, field: Name) -> Self:
+        return self.add_operation(OperationKind.DELETE_FIELD, key, field)
+
+    def increment_field(self, key: Name, field: Name, amount: int) -> Self:
+        return self.add_operation(OperationKind.INCREMENT, key, field, integer=amount)
+
+    def append_element(self, key: Name, field: Name, element: Value, capacity: int) -> Self:
+        return self.add_operation(OperationKind.APPEND, key, field, element, capacity)
+
+    def delete_record(self, key: Name) -> Self:
+        return self.add_operation(OperationKind.DELETE_RECORD, key)
+
+    def set_expiry(self, key: Name, seconds: float) -> Self:
+        return self.add_operation(
+            OperationKind.EXPIRE_AFTER, key, integer=convert_timeout("seconds", seconds))
+
+    def clear_expiry(self, key: Name) -> Self:
+        return self.add_operation(OperationKind.EXPIRE_AT, key)
+
+    def get_field(self, key: Name, field: Name) -> Self:
+        return self.add_operation(OperationKind.GET, key, field)
+
+    def get_prefix(self, key: Name, field_prefix: Name) -> Self:
+        return self.add_operation(OperationKind.GET_PREFIX, key, field_prefix)
+
+    def get_record(self, key: Name) -> Self:
+        return self.add_operation(OperationKind.GET_PREFIX, key)
+
+    def get_list_tail(self, key: Name, field: Name, element_count: int) -> Self:
+        return self.add_operation(OperationKind.GET_LIST_TAIL, key, field, integer=element_count)
+
+    def get_size(self, key: Name, field: Name) -> Self:
+        return self.add_operation(OperationKind.GET_SIZE, key, field)
+
+    def count_prefix(self, key: Name, field_prefix: Name) -> Self:
+        return self.add_operation(OperationKind.COUNT_PREFIX, key, field_prefix)
+
+    def get_expiry(self, key: Name) -> Self:
+        return self.add_operation(OperationKind.GET_EXPIRY, key)
+
+    def _make_native_request(self) -> NativeRequest:
+        count = len(self._operations)
+        return NativeRequest((NativeOperation * count)(*self._operations), count, self._is_causal,
+                             self._timeout_ms, self._decider, len(self._decider))

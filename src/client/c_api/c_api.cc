@@ -1,0 +1,175 @@
+#include <cerrno>
+#include <cstring>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "client/c_api/event_queue.h"
+#include "common/check.h"
+#include "tandemkv/client.h"
+#include "tandemkv/tandemkv.h"
+
+struct TandemkvClient {
+  std::shared_ptr<tandemkv::EventQueue> events;
+  std::optional<tandemkv::Client> client;  // Empty once closed.
+  std::mutex mutex;                        // Guards client.
+};
+
+struct TandemkvSession {
+  std::shared_ptr<tandemkv::EventQueue> events;
+  tandemkv::Session session;
+};
+
+namespace tandemkv {
+namespace {
+
+thread_local Status last_error;
+
+std::nullptr_t record_error(Status status) {
+  last_error = std::move(status);
+  return nullptr;
+}
+
+std::string_view to_view(TandemkvBytes bytes) { return {bytes.data, bytes.size}; }
+
+ClientOptions convert_options(const TandemkvOptions& input,
+                              const std::shared_ptr<EventQueue>& events) {
+  ClientOptions options{.use_witnesses = !input.skip_witnesses};
+  if (input.default_timeout_ms != 0) {
+    options.default_timeout = std::chrono::milliseconds(input.default_timeout_ms);
+  }
+  if (input.max_pending_request_count != 0) {
+    options.max_pending_request_count = input.max_pending_request_count;
+  }
+  if (input.credentials_directory != nullptr) {
+    options.credentials_directory = input.credentials_directory;
+  }
+  if (input.report_outcomes) {
+    options.on_lost_writes = [events](SessionId session, const std::vector<RequestNumber>& lost) {
+      events->add_event(TANDEMKV_EVENT_LOST_WRITES, session, 0, {.lost_writes = lost});
+    };
+    options.on_resolved = [events](SessionId session, const Reply& reply) {
+      events->add_event(TANDEMKV_EVENT_RESOLVED, session, 0, reply);
+    };
+  }
+  return options;
+}
+
+Request convert_request(const TandemkvRequest& input) {
+  Request request(input.is_causal ? Consistency::Causal : Consistency::Strong);
+  for (const TandemkvOperation& operation : std::span(input.operations, input.operation_count)) {
+    request.add_operation({OperationKind{operation.kind}, to_view(operation.key),
+                           to_view(operation.field), to_view(operation.value), operation.integer,
+                           operation.skip_count});
+  }
+  if (input.timeout_ms != 0) {
+    request.set_timeout(std::chrono::milliseconds(input.timeout_ms));
+  }
+  request.set_decider(to_view(input.decider));
+  return request;
+}
+
+Reply convert_token(const Result<std::string>& token) {
+  return token.is_ok() ? Reply{.results = {{.value = *token}}} : Reply{token.get_status()};
+}
+
+auto make_reply_callback(const TandemkvSession& session, std::uint64_t user_data) {
+  return [events = session.events, id = session.session.get_id(), user_data](Reply reply) {
+    events->add_event(TANDEMKV_EVENT_REPLY, id, user_data, std::move(reply));
+  };
+}
+
+TandemkvEvent* make_reply_event(const TandemkvSession& session, Reply reply) {
+  return new OwnedEvent(TANDEMKV_EVENT_REPLY, session.session.get_id(), 0, std::move(reply));
+}
+
+}  // namespace
+}  // namespace tandemkv
+
+using namespace tandemkv;
+
+uint8_t tandemkv_get_last_error_code() { return static_cast<uint8_t>(last_error.code); }
+
+const char* tandemkv_get_last_error_message() { return last_error.message.c_str(); }
+
+TandemkvClient* tandemkv_open_client(const char* config_path, const TandemkvOptions* options) {
+  auto events = std::make_shared<EventQueue>();
+  if (events->get_descriptor() < 0) {
+    return record_error(
+        make_error(ErrorCode::IoError, "cannot create an eventfd: {}", std::strerror(errno)));
+  }
+  Result<Client> client = Client::open_cluster(
+      config_path, convert_options(options != nullptr ? *options : TandemkvOptions{}, events));
+  if (!client.is_ok()) {
+    return record_error(client.get_status());
+  }
+  return new TandemkvClient{std::move(events), std::move(*client)};
+}
+
+void tandemkv_close_client(TandemkvClient* client) {
+  const std::lock_guard lock(client->mutex);
+  client->client.reset();
+  client->events->close_queue();
+}
+
+void tandemkv_free_client(TandemkvClient* client) { delete client; }
+
+TandemkvEvent* tandemkv_take_event(TandemkvClient* client, int64_t timeout_ms) {
+  return client->events->take_event(timeout_ms).release();
+}
+
+int tandemkv_get_event_descriptor(const TandemkvClient* client) {
+  return client->events->get_descriptor();
+}
+
+void tandemkv_free_event(TandemkvEvent* event) { delete static_cast<OwnedEvent*>(event); }
+
+TandemkvSession* tandemkv_open_session(TandemkvClient* client, const char* token) {
+  const std::lock_guard lock(client->mutex);
+  if (!client->client) {
+    return record_error({ErrorCode::Unavailable, "the client was closed"});
+  }
+  Result<Session> session = token != nullptr ? client->client->import_session(token)
+                                             : Result<Session>(client->client->open_session());
+  if (!session.is_ok()) {
+    return record_error(session.get_status());
+  }
+  return new TandemkvSession{client->events, std::move(*session)};
+}
+
+uint64_t tandemkv_get_session_id(const TandemkvSession* session) {
+  return session->session.get_id();
+}
+
+void tandemkv_free_session(TandemkvSession* session) { delete session; }
+
+uint64_t tandemkv_submit_request(TandemkvSession* session, const TandemkvRequest* request,
+                                 uint64_t user_data) {
+  return session->session.submit_request(convert_request(*request),
+                                         make_reply_callback(*session, user_data));
+}
+
+uint64_t tandemkv_submit_flush(TandemkvSession* session, uint64_t user_data) {
+  return session->session.submit_flush(make_reply_callback(*session, user_data));
+}
+
+void tandemkv_submit_export(TandemkvSession* session, uint64_t user_data) {
+  session->session.submit_export(
+      [callback = make_reply_callback(*session, user_data)](const Result<std::string>& token) {
+        callback(convert_token(token));
+      });
+}
+
+TandemkvEvent* tandemkv_execute_request(TandemkvSession* session, const TandemkvRequest* request) {
+  return make_reply_event(*session, session->session.execute_request(convert_request(*request)));
+}
+
+TandemkvEvent* tandemkv_flush_writes(TandemkvSession* session) {
+  return make_reply_event(*session, session->session.flush_writes());
+}
+
+TandemkvEvent* tandemkv_export_token(TandemkvSession* session) {
+  return make_reply_event(*session, convert_token(session->session.export_token()));
+}

@@ -1,0 +1,97 @@
+#include "client/c_api/event_queue.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <limits>
+#include <utility>
+
+namespace tandemkv {
+namespace {
+
+TandemkvBytes view_bytes(const std::string& bytes) { return {bytes.data(), bytes.size()}; }
+
+}  // namespace
+
+OwnedEvent::OwnedEvent(TandemkvEventKind event_kind, SessionId session, std::uint64_t data,
+                       Reply reply)
+    : reply_(std::move(reply)) {
+  result_views_.reserve(reply_.results.size());
+  for (const OperationResult& result : reply_.results) {
+    std::vector<TandemkvField> fields;
+    for (const Field& field : result.fields) {
+      fields.push_back({view_bytes(field.name),
+                        field.is_list ? TandemkvBytes{} : view_bytes(field.value),
+                        view_elements(field.elements), field.elements.size()});
+    }
+    result_views_.push_back(
+        {result.value ? view_bytes(*result.value) : TandemkvBytes{}, view_elements(result.elements),
+         result.elements.size(),
+         fields.empty() ? nullptr : field_views_.emplace_back(std::move(fields)).data(),
+         result.fields.size(), result.is_skipped});
+  }
+  static_cast<TandemkvEvent&>(*this) = {.kind = static_cast<std::uint8_t>(event_kind),
+                                        .code = static_cast<std::uint8_t>(reply_.status.code),
+                                        .used_fast_path = reply_.used_fast_path,
+                                        .session_id = session,
+                                        .request_number = reply_.request_number,
+                                        .user_data = data,
+                                        .message = view_bytes(reply_.status.message),
+                                        .results = result_views_.data(),
+                                        .result_count = result_views_.size(),
+                                        .failed_operation_index = reply_.failed_operation_index,
+                                        .lost_writes = reply_.lost_writes.data(),
+                                        .lost_write_count = reply_.lost_writes.size()};
+}
+
+const TandemkvBytes* OwnedEvent::view_elements(const std::vector<std::string>& elements) {
+  if (elements.empty()) {
+    return nullptr;
+  }
+  std::vector<TandemkvBytes>& views = element_views_.emplace_back(elements.size());
+  std::transform(elements.begin(), elements.end(), views.begin(), view_bytes);
+  return views.data();
+}
+
+EventQueue::EventQueue() : descriptor_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
+
+void EventQueue::add_event(TandemkvEventKind kind, SessionId session, std::uint64_t user_data,
+                           Reply reply) {
+  auto event = std::make_unique<OwnedEvent>(kind, session, user_data, std::move(reply));
+  {
+    const std::lock_guard lock(mutex_);
+    events_.push_back(std::move(event));
+    if (events_.size() == 1) {
+      ::eventfd_write(get_descriptor(), 1);
+    }
+  }
+  change_.notify_one();
+}
+
+std::unique_ptr<OwnedEvent> EventQueue::take_event(std::int64_t timeout_ms) {
+  std::unique_lock lock(mutex_);
+  const auto is_ready = [this] { return !events_.empty() || is_closed_; };
+  if (timeout_ms < 0 || timeout_ms > std::numeric_limits<std::uint32_t>::max()) {
+    change_.wait(lock, is_ready);
+  } else if (timeout_ms > 0) {
+    change_.wait_for(lock, std::chrono::milliseconds(timeout_ms), is_ready);
+  }
+  if (events_.empty()) {
+    return nullptr;
+  }
+  std::unique_ptr<OwnedEvent> event = std::move(events_.front());
+  events_.pop_front();
+  if (eventfd_t count = 0; events_.empty()) {
+    ::eventfd_read(get_descriptor(), &count);
+  }
+  return event;
+}
+
+void EventQueue::close_queue() {
+  const std::lock_guard lock(mutex_);
+  is_closed_ = true;
+  change_.notify_all();
+}
+
+}  // namespace tandemkv
