@@ -107,7 +107,10 @@ void ShardRouter::observe_reply(NodeLink& sender, const ClientReply& reply) {
   if (&sender == route.leader) {
     route.progress_time = now;
   }
-  if ((reply.term > route.term || reply.view > route.view) && now >= route.next_lookup_time) {
+  // The sender can describe its view at once, but it may not know the leader of its term yet.
+  const bool is_lookup_due = now >= route.next_lookup_time;
+  if ((reply.term > route.term && is_lookup_due) ||
+      (reply.view > route.view && (is_lookup_due || route.lookup_target == nullptr))) {
     COVER_BRANCH("client_refreshes_stale_route");
     send_lookup(reply.shard, sender);
   }

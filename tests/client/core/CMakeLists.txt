@@ -1,0 +1,1 @@
+tandemkv_add_test(client_core DEPENDS tandemkv_client)

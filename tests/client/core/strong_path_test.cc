@@ -1,0 +1,160 @@
+#include "scripted_cluster.h"
+
+namespace tandemkv {
+namespace {
+
+using enum Consistency;
+using testing::IsEmpty;
+using StrongPathTest = ScriptedClusterTest;
+
+TEST_F(StrongPathTest, FastPathNeedsSuperquorumAndIsReportedWithNextRequest) {
+  const PendingReply reply = submit_request(make_write(Strong, 0));
+  const std::vector<ReceivedRequest> copies = take_requests(RequestKind::Witness);
+  ASSERT_EQ(copies.size(), 4);
+  send_reply(take_request(RequestKind::StrongWrite), {.kind = ReplyKind::Fast, .index = 9});
+  send_reply(copies[0], {.kind = ReplyKind::Accepted});
+  send_reply(copies[0], {.kind = ReplyKind::Accepted});
+  send_reply(copies[1], {.kind = ReplyKind::Rejected});
+  send_reply(copies[2], {.kind = ReplyKind::Accepted});
+  EXPECT_EQ(get_code(reply), std::nullopt);
+  send_reply(copies[3], {.kind = ReplyKind::Accepted});
+  ASSERT_EQ(get_code(reply), ErrorCode::Ok);
+  EXPECT_TRUE((*reply)->used_fast_path);
+  submit_request(make_read(Causal, 0));
+  EXPECT_EQ(take_request(RequestKind::CausalRead).fast_completion, (Position{Term{1}, 9}));
+}
+
+TEST_F(StrongPathTest, SkipsWitnessesWhileKeyIsContended) {
+  for (const std::size_t expected_count : {4, 0, 0}) {
+    submit_request(make_write(Strong, 0));
+    EXPECT_EQ(take_requests(RequestKind::Witness).size(), expected_count);
+    send_reply(take_request(RequestKind::StrongWrite),
+               {.kind = ReplyKind::Committed, .is_contended = true});
+    advance_time(150ms);
+  }
+  advance_time(100ms);
+  submit_request(make_write(Strong, 0));
+  EXPECT_EQ(take_requests(RequestKind::Witness).size(), 4);
+}
+
+TEST_F(StrongPathTest, SkipsWitnessesIfTooFewAreReachable) {
+  crashed_nodes = {NodeId{4}, NodeId{5}};
+  submit_request(make_write(Strong, 0));
+  send_reply(take_request(RequestKind::StrongWrite), {.kind = ReplyKind::Committed});
+  submit_request(make_write(Strong, 0));
+  EXPECT_FALSE(take_request(RequestKind::StrongWrite).view.is_set());
+}
+
+TEST_F(StrongPathTest, ReportsOverloadOnlyAfterCancellingWitnessRecords) {
+  const PendingReply reply = submit_request(make_write(Strong, 0));
+  send_reply(take_request(RequestKind::StrongWrite), {.kind = ReplyKind::Overloaded});
+  EXPECT_EQ(get_code(reply), std::nullopt);
+  send_reply(take_request(RequestKind::Cancel), {.kind = ReplyKind::Cancelled});
+  EXPECT_EQ(get_code(reply), ErrorCode::Overloaded);
+  EXPECT_THAT(resolutions, IsEmpty());
+}
+
+TEST_F(StrongPathTest, RetriesUnderNewIdAfterUnrequestedCancellation) {
+  submit_request(make_write(Strong, 0));
+  const ReceivedRequest first = take_request(RequestKind::StrongWrite);
+  send_reply(first, {.kind = ReplyKind::Cancelled});
+  advance_time(5ms);
+  EXPECT_EQ(take_request(RequestKind::StrongWrite).id.sequence, first.id.sequence + 1);
+}
+
+TEST_F(StrongPathTest, ReadNeedsQuorumOfProbesInLeaderTerm) {
+  const PendingReply reply = submit_request(make_read(Strong, 0));
+  const std::vector<ReceivedRequest> probes = take_requests(RequestKind::Probe);
+  ASSERT_EQ(probes.size(), 4);
+  send_reply(take_request(RequestKind::StrongRead), {.kind = ReplyKind::Executed});
+  send_reply(probes[0], {.kind = ReplyKind::ProbeAnswer});
+  send_reply(probes[0], {.kind = ReplyKind::ProbeAnswer});
+  send_reply(probes[1], {.kind = ReplyKind::ProbeAnswer, .term = Term{2}});
+  send_reply(probes[2], {.kind = ReplyKind::ProbeAnswer, .trust = Trust::Excluded});
+  EXPECT_EQ(get_code(reply), std::nullopt);
+  advance_time(20ms);
+  send_reply(take_requests(RequestKind::Probe).at(0), {.kind = ReplyKind::ProbeAnswer});
+  EXPECT_EQ(get_code(reply), ErrorCode::Ok);
+}
+
+TEST_F(StrongPathTest, ReadIsRepeatedWithVotersOfNewView) {
+  const PendingReply reply = submit_request(make_read(Strong, 0));
+  for (const ReceivedRequest& probe : take_requests(RequestKind::Probe)) {
+    send_reply(probe, {.kind = ReplyKind::ProbeAnswer});
+  }
+  info.view.index = 50;
+  info.voters.pop_back();
+  send_reply(take_request(RequestKind::StrongRead), {.kind = ReplyKind::Executed});
+  advance_time(5ms);
+  EXPECT_EQ(get_code(reply), std::nullopt);
+  EXPECT_EQ(take_requests(RequestKind::StrongRead).size(), 1);
+  EXPECT_EQ(take_requests(RequestKind::Probe).size(), 3);
+}
+
+class TransactionTest : public ScriptedClusterTest {
+ protected:
+  // Returns the two prepares.
+  std::vector<ReceivedRequest> start_transaction() {
+    reply = submit_request(make_write(Strong, 0)
+                               .delete_record(make_key(1))
+                               .delete_record(make_key(2))
+                               .set_decider(make_key(2)));
+    return take_requests(RequestKind::Prepare);
+  }
+  // Returns the decider's part.
+  ReceivedRequest prepare_transaction() {
+    for (const ReceivedRequest& prepare : start_transaction()) {
+      send_reply(prepare, {.kind = ReplyKind::Committed});
+    }
+    return take_request(RequestKind::StrongWrite);
+  }
+
+  PendingReply reply;
+};
+
+TEST_F(TransactionTest, DiscardsResultOnlyAfterEveryParticipantHasCommitted) {
+  const ReceivedRequest decider_part = prepare_transaction();
+  EXPECT_EQ(decider_part.shard, ShardId{2});
+  EXPECT_THAT(decider_part.participants, testing::UnorderedElementsAre(ShardId{0}, ShardId{1}));
+  send_reply(decider_part, {.kind = ReplyKind::Committed});
+  EXPECT_EQ(get_code(reply), ErrorCode::Ok);
+  const std::vector<ReceivedRequest> decisions = take_requests(RequestKind::CommitTransaction);
+  send_reply(decisions.at(0), {.kind = ReplyKind::Committed});
+  advance_time(50ms);
+  EXPECT_THAT(take_requests(RequestKind::DiscardResults), IsEmpty());
+  send_reply(decisions.at(1), {.kind = ReplyKind::Committed, .epoch = Epoch{8}});
+  advance_time(50ms);
+  const ReceivedRequest discard = take_request(RequestKind::DiscardResults);
+  EXPECT_EQ(discard.transactions.at(0).request, decider_part.id);
+  EXPECT_EQ(discard.epoch, Epoch{8});
+}
+
+TEST_F(TransactionTest, AbortsAndRetriesConflictUnderNewId) {
+  const std::vector<ReceivedRequest> prepares = start_transaction();
+  send_reply(prepares.at(0), {.kind = ReplyKind::Committed});
+  send_reply(prepares.at(1), {.kind = ReplyKind::Committed, .outcome = ErrorCode::Conflict});
+  EXPECT_EQ(take_request(RequestKind::AbortTransaction).shard, prepares[0].shard);
+  advance_time(5ms);
+  EXPECT_THAT(take_requests(RequestKind::StrongWrite), IsEmpty());
+  EXPECT_NE(take_requests(RequestKind::Prepare).at(0).transactions, prepares[0].transactions);
+}
+
+TEST_F(TransactionTest, TimeoutBeforeDeciderPartIsUnavailable) {
+  send_reply(start_transaction().at(0), {.kind = ReplyKind::Committed});
+  advance_time(2s);
+  EXPECT_EQ(get_code(reply), ErrorCode::Unavailable);
+  EXPECT_EQ(take_requests(RequestKind::AbortTransaction).size(), 2);
+}
+
+TEST_F(TransactionTest, IndeterminateDeciderPartIsDecidedByCancellation) {
+  prepare_transaction();
+  advance_time(2s);
+  EXPECT_EQ(get_code(reply), ErrorCode::Indeterminate);
+  EXPECT_THAT(take_requests(RequestKind::AbortTransaction), IsEmpty());
+  send_reply(take_request(RequestKind::Cancel), {.kind = ReplyKind::Committed});
+  EXPECT_EQ(take_requests(RequestKind::CommitTransaction).size(), 2);
+  EXPECT_EQ(resolutions.at(0).results.size(), 3);
+}
+
+}  // namespace
+}  // namespace tandemkv
