@@ -1,7 +1,4 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-if(NOT TARGET tandemkv_node)
-  list(FILTER sources EXCLUDE REGEX "server_commands")
-endif()
 add_executable(tandemkv ${sources})
 target_compile_definitions(tandemkv PRIVATE TANDEMKV_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tandemkv PRIVATE
