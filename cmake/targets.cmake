@@ -25,6 +25,20 @@ function(tandemkv_add_test name)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST)
 endfunction()
 
+# Runs each test_*.py of the current directory as the test <name>.<file>, with the fixtures of
+# tests/support/cluster_fixtures.py. The default interpreter is the one that Debian's packages serve.
+set(TANDEMKV_TEST_PYTHON /usr/bin/python3 CACHE FILEPATH "Python with pytest and redis-py")
+function(tandemkv_add_python_tests name)
+  file(GLOB test_files CONFIGURE_DEPENDS test_*.py)
+  foreach(test_file ${test_files})
+    cmake_path(GET test_file STEM stem)
+    add_test(NAME ${name}.${stem} COMMAND ${CMAKE_COMMAND} -E env
+      --modify PYTHONPATH=path_list_append:${PROJECT_SOURCE_DIR}/tests/support
+      TANDEMKV_BIN_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+      ${TANDEMKV_TEST_PYTHON} -m pytest -q -p cluster_fixtures -p no:cacheprovider ${test_file})
+  endforeach()
+endfunction()
+
 # Makes target depend on every executable and shared library that directory and those below define.
 function(tandemkv_depend_on_programs target directory)
   get_directory_property(targets DIRECTORY ${directory} BUILDSYSTEM_TARGETS)

@@ -4,5 +4,6 @@ target_compile_definitions(tandemkv PRIVATE TANDEMKV_VERSION="${PROJECT_VERSION}
 target_link_libraries(tandemkv PRIVATE
   CLI11::CLI11
   tandemkv_allocator
+  tandemkv_gateway
   tandemkv_server
 )

@@ -21,7 +21,7 @@ constexpr std::size_t max_read_bytes = 256 * kibibyte;
 // Longer unconsumed input is extended in its own buffer, not copied into the shared one.
 constexpr std::size_t max_copied_input_bytes = 16 * kibibyte;
 // An inbound connection with more queued output is not read.
-constexpr std::size_t max_output_backlog_bytes = 4 * mebibyte;
+constexpr std::size_t default_max_output_bytes = 4 * mebibyte;
 // Covers the name lookup and the TCP and TLS handshakes.
 constexpr Duration setup_timeout = std::chrono::seconds(10);
 
@@ -41,6 +41,7 @@ struct Connection {
   ByteBuffer output;       // Plaintext that follows wire_output.
   ByteBuffer wire_output;  // The first sent_bytes of it have been sent.
   std::size_t sent_bytes = 0;
+  std::size_t max_output_bytes = default_max_output_bytes;
   ByteBuffer input;  // Unconsumed plaintext.
 
   [[nodiscard]] std::size_t get_queued_bytes() const {
@@ -48,7 +49,7 @@ struct Connection {
   }
   [[nodiscard]] bool is_readable() const {
     return phase != Phase::Failed && !is_paused &&
-           !(is_inbound && get_queued_bytes() > max_output_backlog_bytes);
+           !(is_inbound && get_queued_bytes() > max_output_bytes);
   }
 };
 
@@ -520,6 +521,12 @@ std::string TcpStreams::get_remote_host(ConnectionId connection) const {
 bool TcpStreams::is_readable(ConnectionId connection) const {
   const Connection* state = implementation_->find_connection(connection);
   return state != nullptr && state->is_readable();
+}
+
+void TcpStreams::set_output_limit(ConnectionId connection, std::size_t max_output_bytes) {
+  if (auto* state = implementation_->find_connection(connection)) {
+    state->max_output_bytes = max_output_bytes;
+  }
 }
 
 void TcpStreams::set_input_paused(ConnectionId connection, bool is_paused) {

@@ -59,6 +59,8 @@ class TcpStreams {
   // then return; it gets the unconsumed input again when the connection is readable.
   [[nodiscard]] bool is_readable(ConnectionId connection) const;
 
+  // Replaces the default of 4 MiB of queued output, beyond which an inbound connection is not read.
+  void set_output_limit(ConnectionId connection, std::size_t max_output_bytes);
   // While paused, the connection is not read and handle_input is not called.
   void set_input_paused(ConnectionId connection, bool is_paused);
 

@@ -1,0 +1,116 @@
+#include "player_session.h"
+
+#include <chrono>
+#include <iostream>
+#include <random>
+#include <thread>
+#include <utility>
+
+namespace game {
+namespace {
+
+using namespace std::chrono_literals;
+using tandemkv::ErrorCode;
+using tandemkv::Reply;
+using tandemkv::Request;
+using tandemkv::Status;
+
+constexpr int max_attempt_count = 10;
+constexpr auto retry_delay = 100ms;
+constexpr auto receipt_lifetime = 1h;
+constexpr std::size_t max_uncommitted_write_count = 256;
+
+std::string make_token() {
+  std::random_device device;
+  return std::to_string(std::uniform_int_distribution<std::uint64_t>()(device));
+}
+
+bool is_transient(ErrorCode code) {
+  return code == ErrorCode::RolledBack || code == ErrorCode::Conflict ||
+         code == ErrorCode::Unavailable || code == ErrorCode::Overloaded;
+}
+
+}  // namespace
+
+// The braces put a receipt on the shard of the player's record.
+PlayerSession::PlayerSession(tandemkv::Client& client, const std::string& player_name)
+    : session_(client.open_session()),
+      token_(make_token()),
+      receipt_prefix_("{player:" + player_name + "}:receipt:" + token_ + ":") {}
+
+Reply PlayerSession::run_repeatable(const Request& request) {
+  return retry_call(true, [&] { return session_.execute_request(request); });
+}
+
+Reply PlayerSession::run_causal_write(const Request& request) {
+  if (uncommitted_writes_.size() >= max_uncommitted_write_count) {
+    if (Status status = flush_writes(); !status.is_ok()) {
+      return {.status = std::move(status)};
+    }
+  }
+  Reply reply = retry_call(false, [&] { return session_.execute_request(request); });
+  if (reply.is_ok()) {
+    uncommitted_writes_.emplace(reply.request_number, request);
+  }
+  return reply;
+}
+
+Status PlayerSession::run_once(Request request) {
+  const std::string receipt = receipt_prefix_ + std::to_string(++receipt_count_);
+  request.require_no_record(receipt)
+      .set_field(receipt, "applied", "1")
+      .set_expiry(receipt, receipt_lifetime);
+  bool is_outcome_unknown = false;
+  const Reply reply = retry_call(true, [&] {
+    Reply attempt = session_.execute_request(request);
+    is_outcome_unknown |= attempt.status.code == ErrorCode::Indeterminate;
+    return attempt;
+  });
+  if (reply.is_ok() || !is_outcome_unknown) {
+    return reply.status;
+  }
+  // If an earlier attempt was applied, any condition may now be false. Only the receipt decides.
+  const Reply check = run_repeatable(Request().require_record(receipt));
+  if (check.status.code == ErrorCode::ConditionFailed) {
+    return reply.status;
+  }
+  return check.is_ok() ? Status() : Status{ErrorCode::Indeterminate, "look up " + receipt};
+}
+
+Status PlayerSession::flush_writes() {
+  const Reply reply = retry_call(true, [&] { return session_.flush_writes(); });
+  if (reply.is_ok()) {
+    uncommitted_writes_.clear();
+  }
+  return reply.status;
+}
+
+Reply PlayerSession::retry_call(bool is_repeatable, const std::function<Reply()>& execute) {
+  for (int attempt = 1;; ++attempt) {
+    Reply reply = execute();
+    const ErrorCode code = reply.status.code;
+    if (code == ErrorCode::RolledBack) {
+      restore_lost_writes(reply);
+    }
+    if (attempt == max_attempt_count ||
+        !(is_transient(code) || (is_repeatable && code == ErrorCode::Indeterminate))) {
+      return reply;
+    }
+    std::this_thread::sleep_for(retry_delay);
+  }
+}
+
+// Lost writes never reappear, so applying them again cannot duplicate them.
+void PlayerSession::restore_lost_writes(const Reply& reply) {
+  std::cerr << "rolled_back: restoring " << reply.lost_writes.size() << " causal writes\n";
+  auto writes = std::exchange(uncommitted_writes_, {});
+  for (const tandemkv::RequestNumber number : reply.lost_writes) {
+    if (const auto write = writes.find(number); write != writes.end()) {
+      if (const Status status = run_causal_write(write->second).status; !status.is_ok()) {
+        std::cerr << "cannot restore a causal write: " << status.message << '\n';
+      }
+    }
+  }
+}
+
+}  // namespace game

@@ -1,0 +1,87 @@
+#include <spdlog/spdlog.h>
+
+#include <memory>
+
+#include "cli/command.h"
+#include "client/runtime/client_runtime.h"
+#include "cluster/cluster_map.h"
+#include "common/config_file.h"
+#include "gateway/gateway.h"
+#include "net/signal_watcher.h"
+#include "net/tcp_transport.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr Duration shutdown_timeout = std::chrono::seconds(5);
+
+struct GatewayArguments {
+  ConnectionOptions connection;
+  std::string host = "127.0.0.1";
+  std::uint16_t port = 0;
+  std::uint32_t timeout_ms = ClientOptions().default_timeout.count();
+  gateway::GatewayOptions gateway;
+};
+
+Status run_gateway(const GatewayArguments& arguments) {
+  const Result<ClusterConfig> config = load_config(arguments.connection.config_path);
+  const Result<Security> security =
+      config.is_ok()
+          ? load_security(*config, Role::Gateway, arguments.connection.credentials_directory)
+          : config.get_status();
+  if (!security.is_ok()) {
+    return security.get_status();
+  }
+  EventLoop loop(config->settings.poll_duration);
+  const SignalWatcher signals(loop);
+  TcpTransport transport(loop, *security);
+  ClientCore client(*config, make_initial_map(*config).placement,
+                    {.default_timeout = std::chrono::milliseconds(arguments.timeout_ms)}, loop,
+                    transport, make_random_seed());
+  gateway::Gateway gateway(*config, arguments.gateway, loop, client, *security);
+  const bool is_ipv6 = arguments.host.find(':') != std::string::npos;
+  const std::string host = is_ipv6 ? "[" + arguments.host + "]" : arguments.host;
+  const Result<std::uint16_t> port =
+      gateway.start_listening(fmt::format("{}:{}", host, arguments.port));
+  if (!port.is_ok()) {
+    return port.get_status();
+  }
+  spdlog::info("gateway listens on {}:{} {} TLS", host, *port,
+               security->tls_context ? "with" : "without");
+  while (signals.get_signal_count() == 0) {
+    loop.run_iteration();
+  }
+  gateway.begin_shutdown();
+  loop.wake_up();
+  const Instant deadline = loop.get_time() + shutdown_timeout;
+  while (gateway.has_connections() && loop.get_time() < deadline) {
+    loop.run_iteration(deadline - loop.get_time());
+  }
+  return gateway.has_connections()
+             ? Status{ErrorCode::Indeterminate, "stopped before all sessions were flushed"}
+             : Status();
+}
+
+void add_gateway_command(CLI::App& program) {
+  const auto arguments = std::make_shared<GatewayArguments>();
+  CLI::App* command = program.add_subcommand("gateway", "Serve the Redis protocol");
+  add_connection_options(*command, arguments->connection);
+  command->add_option("--port", arguments->port, "TCP port; 0 picks a free one")->required();
+  command->add_option("--host", arguments->host, "Address to bind")->capture_default_str();
+  command->add_option("--timeout-ms", arguments->timeout_ms, "Timeout of each request")
+      ->check(CLI::Range(1, 600000))
+      ->capture_default_str();
+  command
+      ->add_option("--max-connections", arguments->gateway.max_connection_count,
+                   "Further connections are refused")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command->add_flag("--require-idempotency-key", arguments->gateway.requires_idempotency_key,
+                    "Refuse increments, pushes and APPLY writes that have no idempotency key");
+  set_action(*command, [arguments] { return run_gateway(*arguments); });
+}
+
+const CommandFamily gateway_family(add_gateway_command);
+
+}  // namespace
+}  // namespace tandemkv

@@ -1,0 +1,1 @@
+tandemkv_add_library(gateway DEPENDS tandemkv_client tandemkv_net absl::node_hash_map)

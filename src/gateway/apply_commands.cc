@@ -1,0 +1,125 @@
+// APPLY [ID idempotency-key] operation...: one native request, with its conditions.
+
+#include <algorithm>
+#include <array>
+
+#include "common/keys.h"
+#include "gateway/command_table.h"
+#include "gateway/idempotency.h"
+
+namespace tandemkv::gateway {
+namespace {
+
+using enum OperationKind;
+
+struct OperationSyntax {
+  std::string_view keyword;
+  OperationKind kind;
+  // After the key, in this order.
+  bool has_field = false;
+  bool has_integer = false;
+  bool has_value = false;
+
+  [[nodiscard]] std::size_t get_word_count() const {
+    return 2U + (has_field ? 1U : 0U) + (has_integer ? 1U : 0U) + (has_value ? 1U : 0U);
+  }
+};
+
+constexpr std::array operation_syntaxes{
+    OperationSyntax{"IFEXISTS", RequireExists, true},
+    OperationSyntax{"IFABSENT", RequireAbsent, true},
+    OperationSyntax{"IFEQUAL", RequireEqual, true, false, true},
+    OperationSyntax{"IFATLEAST", RequireAtLeast, true, true},
+    OperationSyntax{"IFATMOST", RequireAtMost, true, true},
+    OperationSyntax{"IFRECORD", RequirePrefix},
+    OperationSyntax{"IFNORECORD", RequireNoPrefix},
+    OperationSyntax{"SET", Set, true, false, true},
+    OperationSyntax{"DELETE", DeleteField, true},
+    OperationSyntax{"INCREMENT", Increment, true, true},
+    OperationSyntax{"APPEND", Append, true, true, true},
+    OperationSyntax{"DELETERECORD", DeleteRecord},
+    OperationSyntax{"PEXPIRE", ExpireAfter, false, true},
+    OperationSyntax{"GET", Get, true},
+    OperationSyntax{"GETPREFIX", GetPrefix, true},
+    OperationSyntax{"GETTAIL", GetListTail, true, true},
+};
+
+// Removes one operation from the start of words.
+std::optional<Operation> take_operation(Command& command, Arguments& words) {
+  const auto* syntax = std::find_if(
+      operation_syntaxes.begin(), operation_syntaxes.end(),
+      [&](const OperationSyntax& candidate) { return is_keyword(words[0], candidate.keyword); });
+  if (syntax == operation_syntaxes.end()) {
+    command.set_error(fmt::format("ERR unknown APPLY operation {}", quote_bytes(words[0])));
+    return std::nullopt;
+  }
+  if (words.size() < syntax->get_word_count()) {
+    command.set_error(fmt::format("ERR APPLY operation {} takes {} arguments, got {}",
+                                  syntax->keyword, syntax->get_word_count() - 1, words.size() - 1));
+    return std::nullopt;
+  }
+  Operation operation{syntax->kind, words[1]};
+  std::size_t index = 2;
+  operation.field = syntax->has_field ? words[index++] : "";
+  operation.integer = syntax->has_integer ? command.parse_integer_argument(words[index++]) : 0;
+  operation.value = syntax->has_value ? words[index++] : "";
+  words = words.subspan(index);
+  return operation;
+}
+
+void write_result(OperationKind kind, const OperationResult& result, RespWriter& writer) {
+  switch (kind) {
+    case Increment:
+    case Append:
+      return writer.write_integer(result.get_integer().value_or(0));
+    case Get:
+      return write_value(result, writer);
+    case GetPrefix:
+      return write_field_map(result.fields, writer);
+    case GetListTail:
+      return writer.write_bulk_array(result.elements);
+    default:
+      return writer.write_status("OK");
+  }
+}
+
+void translate_apply(Command& command) {
+  Arguments words = command.arguments.subspan(1);
+  if (is_keyword(words[0], "id")) {
+    if (words.size() < 4) {
+      command.set_arity_error();
+      return;
+    }
+    add_idempotency_check(command, words[1], words[3]);
+    words = words.subspan(2);
+  }
+  std::vector<OperationKind> kinds;
+  while (!words.empty()) {
+    const std::optional<Operation> operation = take_operation(command, words);
+    if (!operation) {
+      return;
+    }
+    kinds.push_back(operation->kind);
+    const std::size_t index = command.add_operation(*operation);
+    if (operation->is_condition()) {
+      command.plan.failure_rules.push_back({index, "CONDITIONFAILED operation", {}, kinds.size()});
+    }
+    // A resent conditional write could report a false condition although it was applied.
+    command.plan.is_idempotent &= !operation->is_mutation();
+  }
+  command.plan.format_reply = [kinds = std::move(kinds)](Results results, RespWriter& writer) {
+    results = results.last(kinds.size());
+    writer.write_array_header(kinds.size());
+    for (std::size_t index = 0; index < kinds.size(); ++index) {
+      write_result(kinds[index], results[index], writer);
+    }
+  };
+}
+
+}  // namespace
+
+CommandDefinitions get_apply_commands() {
+  return {{"apply", -3, CommandKind::Write, {}, translate_apply}};
+}
+
+}  // namespace tandemkv::gateway

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/config.h"
+#include "common/types.h"
+#include "gateway/plan.h"
+#include "gateway/resp_parser.h"
+
+namespace tandemkv {
+class ClientCore;
+}  // namespace tandemkv
+
+namespace tandemkv::gateway {
+
+inline constexpr std::string_view syntax_error = "ERR syntax error";
+inline constexpr std::string_view integer_error = "ERR value is not an integer or out of range";
+
+// What all connections of one gateway share.
+struct Environment {
+  const ClusterConfig& config;
+  const Clock& clock;
+  ClientCore& client;
+  bool requires_idempotency_key = false;
+  std::string run_id;
+  std::uint16_t port = 0;
+  std::size_t connection_count = 0;
+};
+
+// The commands after MULTI.
+struct OpenTransaction {
+  Consistency default_consistency = Consistency::Strong;
+  std::vector<Plan> plans;
+  std::size_t operation_count = 0;
+  std::size_t byte_count = 0;
+  bool has_error = false;
+};
+
+// The state of a connection that its commands change. It is updated when a command is translated.
+struct ConnectionState {
+  std::uint64_t id = 0;
+  Protocol protocol = Protocol::Resp2;
+  Consistency default_consistency = Consistency::Strong;
+  std::string name;
+  std::optional<OpenTransaction> transaction;
+};
+
+// Builds the plan of one command. After set_error, the plan is discarded and the first error is the
+// reply, so a handler may continue with the placeholder that a parse function returned.
+class Command {
+ public:
+  Command(Arguments arguments, Consistency consistency, ConnectionState& state,
+          const Environment& environment)
+      : arguments(arguments), state(state), environment(environment), plan(consistency) {}
+
+  void set_error(std::string_view text);
+  void set_arity_error();
+  [[nodiscard]] const std::string& get_error() const { return error_; }
+  std::int64_t parse_integer_argument(std::string_view text);
+  // Returns the Unix time in ms.
+  [[nodiscard]] std::int64_t get_wall_time_ms() const;
+
+  // Returns the index of operation's result.
+  std::size_t add_operation(const Operation& operation);
+  // If condition is false, the command has no effect. The error texts must be static.
+  void add_guard(const Operation& condition, std::string_view false_error,
+                 std::string_view invalid_error = {});
+  // The operations that add_body adds run only if condition is true. Returns the index of the
+  // condition, whose result is_skipped if it is false.
+  std::size_t add_conditional(const Operation& condition, const auto& add_body) {
+    const std::size_t index = add_operation(condition);
+    add_body();
+    operations_[index].skip_count = static_cast<std::uint32_t>(operations_.size() - index - 1);
+    return index;
+  }
+
+  // For a command without operations.
+  RespWriter get_writer() { return {plan.encoded_reply, state.protocol}; }
+  void reply_ok() { get_writer().write_status("OK"); }
+  // These set the reply of a command with operations, from the result at index.
+  void reply_with_value(std::size_t index);
+  void reply_with_integer(std::size_t index);  // 0 if there is no value.
+  void reply_with_condition(std::size_t index);
+
+  // Encodes the operations, whose views must still be valid, into plan.
+  void finish_plan();
+
+  const Arguments arguments;
+  ConnectionState& state;
+  const Environment& environment;
+  Plan plan;
+
+ private:
+  absl::InlinedVector<Operation, 8> operations_;
+  std::string error_;
+};
+
+// Writes bytes as a bulk string, a list as an array, and an absent field as null.
+void write_value(const OperationResult& result, RespWriter& writer);
+void write_field_value(const Field& field, RespWriter& writer);
+void write_field_map(const std::vector<Field>& fields, RespWriter& writer);
+
+}  // namespace tandemkv::gateway

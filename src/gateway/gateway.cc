@@ -1,0 +1,88 @@
+#include "gateway/gateway.h"
+
+#include <algorithm>
+#include <random>
+#include <utility>
+
+namespace tandemkv::gateway {
+namespace {
+
+constexpr Duration stall_retry_interval = std::chrono::milliseconds(5);
+
+std::string make_run_id() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random(),
+                     random());
+}
+
+}  // namespace
+
+Gateway::Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop& loop,
+                 ClientCore& client, Security security)
+    : options_(options),
+      loop_(loop),
+      streams_(loop, std::move(security)),
+      environment_{config, loop, client, options.requires_idempotency_key, make_run_id()},
+      services_{environment_, streams_, ReconnectTracker(loop)} {
+  loop.add_work_hook([this] { return run_pending_work(); });
+}
+
+Result<std::uint16_t> Gateway::start_listening(const std::string& address) {
+  Result<std::uint16_t> port = streams_.start_listening(address, *this);
+  if (port.is_ok()) {
+    environment_.port = *port;
+  }
+  return port;
+}
+
+void Gateway::begin_shutdown() {
+  is_shutting_down_ = true;
+  streams_.stop_listening();
+  for (auto& [id, connection] : connections_) {
+    connection.begin_shutdown();
+  }
+}
+
+void Gateway::handle_open(ConnectionId id) {
+  std::string error;
+  if (!streams_.get_rights(id).is_client) {
+    error = "NOPERM the certificate has no client right";
+  } else if (connections_.size() >= options_.max_connection_count) {
+    error = "ERR max number of clients reached";
+  } else if (!is_shutting_down_) {
+    streams_.set_output_limit(id, max_output_bytes);
+    connections_.try_emplace(id, id, ++last_session_id_, services_);
+    environment_.connection_count = connections_.size();
+    return;
+  }
+  if (ByteBuffer* output = streams_.get_output(id); output != nullptr && !error.empty()) {
+    RespWriter(*output, Protocol::Resp2).write_error(error);
+  }
+  streams_.close_connection(id);
+}
+
+std::size_t Gateway::handle_input(ConnectionId id, std::string_view input) {
+  return connections_.at(id).handle_input(input);
+}
+
+void Gateway::handle_close(ConnectionId id, const Status& /*reason*/) {
+  connections_.at(id).handle_close();
+}
+
+Instant Gateway::run_pending_work() {
+  for (const ConnectionId id : std::exchange(services_.stalled_connections, {})) {
+    if (const auto entry = connections_.find(id); entry != connections_.end()) {
+      entry->second.resume_after_stall();
+    }
+  }
+  const Instant deadline = environment_.client.run_pending_work();
+  for (const ConnectionId id : std::exchange(services_.finished_connections, {})) {
+    connections_.erase(id);
+  }
+  environment_.connection_count = connections_.size();
+  return services_.stalled_connections.empty()
+             ? deadline
+             : std::min(deadline, loop_.get_time() + stall_retry_interval);
+}
+
+}  // namespace tandemkv::gateway

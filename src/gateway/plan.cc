@@ -1,0 +1,125 @@
+#include "gateway/plan.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+namespace tandemkv::gateway {
+namespace {
+
+// Stock clients retry TRYAGAIN, so it is used only for a request that certainly had no effect.
+std::string format_status(const Status& status, bool has_mutation) {
+  std::string_view message = status.message;
+  // The operation index refers to the translated request, which the user never sees.
+  if (const std::size_t end = message.find(": ");
+      message.starts_with("operation ") && end != std::string_view::npos) {
+    message.remove_prefix(end + 2);
+  }
+  // A read is Indeterminate only if it shared a request with a write.
+  const ErrorCode code = status.code == ErrorCode::Indeterminate && !has_mutation
+                             ? ErrorCode::Unavailable
+                             : status.code;
+  switch (code) {
+    case ErrorCode::Conflict:
+    case ErrorCode::Unavailable:
+    case ErrorCode::Overloaded:
+      return fmt::format("TRYAGAIN {}: {}", get_error_name(code), message);
+    case ErrorCode::Indeterminate:
+      return fmt::format("INDETERMINATE the command may have been applied: {}", message);
+    case ErrorCode::Unauthorized:
+      return fmt::format("NOPERM {}", message);
+    default:
+      return fmt::format("ERR {}", message);
+  }
+}
+
+const FailureRule* find_failure_rule(const Plan& plan, const Reply& reply) {
+  for (const FailureRule& rule : plan.failure_rules) {
+    if (rule.operation_index == reply.failed_operation_index &&
+        (reply.status.code == ErrorCode::ConditionFailed ||
+         (reply.status.code == ErrorCode::InvalidArgument && !rule.invalid_error.empty()))) {
+      return &rule;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void Plan::write_success(Results results, RespWriter& writer) const {
+  if (format_reply) {
+    format_reply(results, writer);
+  } else {
+    writer.write_encoded(encoded_reply.get_view());
+  }
+}
+
+void Plan::write_failure(const Reply& reply, RespWriter& writer) const {
+  const bool is_condition_failed = reply.status.code == ErrorCode::ConditionFailed;
+  std::string error;
+  if (const FailureRule* rule = find_failure_rule(*this, reply)) {
+    error = is_condition_failed ? rule->false_error : rule->invalid_error;
+    if (error.empty()) {
+      writer.write_integer(0);
+      return;
+    }
+    if (rule->ordinal != 0) {
+      error += fmt::format(" {}", rule->ordinal);
+    }
+  } else {
+    error = format_status(reply.status, has_mutation);
+  }
+  if (is_transaction && (is_condition_failed || reply.status.code == ErrorCode::InvalidArgument)) {
+    error.insert(0, "EXECABORT Transaction discarded because of: ");
+  }
+  writer.write_error(error);
+}
+
+void append_operations(Request& destination, const Request& source) {
+  for (const Operation& operation : source.get_operations()) {
+    destination.add_operation(operation);
+  }
+}
+
+Plan combine_transaction(std::vector<Plan> plans) {
+  const bool is_causal = std::all_of(plans.begin(), plans.end(), [](const Plan& plan) {
+    return plan.is_causal() || plan.operation_count == 0;
+  });
+  Plan combined(is_causal ? Consistency::Causal : Consistency::Strong);
+  combined.is_transaction = true;
+  for (Plan& plan : plans) {
+    combined.byte_count += plan.byte_count;
+    if (plan.operation_count == 0) {
+      continue;
+    }
+    if (combined.operation_count == 0) {
+      combined.action = Plan::Action::SubmitRequest;
+      combined.shard = plan.shard;
+    }
+    append_operations(combined.request, std::exchange(plan.request, Request()));
+    for (const FailureRule& rule : plan.failure_rules) {
+      combined.failure_rules.emplace_back(rule).operation_index += combined.operation_count;
+    }
+    combined.operation_count += plan.operation_count;
+    combined.spans_shards |= plan.spans_shards || plan.shard != combined.shard;
+    combined.has_mutation |= plan.has_mutation;
+    combined.is_idempotent &= plan.is_idempotent;
+    combined.fingerprint = absl::HashOf(combined.fingerprint, plan.fingerprint);
+    combined.idempotency_records.insert(combined.idempotency_records.end(),
+                                        plan.idempotency_records.begin(),
+                                        plan.idempotency_records.end());
+  }
+  combined.format_reply = [parts = std::make_shared<std::vector<Plan>>(std::move(plans))](
+                              Results results, RespWriter& writer) {
+    writer.write_array_header(parts->size());
+    for (const Plan& part : *parts) {
+      part.write_success(results.first(part.operation_count), writer);
+      results = results.subspan(part.operation_count);
+    }
+  };
+  return combined;
+}
+
+}  // namespace tandemkv::gateway

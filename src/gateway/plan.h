@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/types.h"
+#include "gateway/resp_writer.h"
+#include "tandemkv/reply.h"
+#include "tandemkv/request.h"
+
+namespace tandemkv::gateway {
+
+// The results of one plan's operations.
+using Results = std::span<const OperationResult>;
+using ReplyFormatter = std::function<void(Results, RespWriter&)>;
+
+// The reply for a request that fails at one of its conditions.
+struct FailureRule {
+  std::size_t operation_index = 0;
+  std::string_view false_error;    // If the condition is false. Empty: the reply is the integer 0.
+  std::string_view invalid_error;  // If the field has the wrong type for the condition.
+  std::size_t ordinal = 0;         // If not 0, it is appended to the error.
+};
+
+// One command, or one MULTI block, translated into what the connection must do and reply.
+// It refers to no input buffer, and is independent of the stored data.
+struct Plan {
+  enum class Action : std::uint8_t {
+    WriteReply,     // Writes encoded_reply.
+    SubmitRequest,  // Submits request, then calls format_reply.
+    FlushSession,   // Waits until the session's writes are committed, then calls format_reply.
+    Close,          // Writes encoded_reply and closes the connection.
+  };
+
+  explicit Plan(Consistency consistency) : request(consistency) {}
+
+  [[nodiscard]] bool is_causal() const { return request.get_consistency() == Consistency::Causal; }
+  // Whether the gateway must guard against a client that sends this plan twice.
+  [[nodiscard]] bool is_unsafe_to_resend() const {
+    return !is_idempotent && idempotency_records.empty();
+  }
+
+  void write_success(Results results, RespWriter& writer) const;
+  // Precondition: !reply.is_ok().
+  void write_failure(const Reply& reply, RespWriter& writer) const;
+
+  Action action = Action::WriteReply;
+  Protocol protocol = Protocol::Resp2;
+  ByteBuffer encoded_reply;
+  Request request;
+  std::size_t operation_count = 0;
+  std::size_t byte_count = 0;  // Of request and encoded_reply, as translated.
+  ReplyFormatter format_reply;
+  std::vector<FailureRule> failure_rules;
+  ShardId shard{};  // Of the first operation.
+  bool spans_shards = false;
+  bool has_mutation = false;
+  bool is_idempotent = true;
+  bool is_transaction = false;
+  std::uint64_t fingerprint = 0;  // Hash of the command, unless is_idempotent.
+  // Keys of the records that this plan creates for its idempotency keys.
+  std::vector<std::string> idempotency_records;
+};
+
+void append_operations(Request& destination, const Request& source);
+
+// Returns the plan of a MULTI block. It is causal only if all of its requests are.
+Plan combine_transaction(std::vector<Plan> plans);
+
+}  // namespace tandemkv::gateway

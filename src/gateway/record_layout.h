@@ -1,0 +1,55 @@
+#pragma once
+
+// How Redis types are stored in records, and the operations that several command families share.
+//
+//   hash     The record's own fields. It has no content_field.
+//   string   content_field holds the bytes.
+//   list     content_field holds the list, and order_field says at which end commands push.
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+#include "gateway/command.h"
+
+namespace tandemkv::gateway {
+
+inline constexpr std::string_view content_field;
+inline constexpr std::string_view order_field = "list_order";
+inline constexpr std::string_view wrong_type_error =
+    "WRONGTYPE Operation against a key holding the wrong kind of value";
+
+// Each fails the command with WRONGTYPE if key exists with another type. require_hash reads one
+// cell, so that commands on different fields of a record do not conflict.
+void require_hash(Command& command, std::string_view key);
+void require_string(Command& command, std::string_view key);
+void require_list(Command& command, std::string_view key);
+
+// Returns the index of a result that is_skipped if key does not exist, followed by its deadline.
+std::size_t add_existence_read(Command& command, std::string_view key);
+
+// Returns the index of the sum. non_integer_error must be static.
+std::size_t add_increment(Command& command, std::string_view key, std::string_view field,
+                          std::int64_t amount, std::string_view non_integer_error);
+
+// False for a causal command in a cluster with strong-only fields.
+bool can_write_whole_record(const Command& command);
+// Removes the deadline of key. Unless can_write_whole_record, fails the command if there is one.
+void add_deadline_removal(Command& command, std::string_view key);
+
+struct TimeFormat {
+  std::int64_t unit_ms = 1;
+  bool is_absolute = false;
+};
+inline constexpr TimeFormat relative_seconds{1000, false};
+inline constexpr TimeFormat relative_milliseconds{1, false};
+inline constexpr TimeFormat absolute_seconds{1000, true};
+inline constexpr TimeFormat absolute_milliseconds{1, true};
+
+// Returns the Unix time in ms that text denotes.
+std::int64_t parse_deadline(Command& command, std::string_view text, TimeFormat format,
+                            bool requires_positive);
+// Deletes key if deadline_ms has passed.
+void add_deadline(Command& command, std::string_view key, std::int64_t deadline_ms);
+
+}  // namespace tandemkv::gateway

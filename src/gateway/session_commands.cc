@@ -1,0 +1,107 @@
+// Transactions, consistency and the session of a connection.
+
+#include <utility>
+
+#include "client/client_core.h"
+#include "client/session_token.h"
+#include "common/keys.h"
+#include "gateway/command_table.h"
+
+namespace tandemkv::gateway {
+namespace {
+
+void translate_multi(Command& command) {
+  if (command.state.transaction) {
+    command.set_error("ERR MULTI calls can not be nested");
+    return;
+  }
+  command.state.transaction = OpenTransaction{command.plan.request.get_consistency()};
+  command.reply_ok();
+}
+
+void translate_exec(Command& command) {
+  std::optional<OpenTransaction> transaction = std::exchange(command.state.transaction, {});
+  if (!transaction) {
+    command.set_error("ERR EXEC without MULTI");
+  } else if (transaction->has_error) {
+    command.set_error("EXECABORT Transaction discarded because of previous errors.");
+  } else {
+    command.plan = combine_transaction(std::move(transaction->plans));
+  }
+}
+
+void translate_discard(Command& command) {
+  if (!std::exchange(command.state.transaction, {})) {
+    command.set_error("ERR DISCARD without MULTI");
+  }
+  command.reply_ok();
+}
+
+void translate_consistency(Command& command) {
+  Consistency& consistency = command.state.default_consistency;
+  if (command.arguments.size() == 1) {
+    command.get_writer().write_bulk(consistency == Consistency::Causal ? "causal" : "strong");
+  } else if (const auto level = parse_consistency(command.arguments[1]);
+             level && command.arguments.size() == 2) {
+    consistency = *level;
+    command.reply_ok();
+  } else {
+    command.set_error("ERR expected CONSISTENCY [CAUSAL | STRONG]");
+  }
+}
+
+// translate_command removes one prefix that precedes a command.
+void reject_prefix(Command& command) {
+  command.set_error("ERR a command takes only one CAUSAL or STRONG prefix");
+}
+
+void translate_session(Command& command) {
+  const Arguments arguments = command.arguments;
+  const Environment& environment = command.environment;
+  if (arguments.size() == 2 && is_keyword(arguments[1], "flush")) {
+    command.plan.action = Plan::Action::FlushSession;
+    command.reply_ok();
+  } else if (arguments.size() == 2 && is_keyword(arguments[1], "export")) {
+    command.plan.action = Plan::Action::FlushSession;
+    command.plan.format_reply = [&environment](Results /*results*/, RespWriter& writer) {
+      writer.write_bulk(
+          encode_session_token(environment.config.name, environment.client.get_epoch()));
+    };
+  } else if (arguments.size() == 3 && is_keyword(arguments[1], "import")) {
+    const Result<Epoch> epoch = decode_session_token(environment.config.name, arguments[2]);
+    if (epoch.is_ok()) {
+      environment.client.raise_epoch(*epoch);
+      command.reply_ok();
+    } else {
+      command.set_error("ERR " + epoch.get_status().message);
+    }
+  } else {
+    command.set_error("ERR expected SESSION FLUSH, SESSION EXPORT or SESSION IMPORT token");
+  }
+}
+
+// Replies with the follower count of a majority, whatever the arguments ask for.
+void translate_wait(Command& command) {
+  command.parse_integer_argument(command.arguments[1]);
+  command.parse_integer_argument(command.arguments[2]);
+  command.plan.action = Plan::Action::FlushSession;
+  command.get_writer().write_integer(command.environment.config.replica_count / 2);
+}
+
+}  // namespace
+
+CommandDefinitions get_session_commands() {
+  using enum CommandKind;
+  return {
+      {"multi", 1, TransactionControl, {}, translate_multi},
+      {"exec", 1, TransactionControl, {}, translate_exec},
+      {"discard", 1, TransactionControl, {}, translate_discard},
+      {"causal", -2, Local, {}, reject_prefix},
+      {"strong", -2, Local, {}, reject_prefix},
+      {"consistency", -1, Standalone, {}, translate_consistency},
+      {"session", -2, Standalone, {}, translate_session},
+      {"wait", 3, Standalone, {}, translate_wait},
+  };
+}
+
+}  // namespace tandemkv::gateway

@@ -1,0 +1,84 @@
+import contextlib
+import signal
+import subprocess
+import time
+
+from cluster_fixtures import BIN_DIRECTORY
+
+
+class GameServer:
+    def __init__(self, process):
+        self.process = process
+
+    def send_line(self, line):
+        print(line, file=self.process.stdin, flush=True)
+
+    def read_reply(self):
+        return self.process.stdout.readline().strip()
+
+    def run_line(self, line):
+        self.send_line(line)
+        return self.read_reply()
+
+    def require_ok(self, *lines):
+        for line in lines:
+            assert self.run_line(line) == "ok", line
+
+    def require_refusal(self, *lines):
+        for line in lines:
+            assert self.run_line(line).startswith("condition_failed"), line
+
+
+@contextlib.contextmanager
+def start_game_server(cluster):
+    with subprocess.Popen([BIN_DIRECTORY / "game-server", cluster.config_path], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        yield GameServer(process)
+    assert process.returncode == 0
+
+
+def test_game_rules_hold_across_two_servers(make_cluster):
+    cluster = make_cluster("--nodes", "3", "--set", 'strong_only_fields=["coins", "item:*"]')
+    with start_game_server(cluster) as first, start_game_server(cluster) as second:
+        first.require_ok("ada login", "bob login", "ada move 3,4", "ada say town hello all")
+        second.require_refusal("ada login")
+        first.require_ok("ada buy sword", "ada buy shield", "ada offer sword 40", "ada logout")
+        second.require_ok("ada login", "eve login")
+        assert second.run_line("ada read town") == "ok messages=[ada: hello all]"
+
+        first.require_refusal("bob trade ada sword 39")
+        first.require_ok("bob trade ada sword 40")
+        second.require_refusal("eve trade ada sword 40")
+
+        second.require_ok("ada auction lot1 shield", "eve bid lot1 10")
+        first.require_refusal("bob bid lot1 10", "bob bid lot1 61")
+        first.require_ok("bob bid lot1 15")
+        second.require_refusal("eve settle lot1", "eve close lot1")
+        second.require_ok("ada close lot1", "eve settle lot1")
+        first.require_ok("bob settle lot1", "bob auction lot2 sword", "bob close lot2")
+        first.require_refusal("bob settle lot1", "bob bid lot1 20")
+
+        assert first.run_line("bob show") == "ok coins=45 item:shield=1 item:sword=1"
+        assert second.run_line("eve show") == "ok coins=100"
+        assert second.run_line("ada show") == "ok coins=105 item:shield=0 item:sword=0 position=3,4"
+        assert second.run_line("ada bid lot1 -5").startswith("invalid_argument")
+
+
+def test_lost_causal_writes_are_restored(lossy_cluster, capfd):
+    with start_game_server(lossy_cluster) as server:
+        server.require_ok("ada login", "ada move 3,4", "ada say town hello")
+        lossy_cluster.restart_node(1)
+        assert server.run_line("ada show") == "ok coins=100 position=3,4"
+        assert server.run_line("ada read town") == "ok messages=[ada: hello]"
+    assert "rolled_back: restoring 2 causal writes" in capfd.readouterr().err
+
+
+def test_indeterminate_purchase_is_applied_once(lossy_cluster):
+    with start_game_server(lossy_cluster) as server:
+        server.require_ok("ada login")
+        lossy_cluster.signal_nodes(signal.SIGSTOP)
+        server.send_line("ada buy sword")
+        time.sleep(2.5)  # Beyond the client's default timeout.
+        lossy_cluster.signal_nodes(signal.SIGCONT)
+        assert server.read_reply() == "ok"
+        assert server.run_line("ada show") == "ok coins=70 item:sword=1"

@@ -1,0 +1,2 @@
+tandemkv_add_test(gateway DEPENDS tandemkv_gateway)
+tandemkv_add_python_tests(gateway)

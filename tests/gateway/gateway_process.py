@@ -1,0 +1,30 @@
+import contextlib
+import dataclasses
+import re
+import subprocess
+
+from cluster_fixtures import BIN_DIRECTORY
+
+
+@dataclasses.dataclass
+class Gateway:
+    process: subprocess.Popen
+    port: int
+
+
+@contextlib.contextmanager
+def start_gateway(cluster, *options):
+    """Runs a gateway on a free port, and checks that it survives and then stops cleanly."""
+    timeout_options = [] if "--timeout-ms" in options else ["--timeout-ms", "20000"]
+    with subprocess.Popen([BIN_DIRECTORY / "tandemkv", "gateway", "--config", cluster.config_path,
+                           "--port", "0", *timeout_options, *options],
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+        try:
+            line = process.stdout.readline()
+            match = re.search(r"listens on 127.0.0.1:(\d+)", line)
+            assert match, line
+            yield Gateway(process, int(match[1]))
+        finally:
+            process.terminate()
+            print(process.stdout.read())
+    assert process.returncode == 0

@@ -1,0 +1,184 @@
+"""The behavior that has no counterpart in Redis, and the limits."""
+
+import threading
+import time
+
+import pytest
+
+from gateway_process import start_gateway
+from resp_connection import RespConnection, encode_command
+
+
+def test_prefix_and_default_select_the_consistency(connection):
+    # Only a causal write is refused for a strong-only field.
+    assert connection.run_command("HSET level:1 coins 5") == 1
+    assert "strong-only" in connection.run_command("causal HSET level:1 coins 6")
+    assert connection.run_command("CAUSAL HSET level:1 position 3,4") == 1
+    assert connection.run_pipeline("CONSISTENCY", "CONSISTENCY causal", "CONSISTENCY") == [
+        b"strong", "OK", b"causal"]
+    assert "strong-only" in connection.run_command("HINCRBY level:1 coins 1")
+    assert connection.run_command("STRONG HINCRBY level:1 coins 1") == 6
+    assert "strong-only" in connection.run_pipeline("MULTI", "HDEL level:1 coins", "EXEC")[-1]
+    assert connection.run_pipeline("STRONG MULTI", "HDEL level:1 coins", "EXEC")[-1] == [1]
+
+
+def test_causal_command_keeps_no_stale_deadline_under_strong_only_fields(connection):
+    assert connection.run_pipeline("CAUSAL SET text:1 a", "CAUSAL GET text:1") == ["OK", b"a"]
+    connection.run_pipeline("EXPIRE text:1 100", "HSET hash:1 a 1 b 2", "EXPIRE hash:1 100")
+    assert "STRONG prefix" in connection.run_command("CAUSAL SET text:1 b")
+    assert connection.run_command("CAUSAL SET text:1 b KEEPTTL") == "OK"
+    assert connection.run_command("CAUSAL SET hash:1 b").startswith("WRONGTYPE")
+    assert connection.run_command("CAUSAL HDEL hash:1 a") == 1
+    assert "STRONG prefix" in connection.run_command("CAUSAL HDEL hash:1 b")
+
+
+def test_relative_deadline_expires_the_key(connection):
+    replies = connection.run_pipeline(
+        "SETEX ttl:1 1000 a", "TTL ttl:1", "PSETEX ttl:2 1000000 a", "PTTL ttl:2", "SET ttl:3 a",
+        "TTL ttl:3", "PEXPIRE ttl:3 50")
+    assert 970 <= replies[1] <= 1000 and 970_000 <= replies[3] <= 1_000_000
+    assert replies[5:] == [-1, 1]
+    time.sleep(0.1)
+    assert connection.run_pipeline("GET ttl:3", "TTL ttl:3") == [None, -2]
+
+
+def test_native_and_redis_clients_share_fields(cluster, connection):
+    cluster.run_client_command("set", "shared:1", "name", "ada")
+    cluster.run_client_command("append", "shared:1", "log", "joined", "10")
+    assert connection.run_command("HGETALL shared:1") == [b"log", [b"joined"], b"name", b"ada"]
+    connection.run_command("HINCRBY shared:1 coins 7")
+    assert cluster.run_client_command("get", "shared:1", "coins") == "7\n"
+
+
+def test_apply_runs_every_operation(connection):
+    assert connection.run_command(
+        "APPLY IFNORECORD apply:1 SET apply:1 a x SET apply:1 b y IFRECORD apply:1 DELETE apply:1 b"
+        " IFEXISTS apply:1 a IFABSENT apply:1 b IFEQUAL apply:1 a x PEXPIRE apply:1 100000"
+    ) == ["OK"] * 9
+    assert connection.run_command(
+        "APPLY INCREMENT apply:1 n 4 APPEND apply:1 log 2 p APPEND apply:1 log 2 q"
+        " APPEND apply:1 log 2 r GET apply:1 a GETTAIL apply:1 log 5 GETPREFIX apply:1 n"
+    ) == [4, 1, 2, 2, b"x", [b"q", b"r"], [b"n", b"4"]]
+    assert connection.run_command(
+        "APPLY DELETERECORD apply:2 IFATLEAST apply:1 n 4 IFATMOST apply:1 n 3"
+    ) == "CONDITIONFAILED operation 3"
+    assert connection.run_command("TTL apply:1") > 0
+
+
+@pytest.mark.parametrize("seller", [f"seller:{index}" for index in range(6)])
+def test_idempotency_key_applies_a_trade_once(connection, seller):
+    buyer = f"buyer:{seller}"
+    trade = (f"APPLY ID order:1 INCREMENT {buyer} coins -5 IFEXISTS {seller} item:1"
+             f" DELETE {seller} item:1 SET {buyer} item:1 sword")
+    assert connection.run_command(trade) == "CONDITIONFAILED operation 2"
+    connection.run_command(f"HSET {seller} item:1 sword")
+    assert connection.run_command(trade) == [-5, "OK", "OK", "OK"]
+    assert connection.run_command(trade).startswith("DUPLICATE")
+    assert "DUPLICATE" in connection.run_pipeline("MULTI", "INCR unused", trade, "EXEC")[-1]
+    assert connection.run_command(f"HGET {buyer} coins") == b"-5"
+
+
+def test_transactions_across_shards_are_atomic(gateway, connection):
+    accounts = [f"account:{index}" for index in range(8)]
+    outcomes = []
+
+    def transfer_coins(offset):
+        with RespConnection(gateway.port) as writer:
+            for index in range(40):
+                outcomes.append(writer.run_pipeline(
+                    "MULTI", f"DECR {accounts[index % 8]}",
+                    f"INCR {accounts[(index * 3 + offset) % 8]}", "EXEC")[-1])
+
+    threads = [threading.Thread(target=transfer_coins, args=[offset]) for offset in (1, 2, 3)]
+    for thread in threads:
+        thread.start()
+    is_running = True
+    while is_running:
+        is_running = any(thread.is_alive() for thread in threads)
+        balances = connection.run_command(["MGET", *accounts])
+        if isinstance(balances, list) or not is_running:
+            assert sum(int(balance or 0) for balance in balances) == 0
+    assert len(outcomes) == 120 and any(isinstance(outcome, list) for outcome in outcomes)
+
+
+@pytest.mark.parametrize("command, expected_text", [
+    ("SADD a b", 'unknown command "SADD"'),
+    ("WATCH a", "use APPLY"),
+    (["x\r\n+OK"], r'"x\r\n+OK"'),
+    ("CAUSAL", "wrong number of arguments"),
+    ("CAUSAL STRONG GET a", "only one"),
+    ("CAUSAL MSET a 1 b 1 c 1 d 1 e 1", "shard"),
+    ("CAUSAL APPLY ID 1 SET a b c", "requires strong"),
+    ("APPLY SET a b", "takes 3 arguments"),
+    ("APPLY FLY a", "unknown APPLY operation"),
+    ("LTRIM a 1 2", "newest N elements"),
+    (["HSET", "a", "", "b"], "reserved"),
+    (["GET", ""], "key has 0 bytes"),
+    (["GET", "k" * 1025], "key has 1025 bytes"),
+    (["SET", "a", b"v" * (2**23 + 1)], "value has 8388609 bytes"),
+    (["MGET", *range(3000)], "the limit is 4096"),
+    ("SESSION IMPORT x", "not a session token"),
+    ("SELECT 1", "out of range"),
+    ("HELLO 4", "NOPROTO"),
+    ("AUTH secret", "no passwords"),
+    ("EXEC", "without MULTI"),
+], ids=lambda value: str(value)[:30])
+def test_refused_command_keeps_the_connection(connection, command, expected_text):
+    error, pong = connection.run_pipeline(command, "PING")
+    assert expected_text in error
+    assert pong == "PONG"
+
+
+def test_list_refuses_to_drop_elements(connection):
+    replies = connection.run_pipeline(*[["RPUSH", "full:1", *range(2048)]] * 32)
+    assert replies[-1] == 65536
+    assert "exceed 65536" in connection.run_command("RPUSH full:1 x")
+    assert "cannot be mixed" in connection.run_command("LPUSH full:1 x")
+    assert connection.run_pipeline("LTRIM full:1 -2 -1", "LRANGE full:1 0 -1") == [
+        "OK", [b"2046", b"2047"]]
+
+
+def test_oversized_transaction_applies_nothing(connection):
+    replies = connection.run_pipeline("MULTI", *["SET oversized:1 a"] * 2100, "EXEC")
+    assert "exceeds 4096 operations" in replies[-2]
+    assert replies[-1].startswith("EXECABORT")
+    assert connection.run_command("EXISTS oversized:1") == 0
+
+
+def test_long_pipeline_of_large_values_is_answered_in_order(connection):
+    value = bytes(range(256)) * 16384
+    assert connection.run_command(["SET", "large:1", value]) == "OK"
+    commands = ["GET large:1"] * 20 + ["PING", "INCR large:counter"] * 1000 + ["QUIT"]
+    replies = connection.run_pipeline(*commands)
+    assert all(reply == value for reply in replies[:20])
+    assert replies[21::2] == list(range(1, 1001))
+    assert connection.reader.read() == b""
+
+
+def test_protocol_error_follows_earlier_replies_and_closes(connection):
+    connection.socket.sendall(b'set inline:1 "a b"\r\n\r\nGET inline:1\n*1\r\n?\r\n'
+                              + encode_command("DEL", "inline:1"))
+    assert [connection.read_reply() for _ in range(2)] == ["OK", b"a b"]
+    assert connection.read_reply().startswith("ERR Protocol error")
+    assert connection.reader.read() == b""
+
+
+def test_session_token_continues_on_another_gateway(cluster, connection):
+    written, token = connection.run_pipeline("CAUSAL HSET token:1 position 9", "SESSION EXPORT")
+    assert written == 1
+    with start_gateway(cluster) as other, RespConnection(other.port) as successor:
+        assert successor.run_pipeline(
+            ["SESSION", "IMPORT", token], "CAUSAL HGET token:1 position", "WAIT 1 0"
+        ) == ["OK", b"9", 1]
+
+
+def test_options_limit_connections_and_unsafe_writes(cluster):
+    with (start_gateway(cluster, "--max-connections", "1", "--require-idempotency-key") as strict,
+          RespConnection(strict.port) as first):
+        assert "requires an idempotency key" in first.run_command("INCR strict:1")
+        assert "requires an idempotency key" in first.run_pipeline(
+            "MULTI", "INCR strict:1", "EXEC")[-1]
+        assert first.run_pipeline(
+            "MULTI", "APPLY ID 1 IFNORECORD strict:1", "INCR strict:1", "EXEC")[-1] == [["OK"], 1]
+        with RespConnection(strict.port) as second:
+            assert second.read_reply() == "ERR max number of clients reached"
