@@ -108,7 +108,7 @@ Status RequestPlanner::split_operations(RequestPlan& plan) {
 void merge_part_result(const CallResult& result, std::span<const std::uint32_t> operation_indexes,
                        Reply& reply) {
   Status earlier_status = std::exchange(reply.status, result.status);
-  const std::size_t earlier_index = std::exchange(reply.failed_operation_index, 0);
+  const std::size_t earlier_index = reply.failed_operation_index;
   if (result.status.is_ok() &&
       !decode_result(result.reply.outcome, result.reply.result, operation_indexes, reply)) {
     reply.status = make_error(ErrorCode::Indeterminate, "shard {} sent a malformed result",

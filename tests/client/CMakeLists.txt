@@ -1,1 +1,3 @@
 add_subdirectory(core)
+add_subdirectory(runtime)
+add_subdirectory(bindings)

@@ -1,0 +1,2 @@
+add_executable(time_native EXCLUDE_FROM_ALL time_native.cc)
+target_link_libraries(time_native PRIVATE tandemkv_client_runtime tandemkv_c)

@@ -1,0 +1,37 @@
+import os
+import pathlib
+import re
+import subprocess
+
+import tandemkv
+from tandemkv.errors import ERROR_CLASSES
+
+INCLUDE_DIRECTORY = pathlib.Path(__file__).parents[3] / "include" / "tandemkv"
+
+
+def read_enumeration(header, name):
+    """Returns the values by name, in lower case and without underscores or the C prefix."""
+    body = re.search(rf"enum (?:class )?{name}\b.*?}};", (INCLUDE_DIRECTORY / header).read_text(),
+                     re.DOTALL).group()
+    return {normalize_name(name): int(value)
+            for name, value in re.findall(r"^  (?:TANDEMKV_)?(\w+) = (\d+)", body, re.MULTILINE)}
+
+
+def normalize_name(name):
+    return name.replace("_", "").lower()
+
+
+def test_constants_agree_in_all_languages():
+    kinds = read_enumeration("request.h", "OperationKind")
+    assert read_enumeration("tandemkv.h", "TandemkvOperationKind") == kinds
+    assert {normalize_name(kind.name): kind for kind in tandemkv.OperationKind} == kinds
+    codes = read_enumeration("status.h", "ErrorCode")
+    assert read_enumeration("tandemkv.h", "TandemkvErrorCode") == codes
+    for name, code in codes.items():
+        assert code == 0 or name in normalize_name(ERROR_CLASSES[code].__name__)
+
+
+def test_c_program_makes_a_trade(config_path):
+    program = pathlib.Path(os.environ["TANDEMKV_BIN_DIRECTORY"]).parent / "test_bin" / "c_trade"
+    assert subprocess.check_output([program, config_path], text=True).splitlines() == [
+        "request 0: code 0", "request 1: code 0", "request 2: code 1", "coins=50", "item:7=axe"]

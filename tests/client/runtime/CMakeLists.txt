@@ -1,0 +1,1 @@
+tandemkv_add_test(client_runtime DEPENDS tandemkv_client_runtime tandemkv_test_support)

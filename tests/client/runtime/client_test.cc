@@ -1,0 +1,200 @@
+#include "tandemkv/client.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "common/config_file.h"
+#include "tests/support/test_cluster.h"
+
+namespace tandemkv {
+namespace {
+
+using namespace std::chrono_literals;
+using enum Consistency;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+MATCHER_P(HasCode, code, "") {
+  *result_listener << get_error_name(arg.status.code) << ": " << arg.status.message;
+  return arg.status.code == code;
+}
+
+std::string find_key(const Client& client, std::uint32_t shard) {
+  for (int number = 0;; ++number) {
+    if (std::string key = "player:" + std::to_string(number); client.get_shard(key) == shard) {
+      return key;
+    }
+  }
+}
+
+std::int64_t read_integer(Session& session, std::string_view key, std::string_view field) {
+  const Reply reply = session.execute_request(Request(Strong).get_field(key, field));
+  EXPECT_THAT(reply, HasCode(ErrorCode::Ok));
+  return reply.results.at(0).get_integer().value_or(0);
+}
+
+// The parameter is use_io_thread.
+class ClientTest : public testing::TestWithParam<bool> {
+ protected:
+  TestCluster cluster;
+  Client client = cluster.open_client({.use_io_thread = GetParam()});
+  Session session = client.open_session();
+  const std::string buyer = find_key(client, 0);
+  const std::string seller = find_key(client, 1);
+};
+
+INSTANTIATE_TEST_SUITE_P(ThreadingModes, ClientTest, testing::Bool());
+
+TEST_P(ClientTest, TradeIsAppliedOnceAndVisibleToCausalRead) {
+  ASSERT_TRUE(session.execute_request(Request(Causal).set_integer(buyer, "coins", 250)).is_ok());
+  ASSERT_TRUE(session.execute_request(Request(Causal).set_field(seller, "item:7", "axe")).is_ok());
+  const Request trade = Request()
+                            .require_at_least(buyer, "coins", 100)
+                            .require_exists(seller, "item:7")
+                            .increment_field(buyer, "coins", -100)
+                            .increment_field(seller, "coins", 100)
+                            .delete_field(seller, "item:7")
+                            .set_field(buyer, "item:7", "axe");
+  const Reply first = session.execute_request(trade);
+  ASSERT_THAT(first, HasCode(ErrorCode::Ok));
+  EXPECT_EQ(first.results[2].get_integer(), 150);
+  EXPECT_EQ(first.results[3].get_integer(), 100);
+  const Reply second = session.execute_request(trade);
+  ASSERT_THAT(second, HasCode(ErrorCode::ConditionFailed));
+  EXPECT_EQ(second.failed_operation_index, 1);
+
+  for (const Consistency consistency : {Causal, Strong}) {
+    const Reply records =
+        session.execute_request(Request(consistency).get_record(seller).get_record(buyer));
+    ASSERT_THAT(records, HasCode(ErrorCode::Ok));
+    EXPECT_THAT(records.results[0].fields, ElementsAre(Field{.name = "coins", .value = "100"}));
+    EXPECT_EQ(records.results[1].fields.size(), 2);
+  }
+}
+
+TEST_P(ClientTest, ImportedSessionSeesCausalWriteOfLargestValue) {
+  const std::string value(max_value_bytes, 'x');
+  EXPECT_THAT(session.execute_request(Request(Causal).set_field(buyer, "save", value + 'x')),
+              HasCode(ErrorCode::InvalidArgument));
+  ASSERT_THAT(session.execute_request(Request(Causal).set_field(buyer, "save", value)),
+              HasCode(ErrorCode::Ok));
+  Client other_client = cluster.open_client();
+  Result<Session> imported = other_client.import_session(*session.export_token());
+  const Reply reply = imported->execute_request(Request(Causal).get_field(buyer, "save"));
+  EXPECT_TRUE(reply.results.at(0).value == value);
+  EXPECT_EQ(other_client.import_session("text").get_status().code, ErrorCode::InvalidArgument);
+}
+
+TEST_P(ClientTest, BlockingCallInCallbackFails) {
+  Reply nested_reply;
+  session.submit_flush([&](const Reply& /*reply*/) { nested_reply = session.flush_writes(); });
+  ASSERT_TRUE(session.flush_writes().is_ok());
+  EXPECT_THAT(nested_reply, HasCode(ErrorCode::InvalidArgument));
+}
+
+TEST_P(ClientTest, DestructionAnswersRequestsAndEndsResubmission) {
+  cluster.kill_all_nodes();
+  std::vector<ErrorCode> codes;
+  ReplyCallback resubmit = [&](const Reply& reply) {
+    codes.push_back(reply.status.code);
+    session.submit_request(Request().delete_record(buyer), resubmit);
+  };
+  session.submit_request(Request().delete_record(buyer), resubmit);
+  { const Client destroyed_client = std::move(client); }
+  EXPECT_THAT(codes, ElementsAre(ErrorCode::Unavailable));
+  EXPECT_THAT(session.flush_writes(), HasCode(ErrorCode::Unavailable));
+}
+
+TEST(ClientOpenTest, ReportsWrongClusterNameBeforeTimeout) {
+  const TestCluster cluster;
+  ClusterConfig config = cluster.get_config();
+  config.name = "another";
+  const std::filesystem::path path = cluster.get_directory() / "another.toml";
+  EXPECT_THAT(Client::open_cluster(path).get_status().message, HasSubstr("another.toml"));
+  ASSERT_TRUE(write_config(path, config).is_ok());
+  Result<Client> client = Client::open_cluster(path, {.default_timeout = 1h});
+  const Reply reply = client->open_session().execute_request(Request().get_record("key"));
+  EXPECT_THAT(reply, HasCode(ErrorCode::InvalidArgument));
+  EXPECT_THAT(reply.status.message, HasSubstr("another"));
+}
+
+TEST(ClientOpenTest, OnePollDrivesAllSiblings) {
+  const TestCluster cluster;
+  Client client = cluster.open_client({.use_io_thread = false});
+  EXPECT_FALSE(client.open_sibling({}).is_ok());
+  std::vector<Client> siblings;
+  int reply_count = 0;
+  for (int index = 0; index < 20; ++index) {
+    Client& sibling = siblings.emplace_back(
+        std::move(*client.open_sibling({.use_io_thread = false, .default_timeout = 20s})));
+    sibling.open_session().submit_request(Request().increment_field("key", "count", 1),
+                                          [&](const Reply& /*reply*/) { ++reply_count; });
+  }
+  while (reply_count < 20) {
+    client.poll_events(1s);
+  }
+  siblings.clear();
+  Session session = client.open_session();
+  EXPECT_EQ(read_integer(session, "key", "count"), 20);
+}
+
+// Each thread moves a coin between two shards, then counts the transfer with a strong write.
+TEST(ClientFailoverTest, RequestsTakeEffectOnceWhileEveryNodeIsKilledInTurn) {
+  TestCluster cluster({.node_count = 5});
+  Client client = cluster.open_client();
+  const std::string source = find_key(client, 0);
+  const std::string target = find_key(client, 1);
+  const std::string counter = find_key(client, 2);
+  std::atomic<std::int64_t> transfer_count = 0;
+  std::vector<std::jthread> threads;
+  threads.reserve(4);
+  for (int index = 0; index < 4; ++index) {
+    threads.emplace_back([&](const std::stop_token& stop) {
+      for (Session session = client.open_session(); !stop.stop_requested(); ++transfer_count) {
+        ASSERT_THAT(
+            session.execute_request(
+                Request().increment_field(source, "coins", -1).increment_field(target, "coins", 1)),
+            HasCode(ErrorCode::Ok));
+        ASSERT_THAT(session.execute_request(Request().increment_field(counter, "count", 1)),
+                    HasCode(ErrorCode::Ok));
+      }
+    });
+  }
+  for (const NodeConfig& node : cluster.get_config().nodes) {
+    cluster.kill_node(node.id);
+    ASSERT_TRUE(
+        wait_until([&, start = transfer_count.load()] { return transfer_count > start + 40; }));
+    cluster.start_all_nodes();
+  }
+  threads.clear();
+  Session session = client.open_session();
+  EXPECT_EQ(read_integer(session, source, "coins"), -transfer_count);
+  EXPECT_EQ(read_integer(session, target, "coins"), transfer_count);
+  EXPECT_EQ(read_integer(session, counter, "count"), transfer_count);
+}
+
+TEST(ClientFailoverTest, ResolutionOfIndeterminateWriteMatchesStoredValue) {
+  TestCluster cluster({.node_count = 1, .shard_count = 1});
+  std::promise<Reply> resolution;
+  Client client = cluster.open_client(
+      {.on_resolved = [&](SessionId /*id*/, const Reply& reply) { resolution.set_value(reply); }});
+  Session session = client.open_session();
+  ASSERT_EQ(read_integer(session, "key", "count"), 0);
+  cluster.signal_node(NodeId{1}, SIGSTOP);
+  std::this_thread::sleep_for(100ms);  // Delivery of the signal is asynchronous.
+  EXPECT_THAT(
+      session.execute_request(Request().increment_field("key", "count", 1).set_timeout(300ms)),
+      HasCode(ErrorCode::Indeterminate));
+  cluster.signal_node(NodeId{1}, SIGCONT);
+  const std::int64_t count = read_integer(session, "key", "count");
+  EXPECT_THAT(resolution.get_future().get(),
+              HasCode(count == 1 ? ErrorCode::Ok : ErrorCode::Unavailable));
+}
+
+}  // namespace
+}  // namespace tandemkv
