@@ -1,4 +1,4 @@
 tandemkv_add_library(bench_cluster DEPENDS
   tandemkv_bench tandemkv_client_runtime tandemkv_cluster_admin)
 add_executable(tandemkv-bench main.cc)
-target_link_libraries(tandemkv-bench PRIVATE tandemkv_bench_cluster mimalloc)
+target_link_libraries(tandemkv-bench PRIVATE tandemkv_bench_cluster tandemkv_allocator)

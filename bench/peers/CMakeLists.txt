@@ -1,0 +1,5 @@
+pkg_check_modules(hiredis REQUIRED IMPORTED_TARGET hiredis)
+pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
+tandemkv_add_library(bench_peers DEPENDS tandemkv_bench PkgConfig::hiredis PkgConfig::nghttp2)
+add_executable(tandemkv-peer-bench main.cc)
+target_link_libraries(tandemkv-peer-bench PRIVATE tandemkv_bench_peers tandemkv_allocator)

@@ -1,0 +1,109 @@
+"""Starts five replicas of Valkey or etcd on loopback.
+
+Each start function returns the arguments with which tandemkv-peer-bench drives those servers.
+"""
+
+import contextlib
+import http.client
+import json
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import harness
+
+REPLICA_COUNT = 5
+START_TIMEOUT_SECONDS = 60
+
+
+@dataclass
+class ServerGroup:
+    """Processes that are killed when stack closes."""
+
+    stack: contextlib.ExitStack
+    directory: Path
+    program_directory: Path | None
+    base_port: int
+    processes: list[subprocess.Popen[bytes]] = field(default_factory=list)
+
+    def find_program(self, name: str) -> str:
+        path = shutil.which(name, path=self.program_directory)
+        if path is None:
+            raise RuntimeError(f"{name} is not in {self.program_directory or 'PATH'};"
+                               " docs/benchmark.md shows how to install it")
+        return path
+
+    def start_server(self, name: str, arguments: Sequence[object], **environment: str) -> None:
+        directory = self.directory / str(len(self.processes))
+        directory.mkdir(parents=True)
+        with (directory / "log").open("w") as log:
+            process = self.stack.enter_context(subprocess.Popen(
+                [self.find_program(name), *map(str, arguments)], cwd=directory, stdout=log,
+                stderr=log, env=os.environ | environment))
+        self.stack.callback(process.kill)
+        self.processes.append(process)
+
+    def wait_for_port(self, find_serving_port: Callable[[], int | None]) -> list[object]:
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            time.sleep(0.5)
+            for index, process in enumerate(self.processes):
+                if process.poll() is not None:
+                    log = (self.directory / str(index) / "log").read_text()
+                    raise RuntimeError(f"a peer exited with status {process.returncode}:\n{log}")
+            with contextlib.suppress(OSError):
+                if port := find_serving_port():
+                    return ["--address", f"127.0.0.1:{port}",
+                            *(f"--server-pid={process.pid}" for process in self.processes)]
+        raise RuntimeError(f"{self.directory.name} did not serve within {START_TIMEOUT_SECONDS} s")
+
+
+def start_valkey(group: ServerGroup, is_durable: bool) -> list[object]:
+    # No snapshot or log rewrite runs, and no I/O thread polls, so requests get all the CPU time.
+    settings = [
+        "--bind", "127.0.0.1", "--save", "", "--appendonly", "yes" if is_durable else "no",
+        "--appendfsync", "always", "--auto-aof-rewrite-percentage", 0, "--io-threads", 1,
+        "--latency-tracking", "no", "--repl-diskless-sync-delay", 0, "--tcp-backlog", 4096,
+        "--client-output-buffer-limit", "replica 0 0 0"]
+    for index in range(REPLICA_COUNT):
+        primary = ["--replicaof", "127.0.0.1", group.base_port] if index > 0 else []
+        group.start_server("valkey-server", ["--port", group.base_port + index, *settings, *primary])
+
+    def find_primary() -> int | None:
+        information = harness.run_command(
+            [group.find_program("valkey-cli"), "-p", group.base_port, "INFO", "replication"], (0, 1))
+        return group.base_port if information.count("state=online") == REPLICA_COUNT - 1 else None
+
+    return ["--system", "valkey", "--durable-replicas", REPLICA_COUNT // 2 if is_durable else 0,
+            *group.wait_for_port(find_primary)]
+
+
+def start_etcd(group: ServerGroup) -> list[object]:
+    client_ports = range(group.base_port, group.base_port + REPLICA_COUNT)
+    peer_urls = {port: f"http://127.0.0.1:{port + REPLICA_COUNT}" for port in client_ports}
+    for port, peer_url in peer_urls.items():
+        client_url = f"http://127.0.0.1:{port}"
+        group.start_server(
+            "etcd",
+            ["--name", port, "--listen-client-urls", client_url, "--advertise-client-urls", client_url,
+             "--listen-peer-urls", peer_url, "--initial-advertise-peer-urls", peer_url,
+             "--initial-cluster", ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+             "--quota-backend-bytes", 8 << 30, "--snapshot-count", 1_000_000,
+             "--logger", "zap", "--log-level", "error"],
+            # Fewer threads and collections cost less CPU time per operation.
+            GOGC="400", GOMAXPROCS="2")
+
+    def find_leader() -> int | None:
+        for port in client_ports:
+            with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, 2)) as connection:
+                connection.request("POST", "/v3/maintenance/status", "{}")
+                status = json.load(connection.getresponse())
+            if "leader" in status and status["leader"] == status["header"]["member_id"]:
+                return port
+        return None
+
+    return ["--system", "etcd", *group.wait_for_port(find_leader)]
