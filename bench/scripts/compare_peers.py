@@ -37,19 +37,22 @@ class Contender:
     reports: list[harness.Report] = field(default_factory=list)
 
     def run_at_rate(self, rate: int, duration_seconds: float) -> harness.Report:
-        report = harness.run_benchmark([*self.command, "--rate", rate, "--duration", duration_seconds])
+        report = harness.run_benchmark(
+            [*self.command, "--rate", rate, "--duration", duration_seconds])
         print(f"{self.system_name:15}{self.shape_name:12}{harness.format_summary(report)}",
               file=sys.stderr)
         return report
 
 
-def start_system(name: str, options: argparse.Namespace, stack: contextlib.ExitStack) -> list[object]:
+def start_system(name: str, options: argparse.Namespace,
+                 stack: contextlib.ExitStack) -> list[object]:
     """Returns the command that drives the system."""
     if name == "tandemkv":
         return stack.enter_context(harness.start_cluster(options)).get_benchmark_command()
     directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.temporary_directory))
     base_port = options.base_port + options.nodes + 10 * list(START_RATES).index(name)
-    group = peer_servers.ServerGroup(stack, Path(directory) / name, options.peer_directory, base_port)
+    group = peer_servers.ServerGroup(
+        stack, Path(directory) / name, options.peer_directory, base_port)
     arguments = (peer_servers.start_etcd(group) if name == "etcd"
                  else peer_servers.start_valkey(group, is_durable=name == "valkey-durable"))
     return [options.bin_directory / "tandemkv-peer-bench", *arguments]
@@ -64,7 +67,8 @@ def search_best_rate(contender: Contender, options: argparse.Namespace) -> None:
             return False
         report = contender.run_at_rate(rate, options.search_seconds)
         contender.search_reports.append(report)
-        if (report["completed_ops_per_second"] >= MIN_COMPLETED_SHARE * report["offered_ops_per_second"]
+        min_completed_rate = MIN_COMPLETED_SHARE * report["offered_ops_per_second"]
+        if (report["completed_ops_per_second"] >= min_completed_rate
                 and report["failed_operation_count"] == 0
                 and report["causal_p50_us"] <= 1000 * options.max_p50_ms):
             efficiencies[rate] = report["ops_per_server_core_second"]
@@ -95,8 +99,10 @@ def print_table(contenders: list[Contender]) -> None:
             return f"{statistics.median(report[member] for report in reports):,.0f}"
 
         print("", contender.shape_name, contender.system_name,
-              "; ".join(f"{report['ops_per_server_core_second']:,.0f}" for report in contender.reports),
-              format_median("ops_per_server_core_second"), format_median("completed_ops_per_second"),
+              "; ".join(f"{report['ops_per_server_core_second']:,.0f}"
+                        for report in contender.reports),
+              format_median("ops_per_server_core_second"),
+              format_median("completed_ops_per_second"),
               f"{format_median('causal_p50_us')} / {format_median('causal_p99_us')}",
               f"{format_median('strong_p50_us')} / {format_median('strong_p99_us')}",
               sum(report["failed_operation_count"] for report in contender.reports), "", sep=" | ")
@@ -128,7 +134,8 @@ def main() -> int:
             search_best_rate(contender, options)
         for _ in range(options.repeats):
             for contender in contenders:
-                contender.reports.append(contender.run_at_rate(contender.best_rate, options.seconds))
+                contender.reports.append(
+                    contender.run_at_rate(contender.best_rate, options.seconds))
     print_table(contenders)
     if options.output:
         options.output.write_text(json.dumps([vars(item) for item in contenders], default=str))

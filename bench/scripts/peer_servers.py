@@ -71,11 +71,13 @@ def start_valkey(group: ServerGroup, is_durable: bool) -> list[object]:
         "--client-output-buffer-limit", "replica 0 0 0"]
     for index in range(REPLICA_COUNT):
         primary = ["--replicaof", "127.0.0.1", group.base_port] if index > 0 else []
-        group.start_server("valkey-server", ["--port", group.base_port + index, *settings, *primary])
+        group.start_server(
+            "valkey-server", ["--port", group.base_port + index, *settings, *primary])
 
     def find_primary() -> int | None:
         information = harness.run_command(
-            [group.find_program("valkey-cli"), "-p", group.base_port, "INFO", "replication"], (0, 1))
+            [group.find_program("valkey-cli"), "-p", group.base_port, "INFO", "replication"],
+            accepted_statuses=(0, 1))
         return group.base_port if information.count("state=online") == REPLICA_COUNT - 1 else None
 
     return ["--system", "valkey", "--durable-replicas", REPLICA_COUNT // 2 if is_durable else 0,
@@ -89,7 +91,8 @@ def start_etcd(group: ServerGroup) -> list[object]:
         client_url = f"http://127.0.0.1:{port}"
         group.start_server(
             "etcd",
-            ["--name", port, "--listen-client-urls", client_url, "--advertise-client-urls", client_url,
+            ["--name", port, "--listen-client-urls", client_url,
+             "--advertise-client-urls", client_url,
              "--listen-peer-urls", peer_url, "--initial-advertise-peer-urls", peer_url,
              "--initial-cluster", ",".join(f"{name}={url}" for name, url in peer_urls.items()),
              "--quota-backend-bytes", 8 << 30, "--snapshot-count", 1_000_000,

@@ -57,7 +57,7 @@ def plot_timeline(figure: Figure, report: harness.Report) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("input_path", type=Path)
-    parser.add_argument("output_path", type=Path, help="the suffix selects the format, such as .svg")
+    parser.add_argument("output_path", type=Path, help="such as plot.svg or plot.png")
     options = parser.parse_args()
     document = json.loads(options.input_path.read_text())
     figure = Figure(figsize=(9, 6.5), layout="constrained")
