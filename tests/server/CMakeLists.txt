@@ -1,0 +1,1 @@
+tandemkv_add_test(server DEPENDS tandemkv_test_support)
