@@ -34,6 +34,8 @@ foreach(directory
   endif()
 endforeach()
 
+include(cmake/packaging.cmake)
+
 # Everything but the tests.
 add_custom_target(programs)
 tandemkv_depend_on_programs(programs ${PROJECT_SOURCE_DIR})

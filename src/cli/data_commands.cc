@@ -159,10 +159,6 @@ Status run_operations(const DataArguments& arguments) {
   }
   Session session = client->open_session();
   const Reply reply = session.execute_request(request);
-  if (reply.status.code == ErrorCode::ConditionFailed) {
-    return make_error(reply.status.code, "the condition of operation {} is false",
-                      reply.failed_operation_index + 1);
-  }
   if (!reply.is_ok()) {
     return reply.status;
   }

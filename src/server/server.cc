@@ -63,7 +63,6 @@ std::uint64_t draw_random_seed() {
 
 // Returns when a planned stop is complete or has timed out, or at a second signal.
 void serve_until_signal(EventLoop& loop, const SignalWatcher& signals, Node& node) {
-  loop.add_work_hook([&node] { return node.run_pending_work(); });
   while (signals.get_signal_count() == 0) {
     loop.run_iteration();
   }
@@ -115,6 +114,10 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
                       {loop, transport, *storage->wal, *storage->store, draw_random_seed()});
   if (!node.is_ok()) {
     return node.get_status();
+  }
+  loop.add_work_hook([&node] { return (*node)->run_pending_work(); });
+  while (!(*node)->is_ready()) {
+    loop.run_iteration();
   }
   if (const auto port = transport.start_listening(address, **node); !port.is_ok()) {
     return port.get_status();

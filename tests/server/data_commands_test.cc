@@ -70,7 +70,7 @@ TEST_F(DataCommandsTest, ExecutesAConditionalTransferAtomically) {
       "execute", "increment", "seller", "coins", "10", "require-at-least", "buyer", "coins",
       "10",      "increment", "buyer",  "coins", "-10"};
   EXPECT_EQ(get_output(transfer), "10\n5\n");
-  EXPECT_THAT(get_error(transfer), HasSubstr("condition_failed: the condition of operation 2"));
+  EXPECT_THAT(get_error(transfer), HasSubstr("condition_failed: operation 1:"));
   EXPECT_EQ(get_output({"get", "seller", "coins"}), "10\n");
 }
 
