@@ -101,7 +101,7 @@ class AccessExtractor {
     using enum OperationKind;
     return kind != RequirePrefix && kind != RequireNoPrefix && kind != DeleteRecord &&
            kind != ExpireAt && kind != ExpireAfter && kind != GetPrefix && kind != CountPrefix &&
-           kind != GetExpiry;
+           kind != GetExpiry && kind != RequireExpiryAtLeast && kind != RequireExpiryAtMost;
   }
 
   void run_request() {
@@ -171,7 +171,7 @@ class AccessExtractor {
       observe_cell(cell, {.kind = range, .is_negated = is_false, .minimum = operation.integer});
     } else if (operation.kind == RequireAtMost) {
       observe_cell(cell, {.kind = range, .is_negated = is_false, .maximum = operation.integer});
-    } else if ((operation.kind == RequirePrefix) == is_false) {
+    } else if (operation.kind == (is_false ? RequirePrefix : RequireNoPrefix)) {
       observe_prefix(record, operation.field, {});
     } else {
       ++model_.report.coverage.unchecked_observation_count;
@@ -263,6 +263,8 @@ class AccessExtractor {
       run_increment(cell, operation.integer, result);
     } else if (operation.kind == Append) {
       run_append(cell, operation, result);
+    } else if (operation.kind == TrimList) {
+      write_cell(cell, {Kind::Unknown});
     } else if (operation.kind == ExpireAfter || operation.integer != 0) {
       record.expiry_times.push_back(model_.requests[request_].interval.earliest);
     }
@@ -277,7 +279,7 @@ class AccessExtractor {
       observe_cell(
           cell, {.kind = Predicate::Kind::IntegerRange, .minimum = previous, .maximum = previous});
     } else if (own_version != nullptr) {
-      sum = {.kind = own_version->value.is_known() ? Kind::Integer : Kind::UnknownInteger,
+      sum = {.kind = own_version->value.is_known() ? Kind::Integer : own_version->value.kind,
              .number = add_integers(own_version->value.number, amount)};
     }
     write_cell(cell, sum, amount > 0 && (own_version == nullptr || own_version->is_increasing));

@@ -14,7 +14,7 @@ namespace tandemkv::checker {
 template <typename Enumeration, std::size_t size>
 using NameTable = std::array<std::pair<Enumeration, std::string_view>, size>;
 
-inline constexpr NameTable<OperationKind, 20> operation_names{{
+inline constexpr NameTable<OperationKind, 24> operation_names{{
     {OperationKind::Set, "set"},
     {OperationKind::Get, "get"},
     {OperationKind::Increment, "increment"},
@@ -26,6 +26,10 @@ inline constexpr NameTable<OperationKind, 20> operation_names{{
     {OperationKind::RequireAtMost, "require_at_most"},
     {OperationKind::RequirePrefix, "require_prefix"},
     {OperationKind::RequireNoPrefix, "require_no_prefix"},
+    {OperationKind::RequireExpiryAtLeast, "require_expiry_at_least"},
+    {OperationKind::RequireExpiryAtMost, "require_expiry_at_most"},
+    {OperationKind::RequireSizeAtMost, "require_size_at_most"},
+    {OperationKind::TrimList, "trim_list"},
     {OperationKind::DeleteField, "delete_field"},
     {OperationKind::DeleteRecord, "delete_record"},
     {OperationKind::ExpireAt, "expire_at"},

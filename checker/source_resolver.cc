@@ -108,7 +108,7 @@ SourceResolver::Candidates SourceResolver::find_candidates(const Observation& ob
             model_.get_writer(index).fate == Fate::Lost || !may_satisfy(index, predicate)) {
           return true;
         }
-        // An Unknown version of a request may have been skipped, so it proves no order.
+        // An Unknown version of a request may have changed nothing, so it proves no order.
         return std::exchange(candidates.version, index) == no_index &&
                (version.value.kind != Kind::Unknown || version.writer == initial_request);
       });

@@ -159,6 +159,14 @@ TEST_F(LinearizabilityTest, RejectsListThatLacksOlderElement) {
   expect_violation_from(WrongResult, 2, make_strong().get_list_tail("k", "l", 5), make_list({"b"}));
 }
 
+TEST_F(LinearizabilityTest, AcceptsListThatIsShorterAfterTrim) {
+  add_request(1, make_strong().append_element("k", "l", "a", 9), make_value("1"));
+  add_request(1, make_strong().append_element("k", "l", "b", 9), make_value("2"));
+  add_request(1, make_strong().add_operation({OperationKind::TrimList, "k", "l", "", 1}));
+  add_request(2, make_strong().get_list_tail("k", "l", 5), make_list({"b"}));
+  expect_no_violation();
+}
+
 TEST_F(LinearizabilityTest, RejectsPrefixReadThatOmitsField) {
   add_request(1, make_strong().set_field("k", "item:1", "a").set_field("k", "item:2", "b"));
   expect_violation_from(NotLinearizable, 2, make_strong().get_prefix("k", "item:"),
