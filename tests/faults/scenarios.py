@@ -1,0 +1,359 @@
+"""The scenarios of the fault suite. docs/guarantees.md relates them to the promises."""
+
+import contextlib
+import itertools
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from cluster import NODE_IDS, Json, require_condition, wait_until
+from network import CLIENTS
+from run import Run
+
+REQUEST_TIMEOUT_SECONDS = 2  # The default of a workload.
+LEADER_CRASH_WORKLOAD = Path(__file__).parents[2] / "bench/workloads/leader_crash.toml"
+QUICK_LEADER_RETURN = {"leader_return_delay": "500ms"}
+# Checkpoints, WAL truncation, snapshots and cold reads then occur within seconds.
+SMALL_CAPACITIES = QUICK_LEADER_RETURN | {
+    "wal_segment_bytes": "1MiB", "checkpoint_wal_bytes": "4MiB", "retained_log_bytes": "1MiB",
+    "cache_bytes": "16MiB"}
+
+
+def repeat_faults(run: Run, faults: list[Callable[[Run], None]]) -> None:
+    """Runs faults in turn for as long as the load lasts. Each undoes itself."""
+    load = run.start_load()
+    run.figures["fault_count"] = 0
+    for inject_fault in itertools.cycle(faults):
+        time.sleep(run.random.uniform(0.1, 1))
+        if load.get_remaining_seconds() < 0:
+            break
+        run.cluster.log_event(inject_fault.__name__)
+        inject_fault(run)
+        run.figures["fault_count"] += 1
+    run.finish_load()
+
+
+def split_nodes(run: Run) -> tuple[list[int], list[int]]:
+    """Returns a random minority and the other nodes."""
+    minority = run.random.sample(NODE_IDS, run.random.randint(1, 2))
+    return minority, [node_id for node_id in NODE_IDS if node_id not in minority]
+
+
+def hold_fault(run: Run) -> None:
+    """Some faults end before the failure timeout, and some outlast a request's timeout."""
+    time.sleep(run.random.choice([0.05, 0.4, 0.7, 1.2, 2.5]))
+
+
+@contextlib.contextmanager
+def crash_minority(run: Run) -> Iterator[list[int]]:
+    minority, _ = split_nodes(run)
+    run.cluster.stop_nodes(minority)
+    yield minority
+    hold_fault(run)
+    run.cluster.start_nodes(minority)
+
+
+def kill_minority(run: Run) -> None:
+    with crash_minority(run):
+        pass
+
+
+def reboot_minority(run: Run) -> None:
+    run.cluster.wait_until_healthy()
+    with crash_minority(run) as minority:
+        run.cluster.delete_files(minority, "runtime")
+
+
+def wipe_minority(run: Run) -> None:
+    run.cluster.wait_until_healthy()
+    with crash_minority(run) as minority:
+        run.cluster.delete_files(minority, "data")
+        if run.random.random() < 0.5:
+            run.cluster.delete_files(minority, "runtime")
+    run.cluster.wait_until_healthy()
+
+
+def restore_old_disk(run: Run) -> None:
+    cluster = run.cluster
+    cluster.wait_until_healthy()
+    node_id = run.random.choice(NODE_IDS)
+    cluster.pause_nodes([node_id])
+    shutil.copytree(cluster.get_path(node_id, "data"), cluster.get_path(node_id, "copy"))
+    cluster.send_signal([node_id], signal.SIGCONT)
+    time.sleep(1.5)
+    cluster.stop_nodes([node_id])
+    cluster.delete_files([node_id], "data")
+    cluster.get_path(node_id, "copy").rename(cluster.get_path(node_id, "data"))
+    if run.random.random() < 0.5:
+        cluster.delete_files([node_id], "runtime")
+    cluster.start_nodes([node_id])
+    cluster.wait_until_healthy()
+
+
+def pause_minority(run: Run) -> None:
+    minority, _ = split_nodes(run)
+    run.cluster.pause_nodes(minority)
+    hold_fault(run)
+    run.cluster.send_signal(minority, signal.SIGCONT)
+
+
+def kill_all_nodes(run: Run) -> None:
+    run.cluster.stop_nodes(NODE_IDS)
+    run.cluster.start_nodes(NODE_IDS)
+    run.cluster.wait_until_healthy()
+
+
+def reboot_all_nodes(run: Run) -> None:
+    run.cluster.wait_until_healthy()
+    run.cluster.stop_nodes(NODE_IDS)
+    run.cluster.delete_files(NODE_IDS, "runtime")
+    run.cluster.start_nodes(NODE_IDS)
+    run.cluster.wait_until_healthy()
+
+
+def heal_later(run: Run, description: str) -> None:
+    run.cluster.log_event(description)
+    hold_fault(run)
+    run.get_routed_network().heal_links()
+    run.cluster.log_event("heal")
+
+
+def partition_minority(run: Run) -> None:
+    """Clients still reach the deposed leaders."""
+    minority, majority = split_nodes(run)
+    run.get_routed_network().partition_nodes(minority, majority)
+    heal_later(run, f"nodes {minority}")
+
+
+def isolate_minority(run: Run) -> None:
+    minority, majority = split_nodes(run)
+    run.get_routed_network().partition_nodes(minority, [CLIENTS, *majority])
+    heal_later(run, f"nodes {minority}")
+
+
+def partition_one_way(run: Run) -> None:
+    sources, destinations = run.random.sample(split_nodes(run), 2)
+    run.get_routed_network().drop_packets(sources, destinations)
+    heal_later(run, f"from {sources} to {destinations}")
+
+
+def partition_around_one_node(run: Run) -> None:
+    node_ids = run.random.sample(NODE_IDS, 4)
+    run.get_routed_network().partition_nodes(node_ids[:2], node_ids[2:])
+    heal_later(run, f"between {node_ids[:2]} and {node_ids[2:]}")
+
+
+def drop_replies(run: Run) -> None:
+    minority, _ = split_nodes(run)
+    run.get_routed_network().drop_packets(minority, [CLIENTS])
+    heal_later(run, f"nodes {minority}")
+
+
+def slow_links(run: Run) -> None:
+    minority, majority = split_nodes(run)
+    for node_id in minority:
+        run.get_routed_network().limit_bandwidth(node_id, 2000)
+    run.get_routed_network().drop_packets(majority[:1], [CLIENTS, *NODE_IDS], loss_percent=10)
+    heal_later(run, f"slow to {minority}, lossy from {majority[0]}")
+
+
+PROCESS_FAULTS = [kill_minority, pause_minority, reboot_minority]
+DISK_FAULTS = [wipe_minority, restore_old_disk]
+TOTAL_FAULTS = [kill_all_nodes, reboot_all_nodes]
+NETWORK_FAULTS = [partition_minority, isolate_minority, partition_one_way,
+                  partition_around_one_node, drop_replies, slow_links]
+
+
+def make_fault_loop(faults: list[Callable[[Run], None]]) -> Callable[[Run], None]:
+    def run_fault_loop(run: Run) -> None:
+        run.start_cluster()
+        repeat_faults(run, run.random.sample(faults, len(faults)))
+    return run_fault_loop
+
+
+def require_no_miss(report: Json) -> None:
+    require_condition(report["failed_operation_count"] == report["lost_causal_write_count"] == 0,
+                      f"failed_operation_count={report['failed_operation_count']} "
+                      f"lost_causal_write_count={report['lost_causal_write_count']} "
+                      f"errors={report['errors']}")
+
+
+def run_steady(run: Run) -> None:
+    def sum_terms() -> int:
+        return sum(shard["term"] for shard in run.cluster.get_shards())
+
+    run.start_cluster()
+    run.start_load()
+    first_term_sum = sum_terms()
+    require_no_miss(run.finish_load())
+    run.figures["election_count"] = sum_terms() - first_term_sum
+
+
+def run_planned_restart(run: Run) -> None:
+    run.start_cluster()
+    load = run.start_load()
+    for node_id in NODE_IDS:
+        require_condition(load.get_remaining_seconds() > 0,
+                          f"the load ended before the restart of node {node_id}; raise --duration")
+        run.cluster.stop_nodes([node_id], signal.SIGTERM)
+        run.cluster.start_nodes([node_id])
+        run.cluster.wait_until_healthy()
+        time.sleep(max(0, load.get_remaining_seconds() / 10))
+    require_no_miss(run.finish_load())
+
+
+def run_three_of_five(run: Run) -> None:
+    run.start_cluster()
+    run.cluster.stop_nodes(run.random.sample(NODE_IDS, 2))
+    run.start_load()
+    require_no_miss(run.finish_load())
+
+
+def run_two_of_five(run: Run) -> None:
+    outage_seconds = REQUEST_TIMEOUT_SECONDS + 1
+    run.start_cluster()
+    load = run.start_load(2 * outage_seconds + run.options.duration_seconds)
+    for is_paused in (False, True):
+        time.sleep(0.5)
+        majority = run.random.sample(NODE_IDS, 3)
+        (run.cluster.pause_nodes if is_paused else run.cluster.stop_nodes)(majority)
+        start_time = time.monotonic_ns()
+        time.sleep(outage_seconds)
+        load.majority_losses.append((start_time, time.monotonic_ns()))
+        if is_paused:
+            run.cluster.send_signal(majority, signal.SIGCONT)
+        else:
+            run.cluster.start_nodes(majority)
+        run.cluster.wait_until_healthy()
+    run.finish_load()
+    # The check of the history has shown that none of these succeeded before the majority returned.
+    latencies = [latency for start_time, end_time in load.majority_losses for latency in
+                 load.get_strong_latencies(start_time, end_time - REQUEST_TIMEOUT_SECONDS * 10**9)]
+    require_condition(latencies, "no strong request was sent while the majority was down")
+    run.figures |= {"refused_request_count": len(latencies),
+                    "max_refusal_ms": round(max(latencies) * 1000)}
+
+
+def run_full_disk(run: Run) -> None:
+    cluster = run.cluster
+    node_id = run.random.choice(NODE_IDS)
+    data_directory = cluster.get_path(node_id, "data")
+    data_directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", data_directory], check=True)
+    try:
+        run.start_cluster()
+        run.start_load()
+        process = cluster.processes.pop(node_id)  # It is expected to exit.
+
+        def fill_disk() -> bool:
+            # The node frees space when it truncates its WAL, so this repeats.
+            with contextlib.suppress(OSError), (data_directory / "filler").open("ab") as filler:
+                while True:
+                    filler.write(bytes(1 << 20))
+            return "No space left" in cluster.get_path(node_id, "log").read_text()
+
+        try:
+            wait_until(fill_disk, f"node {node_id} reported the full disk")
+            wait_until(lambda: all(shard["is_available"] and shard["leader"] != node_id
+                                   for shard in cluster.get_shards()),
+                       f"every shard served without node {node_id}")
+        finally:
+            process.kill()
+            process.wait()
+        (data_directory / "filler").unlink()
+        cluster.start_nodes([node_id])
+        run.finish_load()
+    finally:
+        subprocess.run(["umount", "--lazy", data_directory], check=True)
+
+
+def find_key_on_first_shard(run: Run) -> str:
+    """Observes which shard commits a write. The cluster must be idle."""
+    def is_on_first_shard(key: str) -> bool:
+        def get_last_index() -> int:
+            shard = run.cluster.get_shards()[0]
+            return int(shard["commit_index"] + shard["pending_entry_count"])
+
+        previous_index = get_last_index()
+        run.cluster.get_output("set", key, "field", "before")
+        return get_last_index() > previous_index
+
+    keys = (f"probe:{number}" for number in itertools.count())
+    # An election also appends an entry, so one observation is not enough.
+    return next(key for key in keys if all(is_on_first_shard(key) for _ in range(3)))
+
+
+def run_leader_crash(run: Run) -> None:
+    min_lost_count = 5000
+    cluster = run.cluster
+    run.start_cluster()
+    probe_key = find_key_on_first_shard(run)
+    load = run.start_load(20, LEADER_CRASH_WORKLOAD)
+    load.wait_for_phase("stalled")
+    wait_until(lambda: cluster.get_shards()[0]["pending_entry_count"] > min_lost_count * 1.3,
+               "the backlog was reached")
+    before = cluster.get_shards()[0]
+    cluster.get_output("set", probe_key, "field", "acknowledged")
+    after = cluster.get_shards()[0]
+    cluster.stop_nodes([after["leader"]])
+    require_condition(after["commit_index"] == before["commit_index"] and
+                      after["term"] == before["term"],
+                      f"the probe write may have been committed: before={before} after={after}")
+    report = run.finish_load()
+    require_condition(cluster.get_output("get", probe_key, "field") == "acknowledged",
+                      "the acknowledged probe write was not recovered from the witnesses")
+    require_condition(report["lost_causal_write_count"] >= min_lost_count,
+                      f"lost_causal_write_count={report['lost_causal_write_count']} is too low")
+    run.figures["pending_entry_count"] = after["pending_entry_count"]
+
+
+def make_failover_trials(is_silent: bool) -> Callable[[Run], None]:
+    """max_unavailable_ms of the run is the failover time in the worst trial."""
+    def run_failover_trials(run: Run) -> None:
+        cluster = run.cluster
+        run.start_cluster()
+        load = run.start_load(3 * run.options.trial_count)
+        run.figures["trial_count"] = 0
+        while run.figures["trial_count"] < run.options.trial_count and \
+                load.get_remaining_seconds() > 1:
+            leaders = [cluster.get_shards()[run.figures["trial_count"] % 5]["leader"]]
+            (cluster.pause_nodes if is_silent else cluster.stop_nodes)(leaders)
+            time.sleep(1)
+            if is_silent:
+                cluster.stop_nodes(leaders)
+            cluster.start_nodes(leaders)
+            cluster.wait_until_healthy()
+            time.sleep(1)
+            run.figures["trial_count"] += 1
+        run.finish_load()
+    return run_failover_trials
+
+
+@dataclass
+class Scenario:
+    run_scenario: Callable[[Run], None]
+    settings: Json = field(default_factory=dict)
+    needs_namespaces: bool = False
+
+
+SCENARIOS = {
+    "steady": Scenario(run_steady),
+    "process_faults": Scenario(make_fault_loop(PROCESS_FAULTS), SMALL_CAPACITIES),
+    "disk_faults": Scenario(make_fault_loop(DISK_FAULTS), SMALL_CAPACITIES),
+    "total_crash": Scenario(make_fault_loop(TOTAL_FAULTS), SMALL_CAPACITIES),
+    "network_faults": Scenario(make_fault_loop(NETWORK_FAULTS), SMALL_CAPACITIES, True),
+    "mixed_faults": Scenario(
+        make_fault_loop(PROCESS_FAULTS + DISK_FAULTS + TOTAL_FAULTS + NETWORK_FAULTS),
+        SMALL_CAPACITIES, True),
+    "full_disk": Scenario(run_full_disk, SMALL_CAPACITIES, True),
+    "planned_restart": Scenario(run_planned_restart, QUICK_LEADER_RETURN),
+    "three_of_five": Scenario(run_three_of_five),
+    "two_of_five": Scenario(run_two_of_five),
+    "leader_crash": Scenario(run_leader_crash),
+    "crash_failover": Scenario(make_failover_trials(is_silent=False), QUICK_LEADER_RETURN),
+    "silent_failover": Scenario(make_failover_trials(is_silent=True), QUICK_LEADER_RETURN),
+}
