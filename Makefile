@@ -5,7 +5,7 @@ JOBS ?= $(shell scripts/get-job-count)
 # Many tests run several node processes, so each gets two cores.
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 
-.PHONY: programs test demo package clean configure
+.PHONY: programs test faults demo package clean configure
 .NOTPARALLEL:
 
 programs: configure
@@ -15,6 +15,10 @@ test: configure
 	scripts/install-packages test
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --timeout 600 --output-on-failure
+
+faults: programs
+	scripts/install-packages test
+	python3 -B tests/faults --bin-directory $(BUILD_DIRECTORY)/bin
 
 demo: programs
 	python3 bench/scripts/demo.py --bin-directory $(BUILD_DIRECTORY)/bin
