@@ -1,7 +1,6 @@
 #include "storage/posix/rocksdb_store.h"
 
 #include <rocksdb/db.h>
-#include <rocksdb/experimental.h>
 #include <rocksdb/snapshot.h>
 #include <rocksdb/sst_file_writer.h>
 
@@ -140,6 +139,7 @@ class RocksdbStore final : public RecordStore {
     return result;
   }
 
+  // The next full compaction reclaims the space.
   void delete_ranges(const std::vector<KeyRange>& ranges) {
     if (ranges.empty()) {
       return;
@@ -151,11 +151,6 @@ class RocksdbStore final : public RecordStore {
           handle_.DeleteRange(options, handle_.DefaultColumnFamily(), range.begin, range.end));
     }
     check_status(handle_.Flush({}));
-    for (const KeyRange& range : ranges) {  // Nothing else would reclaim the space.
-      const rocksdb::Slice begin(range.begin);
-      const rocksdb::Slice end(range.end);
-      check_status(rocksdb::experimental::SuggestCompactRange(&handle_, &begin, &end));
-    }
   }
 
   // Writes one table file and adds it to the database, which bypasses the memtable.

@@ -1,0 +1,153 @@
+#include "storage/posix/posix_wal.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <atomic>
+#include <thread>
+
+#include "net/event_loop.h"
+#include "tests/storage/exit_support.h"
+#include "tests/storage/storage_support.h"
+#include "tests/support/temporary_directory.h"
+
+namespace tandemkv {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class PosixWalTest : public testing::Test {
+ protected:
+  PosixWalTest() {
+    EXPECT_EQ(restart_process().condition, WalCondition::Empty);
+    cursor_ = wal_->start_checkpoint();
+    commit_payload("first");
+  }
+
+  RecoveredWal restart_process() {
+    wal_.reset();
+    wal_ = std::move(*open_posix_wal(options_, loop_));
+    return recover_payloads(*wal_, cursor_, BootId{++boot_count_});
+  }
+
+  void commit_payload(std::string_view payload) {
+    append_payload(*wal_, payload);
+    wal_->start_write();
+    while (wal_->is_writing()) {
+      loop_.run_iteration();
+    }
+  }
+
+  const TemporaryDirectory directory_;
+  const PosixWalOptions options_ = {directory_.get_path() / "data" / "wal",
+                                    directory_.get_path() / "marker", 4 * mebibyte};
+  EventLoop loop_;
+  std::unique_ptr<Wal> wal_;
+  std::string cursor_;
+  std::uint64_t boot_count_ = 0;
+};
+
+TEST_F(PosixWalTest, MarkerDecidesWhetherBootIdIsKept) {
+  RecoveredWal recovered = restart_process();
+  EXPECT_EQ(recovered.condition, WalCondition::Current);
+  EXPECT_EQ(recovered.boot_id, BootId{1});
+  remove(options_.marker_file);
+  recovered = restart_process();
+  EXPECT_EQ(recovered.condition, WalCondition::Unknown);
+  EXPECT_EQ(recovered.boot_id, BootId{3});
+  EXPECT_THAT(recovered.payloads, ElementsAre("first"));
+}
+
+TEST_F(PosixWalTest, RestoredCopyIsDamagedAndWipedDirectoryIsEmpty) {
+  const fs::path backup = directory_.get_path() / "backup";
+  wal_.reset();
+  copy(options_.directory, backup);
+  restart_process();
+  commit_payload("second");
+  wal_.reset();
+  remove_all(options_.directory);
+  rename(backup, options_.directory);
+  EXPECT_EQ(restart_process().condition, WalCondition::Damaged);
+
+  wal_.reset();
+  remove_all(options_.directory);
+  cursor_.clear();
+  EXPECT_EQ(restart_process().condition, WalCondition::Empty);
+}
+
+TEST_F(PosixWalTest, RecoversLargeBatchFromRecycledSegments) {
+  std::mt19937_64 random(1);
+  std::string payload;
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    cursor_ = wal_->start_checkpoint();
+    payload = make_random_bytes(random, 10 * mebibyte);
+    commit_payload(payload);
+    wal_->release_segments(cursor_);
+  }
+  const RecoveredWal recovered = restart_process();
+  EXPECT_EQ(recovered.condition, WalCondition::Current);
+  EXPECT_TRUE(recovered.payloads == std::vector{payload});
+}
+
+TEST_F(PosixWalTest, KeepsAcknowledgedBatchesAfterSigkill) {
+  void* const shared_memory = mmap(nullptr, sizeof(std::atomic<std::size_t>),
+                                   PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(shared_memory, MAP_FAILED);
+  auto& acknowledged_count = *new (shared_memory) std::atomic<std::size_t>(1);
+  const auto make_payload = [](std::size_t index) {
+    return std::string(index * 7919 % 50000, static_cast<char>(index));
+  };
+  for (int trial = 0; trial < 10; ++trial) {
+    wal_.reset();
+    const std::size_t target_count = acknowledged_count + 10;
+    const pid_t child = fork();
+    ASSERT_GE(child, 0);
+    if (child == 0) {
+      for (std::size_t count = restart_process().payloads.size();;) {
+        commit_payload(make_payload(count));
+        acknowledged_count = ++count;
+      }
+    }
+    while (acknowledged_count < target_count) {
+      ASSERT_EQ(waitpid(child, nullptr, WNOHANG), 0);
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    kill(child, SIGKILL);
+    waitpid(child, nullptr, 0);
+
+    const RecoveredWal recovered = restart_process();
+    ASSERT_EQ(recovered.condition, WalCondition::Current);
+    ASSERT_GE(recovered.payloads.size(), acknowledged_count);
+    for (std::size_t index = 1; index < recovered.payloads.size(); ++index) {
+      ASSERT_TRUE(recovered.payloads[index] == make_payload(index)) << "index=" << index;
+    }
+  }
+  munmap(shared_memory, sizeof acknowledged_count);
+}
+
+TEST_F(PosixWalTest, FullDiskStopsProcess) {
+  wal_.reset();
+  EXPECT_EXIT(
+      {
+        log_to_standard_error();
+        restart_process();
+        limit_file_size(mebibyte);
+        commit_payload(std::string(8 * mebibyte, 'x'));
+      },
+      testing::ExitedWithCode(1), "cannot allocate .*segment.tmp: File too large");
+  const RecoveredWal recovered = restart_process();
+  EXPECT_EQ(recovered.condition, WalCondition::Current);
+  EXPECT_THAT(recovered.payloads, ElementsAre("first"));
+}
+
+TEST_F(PosixWalTest, RefusesDirectoryInUse) {
+  EXPECT_THAT(open_posix_wal(options_, loop_).get_status().message,
+              HasSubstr("in use by another process"));
+}
+
+}  // namespace
+}  // namespace tandemkv

@@ -1,0 +1,172 @@
+// The contract of RecordStore, checked on RocksDB and on the simulated store.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "storage/store_keys.h"
+#include "tests/storage/store_support.h"
+
+namespace tandemkv {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using Model = std::map<std::string, std::string>;
+
+class SimulatedStoreDriver : public StoreDriver {
+ public:
+  void reopen_store() override {
+    storage_.lose_power();
+    store = storage_.open_store();
+  }
+
+ private:
+  void run_events() override { tasks_.run_next_task(); }
+
+  TaskQueue tasks_;
+  SimulatedStorage storage_{{.schedule = tasks_.get_schedule_function()}};
+};
+
+Pairs get_model_range(const Model& model, const KeyRange& range) {
+  return {model.lower_bound(range.begin), model.lower_bound(range.end)};
+}
+
+// Short strings over few characters collide, and are prefixes of each other.
+std::string make_random_name(std::mt19937_64& random, std::size_t max_size) {
+  constexpr std::string_view alphabet("\0\1\xFF", 3);
+  std::string name(random() % (max_size + 1), '\0');
+  for (char& character : name) {
+    character = alphabet[random() % alphabet.size()];
+  }
+  return name;
+}
+
+std::string make_random_prefix(std::mt19937_64& random) {
+  return make_record_prefix(make_random_name(random, 3), static_cast<ShardId>(random() % 3));
+}
+
+template <typename Driver>
+class RecordStoreTest : public testing::Test {
+ protected:
+  RecordStoreTest() { driver.reopen_store(); }
+
+  Driver driver;
+};
+
+using Drivers = testing::Types<SimulatedStoreDriver, RocksdbStoreDriver>;
+TYPED_TEST_SUITE(RecordStoreTest, Drivers);
+
+TYPED_TEST(RecordStoreTest, MatchesReferenceModelAcrossRestarts) {
+  auto& driver = this->driver;
+  std::mt19937_64 random(1);
+  Model model;
+  for (int step = 0; step < 150; ++step) {
+    SCOPED_TRACE("step=" + std::to_string(step));
+    std::vector<KeyRange> deleted_ranges;
+    if (random() % 12 == 0) {
+      const KeyRange range = get_prefix_range(
+          random() % 2 == 0 ? make_random_prefix(random)
+                            : get_generation_prefix(static_cast<ShardId>(random() % 3), 1));
+      model.erase(model.lower_bound(range.begin), model.lower_bound(range.end));
+      deleted_ranges.push_back(range);
+    }
+    Pairs pairs(random() % 200);
+    for (auto& [key, value] : pairs) {
+      key = random() % 20 == 0 ? get_shard_metadata_key(static_cast<ShardId>(random() % 3))
+                               : make_random_prefix(random) + make_random_name(random, 4);
+      value = make_random_bytes(random, random() % 4 * 20);
+      model[key] = value;
+      if (value.empty()) {
+        model.erase(key);
+      }
+    }
+    driver.write_pairs(pairs, deleted_ranges);
+    if (random() % 30 == 0) {
+      driver.reopen_store();
+    }
+
+    for (int load = 0; load < 10; ++load) {
+      const std::string prefix = make_random_prefix(random);
+      ASSERT_EQ(driver.load_pairs(prefix), get_model_range(model, get_prefix_range(prefix)));
+    }
+    for (const auto& [key, value] : pairs) {
+      ASSERT_EQ(driver.store->read_value(key),
+                model.contains(key) ? std::optional(model[key]) : std::nullopt);
+    }
+    ASSERT_EQ(driver.scan_pairs(get_all_keys(), 2000 + random() % 20000),
+              Pairs(model.begin(), model.end()));
+  }
+  EXPECT_FALSE(driver.store->has_lost_contents());
+}
+
+TYPED_TEST(RecordStoreTest, SnapshotLiesBetweenEarlierAndLaterBatches) {
+  auto& driver = this->driver;
+  std::vector<std::string> events;
+  std::shared_ptr<const StoreSnapshot> snapshot;
+  driver.store->write_batch(make_batch({{"a", "1"}, {"b", "1"}}),
+                            [&] { events.emplace_back("earlier"); });
+  driver.store->open_snapshot([&](auto opened_snapshot) {
+    snapshot = std::move(opened_snapshot);
+    events.emplace_back("snapshot");
+  });
+  driver.store->write_batch(make_batch({{"a", "2"}, {"c", "2"}}, {{"b", "c"}}),
+                            [&] { events.emplace_back("later"); });
+  EXPECT_THAT(events, IsEmpty());
+  driver.wait_until([&] { return events.size() == 3; });
+
+  EXPECT_THAT(events, ElementsAre("earlier", "snapshot", "later"));
+  EXPECT_THAT(driver.scan_pairs(get_all_keys(), 1, snapshot),
+              ElementsAre(Pair("a", "1"), Pair("b", "1")));
+  EXPECT_THAT(driver.scan_pairs(get_all_keys(), 1), ElementsAre(Pair("a", "2"), Pair("c", "2")));
+}
+
+TYPED_TEST(RecordStoreTest, ScanStopsAtByteLimit) {
+  auto& driver = this->driver;
+  driver.write_pairs({{"a", "1"}, {"b", "2"}, {"c", "3"}});
+  const ScanResult result = driver.scan_once({"a", "c"}, 0, nullptr);
+  EXPECT_THAT(decode_pairs(result), ElementsAre(Pair("a", "1")));
+  EXPECT_EQ(result.next_key, "b");
+  EXPECT_EQ(driver.scan_once({"b", "c"}, 0, nullptr).next_key, "");
+}
+
+TYPED_TEST(RecordStoreTest, StoresLargeValue) {
+  auto& driver = this->driver;
+  std::mt19937_64 random(2);
+  const std::string prefix = make_record_prefix("save");
+  const Pairs pairs = {{prefix + "data", make_random_bytes(random, 8 * mebibyte)}};
+  driver.write_pairs(pairs);
+  driver.reopen_store();
+  EXPECT_TRUE(driver.load_pairs(prefix) == pairs);
+}
+
+TYPED_TEST(RecordStoreTest, CompletesEveryConcurrentLoad) {
+  auto& driver = this->driver;
+  Pairs pairs;
+  for (int index = 0; index < 5000; ++index) {
+    pairs.emplace_back(make_record_prefix(std::to_string(index)), std::to_string(index));
+  }
+  driver.write_pairs(pairs);
+  std::size_t completed_count = 0;
+  for (const auto& pair : pairs) {
+    driver.store->load_record(pair.first, [&](const ScanResult& result) {
+      EXPECT_THAT(decode_pairs(result), ElementsAre(pair));
+      ++completed_count;
+    });
+  }
+  driver.wait_until([&] { return completed_count == pairs.size(); });
+}
+
+TYPED_TEST(RecordStoreTest, ClosedStoreRunsNoCallbackAndKeepsPrefixOfBatches) {
+  auto& driver = this->driver;
+  for (const char* key : {"1", "2", "3"}) {
+    driver.store->write_batch(make_batch({{key, "x"}, {"count", key}}), [] { ADD_FAILURE(); });
+    driver.store->load_record(make_record_prefix(key), [](const auto&) { ADD_FAILURE(); });
+  }
+  driver.reopen_store();
+  const int count = std::stoi(driver.store->read_value("count").value_or("0"));
+  EXPECT_EQ(driver.scan_pairs({"1", "4"}, 1).size(), count);
+}
+
+}  // namespace
+}  // namespace tandemkv

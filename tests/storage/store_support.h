@@ -1,0 +1,128 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "net/event_loop.h"
+#include "storage/posix/rocksdb_store.h"
+#include "storage/store_keys.h"
+#include "tests/storage/storage_support.h"
+#include "tests/support/temporary_directory.h"
+
+namespace tandemkv {
+
+using Pairs = std::vector<std::pair<std::string, std::string>>;
+
+inline KeyRange get_all_keys() { return {"", "\xFF\xFF\xFF"}; }
+
+inline std::string make_record_prefix(std::string_view key, ShardId shard = {}) {
+  std::string prefix;
+  append_record_prefix(prefix, get_generation_prefix(shard, 1), key);
+  return prefix;
+}
+
+inline StoreBatch make_batch(const Pairs& pairs, std::vector<KeyRange> deleted_ranges = {}) {
+  StoreBatch batch = {std::move(deleted_ranges)};
+  for (const auto& [key, value] : pairs) {
+    encode_fields(batch.pairs, StorePair{key, value});
+  }
+  return batch;
+}
+
+inline Pairs decode_pairs(const ScanResult& result) {
+  Pairs pairs;
+  for (Decoder decoder(result.pairs.get_view()); !decoder.is_at_end();) {
+    auto& [key, value] = pairs.emplace_back();
+    decoder(key, value);
+  }
+  return pairs;
+}
+
+// Blocking calls on a RecordStore.
+class StoreDriver {
+ public:
+  virtual ~StoreDriver() = default;
+  virtual void reopen_store() = 0;
+
+  void wait_until(const std::function<bool()>& is_done) {
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
+    while (!is_done()) {
+      if (std::chrono::steady_clock::now() > deadline) {
+        throw std::runtime_error("a store callback did not run within a minute");
+      }
+      run_events();
+    }
+  }
+
+  void write_pairs(const Pairs& pairs, std::vector<KeyRange> deleted_ranges = {}) {
+    bool is_durable = false;
+    store->write_batch(make_batch(pairs, std::move(deleted_ranges)), [&] { is_durable = true; });
+    wait_until([&] { return is_durable; });
+  }
+
+  Pairs load_pairs(const std::string& prefix) {
+    std::optional<ScanResult> result;
+    store->load_record(prefix, [&](ScanResult loaded) { result = std::move(loaded); });
+    wait_until([&] { return result.has_value(); });
+    return decode_pairs(*result);
+  }
+
+  ScanResult scan_once(const KeyRange& range, std::size_t max_bytes,
+                       const std::shared_ptr<const StoreSnapshot>& snapshot) {
+    std::optional<ScanResult> result;
+    store->scan_range(range, max_bytes, snapshot,
+                      [&](ScanResult scanned) { result = std::move(scanned); });
+    wait_until([&] { return result.has_value(); });
+    return std::move(*result);
+  }
+
+  Pairs scan_pairs(KeyRange range, std::size_t max_bytes,
+                   const std::shared_ptr<const StoreSnapshot>& snapshot = nullptr) {
+    Pairs pairs;
+    do {
+      const ScanResult result = scan_once(range, max_bytes, snapshot);
+      const Pairs chunk = decode_pairs(result);
+      pairs.insert(pairs.end(), chunk.begin(), chunk.end());
+      range.begin = result.next_key;
+    } while (!range.begin.empty());
+    return pairs;
+  }
+
+  std::unique_ptr<RecordStore> store;
+
+ private:
+  virtual void run_events() = 0;
+};
+
+class RocksdbStoreDriver : public StoreDriver {
+ public:
+  ~RocksdbStoreDriver() override { store.reset(); }
+
+  Result<std::unique_ptr<RecordStore>> open_store() { return open_rocksdb_store(options, loop_); }
+
+  void reopen_store() override {
+    store.reset();
+    auto result = open_store();
+    if (!result.is_ok()) {
+      throw std::runtime_error(result.get_status().message);
+    }
+    store = std::move(*result);
+  }
+
+  const TemporaryDirectory directory;
+  RocksdbStoreOptions options = {directory.get_path() / "store", true};
+
+ private:
+  void run_events() override { loop_.run_iteration(std::chrono::milliseconds(100)); }
+
+  EventLoop loop_;
+};
+
+}  // namespace tandemkv
