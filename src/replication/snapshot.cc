@@ -106,6 +106,11 @@ LogIndex SnapshotSender::get_delivered_index() const {
 
 bool SnapshotSender::run_timers() {
   const Duration silence = host_.get_time() - send_time_;
+  if (is_refused_ ||
+      (!metadata_.empty() && replica_.state.log.get_base_index() > snapshot_index_)) {
+    COVER_BRANCH("snapshot_abandoned");
+    return false;
+  }
   if (get_delivered_index() != 0) {
     // The receiver answers no Append until it has installed the snapshot.
     return silence < host_.get_shard_timeout();
@@ -114,9 +119,7 @@ bool SnapshotSender::run_timers() {
     send_chunk();
   }
   send_next_chunk();
-  const bool is_log_retained =
-      metadata_.empty() || replica_.state.log.get_base_index() <= snapshot_index_;
-  return !is_refused_ && is_log_retained;
+  return true;
 }
 
 SnapshotReceiver::SnapshotReceiver(ReplicaHost& host, Replica& replica, NodeId sender,
