@@ -182,8 +182,15 @@ void Election::handle_pre_vote(NodeId sender, const VoteRequest& request, bool i
     ++attempt_count_;
     postpone_campaign();
   }
-  host_.send_to_peer(sender, VoteReply{request.shard, request.term, true, true,
-                                       host_.get_peer(sender).boot_id, state.get_trust()});
+  const VoteReply reply{request.shard,    request.term, true, true, host_.get_peer(sender).boot_id,
+                        state.get_trust()};
+  // V3. Once any replica is in term 1, no other can be created. So that term may begin only when a
+  // majority has persisted its creation.
+  if (replica_.get_term() == Term::None) {
+    host_.send_after_sync(sender, reply);
+  } else {
+    host_.send_to_peer(sender, reply);
+  }
 }
 
 void Election::handle_reply(NodeId sender, const VoteReply& reply) {
