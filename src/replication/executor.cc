@@ -1,5 +1,6 @@
 #include "replication/executor.h"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -138,17 +139,27 @@ void Executor::execute_decision(const TransactionId& transaction, bool is_commit
   }
 }
 
-bool Executor::is_overdue(const Record& record, ReadPoint point) const {
+std::optional<std::int64_t> Executor::get_deadline(const Record& record, ReadPoint point) const {
   const Cell* cell = record.find_cell(deadline_cell_name);
-  if (cell == nullptr) {
+  return cell == nullptr ? std::nullopt : parse_deadline(versions_.read_cell(*cell, point));
+}
+
+bool Executor::is_overdue(const Record& record, ReadPoint point) const {
+  const std::optional<std::int64_t> deadline = get_deadline(record, point);
+  if (!deadline) {
     return false;
   }
-  const std::optional<std::int64_t> deadline = parse_deadline(versions_.read_cell(*cell, point));
   const auto now = std::chrono::floor<std::chrono::milliseconds>(host_.clock.get_wall_time());
   const std::array deletion = {Operation{OperationKind::DeleteRecord, record.key}};
-  return deadline && *deadline <= now.count() &&
-         (latest_.get_locks().find_conflict(deletion) == nullptr ||
-          IS_MUTATED("T3_expire_locked_record"));
+  return *deadline <= now.count() && (latest_.get_locks().find_conflict(deletion) == nullptr ||
+                                      IS_MUTATED("T3_expire_locked_record"));
+}
+
+bool Executor::follows_deadline(const ClientRequest& request) const {
+  return std::any_of(host_.records.begin(), host_.records.end(), [&](const Record* record) {
+    const std::optional<std::int64_t> deadline = get_deadline(*record, {});
+    return deadline && *deadline <= request.wall_time_ms;
+  });
 }
 
 void Executor::expire_record(Record& record) {

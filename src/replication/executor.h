@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -39,6 +40,8 @@ class Executor {
   void execute_decision(const TransactionId& transaction, bool is_commit);
   // True if the record, which is complete, is past its deadline at point and is not locked.
   [[nodiscard]] bool is_overdue(const Record& record, ReadPoint point = {}) const;
+  // True if one of host.records has a deadline at or before the time in request.
+  [[nodiscard]] bool follows_deadline(const ClientRequest& request) const;
   void expire_record(Record& record);
   void append_entry(const Entry& entry);
 
@@ -47,6 +50,8 @@ class Executor {
 
  private:
   void add_pending_entry(const Entry& entry, std::string_view stored_entry, LogIndex index);
+  [[nodiscard]] std::optional<std::int64_t> get_deadline(const Record& record,
+                                                         ReadPoint point) const;
   std::string_view encode_detail(const auto& detail);
 
   ReplicaHost& host_;

@@ -61,6 +61,9 @@ void Replay::execute_request(const std::string& encoded_request) {
              latest.get_locks().find_conflict(host_.operations) != nullptr &&
              !IS_MUTATED("F2_ignore_lock")) {
     COVER_BRANCH("F2_record_locked");
+  } else if (executor_.follows_deadline(request) && !IS_MUTATED("F2_ignore_deadline")) {
+    // It was not fast. Replayed before the expiry that it follows, it would be deleted by that.
+    COVER_BRANCH("F2_record_overdue");
   } else {
     COVER_BRANCH("F2_replayed");
     ++host_.counters.replayed_writes;

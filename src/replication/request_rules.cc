@@ -124,6 +124,7 @@ void RequestService::run_write(Attempt& attempt) {
       return;
     }
   }
+  const bool follows_deadline = request.view.is_set() && executor_.follows_deadline(request);
   const Evaluation evaluation = executor_.execute_write(request, false);
   const LogIndex index = state_.log.get_last_index();
   if (is_causal) {
@@ -135,12 +136,13 @@ void RequestService::run_write(Attempt& attempt) {
     send_reply_after_commit(attempt, make_reply(ReplyKind::Committed, evaluation, index),
                             IS_MUTATED("T1_vote_before_commit") ? 0 : index);
   } else {
-    answer_strong_write(attempt, evaluation);
+    answer_strong_write(attempt, evaluation, follows_deadline);
   }
 }
 
 // S2, S3. The leader's witness keeps only the records of fast entries: no other can complete.
-void RequestService::answer_strong_write(const Attempt& attempt, const Evaluation& evaluation) {
+void RequestService::answer_strong_write(const Attempt& attempt, const Evaluation& evaluation,
+                                         bool follows_deadline) {
   const ClientRequest& request = attempt.request;
   const LogIndex index = state_.log.get_last_index();
   const LogIndex commit_index = state_.get_commit_index();
@@ -149,7 +151,8 @@ void RequestService::answer_strong_write(const Attempt& attempt, const Evaluatio
     reason = SlowReason::PendingDependency;
   } else if ((evaluation.last_write_index > commit_index &&
               !IS_MUTATED("S2_ignore_pending_write")) ||
-             evaluation.outcome == ErrorCode::Conflict) {
+             evaluation.outcome == ErrorCode::Conflict ||
+             (follows_deadline && !IS_MUTATED("S2_ignore_deadline"))) {
     reason = SlowReason::PendingWrite;
   } else {
     reason = state_.record_request(request, attempt.encoded_request, host_.operations, index);

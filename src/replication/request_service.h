@@ -81,7 +81,8 @@ class RequestService {
   bool await_fast_entries(Attempt& attempt, ReadPoint& point);
   void run_strong_read(Attempt& attempt);
   void run_write(Attempt& attempt);
-  void answer_strong_write(const Attempt& attempt, const Evaluation& evaluation);
+  void answer_strong_write(const Attempt& attempt, const Evaluation& evaluation,
+                           bool follows_deadline);
   void answer_known_request(const Attempt& attempt, const RequestLookup& lookup);
   void run_flush(Attempt& attempt);
   void run_cancel(Attempt& attempt);

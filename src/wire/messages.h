@@ -154,12 +154,16 @@ struct ClientRequest {
   Position view;                // S1: the stamp. Unset if the client skips the witnesses.
   std::vector<ShardId> participants;
   std::vector<TransactionId> transactions;
+  // With a stamp, the client's Unix time. A record whose expiry deadline is not later keeps the
+  // request off the fast path (S2) and out of replay (F2).
+  std::int64_t wall_time_ms = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.kind, self.shard, self.tag, self.term, self.epoch, self.timeout_ms, self.dependency,
           self.fast_completion, self.operations);
     if (self.kind != RequestKind::CausalRead && self.kind != RequestKind::StrongRead) {
-      visit(self.id, self.watermark, self.view, self.participants, self.transactions);
+      visit(self.id, self.watermark, self.view, self.participants, self.transactions,
+            self.wall_time_ms);
     }
   }
 };
