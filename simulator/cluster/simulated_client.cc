@@ -1,0 +1,132 @@
+#include "simulator/cluster/simulated_client.h"
+
+#include <utility>
+
+#include "cluster/cluster_map.h"
+#include "simulator/environment/frame_description.h"
+#include "wire/operations.h"
+
+namespace tandemkv::simulator {
+
+SimulatedClient::SimulatedClient(Scheduler& scheduler, Network& network,
+                                 checker::HistoryRecorder& recorder, const ClusterConfig& config,
+                                 std::uint64_t number, ClientOptions options)
+    : scheduler_(scheduler),
+      recorder_(recorder),
+      number_(number),
+      process_(scheduler, fmt::format("client{}", number)),
+      host_(network.add_host(process_)) {
+  options.on_lost_writes = [this](SessionId session, const std::vector<RequestNumber>& numbers) {
+    scheduler_.write_trace("{} session {} lost {}", process_.get_name(), session,
+                           fmt::join(numbers, ","));
+    recorder_.record_lost_writes(scheduler_.take_timestamp(), {number_, session}, numbers);
+    std::vector<RequestNumber>& lost_writes = sessions_.at(session).reports.lost_writes;
+    lost_writes.insert(lost_writes.end(), numbers.begin(), numbers.end());
+  };
+  options.on_resolved = [this](SessionId session, const Reply& reply) {
+    scheduler_.write_trace("{} session {} resolves {}", process_.get_name(), session,
+                           describe_reply(reply));
+    recorder_.record_resolution(scheduler_.take_timestamp(), {number_, session}, reply);
+    sessions_.at(session).reports.resolutions.push_back(reply);
+    --unresolved_count_;
+  };
+  core_ =
+      std::make_unique<ClientCore>(config, make_initial_map(config).placement, std::move(options),
+                                   process_, host_, scheduler.get_random().draw_bits());
+  process_.start_loop([this] {
+    const Instant deadline = core_->run_pending_work();
+    host_.flush_output();
+    return deadline;
+  });
+}
+
+SessionId SimulatedClient::open_session() {
+  const SessionId session = sessions_.size() + 1;
+  sessions_[session] = {};
+  return session;
+}
+
+SessionId SimulatedClient::import_session(const SessionToken& token) {
+  const SessionId session = open_session();
+  process_.post_event([this, session, token] {
+    core_->raise_epoch(token.epoch);
+    recorder_.record_import(scheduler_.take_timestamp(), {number_, session}, token.handoff_id);
+  });
+  return session;
+}
+
+void SimulatedClient::submit_request(SessionId session, Request request, ReplyCallback callback) {
+  process_.post_event([this, session, request = std::move(request),
+                       callback = std::move(callback)]() mutable {
+    const RequestNumber number = ++sessions_.at(session).last_request_number;
+    if (scheduler_.is_tracing()) {
+      scheduler_.write_trace("{} session {} submits #{} {} {}", process_.get_name(), session,
+                             number,
+                             request.get_consistency() == Consistency::Strong ? "strong" : "causal",
+                             describe_operations(request.get_encoded_operations()));
+    }
+    recorder_.record_invocation(scheduler_.take_timestamp(), {number_, session}, number, request);
+    const bool is_write = has_mutation(request.get_operations());
+    core_->submit_request(session, number, std::move(request),
+                          record_reply(session, is_write, std::move(callback)));
+  });
+}
+
+void SimulatedClient::submit_flush(SessionId session, ReplyCallback callback) {
+  process_.post_event([this, session, callback = std::move(callback)]() mutable {
+    const RequestNumber number = ++sessions_.at(session).last_request_number;
+    scheduler_.write_trace("{} session {} submits #{} flush", process_.get_name(), session, number);
+    recorder_.record_flush(scheduler_.take_timestamp(), {number_, session}, number);
+    core_->submit_flush(session, number, record_reply(session, false, std::move(callback)));
+  });
+}
+
+void SimulatedClient::submit_export(SessionId session,
+                                    std::function<void(std::optional<SessionToken>)> callback) {
+  submit_flush(session, [this, session, callback = std::move(callback)](const Reply& reply) {
+    if (!reply.is_ok()) {
+      callback(std::nullopt);
+      return;
+    }
+    const SessionToken token{core_->get_epoch(), scheduler_.get_random().draw_bits()};
+    recorder_.record_export(scheduler_.take_timestamp(), {number_, session}, reply.request_number,
+                            ErrorCode::Ok, token.handoff_id);
+    sessions_.at(session).is_exported = true;
+    callback(token);
+  });
+}
+
+void SimulatedClient::flush_sessions() {
+  for (const auto& [session, state] : sessions_) {
+    if (!state.is_exported) {
+      submit_flush(session, [](const Reply& /*reply*/) {});
+    }
+  }
+}
+
+void SimulatedClient::crash_process(Failure failure) {
+  scheduler_.write_trace("{} crashes", process_.get_name());
+  recorder_.record_client_crash(scheduler_.take_timestamp(), number_);
+  host_.drop_connections(failure);
+  core_.reset();
+  process_.stop_loop();
+  unresolved_count_ = 0;
+}
+
+ReplyCallback SimulatedClient::record_reply(SessionId session, bool is_write,
+                                            ReplyCallback callback) {
+  ++unresolved_count_;
+  return [this, session, is_write, callback = std::move(callback)](Reply reply) {
+    if (scheduler_.is_tracing()) {
+      scheduler_.write_trace("{} session {} completes {}", process_.get_name(), session,
+                             describe_reply(reply));
+    }
+    recorder_.record_completion(scheduler_.take_timestamp(), {number_, session}, reply);
+    if (!is_write || reply.status.code != ErrorCode::Indeterminate) {
+      --unresolved_count_;
+    }
+    callback(std::move(reply));
+  };
+}
+
+}  // namespace tandemkv::simulator

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "checker/recorder.h"
+#include "client/client_core.h"
+#include "simulator/environment/network.h"
+#include "simulator/environment/process.h"
+
+namespace tandemkv::simulator {
+
+// E4: what a session takes to another client.
+struct SessionToken {
+  Epoch epoch = Epoch::None;
+  std::uint64_t handoff_id = 0;
+};
+
+// One client process, from its start to its crash. It records everything that it sends and gets.
+class SimulatedClient {
+ public:
+  // What the client library has reported about one session through its options' callbacks.
+  struct SessionReports {
+    std::vector<RequestNumber> lost_writes;
+    std::vector<Reply> resolutions;
+  };
+
+  SimulatedClient(Scheduler& scheduler, Network& network, checker::HistoryRecorder& recorder,
+                  const ClusterConfig& config, std::uint64_t number, ClientOptions options);
+
+  SessionId open_session();
+  SessionId import_session(const SessionToken& token);
+  // After a crash these do nothing, and no callback runs.
+  void submit_request(SessionId session, Request request, ReplyCallback callback);
+  void submit_flush(SessionId session, ReplyCallback callback);
+  // callback gets nothing if the export fails.
+  void submit_export(SessionId session, std::function<void(std::optional<SessionToken>)> callback);
+  void flush_sessions();
+  void crash_process(Failure failure);
+
+  [[nodiscard]] const SessionReports& get_reports(SessionId session) const {
+    return sessions_.at(session).reports;
+  }
+  // The requests that have no reply, or the reply Indeterminate and no resolution.
+  [[nodiscard]] std::size_t get_unresolved_count() const { return unresolved_count_; }
+  Process& get_process() { return process_; }
+  [[nodiscard]] const Host& get_host() const { return host_; }
+
+ private:
+  struct SessionState {
+    RequestNumber last_request_number = 0;
+    bool is_exported = false;
+    SessionReports reports;
+  };
+
+  ReplyCallback record_reply(SessionId session, bool is_write, ReplyCallback callback);
+
+  Scheduler& scheduler_;
+  checker::HistoryRecorder& recorder_;
+  std::uint64_t number_;
+  Process process_;
+  Host& host_;
+  std::map<SessionId, SessionState> sessions_;
+  std::size_t unresolved_count_ = 0;
+  std::unique_ptr<ClientCore> core_;
+};
+
+}  // namespace tandemkv::simulator

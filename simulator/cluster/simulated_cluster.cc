@@ -1,0 +1,242 @@
+#include "simulator/cluster/simulated_cluster.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include <chrono>
+#include <utility>
+
+#include "checker/checker.h"
+#include "replication/leader.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+ClusterConfig make_config(const ClusterOptions& options) {
+  ClusterConfig config;
+  config.shard_count = options.shard_count;
+  config.replica_count = options.replica_count;
+  config.strong_only_fields = options.strong_only_fields;
+  config.settings = options.settings;
+  const std::uint32_t founder_count = options.replica_count + options.extra_founder_count;
+  for (std::uint32_t id = 1; id <= founder_count + options.spare_node_count; ++id) {
+    config.nodes.push_back({.id = NodeId{id},
+                            .address = fmt::format("node{}:1", id),
+                            .is_founder = id <= founder_count});
+  }
+  return config;
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
+    : scheduler_(options.seed, options.is_tracing),
+      network_(scheduler_),
+      config_(make_config(options)),
+      map_(make_initial_map(config_)),
+      recorder_({.shard_count = options.shard_count}) {
+  spdlog::set_level(spdlog::level::off);
+  for (const NodeConfig& node_config : config_.nodes) {
+    nodes_.emplace_back(scheduler_, network_, config_, node_config,
+                        [this](SimulatedNode& node) { observe_node(node); });
+  }
+  for (SimulatedNode& node : nodes_) {
+    node.start_process();
+  }
+}
+
+SimulatedClient& SimulatedCluster::create_client(ClientOptions options) {
+  return clients_.emplace_back(scheduler_, network_, recorder_, config_, clients_.size() + 1,
+                               std::move(options));
+}
+
+void SimulatedCluster::run_for(Duration duration) {
+  const Instant deadline = scheduler_.get_time() + duration;
+  while (!has_violation() && scheduler_.run_next_action(deadline)) {
+  }
+}
+
+bool SimulatedCluster::wait_until(const std::function<bool()>& predicate, Duration timeout) {
+  const Instant deadline = scheduler_.get_time() + timeout;
+  while (!predicate()) {
+    if (has_violation() || !scheduler_.run_next_action(deadline)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+SimulatedNode* SimulatedCluster::find_leader(ShardId shard) {
+  SimulatedNode* leader = nullptr;
+  for (SimulatedNode& node : nodes_) {
+    if (node.is_serving(shard) &&
+        (leader == nullptr ||
+         node.find_replica(shard)->get_term() > leader->find_replica(shard)->get_term())) {
+      leader = &node;
+    }
+  }
+  return leader;
+}
+
+bool SimulatedCluster::is_verified_everywhere(const SimulatedNode& node) {
+  for (ShardId shard{}; shard <= config_.get_metadata_shard(); shard = get_successor(shard)) {
+    const Replica* const replica = node.find_replica(shard);
+    if (replica != nullptr && replica->state.get_trust() == Trust::Verified) {
+      continue;
+    }
+    // Only the committed view of the replica that is furthest ahead shows that node has left.
+    const LogIndex commit_index = invariants_.get_commit_index(shard);
+    if (absl::c_none_of(nodes_, [&](const SimulatedNode& other) {
+          return other.is_serving(shard) && !other.get_state(shard).has_pending_view() &&
+                 other.get_state(shard).get_commit_index() == commit_index &&
+                 !other.get_state(shard).get_last_view().has_voter(node.get_id());
+        })) {
+      return false;
+    }
+  }
+  return node.is_running();
+}
+
+void SimulatedCluster::set_placement(ShardId shard, std::vector<NodeId> placement) {
+  scheduler_.write_trace("fault: shard={} is placed on {}", shard, fmt::join(placement, ","));
+  ++map_.version;
+  map_.placement[to_integer(shard)] = std::move(placement);
+}
+
+void SimulatedCluster::end_faults() {
+  network_.end_faults();
+  const auto restore_process = [](Process& process) {
+    process.set_paused(false);
+    process.set_clock_rate(100);
+    process.set_wall_clock_offset({});
+  };
+  for (SimulatedNode& node : nodes_) {
+    if (node.is_exiting()) {
+      node.stop_process(Failure::ProcessCrash);
+    }
+    restore_process(node.get_process());
+    node.get_storage().set_writes_failing(false);
+    node.set_disk_latency(SimulatedNode::normal_disk_latency);
+    node.set_cluster_map(map_);
+    node.start_process();
+  }
+  for (SimulatedClient& client : clients_) {
+    restore_process(client.get_process());
+  }
+}
+
+void SimulatedCluster::check_convergence(Duration timeout) {
+  const Instant deadline = scheduler_.get_time() + timeout;
+  for (ShardId shard{}; shard <= config_.get_metadata_shard() && !has_violation();) {
+    std::string divergence = find_divergence(shard);
+    divergence = divergence.empty() ? compare_state_hashes(shard) : divergence;
+    if (divergence.empty()) {
+      shard = get_successor(shard);
+    } else if (scheduler_.get_time() >= deadline) {
+      report_violation(fmt::format("liveness: in shard {}, {}", shard, divergence));
+    } else {
+      run_for(config_.settings.tick_interval);
+    }
+  }
+}
+
+std::string SimulatedCluster::find_divergence(ShardId shard) {
+  const SimulatedNode* const leader = find_leader(shard);
+  if (leader == nullptr) {
+    return "no leader serves";
+  }
+  const ShardState& leader_state = leader->get_state(shard);
+  const ControlState& committed = leader_state.get_committed();
+  if (!committed.get_locks().is_empty() || !committed.get_kept_results().empty()) {
+    return "a lock or a kept result remains";
+  }
+  for (const FollowerLink& link : leader->find_replica(shard)->get_leader()->get_links()) {
+    if (link.match_index != leader_state.log.get_last_index()) {
+      return fmt::format("node {} has not acknowledged the whole log", link.node);
+    }
+  }
+  for (const SimulatedNode& node : nodes_) {
+    const Replica* const replica = node.find_replica(shard);
+    const bool is_placed = absl::c_linear_search(map_.placement[to_integer(shard)], node.get_id());
+    if (is_placed != leader_state.get_committed_view().has_voter(node.get_id())) {
+      return fmt::format("the view and the placement differ in node {}", node.get_id());
+    }
+    if (!is_placed) {
+      if (replica != nullptr && !replica->is_dormant()) {
+        return fmt::format("node {} keeps its removed replica", node.get_id());
+      }
+    } else if (replica == nullptr || replica->state.get_trust() != Trust::Verified) {
+      return fmt::format("node {} is not verified", node.get_id());
+    } else if (replica->state.get_commit_index() != leader_state.log.get_last_index()) {
+      return fmt::format("node {} has not applied the whole log", node.get_id());
+    } else if (!replica->state.witness.get_records().is_empty()) {
+      return fmt::format("node {} keeps a witness record", node.get_id());
+    }
+  }
+  return {};
+}
+
+std::string SimulatedCluster::compare_state_hashes(ShardId shard) {
+  SimulatedNode& leader = *find_leader(shard);
+  const std::string label = std::to_string(++marker_count_);
+  leader.get_process().post_event([&leader, shard, label] {
+    if (leader.is_serving(shard)) {
+      leader.find_replica(shard)->get_leader()->append_marker(label);
+    }
+  });
+  const std::vector<NodeId>& placement = map_.placement[to_integer(shard)];
+  const auto has_hash = [&](NodeId id) { return get_node(id).get_state_hashes().contains(label); };
+  if (!wait_until([&] { return absl::c_all_of(placement, has_hash); }, 200ms)) {
+    return "a replica reports no state hash";
+  }
+  for (const NodeId id : placement) {
+    if (get_node(id).get_state_hashes().at(label) != leader.get_state_hashes().at(label)) {
+      report_violation(fmt::format("in shard {}, the state hashes of nodes {} and {} differ", shard,
+                                   id, leader.get_id()));
+    }
+  }
+  return {};
+}
+
+void SimulatedCluster::check_history() {
+  if (has_violation()) {
+    return;
+  }
+  const checker::CheckReport report = checker::check_history(get_history());
+  if (!report.violations.empty()) {
+    const checker::Violation& violation = report.violations.front();
+    report_violation(fmt::format("{}: {}", checker::get_violation_name(violation.kind),
+                                 violation.counterexample));
+  }
+}
+
+void SimulatedCluster::report_violation(std::string description) {
+  if (!has_violation()) {
+    violation_ = std::move(description);
+  }
+}
+
+void SimulatedCluster::observe_node(SimulatedNode& node) {
+  record_majority_loss();
+  if (node.is_running()) {
+    report_violation(invariants_.check_node(node.get_node()));
+  }
+  if (observer_) {
+    observer_(node);
+  }
+}
+
+void SimulatedCluster::record_majority_loss() {
+  const auto running_count =
+      absl::c_count_if(nodes_, [](const SimulatedNode& node) { return node.is_running(); });
+  if (running_count <= config_.replica_count / 2) {
+    majority_loss_time_ = majority_loss_time_.value_or(scheduler_.take_timestamp());
+  } else if (majority_loss_time_) {
+    recorder_.record_majority_loss(*std::exchange(majority_loss_time_, std::nullopt),
+                                   scheduler_.take_timestamp(), std::nullopt);
+  }
+}
+
+}  // namespace tandemkv::simulator

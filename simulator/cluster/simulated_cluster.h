@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "checker/recorder.h"
+#include "simulator/cluster/replica_invariants.h"
+#include "simulator/cluster/simulated_client.h"
+#include "simulator/cluster/simulated_node.h"
+
+namespace tandemkv::simulator {
+
+struct ClusterOptions {
+  std::uint64_t seed = 1;
+  bool is_tracing = false;
+  std::uint32_t replica_count = 5;
+  std::uint32_t shard_count = 1;
+  std::uint32_t extra_founder_count = 0;  // Founders beyond replica_count.
+  std::uint32_t spare_node_count = 0;     // Nodes with no initial replica. They have the last ids.
+  std::vector<std::string> strong_only_fields;
+  Settings settings;
+};
+
+// Production nodes and clients on a simulated network, clock and disk. Simulated time advances
+// only in run_for, wait_until and the checks, and stops at the first violation.
+class SimulatedCluster {
+ public:
+  // Starts every node.
+  explicit SimulatedCluster(const ClusterOptions& options);
+
+  Scheduler& get_scheduler() { return scheduler_; }
+  Random& get_random() { return scheduler_.get_random(); }
+  Network& get_network() { return network_; }
+  [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
+  std::deque<SimulatedNode>& get_nodes() { return nodes_; }
+  SimulatedNode& get_node(NodeId id) { return nodes_.at(to_integer(id) - 1); }
+  SimulatedClient& create_client(ClientOptions options);
+
+  void run_for(Duration duration);
+  // Tests predicate after every event. Returns false after timeout or a violation.
+  bool wait_until(const std::function<bool()>& predicate, Duration timeout);
+  void set_iteration_observer(SimulatedNode::Observer observer) { observer_ = std::move(observer); }
+
+  // Returns the serving leader with the highest term, or null.
+  SimulatedNode* find_leader(ShardId shard);
+  // True if node runs, and is verified in every shard whose view may list it.
+  bool is_verified_everywhere(const SimulatedNode& node);
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  // Creates the next version of the cluster map. The caller passes it to the nodes.
+  void set_placement(ShardId shard, std::vector<NodeId> placement);
+  // Restores the network, the clocks and the disks, and starts every node with the latest map.
+  void end_faults();
+
+  // Requires that every shard reaches its placement with verified replicas that have equal state
+  // hashes, and that no lock, kept result, witness record or retired replica remains.
+  void check_convergence(Duration timeout);
+  void check_history();
+  [[nodiscard]] const checker::History& get_history() const { return recorder_.get_history(); }
+  // Keeps the first violation only.
+  void report_violation(std::string description);
+  [[nodiscard]] bool has_violation() const { return !violation_.empty(); }
+  [[nodiscard]] const std::string& get_violation() const { return violation_; }
+
+ private:
+  void observe_node(SimulatedNode& node);
+  void record_majority_loss();
+  // Returns what keeps the shard from being converged, or "".
+  std::string find_divergence(ShardId shard);
+  std::string compare_state_hashes(ShardId shard);
+
+  Scheduler scheduler_;
+  Network network_;
+  ClusterConfig config_;
+  ClusterMap map_;
+  checker::HistoryRecorder recorder_;
+  ReplicaInvariants invariants_;
+  SimulatedNode::Observer observer_;
+  std::optional<checker::Timestamp> majority_loss_time_;
+  std::string violation_;
+  std::uint64_t marker_count_ = 0;
+  std::deque<SimulatedNode> nodes_;
+  std::deque<SimulatedClient> clients_;
+};
+
+}  // namespace tandemkv::simulator

@@ -1,0 +1,128 @@
+#include "simulator/cluster/simulated_node.h"
+
+#include <utility>
+
+#include "replication/leader.h"
+
+namespace tandemkv::simulator {
+
+SimulatedNode::SimulatedNode(Scheduler& scheduler, Network& network, const ClusterConfig& config,
+                             const NodeConfig& node_config, Observer observer)
+    : scheduler_(scheduler),
+      config_(config),
+      id_(node_config.id),
+      observer_(std::move(observer)),
+      process_(scheduler, node_config.address),
+      host_(network.add_host(process_)),
+      storage_({.seed = scheduler.get_random().draw_bits(),
+                .schedule =
+                    [this](Duration delay, Action completion) {
+                      process_.schedule_event(delay, std::move(completion));
+                    },
+                .handle_failure = [this] { schedule_exit(); },
+                .segment_bytes = config.settings.wal_segment_bytes}) {
+  set_disk_latency(normal_disk_latency);
+}
+
+void SimulatedNode::start_process() {
+  if (is_running()) {
+    return;
+  }
+  scheduler_.write_trace("fault: {} starts", get_name());
+  wal_ = storage_.open_wal();
+  store_ = storage_.open_store();
+  auto node = Node::open_node(
+      config_, id_, {process_, host_, *wal_, *store_, scheduler_.get_random().draw_bits()});
+  CHECK_INVARIANT(node.is_ok(), "{} cannot start: {}", get_name(), node.get_status().message);
+  node_ = std::move(*node);
+  node_->marker_filter = [](const Replica& /*replica*/, std::string_view /*label*/) {
+    return true;
+  };
+  node_->frozen_shard_handler = [this](const FrozenShard& frozen) {
+    compute_state_hash(*store_, frozen,
+                       [this, label = frozen.label](auto hash) { state_hashes_[label] = hash; });
+  };
+  host_.start_listening(*node_);
+  process_.start_loop([this] { return run_loop_body(); });
+  set_cluster_map(map_);
+  observer_(*this);
+}
+
+void SimulatedNode::stop_process(Failure failure) {
+  scheduler_.write_trace("fault: {} {}", get_name(),
+                         failure == Failure::PowerLoss ? "loses power" : "crashes");
+  host_.drop_connections(failure);
+  if (failure == Failure::PowerLoss) {
+    storage_.lose_power();
+  } else {
+    storage_.crash_process();
+  }
+  process_.stop_loop();
+  node_.reset();
+  store_.reset();
+  wal_.reset();
+  is_exiting_ = false;
+  state_hashes_.clear();
+  observer_(*this);
+}
+
+void SimulatedNode::begin_shutdown() {
+  if (is_running()) {
+    scheduler_.write_trace("fault: {} begins to shut down", get_name());
+    is_exiting_ = true;
+    process_.post_event([this] { node_->begin_shutdown(); });
+  }
+}
+
+void SimulatedNode::set_cluster_map(const ClusterMap& map) {
+  map_ = map.version > map_.version ? map : map_;
+  if (is_running()) {
+    process_.post_event([this] { node_->set_cluster_map(map_); });
+  }
+}
+
+void SimulatedNode::set_disk_latency(Duration max_latency) {
+  storage_.set_latency(max_latency / 5, max_latency);
+}
+
+Replica* SimulatedNode::find_replica(ShardId shard) const {
+  return is_running() ? node_->find_replica(shard) : nullptr;
+}
+
+bool SimulatedNode::is_leader(ShardId shard) const {
+  const Replica* const replica = find_replica(shard);
+  return replica != nullptr && replica->get_leader() != nullptr;
+}
+
+bool SimulatedNode::is_serving(ShardId shard) const {
+  return is_leader(shard) && find_replica(shard)->get_leader()->is_serving();
+}
+
+const ShardState& SimulatedNode::get_state(ShardId shard) const {
+  const Replica* const replica = find_replica(shard);
+  CHECK_INVARIANT(replica != nullptr, "{} runs no replica of shard={}", get_name(), shard);
+  return replica->state;
+}
+
+Instant SimulatedNode::run_loop_body() {
+  const Instant deadline = node_->run_pending_work();
+  host_.flush_output();
+  ++iteration_count_;
+  if (node_->is_stopping && node_->is_shutdown_complete()) {
+    schedule_exit();
+  }
+  observer_(*this);
+  return deadline;
+}
+
+// A process cannot be stopped from inside its own loop.
+void SimulatedNode::schedule_exit() {
+  is_exiting_ = true;
+  scheduler_.schedule_action(Duration::zero(), [this] {
+    if (is_exiting_) {
+      stop_process(Failure::ProcessCrash);
+    }
+  });
+}
+
+}  // namespace tandemkv::simulator

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "node/node.h"
+#include "simulator/environment/network.h"
+#include "simulator/environment/process.h"
+#include "simulator/storage/simulated_storage.h"
+
+namespace tandemkv::simulator {
+
+// One machine with its disk, on which the production Node is started and stopped.
+class SimulatedNode {
+ public:
+  static constexpr Duration normal_disk_latency = std::chrono::microseconds(500);
+  using Observer = std::function<void(SimulatedNode&)>;
+
+  // observer runs after each iteration of the event loop, and when the process starts or stops.
+  SimulatedNode(Scheduler& scheduler, Network& network, const ClusterConfig& config,
+                const NodeConfig& node_config, Observer observer);
+
+  // These do nothing if the process is in that state already. A power loss also affects a machine
+  // whose process has stopped.
+  void start_process();
+  void stop_process(Failure failure);
+  // The process exits when it has handed over its leaderships.
+  void begin_shutdown();
+  // The node gets map in its next iteration, and again at each start.
+  void set_cluster_map(const ClusterMap& map);
+  void set_disk_latency(Duration max_latency);
+
+  [[nodiscard]] NodeId get_id() const { return id_; }
+  [[nodiscard]] const std::string& get_name() const { return process_.get_name(); }
+  [[nodiscard]] const Host& get_host() const { return host_; }
+  Process& get_process() { return process_; }
+  SimulatedStorage& get_storage() { return storage_; }
+  [[nodiscard]] bool is_running() const { return node_ != nullptr; }
+  // After begin_shutdown or a failed disk write.
+  [[nodiscard]] bool is_exiting() const { return is_exiting_; }
+  [[nodiscard]] std::uint64_t get_iteration_count() const { return iteration_count_; }
+  // Returns null if the process is not running or has no such replica.
+  [[nodiscard]] Replica* find_replica(ShardId shard) const;
+  [[nodiscard]] bool is_leader(ShardId shard) const;
+  [[nodiscard]] bool is_serving(ShardId shard) const;
+  // The state hash at each marker entry that this process has applied, by the marker's label.
+  [[nodiscard]] const std::map<std::string, std::uint64_t>& get_state_hashes() const {
+    return state_hashes_;
+  }
+
+  // Precondition of these: is_running().
+  [[nodiscard]] Node& get_node() const { return *node_; }
+  [[nodiscard]] const Counters& get_counters() const { return node_->counters; }
+  [[nodiscard]] const ShardState& get_state(ShardId shard) const;
+
+ private:
+  Instant run_loop_body();
+  void schedule_exit();
+
+  Scheduler& scheduler_;
+  const ClusterConfig& config_;
+  const NodeId id_;
+  const Observer observer_;
+  Process process_;
+  Host& host_;
+  SimulatedStorage storage_;
+  ClusterMap map_;
+  bool is_exiting_ = false;
+  std::uint64_t iteration_count_ = 0;
+  std::map<std::string, std::uint64_t> state_hashes_;
+  std::unique_ptr<Wal> wal_;
+  std::unique_ptr<RecordStore> store_;
+  std::unique_ptr<Node> node_;
+};
+
+}  // namespace tandemkv::simulator

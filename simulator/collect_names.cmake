@@ -1,0 +1,13 @@
+# Writes the distinct string arguments of MACRO in the files SOURCES to OUTPUT, as a C++ list.
+set(names "")
+foreach(source ${SOURCES})
+  file(READ ${source} text)
+  string(REGEX REPLACE "//[^\n]*" "" text "${text}")
+  string(REGEX MATCHALL "${MACRO}\\([ \n]*\"[^\"]+\"" calls "${text}")
+  list(TRANSFORM calls REPLACE "^[^\"]+" "")
+  list(APPEND names ${calls})
+endforeach()
+list(REMOVE_DUPLICATES names)
+list(SORT names)
+list(JOIN names ",\n" text)
+file(WRITE ${OUTPUT} "${text}\n")

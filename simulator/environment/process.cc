@@ -1,0 +1,104 @@
+#include "simulator/environment/process.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace tandemkv::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration initial_wall_time = 1'800'000'000s;
+constexpr Duration min_iteration_time = 5us;
+constexpr Duration max_wakeup_latency = 60us;
+constexpr Duration max_sleep_time = 1h;
+
+}  // namespace
+
+Process::Process(Scheduler& scheduler, std::string name)
+    : scheduler_(scheduler),
+      name_(std::move(name)),
+      clock_origin_(scheduler.get_random().draw_duration(1s, 1000h)),
+      true_origin_(scheduler.get_time()),
+      boot_time_(initial_wall_time + (true_origin_ - clock_origin_)) {}
+
+Instant Process::get_time() const {
+  return clock_origin_ + (scheduler_.get_time() - true_origin_) * rate_percent_ / 100;
+}
+
+Duration Process::get_wall_time() const {
+  return boot_time_ + get_time().time_since_epoch() + wall_clock_offset_;
+}
+
+void Process::set_clock_rate(std::int64_t rate_percent) {
+  scheduler_.write_trace("fault: {} rate_percent={}", name_, rate_percent);
+  clock_origin_ = get_time();
+  true_origin_ = scheduler_.get_time();
+  rate_percent_ = rate_percent;
+  request_iteration(scheduler_.get_time());
+}
+
+void Process::start_loop(LoopBody loop_body) {
+  loop_body_ = std::move(loop_body);
+  request_iteration(scheduler_.get_time());
+}
+
+void Process::stop_loop() {
+  loop_body_ = nullptr;
+  ++stop_count_;
+  is_paused_ = false;
+  events_.clear();
+}
+
+void Process::set_paused(bool is_paused) {
+  scheduler_.write_trace("fault: {} is_paused={}", name_, is_paused);
+  is_paused_ = is_paused && is_running();
+  request_iteration(scheduler_.get_time());
+}
+
+void Process::post_event(Action event) {
+  if (events_.empty()) {
+    request_iteration(scheduler_.get_time() +
+                      scheduler_.get_random().draw_duration(1us, max_wakeup_latency));
+  }
+  events_.push_back(std::move(event));
+}
+
+void Process::schedule_event(Duration delay, Action event) {
+  scheduler_.schedule_action(delay,
+                             [this, stop_count = stop_count_, event = std::move(event)]() mutable {
+                               if (stop_count == stop_count_) {
+                                 post_event(std::move(event));
+                               }
+                             });
+}
+
+void Process::request_iteration(Instant true_time) {
+  if (true_time >= next_iteration_time_) {
+    return;
+  }
+  next_iteration_time_ = true_time;
+  scheduler_.schedule_action(true_time - scheduler_.get_time(), [this] {
+    if (next_iteration_time_ == scheduler_.get_time()) {
+      next_iteration_time_ = Instant::max();
+      run_iteration();
+    }
+  });
+}
+
+void Process::run_iteration() {
+  if (!is_running() || is_paused_) {
+    return;
+  }
+  std::swap(events_, running_events_);
+  for (const Action& event : running_events_) {
+    event();
+  }
+  running_events_.clear();
+  const Instant now = get_time();
+  const Duration sleep_time = std::clamp(loop_body_(), now, now + max_sleep_time) - now;
+  request_iteration(scheduler_.get_time() + sleep_time * 100 / rate_percent_ + min_iteration_time);
+}
+
+}  // namespace tandemkv::simulator

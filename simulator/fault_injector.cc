@@ -1,0 +1,279 @@
+#include "simulator/fault_injector.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include "simulator/environment/instrumentation_registry.h"
+
+namespace tandemkv::simulator {
+
+using namespace std::chrono_literals;
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Duration mean_interval)
+    : cluster_(cluster),
+      workload_(workload),
+      random_(cluster.get_random()),
+      network_faults_(cluster, workload.get_clients()),
+      mean_interval_(mean_interval),
+      power_loss_probability_(random_.draw_item({0.0, 0.3, 0.3, 1.0})),
+      disk_damage_probability_(random_.draw_item({0.0, 0.0, 0.3, 0.8})) {
+  for (const Fault fault :
+       {&FaultInjector::crash_one_node, &FaultInjector::crash_many_nodes,
+        &FaultInjector::fail_leader_with_backlog, &FaultInjector::depose_leader,
+        &FaultInjector::pause_process, &FaultInjector::shut_down_node,
+        &FaultInjector::disturb_network, &FaultInjector::disturb_network,
+        &FaultInjector::disturb_clock, &FaultInjector::slow_down_disk, &FaultInjector::fail_disk,
+        &FaultInjector::crash_client, &FaultInjector::change_membership}) {
+    faults_.insert(faults_.end(), random_.draw_item({0, 0, 1, 1, 4}), fault);
+  }
+  faults_.push_back(&FaultInjector::fail_leader_with_backlog);
+  // V3: a replica of a new shard is excluded, like one whose disk was wiped.
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    state_losses_[node.get_id()] = StateLoss::Detected;
+  }
+  const auto branch_names = get_branch_names();
+  for (int count = random_.draw_item({0, 2, 8}); count > 0; --count) {
+    const char* const name = branch_names[random_.draw_index(branch_names.size())];
+    const InstrumentationPoint& point = get_instrumentation_point(name);
+    triggers_.push_back({name, &point, point.execution_count, random_.draw_item({1, 2, 3})});
+  }
+  cluster_.set_iteration_observer([this](SimulatedNode& node) { check_triggers(node); });
+  schedule_next_fault();
+}
+
+void FaultInjector::end_faults() {
+  is_active_ = false;
+  triggers_.clear();
+  cluster_.end_faults();
+}
+
+// A burst of requests precedes most faults, and a second one meets the recovery.
+void FaultInjector::schedule_next_fault() {
+  schedule_action(Duration(random_.draw_integer(0, 2 * mean_interval_.count())), [this] {
+    if (random_.draw_boolean(0.8)) {
+      workload_.start_burst();
+    }
+    schedule_action(random_.draw_duration(100us, 5ms),
+                    [this] { (this->*random_.draw_item(faults_))(); });
+    schedule_action(draw_fault_duration(), [this] { workload_.start_burst(); });
+    if (disk_damage_probability_ > 0) {
+      SimulatedNode& node = draw_node();
+      disk_images_[node.get_id()].push_back(node.get_storage().copy_disk());
+    }
+    schedule_next_fault();
+  });
+}
+
+void FaultInjector::schedule_action(Duration delay, Action action) {
+  cluster_.get_scheduler().schedule_action(delay, [this, action = std::move(action)] {
+    if (is_active_) {
+      action();
+    }
+  });
+}
+
+void FaultInjector::check_triggers(SimulatedNode& node) {
+  for (Trigger& trigger : triggers_) {
+    const std::uint64_t count = trigger.point->execution_count;
+    if (std::exchange(trigger.execution_count, count) == count || trigger.remaining_count == 0 ||
+        random_.draw_boolean(0.5)) {
+      continue;
+    }
+    --trigger.remaining_count;
+    cluster_.get_scheduler().write_trace("fault: branch {} triggers", trigger.branch_name);
+    schedule_action(random_.draw_duration(1us, 3ms), [this, &node] {
+      if (random_.draw_boolean(0.3)) {
+        network_faults_.isolate_node(node, draw_fault_duration());
+      } else {
+        crash_node(random_.draw_boolean(0.7) ? node : draw_node(), draw_failure());
+      }
+    });
+  }
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  const Duration failure_timeout = cluster_.get_config().settings.failure_timeout;
+  return random_.draw_boolean(0.3)
+             ? random_.draw_duration(200us, failure_timeout)
+             : random_.draw_duration(failure_timeout / 2, 5 * failure_timeout);
+}
+
+Failure FaultInjector::draw_failure() {
+  return random_.draw_boolean(power_loss_probability_) ? Failure::PowerLoss : Failure::ProcessCrash;
+}
+
+SimulatedNode& FaultInjector::draw_node() {
+  const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
+  SimulatedNode* const leader = random_.draw_boolean(0.5) ? cluster_.find_leader(shard) : nullptr;
+  return leader != nullptr ? *leader
+                           : cluster_.get_nodes()[random_.draw_index(cluster_.get_nodes().size())];
+}
+
+Process& FaultInjector::draw_process() {
+  return random_.draw_boolean(0.3) ? random_.draw_item(workload_.get_clients())->get_process()
+                                   : draw_node().get_process();
+}
+
+void FaultInjector::crash_one_node() {
+  SimulatedNode& node = draw_node();
+  crash_node(node, draw_failure());
+}
+
+void FaultInjector::crash_many_nodes() {
+  const double crash_probability = random_.draw_item({0.5, 1.0});
+  const Failure failure = draw_failure();
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (random_.draw_boolean(crash_probability)) {
+      crash_node(node, failure);
+    }
+  }
+}
+
+// The leader acknowledges causal writes and fast strong writes that few or no followers log.
+void FaultInjector::fail_leader_with_backlog() {
+  const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
+  SimulatedNode* const leader = cluster_.find_leader(shard);
+  if (leader == nullptr) {
+    return;
+  }
+  const Duration backlog_duration = random_.draw_duration(1ms, 30ms);
+  network_faults_.withhold_appends(*leader, backlog_duration + 1ms);
+  workload_.start_burst();
+  schedule_action(backlog_duration, [this, leader] {
+    if (random_.draw_boolean(0.3)) {
+      network_faults_.isolate_node(*leader, draw_fault_duration());
+      return;
+    }
+    crash_node(*leader, draw_failure());
+    if (random_.draw_boolean(0.3)) {
+      crash_one_node();
+    }
+  });
+}
+
+// The followers replace the leader at once, while it keeps serving the clients that reach it.
+void FaultInjector::depose_leader() {
+  SimulatedNode& node = draw_node();
+  const Duration duration = 2 * cluster_.get_config().settings.failure_timeout;
+  network_faults_.disconnect_silently(node, duration);
+  for (int count = 0; count < 3; ++count) {
+    schedule_action(random_.draw_duration(2ms, duration), [this] { workload_.start_burst(); });
+  }
+}
+
+void FaultInjector::pause_process() {
+  Process& process = draw_process();
+  process.set_paused(true);
+  schedule_action(draw_fault_duration(), [&process] { process.set_paused(false); });
+}
+
+void FaultInjector::shut_down_node() {
+  SimulatedNode& node = draw_node();
+  node.begin_shutdown();
+  schedule_action(draw_fault_duration(),
+                  [this, &node] { crash_node(node, Failure::ProcessCrash); });
+}
+
+void FaultInjector::disturb_network() { network_faults_.inject_fault(draw_fault_duration()); }
+
+void FaultInjector::disturb_clock() {
+  Process& process = draw_process();
+  if (random_.draw_boolean(0.5)) {
+    process.set_clock_rate(random_.draw_item({5, 50, 90, 110, 300}));
+    schedule_action(3 * draw_fault_duration(), [&process] { process.set_clock_rate(100); });
+  } else {
+    const Duration offset = random_.draw_duration(1ms, 1000h);
+    process.set_wall_clock_offset(random_.draw_boolean(0.5) ? offset : -offset);
+  }
+}
+
+void FaultInjector::slow_down_disk() {
+  SimulatedNode& node = draw_node();
+  node.set_disk_latency(random_.draw_duration(2ms, 200ms));
+  schedule_action(draw_fault_duration(),
+                  [&node] { node.set_disk_latency(SimulatedNode::normal_disk_latency); });
+}
+
+void FaultInjector::fail_disk() {
+  SimulatedNode& node = draw_node();
+  cluster_.get_scheduler().write_trace("fault: the disk of {} fails", node.get_name());
+  node.get_storage().set_writes_failing(true);
+  schedule_action(draw_fault_duration(), [this, &node] {
+    node.get_storage().set_writes_failing(false);
+    crash_node(node, draw_failure());
+  });
+}
+
+void FaultInjector::crash_client() { workload_.crash_client(); }
+
+// Replaces one replica or changes the preferred leader. Each node learns of it at another time.
+void FaultInjector::change_membership() {
+  const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
+  std::vector<NodeId> placement = cluster_.get_map().placement[to_integer(shard)];
+  random_.shuffle_items(placement);
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    if (!absl::c_linear_search(placement, node.get_id()) && random_.draw_boolean(0.7)) {
+      placement[random_.draw_index(placement.size())] = node.get_id();
+    }
+  }
+  cluster_.set_placement(shard, std::move(placement));
+  const Duration max_delay = draw_fault_duration();
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    schedule_action(random_.draw_duration(100us, max_delay),
+                    [&node, map = cluster_.get_map()] { node.set_cluster_map(map); });
+  }
+}
+
+void FaultInjector::crash_node(SimulatedNode& node, Failure failure) {
+  node.stop_process(failure);
+  schedule_action(draw_fault_duration(), [this, &node] {
+    if (node.is_running()) {
+      return;
+    }
+    if (random_.draw_boolean(disk_damage_probability_)) {
+      damage_disk(node);
+    }
+    node.start_process();
+  });
+}
+
+void FaultInjector::damage_disk(SimulatedNode& node) {
+  std::erase_if(state_losses_, [&](const auto& item) {
+    return cluster_.is_verified_everywhere(cluster_.get_node(item.first));
+  });
+  const std::size_t other_loss_count = state_losses_.size() - state_losses_.count(node.get_id());
+  if (other_loss_count >= cluster_.get_config().replica_count / 2) {
+    return;
+  }
+  const bool has_other_undetected_loss =
+      std::any_of(state_losses_.begin(), state_losses_.end(), [&](const auto& item) {
+        return item.first != node.get_id() && item.second == StateLoss::PossiblyUndetected;
+      });
+  SimulatedStorage& storage = node.get_storage();
+  const auto& images = disk_images_[node.get_id()];
+  StateLoss& loss = state_losses_[node.get_id()];
+  std::string_view damage;
+  if (has_other_undetected_loss || random_.draw_boolean(0.35)) {
+    if (random_.draw_boolean(0.7)) {
+      damage = "an empty disk";
+      storage.wipe_disk();
+    } else {
+      damage = "a corrupt store";
+      storage.corrupt_store();
+    }
+  } else {
+    loss = StateLoss::PossiblyUndetected;
+    if (images.empty() || random_.draw_boolean(0.3)) {
+      damage = "a corrupt WAL";
+      storage.corrupt_wal();
+    } else {
+      damage = "an old disk";
+      storage.restore_disk(*random_.draw_item(images));
+    }
+  }
+  cluster_.get_scheduler().write_trace("fault: {} gets {}", node.get_name(), damage);
+}
+
+}  // namespace tandemkv::simulator

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "common/instrumentation.h"
+#include "simulator/cluster/simulated_cluster.h"
+#include "simulator/network_faults.h"
+#include "simulator/workload.h"
+
+namespace tandemkv::simulator {
+
+// Injects a seed-chosen subset of the faults, at random times and right after rare branches.
+// Disk faults stay within V2's budget: at most a minority of replicas has lost state, and at most
+// one of those may be undetected. A node has lost state until all its replicas are verified again.
+class FaultInjector {
+ public:
+  FaultInjector(SimulatedCluster& cluster, Workload& workload, Duration mean_interval);
+
+  // Ends every fault, starts every node and injects nothing more.
+  void end_faults();
+
+ private:
+  using Fault = void (FaultInjector::*)();
+  enum class StateLoss { Detected, PossiblyUndetected };
+
+  // Injects a fault into the node that has executed a branch.
+  struct Trigger {
+    const char* branch_name = nullptr;
+    const InstrumentationPoint* point = nullptr;
+    std::uint64_t execution_count = 0;
+    int remaining_count = 0;
+  };
+
+  void schedule_next_fault();
+  void schedule_action(Duration delay, Action action);
+  void check_triggers(SimulatedNode& node);
+  Duration draw_fault_duration();
+  Failure draw_failure();
+  // Prefers a leader.
+  SimulatedNode& draw_node();
+
+  void crash_one_node();
+  void crash_many_nodes();
+  void fail_leader_with_backlog();
+  void depose_leader();
+  void pause_process();
+  void shut_down_node();
+  void disturb_network();
+  void disturb_clock();
+  void slow_down_disk();
+  void fail_disk();
+  void crash_client();
+  void change_membership();
+
+  void crash_node(SimulatedNode& node, Failure failure);
+  void damage_disk(SimulatedNode& node);
+  Process& draw_process();
+
+  SimulatedCluster& cluster_;
+  Workload& workload_;
+  Random& random_;
+  NetworkFaults network_faults_;
+  Duration mean_interval_;
+  bool is_active_ = true;
+  double power_loss_probability_;
+  double disk_damage_probability_;
+  std::vector<Fault> faults_;  // A fault occurs as often as its weight.
+  std::vector<Trigger> triggers_;
+  std::map<NodeId, std::vector<std::shared_ptr<const DiskImage>>> disk_images_;
+  std::map<NodeId, StateLoss> state_losses_;
+};
+
+}  // namespace tandemkv::simulator

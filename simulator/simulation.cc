@@ -1,0 +1,97 @@
+#include "simulator/simulation.h"
+
+#include <chrono>
+
+#include "simulator/cluster/simulated_cluster.h"
+#include "simulator/fault_injector.h"
+#include "simulator/workload.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration liveness_timeout = 60s;
+
+// Each setting keeps its default in most seeds, and is tiny in the others.
+Settings draw_settings(Random& random) {
+  Settings settings;
+  const double probability = random.draw_item({0.1, 0.3, 0.3, 0.6});
+  const auto vary_size = [&](std::size_t& size, std::initializer_list<std::size_t> sizes) {
+    size = random.draw_boolean(probability) ? random.draw_item(sizes) : size;
+  };
+  const auto vary_duration = [&](Duration& duration, Duration minimum, Duration maximum) {
+    duration = random.draw_boolean(probability) ? random.draw_duration(minimum, maximum) : duration;
+  };
+  const int speedup = random.draw_item({1, 3, 8});
+  for (Duration* duration :
+       {&settings.tick_interval, &settings.heartbeat_interval, &settings.failure_timeout,
+        &settings.commit_notice_delay, &settings.witness_report_delay, &settings.lock_timeout}) {
+    *duration /= speedup;
+  }
+  const Duration failure_timeout = settings.failure_timeout;
+  settings.leader_return_delay = random.draw_duration(failure_timeout, 16 * failure_timeout);
+  vary_duration(settings.batch_window, 50us, 30ms);
+  vary_duration(settings.witness_report_delay, 1ms, 2s);
+  vary_duration(settings.lock_timeout, 1ms, 100ms);
+  vary_duration(settings.client_expiry, 20ms, 2s);
+  vary_duration(settings.checkpoint_interval, failure_timeout / 2, 4 * failure_timeout);
+  if (random.draw_boolean(probability)) {
+    settings.commit_notice_delay = Duration::zero();
+  }
+  settings.confirm_epochs_ahead = random.draw_boolean(0.5);
+  vary_size(settings.follower_window_bytes, {1, 300, 4096});
+  vary_size(settings.retained_log_bytes, {1, 1, 2048, 16384});
+  vary_size(settings.snapshot_chunk_bytes, {1, 200, 2048});
+  vary_size(settings.max_shard_pending_entries, {4, 16, 64});
+  vary_size(settings.max_shard_pending_bytes, {1024, 32768});
+  vary_size(settings.max_pending_bytes, {2048, 65536});
+  vary_size(settings.max_shard_waiting_requests, {2, 8});
+  vary_size(settings.max_waiting_bytes, {2048, 65536});
+  vary_size(settings.max_shard_witness_records, {1, 2, 8});
+  vary_size(settings.cache_bytes, {1024, 4096, 32768});
+  vary_size(settings.checkpoint_wal_bytes, {8192, 32768});
+  vary_size(settings.checkpoint_batch_bytes, {1, 512});
+  // A checkpoint reserves a buffer of this size.
+  settings.checkpoint_batch_bytes = std::min(settings.checkpoint_batch_bytes, 64 * kibibyte);
+  settings.wal_segment_bytes = random.draw_item<std::size_t>({4096, 16384, 65536});
+  return settings;
+}
+
+ClusterOptions draw_options(std::uint64_t seed) {
+  Random random(~seed);
+  ClusterOptions options{.seed = seed};
+  options.replica_count = random.draw_item({1U, 3U, 3U, 3U, 3U, 5U, 5U, 5U, 5U, 5U});
+  options.shard_count = random.draw_item({1U, 2U, 2U, 3U});
+  options.extra_founder_count = random.draw_item({0U, 0U, 0U, 1U});
+  options.spare_node_count = random.draw_item({0U, 0U, 1U, 2U});
+  options.settings = draw_settings(random);
+  if (random.draw_boolean(0.05)) {
+    options.strong_only_fields = {"coins", "item:*"};
+  }
+  return options;
+}
+
+}  // namespace
+
+SimulationResult run_simulation(std::uint64_t seed, bool is_tracing) {
+  ClusterOptions options = draw_options(seed);
+  options.is_tracing = is_tracing;
+  SimulatedCluster cluster(options);
+  Random& random = cluster.get_random();
+  if (random.draw_boolean(0.8)) {
+    cluster.check_convergence(liveness_timeout);
+  }
+  const Duration duration = options.settings.failure_timeout * random.draw_item({6, 15, 30});
+  Workload workload(cluster, duration);
+  FaultInjector fault_injector(cluster, workload, duration / random.draw_item({4, 10, 20}));
+  cluster.run_for(duration);
+  fault_injector.end_faults();
+  workload.check_liveness(liveness_timeout);
+  cluster.check_convergence(liveness_timeout);
+  cluster.check_history();
+  return {cluster.get_violation(), cluster.get_scheduler().get_fingerprint(),
+          cluster.get_history().invocations.size()};
+}
+
+}  // namespace tandemkv::simulator

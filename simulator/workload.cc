@@ -1,0 +1,202 @@
+#include "simulator/workload.h"
+
+#include <algorithm>
+#include <chrono>
+#include <optional>
+
+#include "simulator/environment/frame_description.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t max_request_count = 2500;
+constexpr std::size_t background_request_count = 200;
+constexpr std::int64_t burst_request_count = 40;
+
+}  // namespace
+
+Workload::Workload(SimulatedCluster& cluster, Duration duration)
+    : cluster_(cluster),
+      random_(cluster.get_random()),
+      generator_(random_, cluster.get_config().shard_count),
+      players_(random_.draw_item({2, 4, 8, 16})),
+      max_background_interval_(2 * duration * std::ssize(players_) / background_request_count),
+      max_burst_interval_(random_.draw_item<Duration>({100us, 1ms, 5ms})),
+      request_timeout_(random_.draw_item<Duration>({20ms, 200ms, 2s})),
+      flush_probability_(random_.draw_item({0.0, 0.03})),
+      move_probability_(random_.draw_item({0.0, 0.0, 0.05})),
+      abandon_probability_(random_.draw_item({0.0, 0.5, 1.0})),
+      remaining_request_count_(max_request_count) {
+  for (auto count = random_.draw_integer(1, 5); count > 0; --count) {
+    clients_.push_back(create_client());
+  }
+  for (Player& player : players_) {
+    player.client = random_.draw_item(clients_);
+    open_session(player);
+    schedule_background_request(player);
+  }
+}
+
+void Workload::start_burst() {
+  for (Player& player : players_) {
+    player.burst_request_count =
+        random_.draw_integer(0, 2 * burst_request_count / std::ssize(players_));
+    if (player.outstanding_count == 0) {
+      finish_step(player);
+    }
+  }
+}
+
+void Workload::crash_client() {
+  SimulatedClient*& client = clients_[random_.draw_index(clients_.size())];
+  client->crash_process(random_.draw_item({Failure::ProcessCrash, Failure::PowerLoss}));
+  SimulatedClient* const crashed_client = std::exchange(client, create_client());
+  for (Player& player : players_) {
+    if (player.client == crashed_client) {
+      player.client = client;
+      open_session(player);
+    }
+  }
+}
+
+void Workload::check_liveness(Duration timeout) {
+  remaining_request_count_ = 0;
+  for (const SimulatedClient* client : clients_) {
+    const auto is_resolved = [&] { return client->get_unresolved_count() == 0; };
+    cluster_.run_for(1ms);
+    if (!cluster_.wait_until(is_resolved, timeout)) {
+      cluster_.report_violation(fmt::format("liveness: {} has {} unresolved requests",
+                                            client->get_host().get_name(),
+                                            client->get_unresolved_count()));
+    }
+  }
+  for (const Request& request : generator_.generate_liveness_requests()) {
+    require_success(players_[random_.draw_index(players_.size())], request, timeout);
+  }
+  // The checker can judge a session's causal writes only after a flush.
+  for (SimulatedClient* client : clients_) {
+    client->flush_sessions();
+  }
+  require_success(players_.front(), generator_.get_audit(), timeout);
+}
+
+SimulatedClient* Workload::create_client() {
+  return &cluster_.create_client(
+      {.max_pending_request_count = random_.draw_boolean(0.05) ? 4U : 1000U,
+       .use_witnesses = random_.draw_boolean(0.9)});
+}
+
+void Workload::open_session(Player& player) {
+  player.session = player.client->open_session();
+  player.home_shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
+  player.outstanding_count = 0;
+}
+
+void Workload::schedule_background_request(Player& player) {
+  const Duration delay(random_.draw_integer(1, max_background_interval_.count()));
+  cluster_.get_scheduler().schedule_action(delay, [this, &player] {
+    if (remaining_request_count_ == 0) {
+      return;
+    }
+    if (player.outstanding_count == 0) {
+      player.burst_request_count += random_.draw_item({0, 0, 1, 3});
+      run_step(player);
+    }
+    schedule_background_request(player);
+  });
+}
+
+void Workload::run_step(Player& player) {
+  if (remaining_request_count_ == 0) {
+    return;
+  }
+  --remaining_request_count_;
+  if (player.outstanding_count == 0 && random_.draw_boolean(move_probability_)) {
+    move_session(player);
+    return;
+  }
+  ++player.outstanding_count;
+  if (random_.draw_boolean(flush_probability_)) {
+    player.client->submit_flush(player.session, [this, &player](const Reply& /*reply*/) {
+      --player.outstanding_count;
+      finish_step(player);
+    });
+    return;
+  }
+  Request request = generator_.generate_request(player.home_shard);
+  const Duration timeout = random_.draw_duration(request_timeout_ / 10, request_timeout_);
+  request.set_timeout(std::chrono::ceil<std::chrono::milliseconds>(timeout));
+  submit_request(player, std::move(request), [this, &player](const Reply& reply) {
+    if (--player.outstanding_count > 0) {
+      return;
+    }
+    if (reply.status.code == ErrorCode::Indeterminate &&
+        random_.draw_boolean(abandon_probability_)) {
+      open_session(player);
+    }
+    finish_step(player);
+  });
+  // The client queues a second request of the session behind the first.
+  if (random_.draw_boolean(0.05)) {
+    run_step(player);
+  }
+}
+
+void Workload::submit_request(Player& player, Request request, ReplyCallback callback) {
+  player.client->submit_request(
+      player.session, request, [this, request, callback = std::move(callback)](Reply reply) {
+        if (const std::optional<std::string> violation = generator_.process_reply(request, reply)) {
+          cluster_.report_violation("audit: " + *violation);
+        }
+        callback(std::move(reply));
+      });
+}
+
+void Workload::finish_step(Player& player) {
+  if (player.burst_request_count == 0) {
+    return;
+  }
+  --player.burst_request_count;
+  const Duration delay = random_.draw_duration(10us, max_burst_interval_);
+  cluster_.get_scheduler().schedule_action(delay, [this, &player] {
+    if (player.outstanding_count == 0) {
+      run_step(player);
+    }
+  });
+}
+
+void Workload::move_session(Player& player) {
+  ++player.outstanding_count;
+  player.client->submit_export(player.session, [this, &player](std::optional<SessionToken> token) {
+    --player.outstanding_count;
+    if (token) {
+      player.client = random_.draw_item(clients_);
+      player.session = player.client->import_session(*token);
+    }
+    finish_step(player);
+  });
+}
+
+// A refusal is retried, since a client may learn only from it that its routes are out of date.
+void Workload::require_success(Player& player, const Request& request, Duration timeout) {
+  const Instant deadline = cluster_.get_scheduler().get_time() + timeout;
+  while (!cluster_.has_violation()) {
+    auto reply = std::make_shared<std::optional<Reply>>();
+    submit_request(player, request, [reply](Reply result) { *reply = std::move(result); });
+    const bool has_reply = cluster_.wait_until([&] { return reply->has_value(); }, timeout);
+    if (has_reply && (*reply)->is_ok()) {
+      return;
+    }
+    if (cluster_.get_scheduler().get_time() >= deadline) {
+      cluster_.report_violation(fmt::format("liveness: {} session {} got {} for{}",
+                                            player.client->get_host().get_name(), player.session,
+                                            has_reply ? describe_reply(**reply) : "no reply",
+                                            describe_operations(request.get_encoded_operations())));
+    }
+    cluster_.run_for(20ms);
+  }
+}
+
+}  // namespace tandemkv::simulator

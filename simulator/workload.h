@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <vector>
+
+#include "simulator/cluster/simulated_cluster.h"
+#include "simulator/request_generator.h"
+
+namespace tandemkv::simulator {
+
+// The clients and sessions of a seeded simulation. Sessions send requests in a closed loop, mostly
+// in short bursts, so that a fault can meet many requests in flight at a low total cost.
+class Workload {
+ public:
+  Workload(SimulatedCluster& cluster, Duration duration);
+
+  // Every idle session sends a few requests in quick succession.
+  void start_burst();
+  // Replaces a random client by a new one.
+  void crash_client();
+  [[nodiscard]] const std::vector<SimulatedClient*>& get_clients() const { return clients_; }
+
+  // Stops the traffic, then requires that every request is resolved, every kind of request
+  // succeeds, and the audit passes. Reports a violation to the cluster otherwise.
+  void check_liveness(Duration timeout);
+
+ private:
+  struct Player {
+    SimulatedClient* client = nullptr;
+    SessionId session = 0;
+    ShardId home_shard{};
+    std::size_t outstanding_count = 0;
+    std::size_t burst_request_count = 0;  // Remaining in the current burst.
+  };
+
+  SimulatedClient* create_client();
+  void open_session(Player& player);
+  void schedule_background_request(Player& player);
+  void run_step(Player& player);
+  void submit_request(Player& player, Request request, ReplyCallback callback);
+  void finish_step(Player& player);
+  void move_session(Player& player);
+  void require_success(Player& player, const Request& request, Duration timeout);
+
+  SimulatedCluster& cluster_;
+  Random& random_;
+  RequestGenerator generator_;
+  std::vector<SimulatedClient*> clients_;
+  std::deque<Player> players_;
+  Duration max_background_interval_;
+  Duration max_burst_interval_;
+  Duration request_timeout_;
+  double flush_probability_;
+  double move_probability_;
+  double abandon_probability_;
+  std::size_t remaining_request_count_;
+};
+
+}  // namespace tandemkv::simulator

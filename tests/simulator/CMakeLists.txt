@@ -1,0 +1,1 @@
+tandemkv_add_test(simulator DEPENDS tandemkv_simulator)

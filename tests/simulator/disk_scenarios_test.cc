@@ -1,0 +1,234 @@
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using enum Consistency;
+
+class DiskScenario : public ScenarioTest {
+ protected:
+  void run_iterations(const SimulatedNode& node, std::size_t count) {
+    const std::uint64_t last_iteration = node.get_iteration_count() + count;
+    wait_until("the node has iterated",
+               [&] { return node.get_iteration_count() >= last_iteration; });
+  }
+
+  // Returns once follower, which needs a snapshot of several chunks, has received the first.
+  void start_snapshot_transfer(SimulatedNode& follower, std::string_view value) {
+    follower.stop_process(Failure::ProcessCrash);
+    for (const char* const field : {"first", "second", "third"}) {
+      write_value(field, value);
+    }
+    const auto chunk_count = count_messages<SnapshotChunk>(
+        [](const Envelope&, const SnapshotChunk& chunk) { return chunk.shard == first_shard; });
+    follower.start_process();
+    wait_until("a chunk arrives", [&] { return *chunk_count > 0; });
+  }
+
+  void use_tiny_storage() {
+    options_.replica_count = 3;
+    options_.settings.retained_log_bytes = 1;
+    options_.settings.snapshot_chunk_bytes = 1;
+    options_.settings.checkpoint_batch_bytes = 1;
+  }
+
+  // Commits a write on the leader and two followers only. damage_disk then gets the stopped first
+  // follower, which is the only holder that the other two followers can reach.
+  void expect_no_loss(const std::function<void(SimulatedNode&)>& damage_disk) {
+    SimulatedNode& leader = wait_for_leader();
+    const auto followers = get_followers();
+    drop_appends(first_shard, {followers[2], followers[3]});
+    write_value("owner", "committed");
+    leader.stop_process(Failure::ProcessCrash);
+    followers[1]->stop_process(Failure::ProcessCrash);
+    followers[0]->stop_process(Failure::ProcessCrash);
+    damage_disk(*followers[0]);
+    followers[0]->start_process();
+    ASSERT_NE(followers[0]->get_state(first_shard).get_trust(), Trust::Verified);
+    get_network().end_faults();
+    run_for(10s);
+    EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
+
+    followers[1]->start_process();
+    EXPECT_EQ(read_value("owner"), "committed");
+  }
+};
+
+TEST_F(DiskScenario, ConvergesAfterPowerLossAtEachStepOfSnapshotInstallation) {
+  use_tiny_storage();
+  start_cluster();
+  SimulatedNode& follower = *get_followers().front();
+  std::size_t step = 0;
+  for (int installed_count = 0; installed_count < 10; ++step) {
+    start_snapshot_transfer(follower, std::to_string(step));
+    run_iterations(follower, step);
+    installed_count += follower.get_counters().installed_snapshots > 0 ? 1 : 0;
+    follower.stop_process(Failure::PowerLoss);
+    follower.start_process();
+    cluster_->check_convergence(20s);
+  }
+  EXPECT_GT(step, 13);
+}
+
+TEST_F(DiskScenario, ConvergesAfterPowerLossAtEachStepOfCheckpoint) {
+  use_tiny_storage();
+  start_cluster();
+  std::size_t step = 0;
+  for (bool is_complete = false; !is_complete; ++step) {
+    write_value("value", std::to_string(step));
+    SimulatedNode& leader = wait_for_leader();
+    const std::uint64_t checkpoint_count = leader.get_counters().checkpoints;
+    leader.get_process().post_event([&leader] { leader.get_node().request_checkpoint(); });
+    run_iterations(leader, step);
+    is_complete = leader.get_counters().checkpoints > checkpoint_count;
+    leader.stop_process(Failure::PowerLoss);
+    leader.start_process();
+    cluster_->check_convergence(20s);
+    EXPECT_EQ(read_value("value"), std::to_string(step));
+  }
+  EXPECT_GT(step, 2);
+}
+
+TEST_F(DiskScenario, ConvergesAfterLeaderDiesDuringSnapshotTransfer) {
+  use_tiny_storage();
+  start_cluster();
+  SimulatedNode& follower = *get_followers().front();
+  start_snapshot_transfer(follower, "value");
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+  ASSERT_EQ(follower.get_counters().installed_snapshots, 0);
+
+  EXPECT_EQ(read_value("third"), "value");
+}
+
+TEST_F(DiskScenario, ExcludesLeaderThatRestartsUnnoticedWithEmptyDisk) {
+  start_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  const auto followers = get_followers();
+  drop_appends(first_shard, {followers[2], followers[3]});
+  write_value("owner", "committed");
+  // Its vote would make a majority for this follower, which lacks the write.
+  restrict_elections(followers[2]);
+  leader.stop_process(Failure::PowerLoss);
+  leader.get_storage().wipe_disk();
+  leader.start_process();
+  run_for(5s);
+  ASSERT_EQ(leader.get_state(first_shard).get_trust(), Trust::Excluded);
+  EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
+  get_network().end_faults();
+
+  EXPECT_EQ(read_value("owner"), "committed");
+}
+
+TEST_F(DiskScenario, KeepsEntryWhenSharedReplicaRestartsWithUndetectedOldDisk) {
+  start_cluster();
+  const auto image = get_followers().front()->get_storage().copy_disk();
+  expect_no_loss([&](SimulatedNode& node) {
+    node.get_storage().lose_power();
+    node.get_storage().restore_disk(*image);
+  });
+}
+
+TEST_F(DiskScenario, KeepsEntryWhenSharedReplicaRestartsWithDetectedOldDisk) {
+  start_cluster();
+  const auto image = get_followers().front()->get_storage().copy_disk();
+  expect_no_loss([&](SimulatedNode& node) { node.get_storage().restore_disk(*image); });
+}
+
+TEST_F(DiskScenario, KeepsEntryWhenSharedReplicaRestartsWithCorruptDisk) {
+  start_cluster();
+  expect_no_loss([](SimulatedNode& node) { node.get_storage().corrupt_store(); });
+}
+
+TEST_F(DiskScenario, DoesNotElectFormerLeaderTwiceInOneTerm) {
+  start_cluster();
+  SimulatedNode& first_leader = wait_for_leader();
+  SimulatedNode& candidate = *get_followers().front();
+  const auto image = candidate.get_storage().copy_disk();
+  restrict_elections(&candidate);
+  // Without its entries, the voters' logs do not reveal that the candidate has won before.
+  const FilterId append_filter = drop_appends();
+  first_leader.stop_process(Failure::ProcessCrash);
+  wait_until("the candidate wins", [&] { return candidate.is_leader(first_shard); });
+  const Term term = candidate.get_state(first_shard).get_hard_state().term;
+  run_for(5ms);
+  candidate.stop_process(Failure::PowerLoss);
+  candidate.get_storage().restore_disk(*image);
+  const auto request_count =
+      count_messages<VoteRequest>([=](const Envelope&, const VoteRequest& request) {
+        return request.shard == first_shard && request.term == term;
+      });
+  get_network().remove_filter(append_filter);
+  candidate.start_process();
+
+  EXPECT_GT(wait_for_leader().get_state(first_shard).get_hard_state().term, term);
+  EXPECT_GT(*request_count, 0);
+}
+
+TEST_F(DiskScenario, ContinuesWithoutNodeWhoseWritesFail) {
+  start_cluster();
+  const TestSession session = open_session();
+  SimulatedNode& leader = wait_for_leader();
+  const auto acknowledgement_count =
+      count_messages<ClientReply>([&](const Envelope& envelope, const ClientReply& reply) {
+        return envelope.source == &leader.get_host() && reply.kind == ReplyKind::Fast;
+      });
+  leader.get_storage().set_writes_failing(true);
+
+  EXPECT_TRUE(execute_request(session, make_set(Strong, "owner", "player:42")).is_ok());
+  EXPECT_EQ(read_value("owner"), "player:42");
+  EXPECT_FALSE(leader.is_running());
+  EXPECT_EQ(*acknowledgement_count, 0);
+}
+
+TEST_F(DiskScenario, ReplacesTwoDeadReplicas) {
+  options_.spare_node_count = 2;
+  start_cluster();
+  write_value("owner", "player:42");
+  SimulatedNode& leader = wait_for_leader();
+  const auto followers = get_followers();
+  leader.stop_process(Failure::PowerLoss);
+  followers[0]->stop_process(Failure::PowerLoss);
+  replace_node(leader, cluster_->get_node(NodeId{6}));
+  replace_node(*followers[0], cluster_->get_node(NodeId{7}));
+
+  // The shard now needs both replacements.
+  followers[1]->stop_process(Failure::ProcessCrash);
+  followers[2]->stop_process(Failure::ProcessCrash);
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+TEST_F(DiskScenario, KeepsWipedReplicasExcludedAcrossReboots) {
+  start_cluster();
+  write_value("owner", "player:42");
+  const auto followers = get_followers();
+  const std::vector<SimulatedNode*> wiped_nodes = {followers[0], followers[1]};
+  // They receive the log, but never learn that the view with their boot ids has committed.
+  const LogIndex commit_index = wait_for_leader().get_state(first_shard).get_commit_index();
+  filter_messages<Append>(FilterAction::Drop, [=](const Envelope& envelope, const Append& append) {
+    return append.shard == first_shard && append.commit_index > commit_index &&
+           (envelope.destination == &wiped_nodes[0]->get_host() ||
+            envelope.destination == &wiped_nodes[1]->get_host());
+  });
+  for (SimulatedNode* node : wiped_nodes) {
+    node->stop_process(Failure::PowerLoss);
+    node->get_storage().wipe_disk();
+  }
+  for (int boot_count = 0; boot_count < 3; ++boot_count) {
+    for (SimulatedNode* node : wiped_nodes) {
+      node->start_process();
+      run_for(500ms);
+      ASSERT_EQ(node->get_state(first_shard).get_trust(), Trust::Excluded);
+      node->stop_process(Failure::PowerLoss);
+    }
+  }
+  // With the other three unverified, only V2's quorum of all voters remains.
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.stop_process(Failure::PowerLoss);
+  }
+  cluster_->end_faults();
+
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator

@@ -1,0 +1,122 @@
+#include <absl/algorithm/container.h>
+
+#include <tuple>
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using enum Consistency;
+
+constexpr std::uint32_t trade_shard_count = 3;
+
+// The client dies at the given one of the requests that it sends for a trade with two participants:
+// 2 prepares, the decider's part with 4 witness copies, 2 decisions and the discard.
+constexpr int trade_request_count = 10;
+constexpr int no_leader_crash = -1;
+
+class ClientCrashScenario : public ScenarioTest,
+                            public testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  [[nodiscard]] bool has_no_lock() const {
+    for (std::uint32_t shard = 0; shard < trade_shard_count; ++shard) {
+      const SimulatedNode* leader = cluster_->find_leader(ShardId{shard});
+      if (leader == nullptr ||
+          !leader->get_state(ShardId{shard}).get_committed().get_locks().is_empty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+};
+
+TEST_P(ClientCrashScenario, AppliesAllOrNothingAndFreesLocks) {
+  const auto [delivered_count, crashing_shard] = GetParam();
+  options_.shard_count = trade_shard_count;
+  start_cluster();
+  const TestSession session = open_session();
+  const auto request_count = std::make_shared<int>(0);
+  filter_messages<ClientRequest>(
+      FilterAction::Drop, [=, limit = delivered_count](const Envelope& envelope, const auto&) {
+        return envelope.source == &session.get_host() && ++*request_count > limit;
+      });
+  Request trade;
+  for (std::uint32_t shard = 0; shard < trade_shard_count; ++shard) {
+    trade.set_field(get_key(ShardId{shard}), "item", "traded");
+  }
+  const PendingReply reply = submit_request(session, trade);
+  wait_until("the client reaches the step",
+             [&, limit = delivered_count] { return *request_count > limit; });
+  run_for(3ms);
+  session.client->crash_process(Failure::ProcessCrash);
+  ASSERT_EQ(has_no_lock(), delivered_count == trade_request_count - 1);
+  if (crashing_shard != no_leader_crash) {
+    wait_for_leader(static_cast<ShardId>(crashing_shard)).stop_process(Failure::ProcessCrash);
+  }
+
+  wait_until(
+      "all locks are free", [&] { return has_no_lock(); }, 2s);
+  const std::string expected_value = reply->has_value() ? "traded" : read_value("item");
+  for (std::uint32_t shard = 0; shard < trade_shard_count; ++shard) {
+    EXPECT_EQ(read_value("item", ShardId{shard}), expected_value) << "shard=" << shard;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EachStep, ClientCrashScenario,
+                         testing::Combine(testing::Range(1, trade_request_count),
+                                          testing::Values(no_leader_crash, 0, 1)));
+
+class PendingEntryScenario : public ScenarioTest {
+ protected:
+  // The shard's leader has one pending entry, which writes the field "item".
+  void expect_later_write_to_survive(const TestSession& session, ShardId shard) {
+    SimulatedNode& leader = wait_for_leader(shard);
+    const ShardState& state = leader.get_state(shard);
+    wait_until("the entry is pending",
+               [&] { return state.log.get_last_index() == state.get_commit_index() + 1; });
+    const PendingReply reply = submit_request(session, make_set(Strong, "item", "later", shard));
+    run_for(10ms);
+    ASSERT_EQ(state.log.get_last_index(), state.get_commit_index() + 2);
+    leader.stop_process(Failure::ProcessCrash);
+    get_network().end_faults();
+
+    ASSERT_TRUE(wait_for_reply(reply).is_ok());
+    run_for(3s);
+    EXPECT_EQ(read_value("item", shard), "later");
+  }
+};
+
+TEST_F(PendingEntryScenario, KeepsWriteThatFollowsPendingDecision) {
+  options_.shard_count = 2;
+  start_cluster();
+  const TestSession trader = open_session();
+  const TestSession writer = open_session();
+  const FilterId filter = filter_requests(FilterAction::Stall, RequestKind::CommitTransaction);
+  ASSERT_TRUE(execute_request(trader, make_set(Strong, "item", "traded", first_shard)
+                                          .set_field(get_key(second_shard), "item", "traded"))
+                  .is_ok());
+  drop_appends(second_shard);
+  get_network().remove_filter(filter);
+
+  expect_later_write_to_survive(writer, second_shard);
+}
+
+TEST_F(PendingEntryScenario, KeepsWriteThatFollowsPendingExpiry) {
+  start_cluster();
+  const TestSession writer = open_session();
+  const TestSession reader = open_session();
+  ASSERT_TRUE(execute_request(open_session(false),
+                              make_set(Strong, "item", "expiring").set_expiry(get_key(), 100ms))
+                  .is_ok());
+  run_for(50ms);
+  drop_appends();
+  run_for(60ms);
+  // A request on an overdue record makes the leader append the expiry.
+  submit_request(reader, make_get(Strong, "item"));
+
+  expect_later_write_to_survive(writer, first_shard);
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
