@@ -41,6 +41,10 @@ void Leader::start_failover(const std::vector<Vote>& votes) {
 }
 
 void Leader::resign_leadership() {
+  // The entries stay in the log, so without them the WAL would have a gap that ends recovery.
+  if (!IS_MUTATED("raft_resign_without_wal_write")) {
+    state_.write_entries(flushed_index_ + 1);
+  }
   service_.interrupt_requests();
   for (const FollowerLink& link : links_) {
     if (link.node != host_.node_id && replica_.get_term() == term_) {
