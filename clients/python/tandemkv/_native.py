@@ -47,7 +47,7 @@ _LIBRARY = ctypes.CDLL(_LIBRARY_PATH)
 
 def _bind_function(name: str, result_type: Any, *argument_types: Any, blocks: bool = False) -> Any:
     """Return the C function tandemkv_<name>, which releases the GIL only if it blocks."""
-    make_prototype = ctypes.CFUNCTYPE if blocks else ctypes.PYFUNCTYPE
+    make_prototype: Any = ctypes.CFUNCTYPE if blocks else ctypes.PYFUNCTYPE
     return make_prototype(result_type, *argument_types)((f"tandemkv_{name}", _LIBRARY))
 
 
