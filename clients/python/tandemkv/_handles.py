@@ -82,7 +82,7 @@ class ClientHandle(NativeHandle):
 
     def _report_outcome(self, event: Event) -> None:
         if event.kind == _native.EVENT_LOST_WRITES and self._on_lost_writes is not None:
-            self._on_lost_writes(event.session_id, event.lost_writes)
+            self._on_lost_writes(event.session_id, list(event.lost_writes))
         elif event.kind == _native.EVENT_RESOLVED and self._on_resolved is not None:
             self._on_resolved(event.session_id, event.outcome)
 

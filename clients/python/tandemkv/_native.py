@@ -19,7 +19,6 @@ BYTES_LAYOUT = struct.Struct("PN")
 FIELD_LAYOUT = struct.Struct("PNPNPN")
 RESULT_LAYOUT = struct.Struct("PNPNPN?0P")
 EVENT_LAYOUT = struct.Struct("BB?QQQPNPNNPN")
-NUMBER_LAYOUT = struct.Struct("Q")
 
 
 class NativeOptions(Structure):

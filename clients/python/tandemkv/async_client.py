@@ -20,9 +20,8 @@ class AsyncSession(SessionHandle):
 
     async def execute_request(self, request: Request) -> Reply:
         """Run request after the session's earlier ones."""
-        address, native_request = self._get_address(), request._make_native_request()
         future = self._client._create_future()
-        _native.submit_request(address, native_request, id(future))
+        _native.submit_request(self._get_address(), request._make_native_request(), id(future))
         return (await future).get_reply()
 
     async def flush_writes(self) -> None:

@@ -1,13 +1,17 @@
 """Replies, and their conversion from the C API's events."""
 
 import struct
-from collections.abc import Iterable
-from ctypes import string_at
+from collections.abc import Iterable, Mapping, Sequence
+from ctypes import c_uint64, string_at
 from dataclasses import dataclass
+from types import MappingProxyType
 from typing import Any
 
 from . import _native
 from .errors import ERROR_CLASSES, ConditionFailedError, RolledBackError, TandemKVError
+
+# Shared, since every container that a reply allocates adds work for the garbage collector.
+_NO_FIELDS: Mapping[bytes, bytes] = MappingProxyType({})
 
 
 @dataclass(slots=True)
@@ -15,8 +19,8 @@ class OperationResult:
     """The result of one operation. A list field's value in fields is its list of elements."""
 
     value: bytes | None
-    elements: list[bytes]
-    fields: dict[bytes, bytes | list[bytes]]
+    elements: Sequence[bytes]
+    fields: Mapping[bytes, bytes | Sequence[bytes]]
     is_skipped: bool
 
     def get_integer(self) -> int | None:
@@ -40,7 +44,7 @@ class Event:
     kind: int
     session_id: int
     user_data: int
-    lost_writes: list[int]
+    lost_writes: Sequence[int]
     outcome: Reply | TandemKVError
 
     def get_reply(self) -> Reply:
@@ -73,8 +77,9 @@ def _read_fields(address: int, count: int) -> dict[bytes, bytes | list[bytes]]:
 def _read_results(address: int, count: int) -> list[OperationResult]:
     return [
         OperationResult(string_at(value, value_size) if value else None,
-                        _read_elements(elements, element_count) if element_count else [],
-                        _read_fields(fields, field_count) if field_count else {}, is_skipped)
+                        _read_elements(elements, element_count) if element_count else (),
+                        _read_fields(fields, field_count) if field_count else _NO_FIELDS,
+                        is_skipped)
         for value, value_size, elements, element_count, fields, field_count, is_skipped
         in _read_array(_native.RESULT_LAYOUT, address, count)]
 
@@ -85,8 +90,7 @@ def consume_event(address: int) -> Event:
         (kind, code, used_fast_path, session_id, request_number, user_data, message, message_size,
          results, result_count, failed_operation_index, lost_address, lost_count
          ) = _native.EVENT_LAYOUT.unpack(string_at(address, _native.EVENT_LAYOUT.size))
-        lost_writes = [number for number,
-                       in _read_array(_native.NUMBER_LAYOUT, lost_address, lost_count)]
+        lost_writes = (c_uint64 * lost_count).from_address(lost_address)[:] if lost_count else ()
         if code == 0:
             reply = Reply(request_number, _read_results(results, result_count), used_fast_path)
             return Event(kind, session_id, user_data, lost_writes, reply)

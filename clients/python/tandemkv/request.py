@@ -57,7 +57,8 @@ def encode_bytes(name: str, value: Value) -> bytes:
 
 def check_range(name: str, value: int, minimum: int, maximum: int = 2**63 - 1) -> int:
     """Return value if it is an integer in the range. ctypes would truncate it silently."""
-    if not minimum <= operator.index(value) <= maximum:
+    value = operator.index(value)
+    if not minimum <= value <= maximum:
         raise InvalidArgumentError(f"{name}={value}; expected {minimum} to {maximum}")
     return value
 
@@ -85,7 +86,7 @@ class Request:
         if consistency not in ("causal", "strong"):
             raise InvalidArgumentError(
                 f"consistency={consistency!r}; expected 'causal' or 'strong'")
-        self._operations: list[NativeOperation] = []
+        self._operations: list[tuple[int | bytes, ...]] = []  # The fields of NativeOperation.
         self._is_causal = consistency == "causal"
         self._timeout_ms = convert_timeout("timeout", timeout)
         self._decider = encode_bytes("decider", decider)
@@ -96,7 +97,7 @@ class Request:
         key = encode_bytes("key", key)
         field = encode_bytes("field", field)
         value = encode_bytes("value", value)
-        self._operations.append(NativeOperation(
+        self._operations.append((
             check_range("kind", kind, 0, 255), key, len(key), field, len(field), value, len(value),
             check_range("integer", integer, -2**63),
             check_range("skip_count", skip_count, 0, 2**32 - 1)))
