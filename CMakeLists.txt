@@ -27,7 +27,7 @@ include(cmake/targets.cmake)
 # In dependency order: a directory uses only those before it.
 foreach(directory
     src/common src/wire src/net src/storage src/execution src/replication src/cluster src/client
-    src/node src/server src/gateway src/cli checker bench simulator examples
+    src/node src/backup src/server src/gateway src/cli checker bench simulator examples
     clients/timing)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})

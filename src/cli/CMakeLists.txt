@@ -4,6 +4,7 @@ target_compile_definitions(tandemkv PRIVATE TANDEMKV_VERSION="${PROJECT_VERSION}
 target_link_libraries(tandemkv PRIVATE
   CLI11::CLI11
   tandemkv_allocator
+  tandemkv_backup
   tandemkv_gateway
   tandemkv_server
 )

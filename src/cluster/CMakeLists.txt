@@ -1,4 +1,2 @@
 tandemkv_add_library(cluster DETERMINISTIC DEPENDS tandemkv_common tandemkv_wire)
-if(TARGET tandemkv_net)
-  add_subdirectory(admin)
-endif()
+add_subdirectory(admin)

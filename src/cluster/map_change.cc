@@ -14,14 +14,11 @@ void erase_evacuation(ClusterMap& map, NodeId node) {
 }
 
 Status add_node(ClusterMap& map, const MapNode& new_node) {
+  std::erase_if(map.nodes, [&](const MapNode& node) { return node.id == new_node.id; });
   for (const MapNode& node : map.nodes) {
-    if (node == new_node) {
-      return {};
-    }
-    if (node.id == new_node.id || node.address == new_node.address) {
-      return make_error(ErrorCode::InvalidArgument,
-                        "the cluster map already has node {} with address {} in zone {}", node.id,
-                        quote_bytes(node.address), quote_bytes(node.zone));
+    if (node.address == new_node.address) {
+      return make_error(ErrorCode::InvalidArgument, "node {} already has address {}", node.id,
+                        quote_bytes(node.address));
     }
   }
   map.nodes.insert(std::partition_point(map.nodes.begin(), map.nodes.end(),
@@ -111,7 +108,8 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
       }
       break;
     case MapChangeKind::CompleteMove:
-      if (has_same_members(map.placement[to_integer(change.shard)], change.members)) {
+      if (map.find_move(change.shard) != nullptr &&
+          has_same_members(map.placement[to_integer(change.shard)], change.members)) {
         std::erase_if(map.moves,
                       [&](const ReplicaMove& move) { return move.shard == change.shard; });
       }
@@ -122,16 +120,19 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
 
 }  // namespace
 
-Status apply_map_change(ClusterMap& map, const MapChange& change, const Settings& settings) {
+Status apply_map_changes(ClusterMap& map, const std::vector<MapChange>& changes,
+                         const Settings& settings) {
   const bool had_moves = !map.moves.empty();
-  Status status = edit_map(map, change);
-  if (status.is_ok()) {
-    start_moves(map, settings.max_moves_per_node);
-    if (had_moves && map.moves.empty()) {
-      balance_leaders(map);
+  for (const MapChange& change : changes) {
+    if (Status status = edit_map(map, change); !status.is_ok()) {
+      return status;
     }
   }
-  return status;
+  start_moves(map, settings.max_moves_per_node);
+  if (had_moves && map.moves.empty()) {
+    balance_leaders(map);
+  }
+  return {};
 }
 
 // Beyond a third of the nodes the cause is more likely an outage than a loss, and a repair would

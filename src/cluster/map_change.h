@@ -9,7 +9,7 @@
 namespace tandemkv {
 
 enum class MapChangeKind : std::uint8_t {
-  AddNode,       // Adds new_node.
+  AddNode,       // Adds new_node, or updates its address and labels.
   DrainNode,     // Evacuates node. If new_node has an id, adds it as the successor.
   UndrainNode,   // Revokes any evacuation of node.
   RemoveNode,    // Deletes node, which must have no replica.
@@ -29,9 +29,10 @@ struct MapChange {
   std::vector<NodeId> members;
 };
 
-// Applies change and starts the moves that the limits allow; does not advance map.version. Every
+// Applies changes and starts the moves that the limits allow; does not advance map.version. Every
 // change is idempotent. After an error, which is always InvalidArgument, map must be discarded.
-Status apply_map_change(ClusterMap& map, const MapChange& change, const Settings& settings);
+Status apply_map_changes(ClusterMap& map, const std::vector<MapChange>& changes,
+                         const Settings& settings);
 
 // False if a report that node is lost would be ignored.
 bool can_report_lost(const ClusterMap& map, NodeId node);

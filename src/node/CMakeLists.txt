@@ -1,1 +1,2 @@
 tandemkv_add_library(node DETERMINISTIC DEPENDS tandemkv_replication tandemkv_client tandemkv_cluster)
+add_subdirectory(admin)

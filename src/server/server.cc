@@ -10,8 +10,12 @@
 #include "net/listener.h"
 #include "net/signal_watcher.h"
 #include "net/tcp_transport.h"
+#include "node/admin/admin_service.h"
+#include "node/admin/report_builder.h"
 #include "node/node.h"
 #include "server/data_directory.h"
+#include "server/http_endpoint.h"
+#include "server/metrics.h"
 #include "storage/posix/posix_wal.h"
 #include "storage/posix/rocksdb_store.h"
 
@@ -59,6 +63,18 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
 std::uint64_t draw_random_seed() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>()(device);
+}
+
+HttpEndpoint::Page make_health_page(const Node& node) {
+  const std::uint64_t leaderless_count =
+      build_node_report(node, /*is_summary=*/true).leaderless_count;
+  if (!node.is_ready() || node.is_stopping) {
+    return {503, node.is_stopping ? "stopping\n" : "starting\n"};
+  }
+  if (leaderless_count > 0) {
+    return {503, fmt::format("{} replicas know no leader\n", leaderless_count)};
+  }
+  return {200, "ok\n"};
 }
 
 // Returns when a planned stop is complete or has timed out, or at a second signal.
@@ -115,7 +131,29 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   if (!node.is_ok()) {
     return node.get_status();
   }
-  loop.add_work_hook([&node] { return (*node)->run_pending_work(); });
+  AdminService admin(**node);
+  ProcessMonitor monitor(**node, *storage->wal, options.data_directory);
+  admin.add_command("process", [&](const nlohmann::json&, const AdminResponder& responder) {
+    responder.send_json(monitor.get_usage());
+  });
+  loop.add_work_hook([&] {
+    const Instant admin_time = admin.run_pending_work();
+    const Instant node_time = (*node)->run_pending_work();
+    monitor.record_iteration();
+    return std::min(admin_time, node_time);
+  });
+  HttpEndpoint endpoint(loop);
+  if (!self->metrics_address.empty()) {
+    Status status = open_guarded_listener(self->metrics_address, *security).get_status();
+    if (status = status.is_ok() ? endpoint.start_listening(self->metrics_address) : status;
+        !status.is_ok()) {
+      return status;
+    }
+    endpoint.add_page("/health", [&] { return make_health_page(**node); });
+    endpoint.add_page("/metrics", [&] {
+      return HttpEndpoint::Page{.text = format_metrics(**node, *storage->wal, monitor)};
+    });
+  }
   while (!(*node)->is_ready()) {
     loop.run_iteration();
   }

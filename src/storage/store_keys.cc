@@ -63,4 +63,11 @@ KeyRange get_prefix_range(std::string_view prefix) {
   return {std::string(prefix), std::move(end)};
 }
 
+KeyRange get_key_prefix_range(std::string_view generation_prefix, std::string_view key_prefix) {
+  std::string prefix;
+  append_record_prefix(prefix, generation_prefix, key_prefix);
+  prefix.resize(prefix.size() - key_terminator.size());
+  return get_prefix_range(prefix);
+}
+
 }  // namespace tandemkv

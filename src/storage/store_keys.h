@@ -41,4 +41,7 @@ std::string get_record_key(std::string_view store_key);
 // Returns the range of all keys that start with prefix, which has a byte other than 0xFF.
 KeyRange get_prefix_range(std::string_view prefix);
 
+// Returns the range of the cells of all records whose keys start with key_prefix.
+KeyRange get_key_prefix_range(std::string_view generation_prefix, std::string_view key_prefix);
+
 }  // namespace tandemkv

@@ -16,7 +16,7 @@ class MapChangeTest : public ::testing::Test {
   void create_map(const Topology& topology) { map = make_initial_map(make_config(topology)); }
 
   void apply_change(const MapChange& change) {
-    const Status status = apply_map_change(map, change, settings);
+    const Status status = apply_map_changes(map, {change}, settings);
     ASSERT_TRUE(status.is_ok()) << status.message;
     std::map<NodeId, std::size_t> received_counts;
     std::set<ShardId> shards;
@@ -28,7 +28,7 @@ class MapChangeTest : public ::testing::Test {
 
   std::string get_error(const MapChange& change) const {
     ClusterMap copy = map;
-    return apply_map_change(copy, change, settings).message;
+    return apply_map_changes(copy, {change}, settings).message;
   }
 
   static MapNode make_node(std::uint32_t id, std::string zone = "zone0") {
@@ -141,8 +141,8 @@ TEST_F(MapChangeTest, RefusesInvalidChanges) {
   create_map({.host_count = 5});
   EXPECT_THAT(get_error({MapChangeKind::DrainNode, NodeId{1}}), HasSubstr("add a node first"));
   EXPECT_THAT(get_error({MapChangeKind::DrainNode, NodeId{9}}), HasSubstr("not in the cluster"));
-  EXPECT_THAT(get_error({.kind = MapChangeKind::AddNode, .new_node = make_node(2)}),
-              HasSubstr("already has node 2"));
+  EXPECT_THAT(get_error({.kind = MapChangeKind::AddNode, .new_node = {NodeId{6}, "host1:7400"}}),
+              HasSubstr("node 2 already has address"));
   EXPECT_THAT(get_error({MapChangeKind::PreferLeader, NodeId{9}}), HasSubstr("has no replica"));
   EXPECT_THAT(get_error({MapChangeKind::PreferLeader, NodeId{1}, ShardId{401}}),
               HasSubstr("exceeds the last shard"));

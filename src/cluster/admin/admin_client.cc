@@ -90,20 +90,19 @@ std::map<NodeId, ProcessUsage> AdminClient::get_process_usage(Duration timeout) 
 }
 
 Status AdminClient::throttle_replication(ShardId shard,
-                                         std::optional<std::uint64_t> bytes_per_second) {
-  nlohmann::json arguments = {{"shard", shard}};
-  if (bytes_per_second) {
-    arguments["bytes_per_second"] = *bytes_per_second;
-  }
-  Status last_error;
+                                         std::optional<std::uint64_t> entries_per_second,
+                                         Duration duration) {
+  const nlohmann::json arguments = {{"shard", shard},
+                                    {"entries_per_second", entries_per_second.value_or(0)},
+                                    {"duration_us", entries_per_second ? duration.count() : 0}};
+  Status status = make_error(ErrorCode::Unavailable, "no leader of shard {} answers", shard);
   for (const auto& [node, reply] : execute_on_all("throttle", arguments)) {
     if (reply.is_ok()) {
       return {};
     }
-    last_error = reply.get_status();
+    status = reply.get_status().code == ErrorCode::Unauthorized ? reply.get_status() : status;
   }
-  return make_error(last_error.code, "no replica of shard {} accepted the limit: {}", shard,
-                    last_error.message);
+  return status;
 }
 
 ConnectionId AdminClient::get_connection(NodeId node) {

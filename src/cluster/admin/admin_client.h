@@ -36,9 +36,9 @@ class AdminClient final : private TransportHandler {
   AdminClient(ClusterConfig config, Security security);
 
   [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
-  // The nodes of the configuration, until set_addresses.
+  // The nodes of the configuration and of add_address, which keeps a known address.
   [[nodiscard]] const std::map<NodeId, std::string>& get_addresses() const { return addresses_; }
-  void set_addresses(std::map<NodeId, std::string> addresses) { addresses_ = std::move(addresses); }
+  void add_address(NodeId node, const std::string& address) { addresses_.emplace(node, address); }
 
   // Returns the reply bodies in the order of calls.
   std::vector<Result<std::string>> execute_calls(const std::vector<AdminCall>& calls,
@@ -51,9 +51,10 @@ class AdminClient final : private TransportHandler {
 
   // Omits the nodes that do not answer.
   std::map<NodeId, ProcessUsage> get_process_usage(Duration timeout = default_admin_timeout);
-  // Limits the log bytes per second that any leader of shard sends to each follower; 0 stops them.
-  // An empty bytes_per_second removes the limit. Fails if no replica of shard answers.
-  Status throttle_replication(ShardId shard, std::optional<std::uint64_t> bytes_per_second);
+  // Limits the entries per second that the present leader of shard sends to its followers, for
+  // duration; 0 stops them. An empty entries_per_second removes the limit.
+  Status throttle_replication(ShardId shard, std::optional<std::uint64_t> entries_per_second,
+                              Duration duration = std::chrono::minutes(10));
 
  private:
   struct Connection {

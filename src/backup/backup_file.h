@@ -1,0 +1,61 @@
+#pragma once
+
+// docs/backup.md describes the format.
+
+#include <cstdint>
+#include <cstdio>
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "tandemkv/request.h"
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+struct BackupSummary {
+  std::string cluster_name;
+  std::uint64_t creation_time_ms = 0;  // Unix time.
+  std::uint64_t record_count = 0;
+  std::uint64_t operation_count = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.cluster_name, self.creation_time_ms, self.record_count, self.operation_count);
+  }
+};
+
+// Writes "<path>.partial", which becomes path in finish_file and is deleted otherwise.
+class BackupWriter {
+ public:
+  explicit BackupWriter(std::filesystem::path path);
+  ~BackupWriter();
+
+  // Fails if either file exists.
+  Status create_file();
+  // A DeleteRecord begins each record. The first error is kept for get_status.
+  void add_operation(const Operation& operation);
+  [[nodiscard]] const Status& get_status() const { return status_; }
+  [[nodiscard]] std::uint64_t get_record_count() const { return summary_.record_count; }
+  Result<BackupSummary> finish_file(std::string cluster_name, std::uint64_t creation_time_ms);
+
+ private:
+  void write_block(char type, std::string_view contents);
+  void write_bytes(std::string_view bytes);
+
+  const std::filesystem::path path_;
+  const std::filesystem::path partial_path_;
+  std::FILE* file_ = nullptr;
+  Status status_;
+  std::string operations_;
+  std::size_t block_operation_count_ = 0;
+  std::uint64_t checksum_ = 0;
+  BackupSummary summary_;
+};
+
+// Passes every operation to handle_operation, each after the checksum of its block has matched.
+// Stops at the first error, from the file or from handle_operation.
+Result<BackupSummary> read_backup(const std::filesystem::path& path,
+                                  const std::function<Status(const Operation&)>& handle_operation);
+
+}  // namespace tandemkv

@@ -1,0 +1,277 @@
+#include "backup/cluster_snapshot.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "common/check.h"
+#include "wire/codec.h"
+
+namespace tandemkv {
+namespace {
+
+using namespace std::chrono_literals;
+using SteadyClock = std::chrono::steady_clock;
+
+constexpr int max_attempt_count = 5;
+constexpr std::size_t max_parallel_shards = 16;
+// A replica writes its dirty cells to the store before it holds the snapshot.
+constexpr Duration holder_timeout = 30s;
+constexpr Duration read_timeout = 15s;
+
+Position parse_position(const nlohmann::json& item) { return {item.at("term"), item.at("index")}; }
+
+std::string encode_hex(std::string_view bytes) {
+  return absl::BytesToHexString({bytes.data(), bytes.size()});
+}
+
+}  // namespace
+
+std::vector<ShardId> get_data_shards(const ClusterConfig& config) {
+  std::vector<ShardId> shards;
+  for (std::uint32_t shard = 0; shard < config.shard_count; ++shard) {
+    shards.push_back(ShardId{shard});
+  }
+  return shards;
+}
+
+Status ClusterSnapshot::mark_shards(const std::vector<ShardId>& shards, Duration max_pause) {
+  for (int attempt = 1;; ++attempt) {
+    Status status = attempt_marking(shards, max_pause);
+    if (status.is_ok() || attempt == max_attempt_count) {
+      return status;
+    }
+    release_snapshots();
+    std::this_thread::sleep_for(attempt * 200ms);
+  }
+}
+
+// This also opens the connections and finds the silent nodes before any write is paused.
+std::vector<NodeId> ClusterSnapshot::prepare_nodes() {
+  std::random_device random;
+  label_ = fmt::format("{:08x}{:08x}", random(), random());
+  for (const auto& [node, address] : admin_.get_addresses()) {
+    nodes_.push_back(node);
+  }
+  for (const auto deadline = SteadyClock::now() + holder_timeout;;
+       std::this_thread::sleep_for(20ms)) {
+    std::vector<NodeId> leaders;
+    bool is_ready = true;
+    execute_on_nodes("prepare_snapshots", [&](NodeId node, const nlohmann::json& reply) {
+      is_ready &= reply.at("is_ready").get<bool>();
+      if (reply.at("has_leader")) {
+        leaders.push_back(node);
+      }
+    });
+    if (is_ready || SteadyClock::now() > deadline) {
+      return leaders;
+    }
+  }
+}
+
+Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, Duration max_pause) {
+  shards_.clear();
+  std::vector<AdminCall> calls;
+  for (const NodeId node : prepare_nodes()) {
+    calls.push_back({node, "pause_writes", {{"label", label_}, {"timeout_us", max_pause.count()}}});
+  }
+  const auto start_time = SteadyClock::now();
+  if (max_pause > Duration::zero()) {
+    const std::vector<Result<std::string>> replies = admin_.execute_calls(calls, max_pause);
+    for (const Result<std::string>& reply : replies) {
+      if (!reply.is_ok()) {
+        return reply.get_status();
+      }
+    }
+  }
+  for (AdminCall& call : calls) {
+    call.command = "append_markers";
+    call.arguments = {{"label", label_}, {"is_paused", max_pause > Duration::zero()}};
+    if (shards.size() == 1) {
+      call.arguments["shard"] = shards.front();
+    }
+  }
+  record_markers(calls, admin_.execute_calls(calls));
+  pause_duration_ = std::chrono::duration_cast<Duration>(SteadyClock::now() - start_time);
+  for (const ShardId shard : shards) {
+    if (!shards_.contains(shard)) {
+      return make_error(ErrorCode::Unavailable, "shard {} has no leader{}", shard,
+                        max_pause > Duration::zero() ? ", or its pause timed out" : "");
+    }
+  }
+  return wait_for_holders();
+}
+
+void ClusterSnapshot::record_markers(const std::vector<AdminCall>& calls,
+                                     const std::vector<Result<std::string>>& replies) {
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    if (const Result<nlohmann::json> reply = parse_admin_reply(replies[index]); reply.is_ok()) {
+      for (const nlohmann::json& marker : reply->at("markers")) {
+        ShardSnapshot& snapshot = shards_[marker.at("shard")];
+        if (parse_position(marker) > snapshot.position) {
+          snapshot = {parse_position(marker), calls[index].node};
+        }
+      }
+    }
+  }
+}
+
+// A snapshot at the marker's position proves that the log up to the marker has committed.
+Status ClusterSnapshot::wait_for_holders() {
+  const auto deadline = SteadyClock::now() + holder_timeout;
+  for (;; std::this_thread::sleep_for(20ms)) {
+    refresh_holders();
+    const auto missing = std::find_if(shards_.begin(), shards_.end(),
+                                      [](const auto& item) { return item.second.holders.empty(); });
+    if (missing == shards_.end()) {
+      return {};
+    }
+    const NodeId leader = missing->second.leader;
+    if (SteadyClock::now() > deadline || std::count(nodes_.begin(), nodes_.end(), leader) == 0) {
+      return make_error(ErrorCode::Unavailable, "the marker of shard {} did not commit",
+                        missing->first);
+    }
+  }
+}
+
+void ClusterSnapshot::execute_on_nodes(
+    const std::string& command,
+    const std::function<void(NodeId, const nlohmann::json&)>& handle_reply) {
+  std::vector<AdminCall> calls;
+  for (const NodeId node : std::exchange(nodes_, {})) {
+    calls.push_back({node, command, {{"label", label_}}});
+  }
+  const std::vector<Result<std::string>> replies = admin_.execute_calls(calls);
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    if (const Result<nlohmann::json> reply = parse_admin_reply(replies[index]); reply.is_ok()) {
+      nodes_.push_back(calls[index].node);
+      handle_reply(calls[index].node, *reply);
+    }
+  }
+}
+
+void ClusterSnapshot::refresh_holders() {
+  refresh_time_ = SteadyClock::now();
+  for (auto& [shard, snapshot] : shards_) {
+    snapshot.holders.clear();
+  }
+  execute_on_nodes("list_snapshots", [&](NodeId node, const nlohmann::json& reply) {
+    for (const nlohmann::json& item : reply.at("snapshots")) {
+      const auto found = shards_.find(item.at("shard"));
+      if (found != shards_.end() && found->second.position == parse_position(item)) {
+        found->second.holders.push_back(node);
+      }
+    }
+  });
+  for (auto& item : shards_) {
+    std::vector<NodeId>& holders = item.second.holders;
+    const auto followers_end = std::stable_partition(
+        holders.begin(), holders.end(), [&](NodeId node) { return node != item.second.leader; });
+    if (const std::size_t follower_count = followers_end - holders.begin(); follower_count > 0) {
+      std::rotate(holders.begin(), holders.begin() + to_integer(item.first) % follower_count,
+                  followers_end);
+    }
+  }
+}
+
+void ClusterSnapshot::release_snapshots() {
+  execute_on_nodes("release_snapshots", [](NodeId, const nlohmann::json&) {});
+  nodes_.clear();
+}
+
+AdminCall ClusterSnapshot::make_call(NodeId node, std::string command, ShardId shard) const {
+  return {node, std::move(command), {{"label", label_}, {"shard", shard}}};
+}
+
+NodeId ClusterSnapshot::get_reader(ShardId shard) const {
+  const std::vector<NodeId>& holders = shards_.at(shard).holders;
+  return holders.empty() ? NodeId::None : holders.front();
+}
+
+Status ClusterSnapshot::discard_holder(NodeId node, ShardId shard, const Status& error) {
+  std::erase(nodes_, node);
+  refresh_holders();
+  if (shards_.at(shard).holders.empty()) {
+    return make_error(ErrorCode::Unavailable, "no replica holds the snapshot of shard {}: {}",
+                      shard, error.message);
+  }
+  return {};
+}
+
+ClusterSnapshot::Hashes ClusterSnapshot::compute_hashes(const ProgressHandler& report_progress) {
+  Hashes hashes;
+  for (const auto& [shard, snapshot] : shards_) {
+    hashes.try_emplace(shard);
+  }
+  for (;; std::this_thread::sleep_for(50ms)) {
+    std::size_t remaining_count = 0;
+    execute_on_nodes("hash_snapshots", [&](NodeId node, const nlohmann::json& reply) {
+      for (const nlohmann::json& item : reply.at("snapshots")) {
+        const auto found = shards_.find(item.at("shard"));
+        if (!item.contains("hash")) {
+          ++remaining_count;
+        } else if (found != shards_.end() && found->second.position == parse_position(item)) {
+          hashes[found->first][item["hash"]].insert(node);
+        }
+      }
+    });
+    if (remaining_count == 0) {
+      return hashes;
+    }
+    report_progress(fmt::format("hashing {} replicas", remaining_count));
+  }
+}
+
+Result<TransactionsReply> ClusterSnapshot::read_transactions(ShardId shard) {
+  while (true) {
+    const AdminCall call = make_call(get_reader(shard), "read_transactions", shard);
+    const Result<std::string> body = admin_.execute_calls({call}, read_timeout).front();
+    if (TransactionsReply reply; body.is_ok() && decode_fields(*body, reply)) {
+      return reply;
+    }
+    if (Status status = discard_holder(call.node, shard, body.get_status()); !status.is_ok()) {
+      return status;
+    }
+  }
+}
+
+Status ClusterSnapshot::stream_cells(std::string_view key_prefix,
+                                     const PairsHandler& handle_pairs) {
+  std::map<ShardId, std::string> cursors;
+  for (auto next_shard = shards_.begin(); next_shard != shards_.end() || !cursors.empty();) {
+    for (; next_shard != shards_.end() && cursors.size() < max_parallel_shards; ++next_shard) {
+      cursors.try_emplace(next_shard->first);
+    }
+    if (SteadyClock::now() > refresh_time_ + 10s) {
+      refresh_holders();
+    }
+    std::vector<AdminCall> calls;
+    for (const auto& [shard, cursor] : cursors) {
+      calls.push_back(make_call(get_reader(shard), "read_cells", shard));
+      calls.back().arguments.update(
+          {{"key_prefix", encode_hex(key_prefix)}, {"cursor", encode_hex(cursor)}});
+    }
+    const std::vector<Result<std::string>> bodies = admin_.execute_calls(calls, read_timeout);
+    for (std::size_t index = 0; index < calls.size(); ++index) {
+      const ShardId shard = calls[index].arguments["shard"];
+      CellsReply reply;
+      if (!bodies[index].is_ok() || !decode_fields(*bodies[index], reply)) {
+        Status status = discard_holder(calls[index].node, shard, bodies[index].get_status());
+        if (!status.is_ok()) {
+          return status;
+        }
+      } else if (!handle_pairs(shard, reply.pairs, reply.cursor.empty())) {
+        return {};
+      } else if (reply.cursor.empty()) {
+        cursors.erase(shard);
+      } else {
+        cursors[shard] = reply.cursor;
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/admin/admin_client.h"
+#include "cluster/snapshot_replies.h"
+
+namespace tandemkv {
+
+// Receives one line of text, many times per second.
+using ProgressHandler = std::function<void(std::string_view)>;
+
+// The states of shards at marker entries. The replicas hold them until this object is destroyed, or
+// has made no call for a minute. Reads prefer followers, and fail over between replicas.
+class ClusterSnapshot {
+ public:
+  struct ShardSnapshot {
+    Position position;
+    NodeId leader = NodeId::None;
+    std::vector<NodeId> holders;  // The leader is last.
+  };
+  // Receives encoded StorePairs. Returning false ends the stream of all shards.
+  using PairsHandler = std::function<bool(ShardId, std::string_view pairs, bool is_last)>;
+  // For each shard, the nodes that have each state hash.
+  using Hashes = std::map<ShardId, std::map<std::string, std::set<NodeId>>>;
+
+  explicit ClusterSnapshot(AdminClient& admin) : admin_(admin) {}
+  ClusterSnapshot(const ClusterSnapshot&) = delete;
+  ~ClusterSnapshot() { release_snapshots(); }
+
+  // Marks one shard, or all data shards. With a max_pause other than 0, writes pause until all are
+  // marked, which makes the states one cut of the causal order.
+  Status mark_shards(const std::vector<ShardId>& shards, Duration max_pause = {});
+  [[nodiscard]] const std::map<ShardId, ShardSnapshot>& get_shards() const { return shards_; }
+  // The time for which the successful attempt of mark_shards paused writes, at most.
+  [[nodiscard]] Duration get_pause_duration() const { return pause_duration_; }
+
+  // Extends the lifetime, and adds replicas that have reached their marker since the last call.
+  void refresh_holders();
+  // Each holder hashes its own copy.
+  Hashes compute_hashes(const ProgressHandler& report_progress);
+  Result<TransactionsReply> read_transactions(ShardId shard);
+  Status stream_cells(std::string_view key_prefix, const PairsHandler& handle_pairs);
+
+ private:
+  [[nodiscard]] AdminCall make_call(NodeId node, std::string command, ShardId shard) const;
+  // Chooses a new label, and returns the nodes that lead a shard.
+  std::vector<NodeId> prepare_nodes();
+  Status attempt_marking(const std::vector<ShardId>& shards, Duration max_pause);
+  void record_markers(const std::vector<AdminCall>& calls,
+                      const std::vector<Result<std::string>>& replies);
+  Status wait_for_holders();
+  [[nodiscard]] NodeId get_reader(ShardId shard) const;
+  // Call after a read at node has failed with error. Fails if shard has no other holder.
+  Status discard_holder(NodeId node, ShardId shard, const Status& error);
+  void release_snapshots();
+  void execute_on_nodes(const std::string& command,
+                        const std::function<void(NodeId, const nlohmann::json&)>& handle_reply);
+
+  AdminClient& admin_;
+  std::string label_;
+  std::vector<NodeId> nodes_;  // Those that have answered every call for this label.
+  std::map<ShardId, ShardSnapshot> shards_;
+  std::chrono::steady_clock::time_point refresh_time_;
+  Duration pause_duration_{};
+};
+
+std::vector<ShardId> get_data_shards(const ClusterConfig& config);
+
+}  // namespace tandemkv

@@ -1,0 +1,135 @@
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "cli/command.h"
+#include "cluster/cluster_map.h"
+#include "common/check.h"
+#include "common/config_file.h"
+#include "common/files.h"
+#include "common/keys.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::int64_t max_nodes_per_host = 256;
+
+struct ConfigureOptions {
+  std::filesystem::path hosts_path;
+  std::filesystem::path output_path;
+  ClusterConfig config;
+  std::int64_t nodes_per_host = 1;
+  std::uint16_t base_port = 7400;
+  std::uint16_t metrics_base_port = 9400;
+};
+
+Status add_hosts(std::string_view text, ConfigureOptions& options) {
+  text.remove_prefix(text.starts_with("\xEF\xBB\xBF") ? 3 : 0);
+  std::set<std::string> hosts;
+  int line_number = 0;
+  for (const absl::string_view line : absl::StrSplit(std::string(text), '\n')) {
+    ++line_number;
+    const std::vector<std::string> words = absl::StrSplit(
+        line.substr(0, line.find('#')), absl::ByAnyChar(" \t\r,"), absl::SkipEmpty());
+    if (words.empty()) {
+      continue;
+    }
+    const std::string& host = words[0];
+    const auto make_line_error = [&](std::string_view reason) {
+      return make_error(ErrorCode::InvalidArgument, "{}, line {}: {}", options.hosts_path.string(),
+                        line_number, reason);
+    };
+    const std::int64_t node_count =
+        words.size() > 2 ? parse_integer(words[2]).value_or(0) : options.nodes_per_host;
+    if (words.size() > 3 || node_count < 1 || node_count > max_nodes_per_host) {
+      return make_line_error(fmt::format(
+          "expected HOST [ZONE [NODE_COUNT]] with NODE_COUNT from 1 to {}", max_nodes_per_host));
+    }
+    const auto colon_count = std::count(host.begin(), host.end(), ':');
+    if (colon_count == 1) {
+      return make_line_error("HOST must not have a port; use --base-port");
+    }
+    if (!hosts.insert(host).second) {
+      return make_line_error(fmt::format("host {} is listed twice", quote_bytes(host)));
+    }
+    const bool needs_brackets = colon_count > 1 && !host.starts_with('[');
+    for (std::int64_t index = 0; index < node_count; ++index) {
+      NodeConfig& node = options.config.nodes.emplace_back();
+      node.id = static_cast<NodeId>(options.config.nodes.size());
+      node.address =
+          fmt::format("{}:{}", needs_brackets ? '[' + host + ']' : host, options.base_port + index);
+      node.zone = words.size() > 1 ? words[1] : "";
+      node.host = host;
+      if (options.metrics_base_port != 0) {
+        node.metrics_address = fmt::format("127.0.0.1:{}", options.metrics_base_port + index);
+      }
+    }
+  }
+  return {};
+}
+
+void print_failure_domain(const ClusterMap& map, std::string_view name,
+                          std::string MapNode::*label) {
+  std::size_t max_count = 0;
+  for (const std::vector<NodeId>& members : map.placement) {
+    std::map<std::string_view, std::size_t> counts;
+    for (const NodeId member : members) {
+      max_count = std::max(max_count, ++counts[map.find_node(member)->*label]);
+    }
+  }
+  const std::size_t replica_count = map.placement.front().size();
+  fmt::print("Losing one {} costs a shard at most {} of {} replicas{}.\n", name, max_count,
+             replica_count, max_count > replica_count / 2 ? ", which STOPS it" : "");
+}
+
+Status run_configure(ConfigureOptions& options) {
+  if (std::filesystem::exists(options.output_path)) {
+    return make_error(ErrorCode::InvalidArgument, "{} already exists",
+                      options.output_path.string());
+  }
+  const Result<std::string> text = read_file(options.hosts_path, mebibyte);
+  Status status = text.is_ok() ? add_hosts(*text, options) : text.get_status();
+  if (status.is_ok()) {
+    status = write_config(options.output_path, options.config);
+  }
+  if (status.is_ok()) {
+    const ClusterMap map = make_initial_map(options.config);
+    fmt::print("Wrote {} with {} nodes and {} shards.\n", options.output_path.string(),
+               map.nodes.size(), options.config.shard_count);
+    print_failure_domain(map, "machine", &MapNode::host);
+    if (std::any_of(map.nodes.begin(), map.nodes.end(),
+                    [](const MapNode& node) { return !node.zone.empty(); })) {
+      print_failure_domain(map, "zone", &MapNode::zone);
+    }
+  }
+  return status;
+}
+
+void add_configure_command(CLI::App& program) {
+  auto options = std::make_shared<ConfigureOptions>();
+  CLI::App& command =
+      *program.add_subcommand("configure", "Create a cluster configuration from a list of hosts");
+  command.option_defaults()->always_capture_default();
+  command.add_option("--hosts", options->hosts_path, "File of lines: HOST [ZONE [NODE_COUNT]]")
+      ->required();
+  command.add_option("--output", options->output_path, "Configuration file to create")->required();
+  command.add_option("--name", options->config.name, "Cluster name");
+  command.add_option("--shards", options->config.shard_count, "Shard count, fixed at creation");
+  command.add_option("--replicas", options->config.replica_count, "Replicas per shard");
+  command.add_option("--nodes-per-host", options->nodes_per_host, "Default NODE_COUNT");
+  command.add_option("--base-port", options->base_port, "Port of the first node on each host");
+  command.add_option("--metrics-base-port", options->metrics_base_port,
+                     "Loopback metrics port of the first node on each host; 0 for none");
+  command.add_option("--credentials-directory", options->config.credentials_directory,
+                     "Output of `tandemkv credentials create`, relative to the configuration");
+  command.add_flag("--trusted-network", options->config.is_network_trusted,
+                   "Permit listening beyond loopback without credentials");
+  set_action(command, [options] { return run_configure(*options); });
+}
+
+const CommandFamily configure_family(add_configure_command);
+
+}  // namespace
+}  // namespace tandemkv

@@ -1,0 +1,162 @@
+#include <algorithm>
+#include <limits>
+#include <thread>
+
+#include "cli/admin_support.h"
+#include "cluster/admin/map_client.h"
+#include "cluster/move_planner.h"
+#include "common/check.h"
+
+namespace tandemkv {
+namespace {
+
+struct NodeOptions {
+  std::vector<NodeId> nodes;
+  NodeId successor = NodeId::None;
+  bool skips_waiting = false;
+};
+
+// One command that changes the set of nodes.
+class NodeCommand {
+ public:
+  NodeCommand(AdminClient& admin, const NodeOptions& options)
+      : admin_(admin), map_client_(admin), options_(options) {}
+
+  Status add_nodes() {
+    std::vector<MapChange> changes;
+    for (const NodeId id : options_.nodes) {
+      Result<MapNode> node = describe_running_node(id);
+      if (!node.is_ok()) {
+        return node.get_status();
+      }
+      changes.push_back({.kind = MapChangeKind::AddNode, .new_node = std::move(*node)});
+    }
+    return execute_changes(changes);
+  }
+
+  Status drain_nodes() { return execute_changes(make_changes(MapChangeKind::DrainNode)); }
+  Status undrain_nodes() { return execute_changes(make_changes(MapChangeKind::UndrainNode)); }
+  Status rebalance_nodes() { return execute_changes({{MapChangeKind::Rebalance}}); }
+
+  Status remove_nodes() {
+    std::vector<MapChange> changes = make_changes(MapChangeKind::DrainNode);
+    if (options_.successor != NodeId::None) {
+      Result<MapNode> successor = describe_running_node(options_.successor);
+      if (!successor.is_ok()) {
+        return successor.get_status();
+      }
+      changes.front().new_node = std::move(*successor);
+    }
+    if (Status status = execute_changes(changes); !status.is_ok() || options_.skips_waiting) {
+      return status;
+    }
+    const Result<ClusterMap> map = map_client_.change_map(make_changes(MapChangeKind::RemoveNode));
+    if (map.is_ok()) {
+      fmt::print("Removed node {}. Stop its process. Keep a founder in the configuration.\n",
+                 fmt::join(options_.nodes, ", "));
+    }
+    return map.get_status();
+  }
+
+ private:
+  [[nodiscard]] std::vector<MapChange> make_changes(MapChangeKind kind) const {
+    std::vector<MapChange> changes;
+    for (const NodeId node : options_.nodes) {
+      changes.push_back({kind, node});
+    }
+    return changes;
+  }
+
+  Result<MapNode> describe_running_node(NodeId id) {
+    const std::vector<NodeConfig>& nodes = admin_.get_config().nodes;
+    const auto node = std::find_if(nodes.begin(), nodes.end(),
+                                   [&](const NodeConfig& item) { return item.id == id; });
+    if (node == nodes.end()) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "node {} is not in the configuration; list it with founder = false", id);
+    }
+    const Result<nlohmann::json> reply = admin_.execute_call({id, "status", {{"summary", true}}});
+    if (!reply.is_ok()) {
+      return make_error(reply.get_status().code, "start node {} first ({})", id,
+                        reply.get_status().message);
+    }
+    return make_map_node(*node);
+  }
+
+  Status execute_changes(const std::vector<MapChange>& changes) {
+    Result<ClusterMap> map = map_client_.change_map(changes);
+    const std::uint64_t version = map.is_ok() ? map->version : 0;
+    for (ProgressPrinter report_progress; map.is_ok(); map = map_client_.fetch_map()) {
+      if (map->version >= version && map->moves.empty()) {
+        fmt::print("No replica is moving (cluster map version {}).\n", map->version);
+        return check_drained(*map);
+      }
+      const std::string progress =
+          fmt::format("{} replicas moving, {} waiting", map->moves.size(),
+                      plan_moves(*map, std::numeric_limits<std::size_t>::max()).size());
+      if (options_.skips_waiting) {
+        fmt::print("{}; `tandemkv status` shows the progress.\n", progress);
+        return {};
+      }
+      report_progress(progress);
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    }
+    return map.get_status();
+  }
+
+  [[nodiscard]] Status check_drained(const ClusterMap& map) const {
+    for (const NodeId node : options_.nodes) {
+      if (map.find_evacuation(node) != nullptr && count_replicas(map, node) > 0) {
+        return make_error(ErrorCode::Unavailable,
+                          "node {} keeps {} replicas until there is a node that can take them",
+                          node, count_replicas(map, node));
+      }
+    }
+    return {};
+  }
+
+  AdminClient& admin_;
+  MapClient map_client_;
+  const NodeOptions& options_;
+};
+
+void add_node_commands(CLI::App& program) {
+  auto options = std::make_shared<NodeOptions>();
+  CLI::App& family = *program.add_subcommand("node", "Change the nodes of a running cluster");
+  family.require_subcommand(1);
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               Status (NodeCommand::*run_command)()) -> CLI::App& {
+    CLI::App& command = add_admin_command(family, name, description,
+                                          [options, run_command](AdminClient& admin, const auto&) {
+                                            return (NodeCommand(admin, *options).*run_command)();
+                                          });
+    command.add_flag("--no-wait", options->skips_waiting, "Return once the moves have started");
+    return command;
+  };
+  for (CLI::App* command :
+       {&add_command("add", "Move a share of the replicas to running nodes of the configuration",
+                     &NodeCommand::add_nodes),
+        &add_command("drain", "Move all replicas away from nodes", &NodeCommand::drain_nodes),
+        &add_command("undrain", "Let drained nodes hold replicas again",
+                     &NodeCommand::undrain_nodes),
+        &add_command("remove", "Drain nodes, running or not, and delete them from the cluster map",
+                     &NodeCommand::remove_nodes)}) {
+    command->add_option("NODE", options->nodes, "Node ids")->required();
+  }
+  CLI::App& replace =
+      add_command("replace", "Add a node, give it the replicas of another, and remove that",
+                  &NodeCommand::remove_nodes);
+  replace
+      .add_option_function<NodeId>(
+          "OLD", [options](NodeId node) { options->nodes = {node}; }, "Node id, running or not")
+      ->required();
+  replace.add_option("NEW", options->successor, "Id of a running node of the configuration")
+      ->required()
+      ->check(CLI::PositiveNumber);
+  add_command("rebalance", "Even out replicas and leaders", &NodeCommand::rebalance_nodes);
+}
+
+const CommandFamily node_family(add_node_commands);
+
+}  // namespace
+}  // namespace tandemkv

@@ -1,0 +1,169 @@
+#include <algorithm>
+#include <set>
+#include <thread>
+
+#include "backup/cluster_snapshot.h"
+#include "cli/admin_support.h"
+#include "cluster/admin/cluster_status.h"
+#include "cluster/admin/map_client.h"
+#include "common/check.h"
+
+namespace tandemkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct ShardOptions {
+  ShardId shard{};
+  std::vector<ShardId> shards;  // At most one; empty stands for all.
+  NodeId node = NodeId::None;
+  std::optional<std::uint64_t> entries_per_second;
+  std::uint32_t duration_seconds = 600;
+  bool is_confirmed = false;
+};
+
+Status run_transfer(AdminClient& admin, const ShardOptions& options, const ClusterStatus& initial) {
+  const Result<ClusterMap> map =
+      MapClient(admin).change_map({{MapChangeKind::PreferLeader, options.node, options.shard}});
+  if (!map.is_ok()) {
+    return map.get_status();
+  }
+  const auto deadline = std::chrono::steady_clock::now() + 15s;
+  for (Result<ClusterStatus> status = initial;; status = fetch_cluster_status(admin)) {
+    if (!status.is_ok()) {
+      return status.get_status();
+    }
+    const NodeId leader = status->get_shard(options.shard).leader;
+    if (leader == options.node) {
+      fmt::print("Node {} leads shard {}.\n", leader, options.shard);
+      return {};
+    }
+    const Result<nlohmann::json> reply = admin.execute_call(
+        {leader, "transfer_leadership", {{"shard", options.shard}, {"target", options.node}}});
+    if (std::chrono::steady_clock::now() > deadline) {
+      return make_error(ErrorCode::Unavailable,
+                        "node {} is now the preferred leader of shard {}, but does not lead it. {}",
+                        options.node, options.shard, reply.get_status().message);
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
+Status run_throttle(AdminClient& admin, const ShardOptions& options, const ClusterStatus&) {
+  return admin.throttle_replication(options.shard, options.entries_per_second,
+                                    std::chrono::seconds(options.duration_seconds));
+}
+
+Status run_vouch(AdminClient& admin, const ShardOptions& options, const ClusterStatus&) {
+  if (!options.is_confirmed) {
+    return make_error(
+        ErrorCode::InvalidArgument,
+        "if the disk of node {} is an old copy, acknowledged writes can be lost; pass "
+        "--disk-is-current if it is not",
+        options.node);
+  }
+  nlohmann::json arguments = nlohmann::json::object();
+  if (!options.shards.empty()) {
+    arguments["shard"] = options.shards.front();
+  }
+  const Result<nlohmann::json> reply = admin.execute_call({options.node, "vouch", arguments});
+  if (reply.is_ok()) {
+    fmt::print("Vouched for {} replicas of node {}. Skipped {} that are empty or damaged.\n",
+               reply->at("vouched_count").get<int>(), options.node,
+               reply->at("excluded_count").get<int>());
+  }
+  return reply.get_status();
+}
+
+// Gives lagging voters a few seconds to reach the markers.
+void wait_for_voters(ClusterSnapshot& snapshot, const ClusterStatus& status) {
+  const auto is_complete = [&](const auto& item) {
+    return item.second.holders.size() >= status.get_shard(item.first).voters.size();
+  };
+  const auto& shards = snapshot.get_shards();
+  for (const auto deadline = std::chrono::steady_clock::now() + 10s;
+       !std::all_of(shards.begin(), shards.end(), is_complete) &&
+       std::chrono::steady_clock::now() < deadline;
+       snapshot.refresh_holders()) {
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+Status run_compare(AdminClient& admin, const ShardOptions& options, const ClusterStatus& status) {
+  ClusterSnapshot snapshot(admin);
+  if (Status error = snapshot.mark_shards(
+          options.shards.empty() ? get_data_shards(admin.get_config()) : options.shards);
+      !error.is_ok()) {
+    return error;
+  }
+  wait_for_voters(snapshot, status);
+  const ClusterSnapshot::Hashes hashes = snapshot.compute_hashes(ProgressPrinter());
+  std::size_t differing_count = 0;
+  std::size_t incomplete_count = 0;
+  for (const auto& [shard, item] : snapshot.get_shards()) {
+    std::vector<std::string> groups;
+    std::size_t hash_count = 0;
+    for (const auto& [hash, nodes] : hashes.at(shard)) {
+      groups.push_back(fmt::format("{} on node {}", hash, fmt::join(nodes, ", ")));
+      hash_count += nodes.size();
+    }
+    differing_count += groups.size() > 1 ? 1 : 0;
+    incomplete_count += hash_count < status.get_shard(shard).voters.size() ? 1 : 0;
+    fmt::print("shard {} at index {}: {}{}\n", shard, item.position.index,
+               groups.size() > 1 ? "DIFFERENT " : "", fmt::join(groups, "; "));
+  }
+  if (differing_count + incomplete_count > 0) {
+    return make_error(differing_count > 0 ? ErrorCode::ConditionFailed : ErrorCode::Unavailable,
+                      "the replicas of {} shards differ, and {} shards lack the hash of a voter",
+                      differing_count, incomplete_count);
+  }
+  return {};
+}
+
+void add_shard_commands(CLI::App& program) {
+  auto options = std::make_shared<ShardOptions>();
+  CLI::App& family = *program.add_subcommand("shard", "Operate on the replicas of shards");
+  family.require_subcommand(1);
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               auto run_command) -> CLI::App& {
+    return add_admin_command(family, name, description, [=](AdminClient& admin, const auto&) {
+      const ShardId shard = options->shards.empty() ? options->shard : options->shards.front();
+      if (shard > admin.get_config().get_metadata_shard()) {
+        return make_error(ErrorCode::InvalidArgument, "shard={} exceeds the last shard, {}", shard,
+                          admin.get_config().get_metadata_shard());
+      }
+      const Result<ClusterStatus> status = fetch_cluster_status(admin);
+      return status.is_ok() ? run_command(admin, *options, *status) : status.get_status();
+    });
+  };
+
+  CLI::App& transfer = add_command("transfer", "Make a replica the leader", run_transfer);
+  transfer.add_option("SHARD", options->shard)->required();
+  transfer.add_option("NODE", options->node)->required();
+
+  CLI::App& throttle =
+      add_command("throttle", "Slow the replication of a shard, for tests", run_throttle);
+  throttle.add_option("SHARD", options->shard)->required();
+  throttle.add_option("ENTRIES_PER_SECOND", options->entries_per_second,
+                      "Omit it to end the limit");
+  throttle.add_option("--duration", options->duration_seconds, "Seconds until the limit ends")
+      ->capture_default_str();
+
+  CLI::App& vouch =
+      add_command("vouch", "Declare that the unverified disk of a node is current", run_vouch);
+  vouch.add_option("NODE", options->node)->required();
+  vouch.add_flag("--disk-is-current", options->is_confirmed,
+                 "The disk was not restored from a copy or a snapshot");
+  CLI::App& compare =
+      add_command("compare", "Compare the state hashes of replicas at one log index", run_compare);
+  for (CLI::App* command : {&vouch, &compare}) {
+    command->add_option("--shard", options->shards, "Default: all shards")
+        ->expected(1)
+        ->allow_extra_args(false);
+  }
+}
+
+const CommandFamily shard_family(add_shard_commands);
+
+}  // namespace
+}  // namespace tandemkv

@@ -1,0 +1,163 @@
+#include "cli/status_text.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+namespace tandemkv {
+namespace {
+
+constexpr std::size_t max_section_lines = 12;
+constexpr std::size_t max_range_count = 8;
+constexpr std::uint64_t min_reported_lag = 10000;
+
+using Lines = std::vector<std::string>;
+
+// Turns ascending numbers into text such as "0-3, 7".
+std::string format_ranges(const std::vector<std::uint32_t>& numbers) {
+  Lines ranges;
+  for (std::size_t first = 0, end = 1; first < numbers.size(); first = end++) {
+    if (ranges.size() == max_range_count) {
+      ranges.push_back(fmt::format("and {} more", numbers.size() - first));
+      break;
+    }
+    while (end < numbers.size() && numbers[end] == numbers[end - 1] + 1) {
+      ++end;
+    }
+    ranges.push_back(end == first + 1 ? std::to_string(numbers[first])
+                                      : fmt::format("{}-{}", numbers[first], numbers[end - 1]));
+  }
+  return fmt::format("{}", fmt::join(ranges, ", "));
+}
+
+void append_section(std::string& text, std::string_view title, Lines lines) {
+  if (lines.size() > max_section_lines) {
+    lines[max_section_lines - 1] =
+        fmt::format("and {} more; see --json", lines.size() - max_section_lines + 1);
+    lines.resize(max_section_lines);
+  }
+  if (!lines.empty()) {
+    text += fmt::format("\n{}:\n  {}\n", title, fmt::join(lines, "\n  "));
+  }
+}
+
+Lines list_shard_problems(const ClusterStatus& status, bool is_available) {
+  std::map<std::string_view, std::vector<std::uint32_t>> shards_by_problem;
+  for (const ShardStatus& shard : status.shards) {
+    if (shard.is_available == is_available && !shard.problem.empty()) {
+      shards_by_problem[shard.problem].push_back(to_integer(shard.shard));
+    }
+  }
+  Lines lines;
+  if (const ShardStatus& shard = status.metadata_shard;
+      shard.is_available == is_available && !shard.problem.empty()) {
+    lines.push_back("metadata shard: " + shard.problem);
+  }
+  for (const auto& [problem, shards] : shards_by_problem) {
+    lines.push_back(fmt::format("shard {}: {}", format_ranges(shards), problem));
+  }
+  return lines;
+}
+
+std::string format_summary(const ClusterStatus& status) {
+  std::vector<std::uint64_t> leader_counts;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.is_up) {
+      leader_counts.push_back(node.leader_count);
+    }
+  }
+  std::sort(leader_counts.begin(), leader_counts.end());
+  std::size_t available_count = 0;
+  std::uint64_t pending_count = 0;
+  std::uint64_t max_lag = 0;
+  for (const ShardStatus& shard : status.shards) {
+    available_count += shard.is_available ? 1 : 0;
+    pending_count += shard.pending_entry_count;
+    max_lag = std::max(max_lag, shard.max_follower_lag);
+  }
+  const char* fault_name = available_count < status.shards.size() ? "UNAVAILABLE" : "DEGRADED";
+  return fmt::format(
+      "Cluster  {}, map version {}\nNodes    {} of {} up, each leading {} to {} shards\n"
+      "Shards   {} of {} available\nLag      {} pending entries, slowest follower {} behind\n",
+      status.is_healthy ? "healthy" : fault_name, status.map_version, leader_counts.size(),
+      status.nodes.size(), leader_counts.empty() ? 0 : leader_counts.front(),
+      leader_counts.empty() ? 0 : leader_counts.back(), available_count, status.shards.size(),
+      pending_count, max_lag);
+}
+
+Lines list_moves(const ClusterStatus& status) {
+  Lines lines;
+  if (!status.moves.empty() || status.waiting_move_count > 0) {
+    lines.push_back(fmt::format("{} replicas moving, {} waiting", status.moves.size(),
+                                status.waiting_move_count));
+  }
+  for (const Evacuation& evacuation : status.evacuations) {
+    const auto voter_count =
+        std::count_if(status.shards.begin(), status.shards.end(), [&](const ShardStatus& shard) {
+          return std::count(shard.voters.begin(), shard.voters.end(), evacuation.node) > 0;
+        });
+    lines.push_back(fmt::format("node {} is {}, and still votes in {} shards", evacuation.node,
+                                nlohmann::json(evacuation.reason).get<std::string>(), voter_count));
+  }
+  for (const ReplicaMove& move : status.moves) {
+    lines.push_back(
+        fmt::format("shard {}: from node {} to node {}", move.shard, move.source, move.target));
+  }
+  return lines;
+}
+
+}  // namespace
+
+std::string format_status(const ClusterStatus& status) {
+  Lines down_nodes;
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.is_up) {
+      down_nodes.push_back(fmt::format("{} ({})", node.error, node.address));
+    }
+  }
+  Lines lagging_shards;
+  for (const ShardStatus& shard : status.shards) {
+    if (std::max(shard.pending_entry_count, shard.max_follower_lag) >= min_reported_lag) {
+      lagging_shards.push_back(fmt::format(
+          "shard {}: {} pending entries, slowest follower {} behind, {} requests waiting",
+          shard.shard, shard.pending_entry_count, shard.max_follower_lag,
+          shard.waiting_request_count));
+    }
+  }
+  Lines hot_keys;
+  for (const HotKey& key : status.hot_keys) {
+    hot_keys.push_back(fmt::format("{:>8} requests/s  shard {:<4} {}", key.requests_per_second,
+                                   key.shard, key.key));
+  }
+  std::string text = format_summary(status);
+  append_section(text, "Nodes down", down_nodes);
+  append_section(text, "Unavailable shards", list_shard_problems(status, false));
+  append_section(text, "Degraded shards", list_shard_problems(status, true));
+  append_section(text, "Lagging shards", lagging_shards);
+  append_section(text, "Repair and rebalancing", list_moves(status));
+  append_section(text, "Hot keys", hot_keys);
+  return text;
+}
+
+std::string format_status_tables(const ClusterStatus& status) {
+  constexpr std::string_view node_row = "{:>5}  {:<5} {:>8} {:>7}  {:<24} {}\n";
+  constexpr std::string_view shard_row = "{:>5} {:>6} {:>5} {:>12} {:>8} {:>8}  {}\n";
+  std::string text =
+      fmt::format(node_row, "NODE", "STATE", "REPLICAS", "LEADERS", "ADDRESS", "ZONE");
+  for (const NodeStatus& node : status.nodes) {
+    text += fmt::format(node_row, node.id, node.is_up ? "up" : "down", node.replica_count,
+                        node.leader_count, node.address, absl::Utf8SafeCHexEscape(node.zone));
+  }
+  text += '\n' +
+          fmt::format(shard_row, "SHARD", "LEADER", "TERM", "COMMIT", "PENDING", "LAG", "VOTERS");
+  for (const ShardStatus& shard : status.shards) {
+    text += fmt::format(shard_row, shard.shard, shard.leader, shard.term, shard.commit_index,
+                        shard.pending_entry_count, shard.max_follower_lag,
+                        fmt::join(shard.voters, ","));
+  }
+  return text;
+}
+
+}  // namespace tandemkv

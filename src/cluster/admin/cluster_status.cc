@@ -1,0 +1,194 @@
+#include "cluster/admin/cluster_status.h"
+
+#include <algorithm>
+#include <limits>
+#include <tuple>
+
+#include "cluster/admin/map_client.h"
+#include "cluster/move_planner.h"
+#include "common/check.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::size_t max_hot_key_count = 10;
+
+using ReplicaReports = std::map<NodeId, const ReplicaReport*>;
+
+// Collects the nodes to which each condition applies.
+class ProblemList {
+ public:
+  void add_node(std::string_view condition, NodeId node) { nodes_[condition].push_back(node); }
+
+  [[nodiscard]] std::string format_problems() const {
+    std::vector<std::string> parts;
+    for (auto [condition, nodes] : nodes_) {
+      std::sort(nodes.begin(), nodes.end());
+      parts.push_back(fmt::format("{}: node {}", condition, fmt::join(nodes, ", ")));
+    }
+    return fmt::format("{}", fmt::join(parts, "; "));
+  }
+
+ private:
+  std::map<std::string_view, std::vector<NodeId>> nodes_;
+};
+
+std::string_view describe_trust(Trust trust) {
+  return trust == Trust::Excluded ? "empty or damaged disk" : "unverified disk";
+}
+
+std::string explain_outage(const ReplicaReport& newest, const std::vector<NodeId>& voters,
+                           const ReplicaReports& replicas) {
+  ProblemList problems;
+  QuorumCounter quorum;
+  std::size_t up_count = 0;
+  for (const NodeId voter : voters) {
+    const auto replica = replicas.find(voter);
+    if (replica == replicas.end()) {
+      problems.add_node("down", voter);
+      continue;
+    }
+    ++up_count;
+    quorum.add_voter(replica->second->trust);
+    if (replica->second->trust != Trust::Verified && newest.term != Term::None) {
+      problems.add_node(describe_trust(replica->second->trust), voter);
+    }
+  }
+  std::string reason = "electing a leader, or the voters cannot reach each other";
+  if (up_count <= voters.size() / 2) {
+    reason = fmt::format("no majority, with {} of {} voters up", up_count, voters.size());
+  } else if (newest.term == Term::None) {
+    reason = "not created yet, which needs every replica up";
+  } else if (!quorum.has_quorum(voters.size())) {
+    reason = "too few disks are known to be current; start another voter, or see `shard vouch`";
+  } else if (newest.leader != NodeId::None) {
+    reason = fmt::format(replicas.contains(newest.leader)
+                             ? fmt::runtime("leader {} cannot commit yet")
+                             : fmt::runtime("leader {} does not answer this command"),
+                         newest.leader);
+  }
+  const std::string details = problems.format_problems();
+  return details.empty() ? reason : fmt::format("{} ({})", reason, details);
+}
+
+void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
+  status.leader = leader.leader;
+  status.pending_entry_count = leader.last_index - leader.commit_index;
+  status.waiting_request_count = leader.waiting_request_count;
+  ProblemList problems;
+  QuorumCounter quorum;
+  quorum.add_voter(leader.trust);
+  for (const FollowerReport& follower : leader.followers) {
+    if (!follower.is_responsive) {
+      problems.add_node("silent", follower.node);
+      continue;
+    }
+    status.max_follower_lag =
+        std::max(status.max_follower_lag, leader.last_index - follower.match_index);
+    if (std::count(leader.voters.begin(), leader.voters.end(), follower.node) == 0) {
+      continue;
+    }
+    quorum.add_voter(follower.trust);
+    if (follower.needs_snapshot) {
+      problems.add_node("rebuilding", follower.node);
+    } else if (follower.trust != Trust::Verified) {
+      problems.add_node("catching up", follower.node);
+    }
+  }
+  status.is_available = leader.is_serving && quorum.has_quorum(leader.voters.size());
+  status.problem = problems.format_problems();
+}
+
+ShardStatus merge_replicas(ShardId shard, const std::vector<NodeId>& placement,
+                           const ReplicaReports& replicas) {
+  const ReplicaReport absent{.voters = placement};
+  const ReplicaReport* newest = &absent;
+  const auto get_order = [](const ReplicaReport& replica) {
+    return std::tuple(replica.term, replica.is_serving, replica.view_index);
+  };
+  for (const auto& [node, replica] : replicas) {
+    newest = get_order(*replica) > get_order(*newest) ? replica : newest;
+  }
+  ShardStatus status{.shard = shard,
+                     .term = newest->term,
+                     .voters = newest->voters,
+                     .commit_index = newest->commit_index};
+  if (newest->is_serving) {
+    add_leader_report(status, *newest);
+  }
+  if (!status.is_available) {
+    status.problem = explain_outage(*newest, status.voters, replicas);
+  }
+  return status;
+}
+
+void add_reports(AdminClient& admin, Duration timeout, NodeReports& reports) {
+  std::vector<AdminCall> calls;
+  for (const auto& [node, address] : admin.get_addresses()) {
+    if (!reports.contains(node)) {
+      calls.push_back({node, "status"});
+    }
+  }
+  const std::vector<Result<std::string>> bodies = admin.execute_calls(calls, timeout);
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    const Result<nlohmann::json> reply = parse_admin_reply(bodies[index]);
+    reports.emplace(calls[index].node, reply.is_ok() ? Result<NodeReport>(reply->get<NodeReport>())
+                                                     : reply.get_status());
+  }
+}
+
+}  // namespace
+
+ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
+  ClusterStatus status{
+      .is_healthy = true,
+      .map_version = map.version,
+      .evacuations = map.evacuations,
+      .moves = map.moves,
+      .waiting_move_count = plan_moves(map, std::numeric_limits<std::size_t>::max()).size()};
+  std::vector<ReplicaReports> replicas(map.placement.size());
+  for (const MapNode& node : map.nodes) {
+    const Result<NodeReport>& report = reports.at(node.id);
+    NodeStatus& item = status.nodes.emplace_back(
+        NodeStatus{node.id, node.address, node.zone, report.is_ok(), report.get_status().message});
+    if (!report.is_ok()) {
+      status.is_healthy &= map.find_evacuation(node.id) != nullptr;
+      continue;
+    }
+    item.replica_count = report->replica_count;
+    item.leader_count = report->leader_count;
+    item.request_count = report->request_count;
+    status.hot_keys.insert(status.hot_keys.end(), report->hot_keys.begin(), report->hot_keys.end());
+    for (const ReplicaReport& replica : report->replicas) {
+      replicas.at(to_integer(replica.shard))[node.id] = &replica;
+    }
+  }
+  for (std::uint32_t shard = 0; shard < replicas.size(); ++shard) {
+    status.shards.push_back(merge_replicas(ShardId{shard}, map.placement[shard], replicas[shard]));
+    status.is_healthy &= status.shards.back().problem.empty();
+  }
+  status.metadata_shard = status.shards.back();
+  status.shards.pop_back();
+  keep_hottest_keys(status.hot_keys, max_hot_key_count);
+  return status;
+}
+
+Result<ClusterStatus> fetch_cluster_status(AdminClient& admin, Duration timeout) {
+  NodeReports reports;
+  add_reports(admin, timeout, reports);
+  const auto newest = std::max_element(reports.begin(), reports.end(), [](auto& left, auto& right) {
+    return right.second.is_ok() &&
+           (!left.second.is_ok() || left.second->map_version < right.second->map_version);
+  });
+  if (const Status& error = newest->second.get_status(); !error.is_ok()) {
+    return make_error(error.code, "no node answers; {}", error.message);
+  }
+  const Result<ClusterMap> map = MapClient(admin).fetch_map(newest->first);
+  if (!map.is_ok()) {
+    return map.get_status();
+  }
+  add_reports(admin, timeout, reports);
+  return merge_reports(*map, reports);
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,74 @@
+#pragma once
+
+// The reports of all nodes, merged. docs/operations.md describes the JSON form.
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/admin/admin_client.h"
+#include "cluster/admin/map_json.h"
+#include "cluster/admin/node_report.h"
+
+namespace tandemkv {
+
+struct NodeStatus {
+  NodeId id = NodeId::None;
+  std::string address;
+  std::string zone;
+  bool is_up = false;
+  std::string error;  // Why it is not up.
+  std::uint64_t replica_count = 0;
+  std::uint64_t leader_count = 0;
+  std::uint64_t request_count = 0;
+};
+
+struct ShardStatus {
+  ShardId shard{};
+  bool is_available = false;
+  NodeId leader = NodeId::None;  // None unless the leader has answered.
+  Term term = Term::None;
+  std::vector<NodeId> voters;
+  LogIndex commit_index = 0;
+  std::uint64_t pending_entry_count = 0;
+  std::uint64_t max_follower_lag = 0;  // In entries, over the followers that respond.
+  std::uint64_t waiting_request_count = 0;
+  // Why the shard is unavailable or lacks a replica. Empty if it is healthy.
+  std::string problem;
+};
+
+struct ClusterStatus {
+  bool is_healthy = false;  // No shard has a problem, and every node that is not evacuated is up.
+  std::uint64_t map_version = 0;
+  std::vector<NodeStatus> nodes;
+  std::vector<ShardStatus> shards;
+  ShardStatus metadata_shard;
+  std::vector<HotKey> hot_keys;  // The busiest first.
+  std::vector<Evacuation> evacuations;
+  std::vector<ReplicaMove> moves;
+  std::uint64_t waiting_move_count = 0;
+
+  // Precondition: shard is a data shard or the metadata shard.
+  [[nodiscard]] const ShardStatus& get_shard(ShardId shard) const {
+    return to_integer(shard) < shards.size() ? shards[to_integer(shard)] : metadata_shard;
+  }
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, id, address, zone, is_up, error, replica_count,
+                                   leader_count, request_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, shard, is_available, leader, term, voters,
+                                   commit_index, pending_entry_count, max_follower_lag,
+                                   waiting_request_count, problem)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_healthy, map_version, nodes, shards,
+                                   metadata_shard, hot_keys, evacuations, moves, waiting_move_count)
+
+using NodeReports = std::map<NodeId, Result<NodeReport>>;
+
+// Precondition: reports has an item for each node of map.
+ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports);
+
+// Needs no majority. Fails only if no node answers.
+Result<ClusterStatus> fetch_cluster_status(AdminClient& admin,
+                                           Duration timeout = std::chrono::seconds(1));
+
+}  // namespace tandemkv

@@ -1,0 +1,79 @@
+#pragma once
+
+// The reply to the admin command "status".
+
+#include <algorithm>
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "common/quorum.h"
+#include "common/types.h"
+
+namespace tandemkv {
+
+// What a leader knows of another member.
+struct FollowerReport {
+  NodeId node = NodeId::None;
+  Trust trust = Trust::Excluded;
+  LogIndex match_index = 0;
+  bool is_responsive = false;
+  bool needs_snapshot = false;
+};
+
+struct ReplicaReport {
+  ShardId shard{};
+  Term term = Term::None;
+  NodeId leader = NodeId::None;
+  bool is_serving = false;  // This replica leads, and has completed its failover.
+  Trust trust = Trust::Excluded;
+  LogIndex commit_index = 0;
+  LogIndex last_index = 0;
+  LogIndex view_index = 0;
+  std::vector<NodeId> voters;
+  // Of a leader only.
+  std::vector<FollowerReport> followers;
+  std::uint64_t waiting_request_count = 0;
+};
+
+struct HotKey {
+  std::string key;  // C-escaped, which makes it ASCII.
+  ShardId shard{};
+  std::uint64_t requests_per_second = 0;  // Estimated from samples.
+};
+
+inline void keep_hottest_keys(std::vector<HotKey>& keys, std::size_t max_count) {
+  std::stable_sort(keys.begin(), keys.end(), [](const HotKey& left, const HotKey& right) {
+    return left.requests_per_second > right.requests_per_second;
+  });
+  keys.resize(std::min(keys.size(), max_count));
+}
+
+// The counts leave out the metadata shard.
+struct NodeReport {
+  std::uint64_t map_version = 0;
+  std::uint64_t replica_count = 0;
+  std::uint64_t leader_count = 0;
+  std::uint64_t leaderless_count = 0;     // Replicas that know no leader.
+  std::uint64_t pending_entry_count = 0;  // Uncommitted, in the shards that the node leads.
+  std::uint64_t request_count = 0;        // Reads and writes received since the start.
+  // Both are empty in a summary.
+  std::vector<HotKey> hot_keys;
+  std::vector<ReplicaReport> replicas;
+};
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Trust, {{Trust::Excluded, "excluded"},
+                                     {Trust::Unverified, "unverified"},
+                                     {Trust::Verified, "verified"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FollowerReport, node, trust, match_index, is_responsive,
+                                   needs_snapshot)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, term, leader, is_serving, trust,
+                                   commit_index, last_index, view_index, voters, followers,
+                                   waiting_request_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, map_version, replica_count, leader_count,
+                                   leaderless_count, pending_entry_count, request_count, hot_keys,
+                                   replicas)
+
+}  // namespace tandemkv

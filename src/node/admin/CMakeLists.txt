@@ -1,0 +1,1 @@
+tandemkv_add_library(node_admin DETERMINISTIC DEPENDS tandemkv_node nlohmann_json::nlohmann_json)

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "net/transport.h"
+#include "wire/messages.h"
+
+namespace tandemkv {
+
+// Answers one AdminRequest, at once or later. Call one function, once.
+class AdminResponder {
+ public:
+  AdminResponder(Transport& transport, ConnectionId connection, std::uint64_t tag)
+      : transport_(&transport), connection_(connection), tag_(tag) {}
+
+  void send_bytes(std::string_view body, ErrorCode code = ErrorCode::Ok) const {
+    transport_->send_message(connection_, AdminReply{tag_, code, body});
+  }
+  void send_json(const nlohmann::json& body = nlohmann::json::object()) const {
+    send_bytes(body.dump());
+  }
+  void send_error(const Status& status) const { send_bytes(status.message, status.code); }
+
+ private:
+  Transport* transport_;
+  ConnectionId connection_;
+  std::uint64_t tag_;
+};
+
+// A handler reads its arguments before it has any effect; a nlohmann::json::exception becomes an
+// InvalidArgument reply.
+using AdminHandler = std::function<void(const nlohmann::json& arguments, const AdminResponder&)>;
+using AdminHandlers = std::map<std::string, AdminHandler, std::less<>>;
+
+}  // namespace tandemkv

@@ -1,0 +1,125 @@
+#include "node/admin/admin_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/admin/map_json.h"
+#include "common/keys.h"
+#include "node/admin/report_builder.h"
+#include "replication/leader.h"
+
+namespace tandemkv {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int max_change_attempt_count = 20;
+constexpr std::size_t max_argument_bytes = mebibyte;
+constexpr Duration max_throttle_duration = std::chrono::hours(24);
+
+// Sends an error and returns null unless node leads the shard in arguments.
+Leader* find_leader(const Node& node, const Json& arguments, const AdminResponder& responder) {
+  const ShardId shard = arguments.at("shard");
+  const Replica* replica =
+      shard <= node.config.get_metadata_shard() ? node.find_replica(shard) : nullptr;
+  if (replica == nullptr || replica->get_leader() == nullptr) {
+    responder.send_error(make_error(ErrorCode::Unavailable, "does not lead shard {}", shard));
+    return nullptr;
+  }
+  return replica->get_leader();
+}
+
+void throttle_replication(Node& node, const Json& arguments, const AdminResponder& responder) {
+  const Duration duration(arguments.at("duration_us").get<Duration::rep>());
+  if (Leader* leader = find_leader(node, arguments, responder)) {
+    leader->throttle_replication(arguments.at("entries_per_second").get<std::uint32_t>(),
+                                 std::clamp(duration, Duration::zero(), max_throttle_duration));
+    responder.send_json();
+  }
+}
+
+void transfer_leadership(Node& node, const Json& arguments, const AdminResponder& responder) {
+  const NodeId target = arguments.at("target");
+  if (Leader* leader = find_leader(node, arguments, responder)) {
+    if (leader->transfer_leadership(target)) {
+      responder.send_json();
+    } else {
+      responder.send_error(
+          make_error(ErrorCode::Unavailable, "target={} is not a live, verified voter", target));
+    }
+  }
+}
+
+// An excluded replica is known to have lost state, so no declaration can make it current (V3).
+void vouch_for_disk(Node& node, const Json& arguments, const AdminResponder& responder) {
+  std::size_t vouched_count = 0;
+  std::size_t excluded_count = 0;
+  for (Replica* replica : node.get_replicas()) {
+    const ShardId shard = replica->get_shard();
+    if (replica->is_dormant() || arguments.value("shard", shard) != shard) {
+      continue;
+    }
+    excluded_count += replica->state.get_trust() == Trust::Excluded ? 1 : 0;
+    if (replica->state.get_trust() == Trust::Unverified) {
+      replica->vouch_for_disk();
+      ++vouched_count;
+    }
+  }
+  spdlog::warn("an operator vouched for {} replicas of node {}", vouched_count, node.node_id);
+  responder.send_json({{"vouched_count", vouched_count}, {"excluded_count", excluded_count}});
+}
+
+}  // namespace
+
+AdminService::AdminService(Node& node)
+    : node_(node), map_controller_(node), snapshot_service_(node, handlers_) {
+  node.admin_handler = std::bind_front(&AdminService::handle_request, this);
+  add_command("throttle", std::bind_front(throttle_replication, std::ref(node)));
+  add_command("transfer_leadership", std::bind_front(transfer_leadership, std::ref(node)));
+  add_command("vouch", std::bind_front(vouch_for_disk, std::ref(node)));
+  add_command("status", [&node](const Json& arguments, const AdminResponder& responder) {
+    responder.send_json(build_node_report(node, arguments.value("summary", false)));
+  });
+  add_command("get_map", [&node](const Json&, const AdminResponder& responder) {
+    responder.send_json(node.get_cluster_map());
+  });
+  add_command("change_map", [this](const Json& arguments, const AdminResponder& responder) {
+    get_map_store().change_map(arguments.at("changes").get<std::vector<MapChange>>(),
+                               max_change_attempt_count, [this, responder](const Status& status) {
+                                 if (status.is_ok()) {
+                                   responder.send_json(node_.get_cluster_map());
+                                 } else {
+                                   responder.send_error(status);
+                                 }
+                               });
+  });
+}
+
+Instant AdminService::run_pending_work() {
+  snapshot_service_.expire_snapshots();
+  return map_controller_.run_pending_work();
+}
+
+void AdminService::add_command(const std::string& name, AdminHandler handler) {
+  handlers_[name] = std::move(handler);
+}
+
+void AdminService::handle_request(ConnectionId connection, const AdminRequest& request) {
+  const AdminResponder responder(node_.transport, connection, request.tag);
+  const auto handler = handlers_.find(request.command);
+  if (handler == handlers_.end() || request.arguments.size() > max_argument_bytes) {
+    responder.send_error(make_error(ErrorCode::InvalidArgument,
+                                    "command {} is unknown, or its arguments exceed {} bytes",
+                                    quote_bytes(request.command), max_argument_bytes));
+    return;
+  }
+  try {
+    handler->second(Json::parse(request.arguments), responder);
+  } catch (const Json::exception& error) {
+    responder.send_error(make_error(ErrorCode::InvalidArgument, "invalid arguments for {}: {}",
+                                    request.command, error.what()));
+  }
+}
+
+}  // namespace tandemkv

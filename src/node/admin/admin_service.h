@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+
+#include "node/admin/admin_command.h"
+#include "node/admin/map_controller.h"
+#include "node/admin/snapshot_service.h"
+#include "node/node.h"
+
+namespace tandemkv {
+
+// Everything of a node that is off the data path: the cluster map, repair and the admin commands.
+// Deterministic. It installs the node's admin hooks; destroy it just before the node.
+class AdminService {
+ public:
+  explicit AdminService(Node& node);
+  AdminService(const AdminService&) = delete;
+
+  // Call before each Node::run_pending_work. Returns the latest time for the next call.
+  Instant run_pending_work();
+  void add_command(const std::string& name, AdminHandler handler);
+  [[nodiscard]] MapStore& get_map_store() { return map_controller_.get_store(); }
+
+ private:
+  void handle_request(ConnectionId connection, const AdminRequest& request);
+
+  Node& node_;
+  AdminHandlers handlers_;
+  MapController map_controller_;
+  SnapshotService snapshot_service_;
+};
+
+}  // namespace tandemkv

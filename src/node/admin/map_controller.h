@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "node/admin/map_store.h"
+
+namespace tandemkv {
+
+// Keeps a node's cluster map current, and reports to the map what the node's leaders observe:
+// completed moves and lost nodes. There is no central controller: whichever node changes the map
+// also starts the next moves.
+class MapController {
+ public:
+  explicit MapController(Node& node) : node_(node), store_(node) {}
+
+  // Returns the latest time for the next call.
+  Instant run_pending_work();
+  [[nodiscard]] MapStore& get_store() { return store_; }
+
+ private:
+  [[nodiscard]] Duration get_poll_interval() const;
+  [[nodiscard]] std::vector<MapChange> find_completed_moves() const;
+  void find_lost_nodes(std::vector<MapChange>& reports);
+
+  Node& node_;
+  MapStore store_;
+  bool has_request_ = false;
+  Instant next_check_time_;
+  Instant poll_time_ = Instant::min();
+  std::map<NodeId, Instant> silence_start_times_;
+};
+
+}  // namespace tandemkv

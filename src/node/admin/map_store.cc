@@ -1,0 +1,103 @@
+#include "node/admin/map_store.h"
+
+#include <utility>
+
+#include "common/check.h"
+#include "wire/codec.h"
+
+namespace tandemkv {
+namespace {
+
+// The suffix is the version of the encoding.
+constexpr std::string_view map_key = "cluster_map/1";
+
+// Each part has a field with the map version that last changed it.
+struct MapPart {
+  std::string_view contents_field;
+  std::string_view version_field;
+};
+constexpr MapPart layout_part{"layout", "version"};  // All but the nodes.
+constexpr MapPart nodes_part{"nodes", "nodes_version"};
+
+}  // namespace
+
+void MapStore::refresh_map(Consistency consistency, Callback callback) {
+  Request request(consistency);
+  for (const MapPart& part : {layout_part, nodes_part}) {
+    request.add_operation(
+        {.kind = OperationKind::RequireAtLeast,
+         .key = map_key,
+         .field = part.version_field,
+         .integer = static_cast<std::int64_t>(node_.get_cluster_map().version + 1),
+         .skip_count = 1});
+    request.get_field(map_key, part.contents_field);
+  }
+  submit_request(std::move(request), [this, callback = std::move(callback)](const Reply& reply) {
+    if (reply.is_ok() && reply.results[1].value) {
+      const std::optional<std::string>& nodes = reply.results[3].value;
+      ClusterMap map{.nodes = node_.get_cluster_map().nodes};
+      CHECK_INVARIANT(decode_fields(*reply.results[1].value, map.version, map.placement,
+                                    map.evacuations, map.moves) &&
+                          (!nodes || decode_fields(*nodes, map.nodes)),
+                      "cannot decode the successor of cluster map version={}",
+                      node_.get_cluster_map().version);
+      node_.set_cluster_map(std::move(map));
+    }
+    callback(reply.status);
+  });
+}
+
+void MapStore::change_map(std::vector<MapChange> changes, int attempt_count, Callback callback) {
+  const Callback retry_conflict = [=, this](const Status& status) {
+    if (status.code != ErrorCode::ConditionFailed) {
+      callback(status);
+    } else if (attempt_count > 1) {
+      change_map(changes, attempt_count - 1, callback);
+    } else {
+      callback({ErrorCode::Conflict, "the cluster map changed concurrently"});
+    }
+  };
+  refresh_map(Consistency::Strong,
+              [this, changes = std::move(changes), retry_conflict](const Status& status) {
+                if (status.is_ok()) {
+                  write_changes(changes, retry_conflict);
+                } else {
+                  retry_conflict(status);
+                }
+              });
+}
+
+void MapStore::write_changes(const std::vector<MapChange>& changes, const Callback& callback) {
+  ClusterMap map = node_.get_cluster_map();
+  Status status = apply_map_changes(map, changes, node_.settings);
+  if (!status.is_ok() || map == node_.get_cluster_map()) {
+    callback(status);
+    return;
+  }
+  const auto version = static_cast<std::int64_t>(++map.version);
+  Request request(Consistency::Strong);
+  const auto write_part = [&](const MapPart& part, const auto&... fields) {
+    request.set_field(map_key, part.contents_field, encode_to_string(fields...));
+    request.set_integer(map_key, part.version_field, version);
+  };
+  request.require_at_most(map_key, layout_part.version_field, version - 1);
+  write_part(layout_part, map.version, map.placement, map.evacuations, map.moves);
+  if (version == 1 || map.nodes != node_.get_cluster_map().nodes) {
+    write_part(nodes_part, map.nodes);
+  }
+  submit_request(std::move(request), [this, map = std::move(map), callback](const Reply& reply) {
+    if (reply.is_ok()) {
+      node_.set_cluster_map(map);
+    }
+    callback(reply.status);
+  });
+}
+
+// Each request has its own session, so that an indeterminate write delays no other request.
+void MapStore::submit_request(Request request, ReplyCallback callback) {
+  node_.get_client().submit_metadata_request(++last_session_, 1, std::move(request),
+                                             std::move(callback));
+  node_.get_client().close_session(last_session_);
+}
+
+}  // namespace tandemkv

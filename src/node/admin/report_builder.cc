@@ -1,0 +1,97 @@
+#include "node/admin/report_builder.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <map>
+
+#include "common/keys.h"
+#include "replication/leader.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr Duration max_sample_age = std::chrono::seconds(5);
+constexpr std::size_t max_hot_key_count = 5;
+constexpr std::uint64_t min_hot_sample_count = 5;
+
+std::vector<HotKey> find_hot_keys(const Node& node) {
+  const Instant now = node.get_time();
+  std::map<std::string_view, std::uint64_t> sample_counts;
+  Duration window = std::chrono::milliseconds(1);
+  for (const KeySample& sample : node.counters.key_samples) {
+    const Duration age = sample.key.empty() ? Duration::max() : now - sample.time;
+    window = std::max(window, std::min(age, max_sample_age));
+    if (age <= max_sample_age) {
+      ++sample_counts[sample.key];
+    }
+  }
+  std::vector<HotKey> keys;
+  for (const auto& [key, count] : sample_counts) {
+    if (count >= min_hot_sample_count) {
+      keys.push_back({absl::CHexEscape({key.data(), key.size()}),
+                      get_key_shard(key, node.config.shard_count),
+                      count * Counters::key_sample_period * 1000000 / window.count()});
+    }
+  }
+  keep_hottest_keys(keys, max_hot_key_count);
+  return keys;
+}
+
+ReplicaReport build_replica_report(const Node& node, const Replica& replica) {
+  const ShardState& state = replica.state;
+  ReplicaReport report{.shard = replica.get_shard(),
+                       .term = replica.get_term(),
+                       .leader = replica.get_leader_node(),
+                       .trust = state.get_trust(),
+                       .commit_index = state.get_commit_index(),
+                       .last_index = state.log.get_last_index(),
+                       .view_index = state.get_last_view().position.index};
+  for (const Member& member : state.get_last_view().members) {
+    if (member.is_voter) {
+      report.voters.push_back(member.node);
+    }
+  }
+  if (Leader* leader = replica.get_leader()) {
+    report.is_serving = leader->is_serving();
+    report.waiting_request_count = leader->get_service().get_waiting_count();
+    for (const FollowerLink& link : leader->get_links()) {
+      if (link.node != node.node_id) {
+        report.followers.push_back(
+            {link.node, link.trust, link.match_index, link.is_responsive(), link.needs_snapshot()});
+      }
+    }
+  }
+  return report;
+}
+
+}  // namespace
+
+NodeReport build_node_report(const Node& node, bool is_summary) {
+  NodeReport report{.map_version = node.get_cluster_map().version,
+                    .request_count = node.counters.keyed_requests};
+  for (const Replica* replica : node.get_replicas()) {
+    if (replica->is_dormant()) {
+      continue;
+    }
+    if (!is_summary) {
+      report.replicas.push_back(build_replica_report(node, *replica));
+    }
+    if (replica->get_shard() == node.config.get_metadata_shard()) {
+      continue;
+    }
+    ++report.replica_count;
+    report.leaderless_count += replica->get_leader_node() == NodeId::None ? 1 : 0;
+    if (replica->get_leader() != nullptr) {
+      ++report.leader_count;
+      report.pending_entry_count +=
+          replica->state.log.get_last_index() - replica->state.get_commit_index();
+    }
+  }
+  if (!is_summary) {
+    report.hot_keys = find_hot_keys(node);
+  }
+  return report;
+}
+
+}  // namespace tandemkv

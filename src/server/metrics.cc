@@ -1,0 +1,164 @@
+#include "server/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+#include <chrono>
+#include <limits>
+#include <vector>
+
+#include "node/admin/report_builder.h"
+
+namespace tandemkv {
+namespace {
+
+using prometheus::MetricType;
+
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+class MetricList {
+ public:
+  using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+  void add_counter(std::string_view name, const char* help, auto value, Labels labels = {}) {
+    add_metric(name, help, MetricType::Counter, std::move(labels)).counter.value =
+        static_cast<double>(value);
+  }
+  void add_gauge(std::string_view name, const char* help, auto value) {
+    add_metric(name, help, MetricType::Gauge, {}).gauge.value = static_cast<double>(value);
+  }
+  // Exports one bucket per power of two.
+  void add_histogram(std::string_view name, const char* help, const LatencyHistogram& source) {
+    auto& histogram = add_metric(name, help, MetricType::Histogram, {}).histogram;
+    for (std::size_t bucket = 0; bucket < source.counts.size(); ++bucket) {
+      histogram.sample_count += source.counts[bucket];
+      if (bucket % 8 == 7 && bucket + 1 < source.counts.size()) {
+        histogram.bucket.push_back(
+            {histogram.sample_count, to_seconds(LatencyHistogram::get_upper_bound(bucket))});
+      }
+    }
+    histogram.bucket.push_back({histogram.sample_count, std::numeric_limits<double>::infinity()});
+    histogram.sample_sum = to_seconds(Duration(source.total_us));
+  }
+
+  [[nodiscard]] std::string format_text() const {
+    return prometheus::TextSerializer().Serialize(families_);
+  }
+
+ private:
+  // Adjacent calls with one name add to one family.
+  prometheus::ClientMetric& add_metric(std::string_view name, const char* help, MetricType type,
+                                       Labels labels) {
+    std::string full_name = "tandemkv_" + std::string(name);
+    if (families_.empty() || families_.back().name != full_name) {
+      families_.push_back({std::move(full_name), help, type});
+    }
+    return families_.back().metric.emplace_back(prometheus::ClientMetric{std::move(labels)});
+  }
+
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_request_metrics(MetricList& list, const Counters& counters) {
+  for (const auto& [kind, count] : {std::pair("causal_read", counters.causal_reads),
+                                    {"causal_write", counters.causal_writes},
+                                    {"strong_read", counters.strong_reads},
+                                    {"strong_write", counters.strong_writes},
+                                    {"prepare", counters.prepares},
+                                    {"barrier", counters.flushes}}) {
+    list.add_counter("requests_total", "Requests served as a leader", count, {{"kind", kind}});
+  }
+  for (const bool is_leader : {true, false}) {
+    for (std::size_t reason = 0; reason < slow_reason_names.size(); ++reason) {
+      list.add_counter(
+          "fast_path_verdicts_total", "Verdicts on strong writes; reason none is an acceptance",
+          (is_leader ? counters.leader_verdicts : counters.witness_verdicts)[reason],
+          {{"role", is_leader ? "leader" : "witness"}, {"reason", slow_reason_names[reason]}});
+    }
+  }
+  list.add_histogram("commit_wait_seconds", "Time that replies waited for a commit",
+                     counters.commit_wait_time);
+  list.add_histogram("queue_wait_seconds", "Time until execution, of requests that had to wait",
+                     counters.queue_wait_time);
+  list.add_counter("overloaded_replies_total", "Requests refused", counters.overloaded_replies);
+  list.add_counter("rolled_back_replies_total", "Reports of lost writes to sessions",
+                   counters.rolled_back_replies);
+  list.add_counter("lock_timeouts_total", "Locks that outlasted lock_timeout",
+                   counters.lock_timeouts);
+  list.add_counter("expired_records_total", "Records that expired", counters.expired_records);
+}
+
+void add_replication_metrics(MetricList& list, const Node& node) {
+  const NodeReport report = build_node_report(node, /*is_summary=*/false);
+  LogIndex max_lag = 0;
+  std::size_t degraded_count = 0;
+  std::uint64_t waiting_count = 0;
+  for (const ReplicaReport& replica : report.replicas) {
+    std::size_t ready_count = 1;
+    for (const FollowerReport& follower : replica.followers) {
+      max_lag =
+          std::max(max_lag, follower.is_responsive ? replica.last_index - follower.match_index : 0);
+      ready_count += follower.is_responsive && follower.trust == Trust::Verified ? 1 : 0;
+    }
+    degraded_count += replica.is_serving && ready_count < node.config.replica_count ? 1 : 0;
+    waiting_count += replica.waiting_request_count;
+  }
+  list.add_gauge("cluster_shards", "Data shards in the cluster", node.config.shard_count);
+  list.add_gauge("replicas", "Replicas of data shards", report.replica_count);
+  list.add_gauge("leaders", "Data shards led", report.leader_count);
+  list.add_gauge("leaderless_replicas", "Replicas that know no leader", report.leaderless_count);
+  list.add_gauge("degraded_shards", "Shards led that lack a live, verified replica",
+                 degraded_count);
+  list.add_gauge("pending_entries", "Uncommitted entries", report.pending_entry_count);
+  list.add_gauge("pending_bytes", "Size of the uncommitted entries", node.pending_bytes);
+  list.add_gauge("max_follower_lag_entries", "Lag of the slowest live follower", max_lag);
+  list.add_gauge("waiting_requests", "Requests that wait at this node", waiting_count);
+  list.add_gauge("map_version", "Version of the cluster map", report.map_version);
+  list.add_gauge("moving_replicas", "Moves in the cluster map",
+                 node.get_cluster_map().moves.size());
+  const Counters& counters = node.counters;
+  list.add_counter("lost_causal_writes_total", "Causal writes truncated from this node's logs",
+                   counters.lost_causal_writes);
+  list.add_counter("replayed_writes_total", "Strong writes recovered from witnesses",
+                   counters.replayed_writes);
+  list.add_counter("elections_total", "Elections started", counters.elections);
+  list.add_counter("won_elections_total", "Elections won", counters.won_elections);
+  list.add_counter("installed_snapshots_total", "Replicas rebuilt", counters.installed_snapshots);
+  list.add_counter("sent_snapshot_bytes_total", "Sent to rebuild replicas",
+                   counters.sent_snapshot_bytes);
+}
+
+void add_storage_metrics(MetricList& list, const Node& node, const Wal& wal) {
+  const CacheAccount& cache = node.cache_account;
+  list.add_gauge("cache_bytes", "Size of the cell cache", cache.total_bytes);
+  list.add_gauge("cache_dirty_bytes", "Cached records not yet in the store", cache.dirty_bytes);
+  list.add_gauge("cache_limit_bytes", "The setting cache_bytes", node.settings.cache_bytes);
+  list.add_counter("cache_misses_total", "Records loaded from the store", cache.load_count);
+  list.add_counter("cache_evictions_total", "Records evicted", cache.eviction_count);
+  list.add_counter("written_cells_total", "Cells written to the store", cache.written_cell_count);
+  list.add_counter("checkpoints_total", "Checkpoints completed", node.counters.checkpoints);
+  list.add_gauge("wal_bytes", "WAL since the last checkpoint", wal.get_live_bytes());
+}
+
+}  // namespace
+
+std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonitor& monitor) {
+  MetricList list;
+  add_request_metrics(list, node.counters);
+  add_replication_metrics(list, node);
+  add_storage_metrics(list, node, wal);
+  const ProcessUsage usage = monitor.get_usage();
+  list.add_histogram("wal_sync_seconds", "Time of a group commit", usage.wal_sync_latency);
+  list.add_histogram("request_batch_seconds", "Time to execute a batch of requests",
+                     monitor.get_iteration_time());
+  list.add_counter("cpu_seconds_total", "CPU time of the process", usage.cpu_seconds);
+  list.add_gauge("resident_bytes", "Resident memory of the process", usage.resident_bytes);
+  list.add_gauge("connections", "Inbound connections", node.get_connection_count());
+  const std::filesystem::space_info space = monitor.get_disk_space();
+  list.add_gauge("disk_available_bytes", "Free space for the data directory", space.available);
+  list.add_gauge("disk_capacity_bytes", "Size of its file system", space.capacity);
+  return list.format_text();
+}
+
+}  // namespace tandemkv

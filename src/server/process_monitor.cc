@@ -1,0 +1,51 @@
+#include "server/process_monitor.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <utility>
+
+#include "node/admin/report_builder.h"
+
+namespace tandemkv {
+
+void ProcessMonitor::record_iteration() {
+  const auto now = std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
+  if (request_count_ != node_.counters.keyed_requests) {
+    request_count_ = node_.counters.keyed_requests;
+    iteration_time_.record_duration(now - node_.get_time());
+  }
+  if (write_start_time_ && wal_.get_durable_batch() >= written_batch_) {
+    wal_sync_latency_.record_duration(node_.get_time() - *std::exchange(write_start_time_, {}));
+  }
+  if (!write_start_time_ && wal_.is_writing()) {
+    write_start_time_ = now;
+    written_batch_ = wal_.get_open_batch() - 1;
+  }
+}
+
+ProcessUsage ProcessMonitor::get_usage() const {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  const auto get_seconds = [](timeval time) {
+    return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_usec) / 1e6;
+  };
+  std::uint64_t virtual_pages = 0;
+  std::uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;
+  return {.process_id = ::getpid(),
+          .cpu_seconds = get_seconds(usage.ru_utime) + get_seconds(usage.ru_stime),
+          .resident_bytes = resident_pages * ::getpagesize(),
+          .peak_resident_bytes = usage.ru_maxrss * kibibyte,
+          .wal_sync_latency = wal_sync_latency_,
+          .pending_entry_count = build_node_report(node_, /*is_summary=*/true).pending_entry_count};
+}
+
+std::filesystem::space_info ProcessMonitor::get_disk_space() const {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(data_directory_, error);
+  return error ? std::filesystem::space_info{} : space;
+}
+
+}  // namespace tandemkv
