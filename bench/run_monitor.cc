@@ -84,8 +84,9 @@ RunResult monitor_run(const Workload& workload, Target& target, bool controls_se
       target.throttle_replication(workload.reserved_shard.value(), entries_per_second);
     }
   };
-  if (controls_servers) {
-    target.sample_servers();  // Opens the connections before the first sample that counts.
+  // This call also opens the connections before the first sample that counts.
+  if (controls_servers && target.sample_servers().empty()) {
+    fmt::print(stderr, "warning: no server reports its usage, so server_cpu_seconds may be 0\n");
   }
   take_sample_at(0);
   const double start_cpu_seconds = get_own_cpu_seconds();

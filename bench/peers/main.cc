@@ -21,12 +21,15 @@ class PeerTarget final : public Target {
   explicit PeerTarget(PeerOptions options) : options_(std::move(options)) {}
 
   std::unique_ptr<Backend> open_backend(BackendOptions options) override {
+    // Among many clients, the WAITAOF of one prompts the replicas for all.
+    const ValkeyDurability durability{options_.durable_replica_count,
+                                      options.client_count < 100 ? 2 : 0};
     return open_peer_backend(std::move(options), [&](TcpStreams& streams, Consistency consistency) {
       const bool is_strong = consistency == Consistency::Strong;
       return options_.system_name == "etcd"
                  ? connect_to_etcd(streams, options_.address, is_strong)
                  : connect_to_valkey(streams, options_.address,
-                                     is_strong ? options_.durable_replica_count : 0);
+                                     is_strong ? durability : ValkeyDurability{});
     });
   }
 

@@ -43,10 +43,16 @@ class PeerConnection : public StreamHandler {
   ConnectionId connection_;
 };
 
-// If durable_replica_count is not 0, a write completes when the primary and that many replicas have
-// synced it.
+struct ValkeyDurability {
+  // If not 0, a write completes when the primary and this many replicas have synced it.
+  int replica_count = 0;
+  // If not 0, WAITAOF is repeated at this interval. Unless another WAITAOF asks them, replicas
+  // report a sync only once a second.
+  int retry_interval_ms = 0;
+};
+
 std::unique_ptr<PeerConnection> connect_to_valkey(TcpStreams& streams, const std::string& address,
-                                                  int durable_replica_count);
+                                                  ValkeyDurability durability);
 // Without is_linearizable, reads use etcd's cheaper serializable mode.
 std::unique_ptr<PeerConnection> connect_to_etcd(TcpStreams& streams, const std::string& address,
                                                 bool is_linearizable);

@@ -92,20 +92,24 @@ def search_best_rate(contender: Contender, options: argparse.Namespace) -> None:
 
 def print_table(contenders: list[Contender]) -> None:
     print("| Clients | System | Operations per server core-second, each run | Median"
-          " | Operations/s | Causal p50 / p99 (µs) | Strong p50 / p99 (µs) | Failed |")
-    print("|---" * 8 + "|")
+          " | Highest, saturated runs included | Operations/s | Causal p50 / p99 (µs)"
+          " | Strong p50 / p99 (µs) | Failed |")
+    print("|---" * 9 + "|")
     for contender in contenders:
         def format_median(member: str, reports: list[harness.Report] = contender.reports) -> str:
             return f"{statistics.median(report[member] for report in reports):,.0f}"
 
-        print("", contender.shape_name, contender.system_name,
+        highest_efficiency = max(report["ops_per_server_core_second"]
+                                 for report in contender.search_reports + contender.reports)
+        print(f"| {contender.shape_name}", contender.system_name,
               "; ".join(f"{report['ops_per_server_core_second']:,.0f}"
                         for report in contender.reports),
-              format_median("ops_per_server_core_second"),
+              format_median("ops_per_server_core_second"), f"{highest_efficiency:,.0f}",
               format_median("completed_ops_per_second"),
               f"{format_median('causal_p50_us')} / {format_median('causal_p99_us')}",
               f"{format_median('strong_p50_us')} / {format_median('strong_p99_us')}",
-              sum(report["failed_operation_count"] for report in contender.reports), "", sep=" | ")
+              sum(report["failed_operation_count"] for report in contender.reports),
+              sep=" | ", end=" |\n")
 
 
 def main() -> int:
