@@ -85,6 +85,7 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   // One flush and two compactions, so that a full compaction does not block the small ones.
   options.max_background_jobs = 3;
   options.bytes_per_sync = mebibyte;  // Avoids bursts of writeback that delay WAL commits.
+  options.avoid_unnecessary_blocking_io = true;  // A load never deletes obsolete files.
   options.max_open_files = 512;
   options.max_file_opening_threads = 4;
   options.skip_stats_update_on_db_open = true;

@@ -178,6 +178,9 @@ class RocksdbStore final : public RecordStore {
     ingestion.move_files = true;
     ingestion.write_global_seqno = false;
     check_status(handle_.IngestExternalFile({path}, ingestion));
+    // The inputs of a compaction that ended during the ingestion would remain until the next one.
+    check_status(handle_.DisableFileDeletions());
+    check_status(handle_.EnableFileDeletions(/*force=*/false));
   }
 
   [[nodiscard]] rocksdb::Options get_ingestion_options() const {
