@@ -1,0 +1,80 @@
+// Parses the input as frames, as an operation list and as a result.
+
+#include "cluster/cluster_map.h"
+#include "common/check.h"
+#include "execution/entry.h"
+#include "replication/messages.h"
+#include "wire/frame.h"
+#include "wire/operations.h"
+#include "wire/results.h"
+
+namespace tandemkv {
+namespace {
+
+// An accepted input re-encodes to bytes that are no longer and that survive another round trip.
+template <typename Value>
+void check_round_trip(std::string_view input) {
+  Value value;
+  if (!decode_fields(input, value)) {
+    return;
+  }
+  const std::string encoded = encode_to_string(value);
+  Value copy;
+  CHECK_INVARIANT(encoded.size() <= input.size() && decode_fields(encoded, copy) &&
+                      encode_to_string(copy) == encoded,
+                  "{} bytes do not survive a round trip", input.size());
+}
+
+template <typename... Messages>
+void check_message(std::string_view payload) {
+  const auto type = get_frame_type<MessageType>(payload);
+  ((type == Messages::type ? check_round_trip<Messages>(payload.substr(1)) : void()), ...);
+}
+
+void check_payload(std::string_view payload) {
+  check_message<Hello, Refusal, ShardLookup, ShardInfo, ClientRequest, ClientReply, CommitNotice,
+                AdminRequest, AdminReply, Heartbeat, Append, AppendReply, VoteRequest, VoteReply,
+                SnapshotChunk, SnapshotReply, ShardSignal, StaleRecord>(payload);
+}
+
+void check_operations(std::string_view input) {
+  std::vector<Operation> operations;
+  if (!decode_operations(input, operations).is_ok()) {
+    return;
+  }
+  Request request;
+  for (const Operation& operation : operations) {
+    request.add_operation(operation);
+  }
+  const std::size_t operation_count = operations.size();
+  CHECK_INVARIANT(decode_operations(request.get_encoded_operations(), operations).is_ok() &&
+                      operations.size() == operation_count,
+                  "{} operations do not survive a round trip", operation_count);
+}
+
+void check_result(std::string_view input) {
+  const std::vector<std::uint32_t> operation_indexes = {3, 1};
+  Reply reply;
+  reply.results.resize(4);
+  if (decode_result(ErrorCode::Ok, input, operation_indexes, reply)) {
+    CHECK_INVARIANT(reply.results[0] == OperationResult{} && reply.results[2] == OperationResult{},
+                    "a result of {} bytes changed an operation of another shard", input.size());
+  }
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
+  std::string_view input(data, size);
+  check_operations(input);
+  check_result(input);
+  check_round_trip<Entry>(input);
+  check_round_trip<ClusterMap>(input);
+  check_payload(input);
+  while (const std::optional<std::string_view> payload = take_frame(input)) {
+    check_payload(*payload);
+  }
+  return 0;
+}
+
+}  // namespace tandemkv
