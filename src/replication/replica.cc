@@ -232,8 +232,8 @@ void Replica::handle_message(NodeId sender, const ShardSignal& message) {
 
 // The exclusion is durable before the data goes, so the empty replica never counts as intact.
 void Replica::retire_replica(const ShardSignal& message) {
-  if (message.term < get_term() || is_placed_ || is_dormant() || is_replacing_state_ || leader_ ||
-      state.get_last_view().position.index > message.index) {
+  if (is_placed_ || is_dormant() || is_replacing_state_ || leader_ ||
+      state.get_last_view().position > Position{message.term, message.index}) {
     return;
   }
   observe_term(message.term);
