@@ -106,6 +106,10 @@ void ShardRouter::observe_reply(NodeLink& sender, const ClientReply& reply) {
   const Instant now = context_.get_time();
   if (&sender == route.leader) {
     route.progress_time = now;
+    // The refusal of a DiscardResults, for which no call waits.
+    if (reply.kind == ReplyKind::NotLeader && route.call_count == 0) {
+      route.leader = nullptr;
+    }
   }
   // The sender can describe its view at once, but it may not know the leader of its term yet.
   const bool is_lookup_due = now >= route.next_lookup_time;
