@@ -211,6 +211,10 @@ void FaultInjector::crash_client() { workload_.crash_client(); }
 // Replaces one replica or changes the preferred leader. Each node learns of it at another time.
 void FaultInjector::change_membership() {
   const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
+  // Only its initial voters can create a shard, and only while the map lists them.
+  if (!cluster_.is_created(shard)) {
+    return;
+  }
   std::vector<NodeId> placement = cluster_.get_map().placement[to_integer(shard)];
   random_.shuffle_items(placement);
   for (const SimulatedNode& node : cluster_.get_nodes()) {

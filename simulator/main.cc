@@ -38,15 +38,15 @@ void print_coverage(const SeedSummary& summary, bool is_printing_all) {
 }
 
 int run_command(const Arguments& arguments) {
-  if (arguments.is_listing_mutations) {
-    fmt::print("{}\n", fmt::join(get_mutation_names(), "\n"));
-    return 0;
-  }
   if (!arguments.mutation.empty()) {
     if (const Status status = enable_mutation(arguments.mutation); !status.is_ok()) {
       fmt::print(stderr, "{}\n", status.message);
       return 2;
     }
+  }
+  if (arguments.is_listing_mutations) {
+    fmt::print("{}\n", fmt::join(get_mutation_names(), "\n"));
+    return 0;
   }
   const auto start_time = std::chrono::steady_clock::now();
   const SeedSummary summary = run_seeds(arguments.range, [&](std::uint64_t seed) {

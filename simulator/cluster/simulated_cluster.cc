@@ -228,14 +228,16 @@ void SimulatedCluster::observe_node(SimulatedNode& node) {
   }
 }
 
+// Each start ends an interval, since replicas that run at different times can form a quorum.
 void SimulatedCluster::record_majority_loss() {
   const auto running_count =
       absl::c_count_if(nodes_, [](const SimulatedNode& node) { return node.is_running(); });
-  if (running_count <= config_.replica_count / 2) {
-    majority_loss_time_ = majority_loss_time_.value_or(scheduler_.take_timestamp());
-  } else if (majority_loss_time_) {
+  if (running_count > std::exchange(running_count_, running_count) && majority_loss_time_) {
     recorder_.record_majority_loss(*std::exchange(majority_loss_time_, std::nullopt),
                                    scheduler_.take_timestamp(), std::nullopt);
+  }
+  if (running_count <= config_.replica_count / 2 && !majority_loss_time_) {
+    majority_loss_time_ = scheduler_.take_timestamp();
   }
 }
 

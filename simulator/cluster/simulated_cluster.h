@@ -47,6 +47,7 @@ class SimulatedCluster {
 
   // Returns the serving leader with the highest term, or null.
   SimulatedNode* find_leader(ShardId shard);
+  bool is_created(ShardId shard) { return invariants_.get_commit_index(shard) > 0; }
   // True if node runs, and is verified in every shard whose view may list it.
   bool is_verified_everywhere(const SimulatedNode& node);
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
@@ -80,6 +81,7 @@ class SimulatedCluster {
   ReplicaInvariants invariants_;
   SimulatedNode::Observer observer_;
   std::optional<checker::Timestamp> majority_loss_time_;
+  std::ptrdiff_t running_count_ = 0;
   std::string violation_;
   std::uint64_t marker_count_ = 0;
   std::deque<SimulatedNode> nodes_;
