@@ -97,7 +97,7 @@ Status run_scan(AdminClient& admin, const BackupOptions& options) {
   }
   std::uint64_t key_count = 0;
   return scan_keys(admin, options.key_prefix, [&](const std::string& key) {
-    fmt::print("{}\n", absl::Utf8SafeCHexEscape(key));
+    fmt::print("{}\n", absl::CHexEscape(key));
     return ++key_count < options.max_key_count;
   });
 }

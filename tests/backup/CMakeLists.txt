@@ -1,0 +1,1 @@
+tandemkv_add_test(backup DEPENDS tandemkv_backup tandemkv_test_support)

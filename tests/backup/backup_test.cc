@@ -1,0 +1,167 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <random>
+#include <thread>
+
+#include "tests/support/command_matchers.h"
+#include "tests/support/test_cluster.h"
+
+namespace tandemkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int player_count = 200;
+constexpr int initial_coins = 1000;
+constexpr int chain_length = 8;
+
+std::vector<OperationResult> execute_request(Session& session, const Request& request) {
+  const Reply reply = session.execute_request(request);
+  EXPECT_TRUE(reply.is_ok()) << reply.status.message;
+  return reply.results;
+}
+
+std::string get_player_key(int player) { return fmt::format("player:{}", player); }
+std::string get_chain_key(int index) { return fmt::format("chain:{}", index % chain_length); }
+
+// Cross-shard trades, and one session that causally writes ascending numbers to a ring of keys.
+class TradingLoad {
+ public:
+  explicit TradingLoad(const TestCluster& cluster) : client_(cluster.open_client()) {
+    Session session = client_.open_session();
+    for (int player = 0; player < player_count; ++player) {
+      execute_request(session,
+                      Request().set_integer(get_player_key(player), "coins", initial_coins));
+    }
+    for (unsigned seed = 0; seed < 8; ++seed) {
+      threads_.emplace_back([this, seed](const std::stop_token& stop) { run_trades(stop, seed); });
+    }
+    threads_.emplace_back([this](const std::stop_token& stop) {
+      Session writer = client_.open_session();
+      for (; !stop.stop_requested(); ++write_count) {
+        execute_request(writer,
+                        Request(Consistency::Causal)
+                            .set_integer(get_chain_key(write_count), "number", write_count));
+      }
+    });
+  }
+
+  std::atomic<int> trade_count = 0;
+  std::atomic<int> write_count = 0;
+
+ private:
+  void run_trades(const std::stop_token& stop, unsigned seed) {
+    Session session = client_.open_session();
+    std::mt19937 random(seed);
+    for (; !stop.stop_requested(); ++trade_count) {
+      const auto draw_key = [&] {
+        return get_player_key(static_cast<int>(random() % player_count));
+      };
+      execute_request(session, Request()
+                                   .increment_field(draw_key(), "coins", -3)
+                                   .increment_field(draw_key(), "coins", 2)
+                                   .increment_field(draw_key(), "coins", 1)
+                                   .increment_field(draw_key(), "trades", 1));
+    }
+  }
+
+  Client client_;
+  std::vector<std::jthread> threads_;
+};
+
+void audit_cluster(const TestCluster& cluster, int min_trade_count, int min_write_count) {
+  Client client = cluster.open_client();
+  Session session = client.open_session();
+  const auto read_integer = [&](const std::string& key, std::string_view field) {
+    return execute_request(session, Request().get_field(key, field))
+        .at(0)
+        .get_integer()
+        .value_or(0);
+  };
+  std::int64_t coin_count = 0;
+  std::int64_t trade_count = 0;
+  for (int player = 0; player < player_count; ++player) {
+    coin_count += read_integer(get_player_key(player), "coins");
+    trade_count += read_integer(get_player_key(player), "trades");
+  }
+  EXPECT_EQ(coin_count, player_count * initial_coins);
+  EXPECT_GE(trade_count, min_trade_count);
+  std::vector<std::int64_t> numbers;
+  for (int index = 0; index < chain_length; ++index) {
+    numbers.push_back(read_integer(get_chain_key(index), "number"));
+  }
+  // A prefix of the writes leaves consecutive numbers.
+  const auto [oldest, newest] = std::minmax_element(numbers.begin(), numbers.end());
+  EXPECT_EQ(*newest - *oldest, chain_length - 1);
+  EXPECT_GE(*newest + 1, min_write_count);
+}
+
+TEST(BackupTest, RestoresWholeTradesInCausalOrder) {
+  struct Backup {
+    std::string path;
+    int trade_count = 0;
+    int write_count = 0;
+  };
+  const TestCluster source({.shard_count = 8});
+  std::vector<Backup> backups;
+  {
+    const TradingLoad load(source);
+    ASSERT_TRUE(
+        wait_until([&] { return load.trade_count > 50 && load.write_count > chain_length; }));
+    for (int index = 0; index < 6; ++index) {
+      backups.push_back({source.get_directory() / fmt::format("backup{}", index), load.trade_count,
+                         load.write_count});
+      ASSERT_THAT(source.run_command({"backup", backups.back().path, "--max-pause-ms", "2000"}),
+                  succeeds_with("Saved 208 records"));
+    }
+  }
+  const TestCluster target({.node_count = 1, .shard_count = 3});
+  for (const Backup& backup : backups) {
+    ASSERT_THAT(target.run_command({"restore", backup.path, "--overwrite"}),
+                succeeds_with("Restored"));
+    audit_cluster(target, backup.trade_count, backup.write_count);
+  }
+}
+
+TEST(BackupTest, RestoresEveryKindOfFieldWithOneNodeDown) {
+  TestCluster source;
+  const std::string binary_key("k\0\xFF\n", 4);
+  Client source_client = source.open_client();
+  Session writer = source_client.open_session();
+  execute_request(writer, Request().set_field(binary_key, "empty", "").set_expiry(binary_key, 1h));
+  execute_request(writer, Request().set_field("large", "value", std::string(max_value_bytes, 'v')));
+  execute_request(writer, Request().set_field("deleted", "value", "1").delete_record("deleted"));
+  for (int batch = 0; batch < 3; ++batch) {
+    Request request;
+    for (int index = 0; index < 2000; ++index) {
+      request.append_element("list", "ring", fmt::format("{:200}{}", batch, index), 5000);
+    }
+    execute_request(writer, request);
+  }
+  source.stop_node(NodeId{2});
+  const std::string path = source.get_directory() / "backup";
+  ASSERT_THAT(source.run_command({"backup", path}), succeeds_with("Saved 3 records"));
+  EXPECT_THAT(run_tandemkv({"verify-backup", path}), succeeds_with("Verified 3 records"));
+
+  const TestCluster target({.node_count = 1});
+  ASSERT_THAT(target.run_command({"restore", path}), succeeds_with("Restored 3 records"));
+  EXPECT_THAT(target.run_command({"restore", path}), fails_with("the cluster is not empty"));
+  Client target_client = target.open_client();
+  Session reader = target_client.open_session();
+  for (const Request& request :
+       {Request().get_record(binary_key).get_expiry(binary_key), Request().get_record("large"),
+        Request().get_record("deleted"),
+        Request().append_element("list", "ring", "last", 5000).get_record("list")}) {
+    EXPECT_TRUE(execute_request(reader, request) == execute_request(writer, request));
+  }
+
+  EXPECT_EQ(target.run_command({"scan", "k"}).output, "k\\x00\\xff\\n\n");
+  EXPECT_EQ(target.run_command({"scan", "li"}).output, "list\n");
+  EXPECT_THAT(target.run_command({"scan", "l", "--limit", "1"}).output,
+              testing::AnyOf("list\n", "large\n"));
+}
+
+}  // namespace
+}  // namespace tandemkv

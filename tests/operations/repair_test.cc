@@ -1,0 +1,121 @@
+#include <fmt/format.h>
+
+#include <atomic>
+#include <filesystem>
+#include <thread>
+
+#include "tests/operations/operations_support.h"
+
+namespace tandemkv {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::UnorderedElementsAreArray;
+
+constexpr int counter_count = 32;
+
+// Runs strong increments during a change of the nodes, and checks that each took effect once.
+class RepairTest : public testing::Test {
+ protected:
+  void start_cluster(std::uint32_t replica_count, std::size_t spare_count, Duration repair_delay) {
+    cluster.emplace(TestClusterOptions{.node_count = replica_count + spare_count,
+                                       .adjust_config = [=](ClusterConfig& config) {
+                                         config.replica_count = replica_count;
+                                         config.settings.repair_delay = repair_delay;
+                                         for (NodeConfig& node : config.nodes) {
+                                           node.is_founder = to_integer(node.id) <= replica_count;
+                                         }
+                                       }});
+    writer_ = std::jthread([this](const std::stop_token& stop) {
+      Client client = cluster->open_client();
+      Session session = client.open_session();
+      while (!stop.stop_requested()) {
+        const Reply reply = session.execute_request(Request().increment_field(
+            fmt::format("counter:{}", increment_count_ % counter_count), "value", 1));
+        ASSERT_TRUE(reply.is_ok()) << reply.status.message;
+        ++increment_count_;
+        std::this_thread::sleep_for(1ms);
+      }
+    });
+    ASSERT_TRUE(wait_until([&] { return increment_count_ > counter_count; }));
+  }
+
+  void expect_data_on(const std::vector<std::uint32_t>& expected_nodes) {
+    ASSERT_TRUE(wait_for_status(*cluster, "healthy"));
+    const ClusterStatus status = get_status(*cluster);
+    for (std::uint32_t shard = 0; shard <= status.shards.size(); ++shard) {
+      std::vector<std::uint32_t> voters;
+      for (const NodeId voter : status.get_shard(ShardId{shard}).voters) {
+        voters.push_back(to_integer(voter));
+      }
+      EXPECT_THAT(voters, UnorderedElementsAreArray(expected_nodes)) << "shard " << shard;
+    }
+    EXPECT_THAT(cluster->run_command({"shard", "compare"}), succeeds_with("shard 3 at index"));
+    writer_ = {};
+    Client client = cluster->open_client();
+    Session session = client.open_session();
+    std::int64_t sum = 0;
+    for (int index = 0; index < counter_count; ++index) {
+      sum += session.execute_request(Request().get_field(fmt::format("counter:{}", index), "value"))
+                 .results.at(0)
+                 .get_integer()
+                 .value();
+    }
+    EXPECT_EQ(sum, increment_count_);
+  }
+
+  std::optional<TestCluster> cluster;
+
+ private:
+  std::atomic<std::int64_t> increment_count_ = 0;
+  std::jthread writer_;
+};
+
+TEST_F(RepairTest, ReplacesTwoOfFiveDeadNodes) {
+  start_cluster(5, 2, 0s);
+  cluster->kill_node(NodeId{1});
+  cluster->kill_node(NodeId{2});
+  ASSERT_THAT(cluster->run_command({"node", "replace", "1", "6"}), succeeds_with("Removed node 1"));
+  ASSERT_THAT(cluster->run_command({"node", "replace", "2", "7"}), succeeds_with("Removed node 2"));
+  expect_data_on({3, 4, 5, 6, 7});
+
+  // The new nodes carry a majority.
+  cluster->kill_node(NodeId{3});
+  cluster->kill_node(NodeId{4});
+  EXPECT_THAT(cluster->run_command({"increment", "other", "value", "5"}), succeeds_with("5"));
+}
+
+TEST_F(RepairTest, AddsAndRemovesNodesAndKeepsMapAcrossRestart) {
+  start_cluster(3, 1, 0s);
+  EXPECT_THAT(cluster->run_command({"node", "remove", "1"}), fails_with("add a node first"));
+  EXPECT_THAT(cluster->run_command({"node", "add", "9"}), fails_with("not in the configuration"));
+  ASSERT_THAT(cluster->run_command({"node", "add", "4"}), succeeds_with("No replica is moving"));
+  EXPECT_GE(get_status(*cluster).nodes.at(3).replica_count, 2);
+  ASSERT_THAT(cluster->run_command({"node", "remove", "1"}), succeeds_with("Removed node 1"));
+  ASSERT_TRUE(wait_for_status(*cluster, "3 of 3 up"));
+  cluster->kill_all_nodes();
+  for (const std::uint32_t node : {2, 3, 4}) {
+    cluster->start_node(NodeId{node});
+  }
+  expect_data_on({2, 3, 4});
+}
+
+TEST_F(RepairTest, RepairsLostNodeAndUsesItAgainWhenItReturns) {
+  start_cluster(3, 1, 2s);
+  ASSERT_THAT(cluster->run_command({"node", "add", "4"}), succeeds_with("No replica is moving"));
+  cluster->kill_node(NodeId{2});
+  ASSERT_TRUE(wait_for_status(*cluster, "node 2 is lost, and still votes in 0 shards"));
+  ASSERT_TRUE(wait_until([&] { return get_status(*cluster).moves.empty(); }));
+  expect_data_on({1, 3, 4});
+
+  cluster->start_node(NodeId{2});
+  EXPECT_TRUE(wait_until([&] {
+    const ClusterStatus status = get_status(*cluster);
+    return status.evacuations.empty() && status.moves.empty() && status.is_healthy &&
+           status.nodes.at(1).replica_count >= 2;
+  }));
+  EXPECT_THAT(cluster->run_command({"shard", "compare"}), succeeds_with("shard 3 at index"));
+}
+
+}  // namespace
+}  // namespace tandemkv
