@@ -1,9 +1,11 @@
 #include "common/config_file.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
 #include "common/config_keys.h"
+#include "common/files.h"
 #include "tests/support/temporary_directory.h"
 
 namespace tandemkv {
@@ -113,6 +115,22 @@ TEST(ConfigFileTest, DoesNotWriteAnInvalidConfiguration) {
   EXPECT_THAT(write_config(directory.get_path() / "file", config).message,
               HasSubstr("shard_count"));
   EXPECT_TRUE(std::filesystem::is_empty(directory.get_path()));
+}
+
+TEST(ConfigFileTest, ManualHasAValidExampleAndTheDefaultOfEverySetting) {
+  const std::string manual = *read_file(CONFIGURATION_MANUAL_PATH, mebibyte);
+  const std::vector<std::string> blocks = absl::StrSplit(manual, "```");
+  EXPECT_EQ(parse_config(blocks.at(1).substr(std::strlen("toml"))).get_status().message, "");
+
+  const std::string text = format_config(make_config());
+  const Settings settings;
+  visit_settings_keys(settings, [&](std::string_view name, auto&&...) {
+    const std::string prefix = fmt::format("# {} = ", name);
+    const std::size_t start = text.find(prefix) + prefix.size();
+    const std::string value = text.substr(start, text.find('\n', start) - start);
+    const std::string row = fmt::format("| `{}` | `{}` |", name, value);
+    EXPECT_NE(manual.find(row), std::string::npos) << "docs/configuration.md lacks " << row;
+  });
 }
 
 }  // namespace
