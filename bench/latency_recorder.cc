@@ -10,8 +10,15 @@ namespace {
 
 constexpr double never = std::numeric_limits<double>::infinity();
 
-std::string get_path_name(const BoundStep& bound) {
+// The operations of one step are unsent, on one shard or on several.
+constexpr std::size_t scope_count = 3;
+
+std::string get_path_name(const ActionState& action) {
+  const BoundStep& bound = action.bound;
   const Step& step = *bound.step;
+  if (!action.is_sent) {
+    return step.consistency == Consistency::Causal ? "causal_unsent" : "strong_unsent";
+  }
   if (step.operations.empty()) {
     return "flush";
   }
@@ -33,7 +40,7 @@ LatencyRecorder::LatencyRecorder(const Workload& workload, std::uint32_t shard_c
     max_step_count_ = std::max(max_step_count_, action.steps.size());
   }
   statistics_cache_.resize(workload.phases.size() * workload.groups.size() *
-                           workload.actions.size() * max_step_count_ * 2);
+                           workload.actions.size() * max_step_count_ * scope_count);
   result.shards.resize(shard_count);
   result.timeline.resize(static_cast<std::size_t>(
       std::ceil(workload.duration_seconds / timeline_bucket_seconds - 1e-6)));
@@ -48,13 +55,14 @@ LatencyStatistics& LatencyRecorder::get_statistics(const ActionState& action) {
   std::size_t index =
       phase_index * workload_.groups.size() + (action.bound.group - workload_.groups.data());
   index = (index * workload_.actions.size() + action.action_index) * max_step_count_;
-  index = (index + action.step_index) * 2 + (action.bound.is_single_shard ? 1 : 0);
+  index = (index + action.step_index) * scope_count + int{action.is_sent} +
+          int{action.bound.is_single_shard};
   LatencyStatistics*& statistics = statistics_cache_[index];
   if (statistics == nullptr) {
     statistics = &result_.latencies[{
         workload_.phases[phase_index].name, action.bound.group->name,
         fmt::format("{}.{}", workload_.actions[action.action_index].name, action.step_index),
-        get_path_name(action.bound)}];
+        get_path_name(action)}];
   }
   return *statistics;
 }

@@ -16,6 +16,7 @@ struct ActionState {
   std::size_t action_index = 0;
   std::size_t step_index = 0;
   double scheduled_time = 0;  // Of the current step: the arrival, or the previous step's reply.
+  bool is_sent = false;       // False if the step timed out in the generator.
 };
 
 // Enters one thread's operations in a RunResult.
@@ -41,7 +42,7 @@ class LatencyRecorder {
   const Workload& workload_;
   RunResult& result_;
   std::size_t max_step_count_ = 0;
-  // Caches lookups in result_.latencies, by phase, group, action, step and is_single_shard.
+  // Caches lookups in result_.latencies, by phase, group, action, step and scope.
   std::vector<LatencyStatistics*> statistics_cache_;
   std::vector<ShardState> shard_states_;
 };

@@ -126,13 +126,16 @@ void LoadGenerator::start_action(GroupState& state, double time) {
 void LoadGenerator::submit_step(ActionState& action, double time) {
   BoundStep& bound = action.bound;
   bound.step = &workload_.actions[action.action_index].steps[action.step_index];
+  const auto callback = [this, &action](const Reply& reply) { handle_reply(action, reply); };
+  action.is_sent = std::chrono::duration<double>(time - action.scheduled_time) <= workload_.timeout;
+  if (!action.is_sent) {
+    static const Reply miss{{ErrorCode::Overloaded, "the generator was behind by over timeout_ms"}};
+    bound.is_single_shard = false;
+    return callback(miss);
+  }
   Request request = builder_.build_request(bound, action.scheduled_time + workload_.warmup_seconds,
                                            model_.get_last_version(bound.session_index));
-  const auto callback = [this, &action](const Reply& reply) { handle_reply(action, reply); };
-  if (std::chrono::duration<double>(time - action.scheduled_time) > workload_.timeout) {
-    callback(
-        {.status = {ErrorCode::Overloaded, "the generator was behind by more than timeout_ms"}});
-  } else if (bound.step->operations.empty()) {
+  if (bound.step->operations.empty()) {
     backend_->submit_flush(bound.session_index, callback);
   } else {
     backend_->submit_request(bound.session_index, std::move(request), callback);
