@@ -43,6 +43,8 @@ class Backend {
                                        ReplyCallback callback) = 0;
   virtual RequestNumber submit_flush(std::size_t session_index, ReplyCallback callback) = 0;
   virtual void poll_events(std::chrono::microseconds timeout) = 0;
+  // A hint that the session will submit a request soon.
+  virtual void prefetch_session(std::size_t /*session_index*/) const {}
 
   // Submits request on session 0 and polls until its reply.
   Reply execute_request(Request request, std::chrono::microseconds poll_timeout) {

@@ -22,7 +22,10 @@ using std::chrono::duration;
 using std::chrono::steady_clock;
 using std::chrono::system_clock;
 
-constexpr double actions_per_second_per_thread = 100'000;
+// With many clients, requests do not share packets, and each costs a send and a receive call.
+constexpr std::uint64_t min_fan_in_client_count = 100;
+constexpr double multiplexed_actions_per_thread = 100'000;
+constexpr double fan_in_actions_per_thread = 25'000;
 // Covers the barrier's polling interval and the last worker's request.
 constexpr std::chrono::seconds common_start_delay(2);
 
@@ -90,9 +93,18 @@ class Worker {
   }
 
   [[nodiscard]] std::uint64_t choose_thread_count() const {
+    const double actions_per_second_per_thread =
+        workload_.client_count / options_.worker_count >= min_fan_in_client_count
+            ? fan_in_actions_per_thread
+            : multiplexed_actions_per_thread;
     double action_rate = 0;
     for (const Group& group : workload_.groups) {
-      action_rate += group.actions_per_second / static_cast<double>(options_.worker_count);
+      double max_factor = 0;
+      for (const Phase& phase : workload_.phases) {
+        max_factor = std::max(max_factor, phase.rate_factors[&group - workload_.groups.data()]);
+      }
+      action_rate += group.actions_per_second * max_factor * std::max(group.burst_factor, 1.0) /
+                     static_cast<double>(options_.worker_count);
     }
     return std::clamp<std::uint64_t>(
         static_cast<std::uint64_t>(std::ceil(action_rate / actions_per_second_per_thread)), 1,

@@ -107,7 +107,10 @@ void LoadGenerator::start_action(GroupState& state, double time) {
   }
   ActionState& action = *free_actions_.back();
   free_actions_.pop_back();
-  const std::uint64_t rank = state.session_distribution.draw_index(random_);
+  const std::uint64_t rank =
+      std::exchange(state.next_rank, state.session_distribution.draw_index(random_));
+  model_.prefetch_session(state.first_session_index + state.next_rank);
+  backend_->prefetch_session(state.first_session_index + state.next_rank);
   action.bound.group = state.group;
   action.bound.session_index = state.first_session_index + rank;
   action.bound.own_record.record_index =

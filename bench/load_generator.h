@@ -29,6 +29,7 @@ class LoadGenerator {
     std::size_t first_session_index;  // Within the thread.
     ZipfDistribution session_distribution;
     ArrivalProcess arrivals;
+    std::uint64_t next_rank = 0;  // Drawn one arrival early, so that its state can be prefetched.
   };
 
   std::vector<GroupState> make_group_states();

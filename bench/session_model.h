@@ -24,6 +24,10 @@ class SessionModel {
   std::uint32_t& get_last_version(std::size_t session_index) {
     return sessions_[session_index].last_version;
   }
+  void prefetch_session(std::size_t session_index) const {
+    __builtin_prefetch(&sessions_[session_index]);
+    __builtin_prefetch(owned_versions_.data() + session_index * workload_.owned_field_count);
+  }
   // May set bound.item_field for the action's next step.
   void handle_reply(BoundStep& bound, const Reply& reply);
   void handle_resolution(std::size_t session_index, const Reply& reply);

@@ -27,6 +27,8 @@ class ClusterBackend final : public Backend {
     }
   }
 
+  ~ClusterBackend() override { is_closing_ = true; }
+
   RequestNumber submit_request(std::size_t session_index, Request request,
                                ReplyCallback callback) override {
     return sessions_[session_index].submit_request(std::move(request), std::move(callback));
@@ -35,8 +37,9 @@ class ClusterBackend final : public Backend {
     return sessions_[session_index].submit_flush(std::move(callback));
   }
   void poll_events(std::chrono::microseconds timeout) override { clients_[0].poll_events(timeout); }
-
-  ~ClusterBackend() override { is_closing_ = true; }
+  void prefetch_session(std::size_t session_index) const override {
+    __builtin_prefetch(&sessions_[session_index]);
+  }
 
  private:
   // Makes callback receive the index of a session in place of its id.
