@@ -12,6 +12,7 @@
 #include "execution/pending_versions.h"
 #include "replication/election.h"
 #include "replication/replica.h"
+#include "replication/write_intents.h"
 
 namespace tandemkv {
 
@@ -52,6 +53,8 @@ class Executor {
   void add_pending_entry(const Entry& entry, std::string_view stored_entry, LogIndex index);
   [[nodiscard]] std::optional<std::int64_t> get_deadline(const Record& record,
                                                          ReadPoint point) const;
+  // For a prepare or a decider's part.
+  bool check_lock_conflict(bool is_prepare);
   std::string_view encode_detail(const auto& detail);
 
   ReplicaHost& host_;
@@ -59,6 +62,7 @@ class Executor {
   ShardState& state_;
   ControlState latest_;
   PendingVersions versions_;
+  WriteIntents write_intents_;
   std::size_t pending_bytes_ = 0;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
