@@ -81,8 +81,6 @@ ClientCore::ClientCore(const ClusterConfig& config,
 
 ClientCore::~ClientCore() = default;
 
-void ClientCore::open_session(SessionId /*session*/) {}
-
 void ClientCore::close_session(SessionId session) {
   implementation_->scheduler.close_session(session);
 }

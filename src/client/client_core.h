@@ -26,8 +26,8 @@ class ClientCore {
   // Closes its connections, so transport must still exist. Runs no callback.
   ~ClientCore();
 
-  // The caller chooses session ids, which it never reuses, and request numbers.
-  void open_session(SessionId session);
+  // The caller chooses session ids, which it never reuses, and request numbers. A session begins
+  // with its first request. Closing it drops the record of its lost writes.
   void close_session(SessionId session);
   void submit_request(SessionId session, RequestNumber number, Request request,
                       ReplyCallback callback);
