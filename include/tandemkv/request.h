@@ -109,9 +109,12 @@ class Request {
   // Makes the shard of key the decider of a transaction, which keeps locks off that shard.
   // The default is the shard of the first operation.
   Request& set_decider(std::string_view key);
+  // If false, a transaction that meets a lock fails with Conflict at once instead of retrying.
+  Request& set_conflict_retry(bool is_enabled);
 
   [[nodiscard]] Consistency get_consistency() const { return consistency_; }
   [[nodiscard]] std::optional<std::chrono::milliseconds> get_timeout() const { return timeout_; }
+  [[nodiscard]] bool get_conflict_retry() const { return is_conflict_retry_enabled_; }
   [[nodiscard]] const std::string& get_decider() const { return decider_key_; }
   [[nodiscard]] const std::string& get_encoded_operations() const { return encoded_operations_; }
   // The views are valid until this request is changed, moved or destroyed.
@@ -119,6 +122,7 @@ class Request {
 
  private:
   Consistency consistency_;
+  bool is_conflict_retry_enabled_ = true;
   std::optional<std::chrono::milliseconds> timeout_;
   std::string decider_key_;
   std::string encoded_operations_;

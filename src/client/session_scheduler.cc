@@ -59,6 +59,9 @@ void SessionScheduler::submit_request(SessionId session, RequestNumber number, R
                                       std::optional<ShardId> fixed_shard, ReplyCallback callback) {
   Task& task = create_task(session, number, std::move(callback),
                            request.get_timeout().value_or(context_.options.default_timeout));
+  if (!request.get_conflict_retry()) {
+    task.retry_deadline = {};
+  }
   if (task.reply.is_ok()) {
     task.reply.status = planner_.plan_request(request, fixed_shard, task.plan);
   }

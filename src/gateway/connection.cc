@@ -9,6 +9,7 @@
 #include "client/client_core.h"
 #include "gateway/command_table.h"
 #include "gateway/idempotency.h"
+#include "gateway/pipeline_merge.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -16,9 +17,9 @@ namespace {
 // Beyond either limit, the connection is not read.
 constexpr std::size_t max_queued_plan_count = 256;
 constexpr std::size_t max_queued_plan_bytes = mebibyte;
-constexpr std::size_t max_merged_operation_count = 1024;
-constexpr std::size_t max_merged_bytes = 256 * kibibyte;
 constexpr std::size_t max_fingerprint_count = 256;
+// After a merged transaction fails, a connection merges only within shards for this long.
+constexpr Duration transaction_merge_pause = std::chrono::seconds(1);
 
 constexpr std::string_view resent_error =
     "RESENT this command was not executed, because an identical one was sent on a connection that "
@@ -28,6 +29,12 @@ constexpr std::string_view resent_error =
 bool is_rejected(const Reply& reply) {
   return reply.status.code == ErrorCode::ConditionFailed ||
          reply.status.code == ErrorCode::InvalidArgument;
+}
+
+// The request had no effect, and may succeed later.
+bool is_transient(const Reply& reply) {
+  return reply.status.code == ErrorCode::Conflict || reply.status.code == ErrorCode::Unavailable ||
+         reply.status.code == ErrorCode::Overloaded;
 }
 
 std::string format_loss(std::uint64_t lost_count, std::string_view owner) {
@@ -192,37 +199,25 @@ bool Connection::start_first_plan() {
       handle_reply(reply);
     });
   } else {
-    submit_plans(count_mergeable_plans());
+    submit_plans();
   }
   return true;
 }
 
-// Pipelined commands for one shard share a request, and so one round trip and one log entry.
-std::size_t Connection::count_mergeable_plans() const {
-  const Plan& first = plans_.front();
-  std::size_t plan_count = 0;
-  std::size_t operation_count = 0;
-  std::size_t byte_count = 0;
-  for (const Plan& plan : plans_) {
-    operation_count += plan.operation_count;
-    byte_count += plan.byte_count;
-    if (unmerged_count_ > 0 || plan.action != Plan::Action::SubmitRequest || plan.spans_shards ||
-        plan.shard != first.shard || plan.is_causal() != first.is_causal() ||
-        operation_count > max_merged_operation_count || byte_count > max_merged_bytes ||
-        (plan.is_unsafe_to_resend() && services_.tracker.has_fingerprints())) {
-      break;
-    }
-    ++plan_count;
-  }
-  return std::max<std::size_t>(plan_count, 1);
-}
-
-void Connection::submit_plans(std::size_t plan_count) {
-  running_count_ = plan_count;
+void Connection::submit_plans() {
+  const Clock& clock = services_.environment.clock;
+  const Merge merge =
+      unmerged_count_ > 0
+          ? Merge()
+          : select_merge(plans_,
+                         {.permits_transaction = clock.get_time() >= transaction_merge_time_,
+                          .permits_unsafe_plans = !services_.tracker.has_fingerprints()});
+  running_count_ = merge.plan_count;
   Request request(plans_.front().request.get_consistency());
-  for (std::size_t index = 0; index < plan_count; ++index) {
+  request.set_conflict_retry(!merge.is_transaction);
+  for (std::size_t index = 0; index < merge.plan_count; ++index) {
     Plan& plan = plans_[index];
-    if (plan_count == 1) {
+    if (merge.plan_count == 1) {
       std::swap(request, plan.request);
     } else {
       append_operations(request, plan.request);
@@ -234,14 +229,25 @@ void Connection::submit_plans(std::size_t plan_count) {
       fingerprints_.push_back(plan.fingerprint);
     }
   }
-  submit_request(std::move(request), [this](const Reply& reply) {
+  submit_request(std::move(request), [this,
+                                      is_transaction = merge.is_transaction](const Reply& reply) {
     const Plan& first = plans_.front();
-    if (is_rejected(reply) && first.spans_shards && !first.idempotency_records.empty()) {
+    if (is_transaction && is_transient(reply)) {
+      transaction_merge_time_ = services_.environment.clock.get_time() + transaction_merge_pause;
+      unmerge_plans();
+    } else if (is_rejected(reply) && running_count_ > 1) {
+      unmerge_plans();
+    } else if (is_rejected(reply) && first.spans_shards && !first.idempotency_records.empty()) {
       check_for_duplicate(reply);
     } else {
       handle_reply(reply);
     }
   });
+}
+
+void Connection::unmerge_plans() {
+  unmerged_count_ = std::exchange(running_count_, 0);
+  run_plans();
 }
 
 void Connection::submit_request(Request request, ReplyCallback callback) {
@@ -272,8 +278,6 @@ void Connection::handle_reply(const Reply& reply) {
           format_unexecuted(format_loss(count_lost_writes(reply), "this connection")));
     });
     unmerged_count_ = std::max(unmerged_count_, running_count_ - 1);
-  } else if (running_count_ > 1 && is_rejected(reply)) {
-    unmerged_count_ = running_count_;
   } else {
     answer_plans(reply);
   }

@@ -54,8 +54,9 @@ class Connection {
   void run_plans();
   // Returns false if the first plan must wait.
   bool start_first_plan();
-  [[nodiscard]] std::size_t count_mergeable_plans() const;
-  void submit_plans(std::size_t plan_count);
+  void submit_plans();
+  // Runs the plans of a failed merged request one by one.
+  void unmerge_plans();
   void submit_request(Request request, ReplyCallback callback);
   void handle_reply(const Reply& reply);
   void check_for_duplicate(const Reply& failure);
@@ -77,6 +78,7 @@ class Connection {
   std::size_t queued_bytes_ = 0;    // Of plans_.
   std::size_t running_count_ = 0;   // The first plans_, which the session is executing.
   std::size_t unmerged_count_ = 0;  // The first plans_, which failed as one request.
+  Instant transaction_merge_time_;  // The earliest time to merge plans across shards.
 
   // Answered causal write commands. A request's number is this count at submission plus one, so
   // the number of a lost request tells how many commands were lost.

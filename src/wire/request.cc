@@ -108,6 +108,11 @@ Request& Request::set_timeout(std::chrono::milliseconds timeout) {
   return *this;
 }
 
+Request& Request::set_conflict_retry(bool is_enabled) {
+  is_conflict_retry_enabled_ = is_enabled;
+  return *this;
+}
+
 Request& Request::set_decider(std::string_view key) {
   decider_key_ = key;
   return *this;

@@ -92,13 +92,26 @@ def test_transactions_across_shards_are_atomic(gateway, connection):
     threads = [threading.Thread(target=transfer_coins, args=[offset]) for offset in (1, 2, 3)]
     for thread in threads:
         thread.start()
-    is_running = True
-    while is_running:
-        is_running = any(thread.is_alive() for thread in threads)
-        balances = connection.run_command(["MGET", *accounts])
-        if isinstance(balances, list) or not is_running:
-            assert sum(int(balance or 0) for balance in balances) == 0
-    assert len(outcomes) == 120 and any(isinstance(outcome, list) for outcome in outcomes)
+    snapshots = connection.run_pipeline(*[["MGET", *accounts]] * 100)
+    for thread in threads:
+        thread.join()
+    for balances in [*snapshots, connection.run_command(["MGET", *accounts])]:
+        assert sum(int(balance or 0) for balance in balances) == 0
+    assert [len(outcome) for outcome in outcomes] == [2] * 120
+
+
+def test_contended_pipelines_apply_every_command_once_and_in_order(gateway):
+    commands = [f"INCR contended:{index % 10}" for index in range(200)]
+    writers = [RespConnection(gateway.port) for _ in range(4)]
+    for writer in writers:
+        writer.send_commands(*commands)
+    sums = []
+    for writer in writers:
+        with writer:
+            replies = [writer.read_reply() for _ in commands]
+        assert all(earlier < later for earlier, later in zip(replies, replies[10:]))
+        sums += replies
+    assert sorted(sums) == sorted(list(range(1, 81)) * 10)
 
 
 @pytest.mark.parametrize("command, expected_text", [
