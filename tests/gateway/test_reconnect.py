@@ -1,7 +1,6 @@
 """Failovers, and clients that reconnect and resend."""
 
 import signal
-import time
 
 import pytest
 import redis
@@ -98,9 +97,9 @@ def test_closed_connection_does_not_run_its_waiting_commands(cluster, gateway, c
     with RespConnection(gateway.port) as closed:
         assert closed.run_command("PING") == "PONG"
         closed.send_commands("SET started 1", "PING", "SET waiting 1")
-    while b"connected_clients:2" not in connection.run_command("INFO"):
-        time.sleep(0.01)
-    connection.run_command("PING")
+    # Each round trip is an iteration of the gateway's loop: to read the commands, then the close.
+    for _ in range(3):
+        connection.run_command("PING")
     cluster.signal_nodes(signal.SIGCONT)
     assert connection.run_command("MGET started waiting") == [b"1", None]
 
