@@ -28,7 +28,7 @@ struct NodeConfig {
 // Capacities and timeouts of a node. Byte limits are per node unless the name says otherwise.
 struct Settings {
   // Replication.
-  Duration batch_window = std::chrono::milliseconds(2);
+  Duration batch_window = std::chrono::milliseconds(5);
   Duration tick_interval = std::chrono::milliseconds(20);
   Duration heartbeat_interval = std::chrono::milliseconds(50);
   Duration failure_timeout = std::chrono::milliseconds(450);

@@ -15,10 +15,10 @@
 #include <string_view>
 
 #include "common/keys.h"
+#include "storage/record.h"
 
 namespace tandemkv {
 
-inline constexpr char element_cell_tag = 'e';
 inline constexpr char field_cell_tag = 'f';
 inline constexpr char bytes_value_tag = 'b';
 inline constexpr char list_value_tag = 'l';

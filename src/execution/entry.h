@@ -118,16 +118,25 @@ Value decode_trusted(std::string_view bytes) {
   return value;
 }
 
-// Calls visit_effect(Record&, const Effect&) for each effect.
-void visit_effects(std::string_view effects, CellCache& cache, const auto& visit_effect) {
-  Record* record = nullptr;
+// Calls visit_effect(effect, is_new_record) for each effect, with its key filled in.
+void visit_effects(std::string_view effects, const auto& visit_effect) {
+  std::string_view key;
   for (Decoder decoder(effects); !decoder.is_at_end();) {
     Effect effect;
     decoder(effect);
-    record = effect.key.empty() ? record : &cache.get_record(effect.key);
-    CHECK_INVARIANT(decoder.is_ok() && record != nullptr, "{} bytes of effects", effects.size());
-    visit_effect(*record, effect);
+    const bool is_new_record = !effect.key.empty();
+    key = effect.key = is_new_record ? effect.key : key;
+    CHECK_INVARIANT(decoder.is_ok() && !key.empty(), "{} bytes of effects", effects.size());
+    visit_effect(effect, is_new_record);
   }
+}
+
+inline void apply_effects(std::string_view effects, CellCache& cache) {
+  Record* record = nullptr;
+  visit_effects(effects, [&](const Effect& effect, bool is_new_record) {
+    record = is_new_record ? &cache.get_record(effect.key) : record;
+    cache.write_cell(*record, effect.cell_name, effect.value);
+  });
 }
 
 }  // namespace tandemkv

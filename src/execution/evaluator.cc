@@ -28,7 +28,7 @@ Evaluation Evaluator::evaluate_operations(Operations operations, std::span<Recor
   evaluation_ = {};
   resized_bytes_ = 0;
   for (const Record* record : records) {
-    workspace_.read_cell(record->find_cell(deadline_cell_name));
+    workspace_.read_cell(record->find_deadline());
   }
   std::size_t skip_end = 0;
   for (operation_index_ = 0;
@@ -81,7 +81,7 @@ std::optional<std::int64_t> Evaluator::read_size() {
 }
 
 std::optional<std::int64_t> Evaluator::read_deadline() {
-  return parse_deadline(workspace_.read_cell(record_->find_cell(deadline_cell_name)));
+  return parse_deadline(workspace_.read_cell(record_->find_deadline()));
 }
 
 std::optional<std::int64_t> Evaluator::read_integer() {
@@ -113,14 +113,15 @@ std::string_view Evaluator::peek_element(std::string_view field, std::uint32_t s
   const std::string_view value =
       workspace_.peek_cell(record_->find_cell(make_element_cell_name(name_, field, slot)));
   CHECK_INVARIANT(!value.empty(), "slot={} of list {} in key {} is absent", slot,
-                  quote_bytes(field), quote_bytes(record_->key));
+                  quote_bytes(field), quote_bytes(record_->get_key()));
   return value.substr(1);
 }
 
 void Evaluator::visit_prefix(std::string_view prefix, const auto& visit_field) {
   const std::vector<Cell>& cells = record_->cells;
+  bool is_equal = false;
   // Field cells sort last.
-  for (std::size_t index = record_->find_lower_bound(make_field_cell_name(name_, prefix));
+  for (std::size_t index = record_->find_lower_bound(make_field_cell_name(name_, prefix), is_equal);
        index < cells.size() && cells[index].get_name().substr(1).starts_with(prefix); ++index) {
     const std::string_view value = workspace_.read_cell(&cells[index]);
     if (!value.empty() && !visit_field(cells[index].get_name().substr(1), value)) {
@@ -355,8 +356,12 @@ void Evaluator::add_integer(std::optional<std::int64_t> value) {
 void Evaluator::add_elements(ResultItemKind kind, std::string_view field, const ListHeader& header,
                              std::int64_t max_count) {
   const auto count = static_cast<std::uint32_t>(std::min<std::int64_t>(header.length, max_count));
+  elements_.clear();
   for (std::uint32_t index = header.length - count; index < header.length; ++index) {
-    add_item(kind, peek_element(field, header.get_slot(index)));
+    __builtin_prefetch(elements_.emplace_back(peek_element(field, header.get_slot(index))).data());
+  }
+  for (const std::string_view element : elements_) {
+    add_item(kind, element);
   }
 }
 

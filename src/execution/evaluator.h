@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "execution/cells.h"
 #include "execution/workspace.h"
@@ -66,6 +67,7 @@ class Evaluator {
   ByteBuffer result_;
   ByteBuffer header_bytes_;
   std::string name_;
+  std::vector<std::string_view> elements_;
   Evaluation evaluation_;
   std::size_t resized_bytes_ = 0;
   std::uint32_t operation_index_ = 0;

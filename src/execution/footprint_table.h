@@ -20,7 +20,10 @@ namespace tandemkv {
 template <typename Id, typename Item>
 class FootprintTable {
  public:
-  using Items = std::map<Id, Item>;
+  struct IndexedItem : Item {
+    absl::InlinedVector<std::uint64_t, 2> key_hashes;
+  };
+  using Items = std::map<Id, IndexedItem>;
 
   [[nodiscard]] const Items& get_items() const { return items_; }
   [[nodiscard]] bool is_empty() const { return items_.empty(); }
@@ -33,13 +36,14 @@ class FootprintTable {
   // Replaces any item with this id.
   void insert_item(const Id& id, Item item) {
     erase_item(id);
-    visit_key_hashes(decode_footprint(item), [&](std::uint64_t hash) {
+    IndexedItem& indexed = items_.emplace(id, IndexedItem{std::move(item)}).first->second;
+    visit_key_hashes(decode_footprint(indexed), [&](std::uint64_t hash) {
       auto& ids = ids_by_key_[hash];
       if (ids.empty() || ids.back() != id) {
         ids.push_back(id);
+        indexed.key_hashes.push_back(hash);
       }
     });
-    items_.emplace(id, std::move(item));
   }
 
   void erase_item(Id id) {
@@ -47,13 +51,14 @@ class FootprintTable {
     if (item == items_.end()) {
       return;
     }
-    visit_key_hashes(decode_footprint(item->second), [&](std::uint64_t hash) {
-      auto& ids = ids_by_key_[hash];
-      ids.erase(std::remove(ids.begin(), ids.end(), id), ids.end());
-      if (ids.empty()) {
-        ids_by_key_.erase(hash);
+    for (const std::uint64_t hash : item->second.key_hashes) {
+      const auto ids = ids_by_key_.find(hash);
+      if (ids->second.size() == 1) {
+        ids_by_key_.erase(ids);
+      } else {
+        ids->second.erase(std::find(ids->second.begin(), ids->second.end(), id));
       }
-    });
+    }
     items_.erase(item);
   }
 

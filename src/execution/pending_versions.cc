@@ -22,8 +22,10 @@ void PendingVersions::add_version(Record& record, std::string_view name, const V
 }
 
 void PendingVersions::add_effects(std::string_view effects, LogIndex index) {
-  visit_effects(effects, cache_, [&](Record& record, const Effect& effect) {
-    add_version(record, effect.cell_name, {.index = index, .value = effect.value});
+  Record* record = nullptr;
+  visit_effects(effects, [&](const Effect& effect, bool is_new_record) {
+    record = is_new_record ? &cache_.get_record(effect.key) : record;
+    add_version(*record, effect.cell_name, {.index = index, .value = effect.value});
   });
 }
 

@@ -35,7 +35,8 @@ std::string_view Workspace::peek_cell(const Cell* cell) const {
 
 // Encodes an Effect up to the bytes of its value.
 void Workspace::begin_effect(Record& record, std::string_view name, std::size_t value_size) {
-  const std::string_view key = &record == last_written_record_ ? std::string_view() : record.key;
+  const std::string_view key =
+      &record == last_written_record_ ? std::string_view() : record.get_key();
   last_written_record_ = &record;
   encode_fields(effects_, key, name, value_size);
 }

@@ -16,6 +16,7 @@ Node::Node(ClusterConfig cluster_config, NodeId id, NodeEnvironment environment)
       wal_(environment.wal),
       replicas_(*this),
       placement_hash_(hash_bytes(encode_to_string(replicas_.get_map().placement))),
+      request_batch_(config, replicas_, [this](DecodedRequest& item) { handle_request(item); }),
       links_(*this, placement_hash_,
              [this](NodeId node) {
                for (Replica* replica : get_replicas()) {
@@ -66,6 +67,7 @@ bool Node::is_shutdown_complete() const {
 Instant Node::run_pending_work() {
   const Instant now = get_time();
   Instant wake_time = Instant::max();
+  request_batch_.run_requests();
   group_commit.release_messages(
       [this](std::string_view payload) { handle_peer_frame(node_id, payload); });
   const bool is_tick_due = now >= next_tick_time_;

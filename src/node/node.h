@@ -20,6 +20,7 @@
 #include "node/frozen_shard.h"
 #include "node/peer_links.h"
 #include "node/replica_set.h"
+#include "node/request_batch.h"
 #include "replication/replica_host.h"
 #include "storage/record_store.h"
 #include "storage/wal.h"
@@ -109,8 +110,7 @@ class Node final : public TransportHandler, public ReplicaHost {
   bool handle_peer_frame(NodeId sender, std::string_view payload);
   template <typename Message>
   bool deliver_message(NodeId sender, std::string_view payload);
-  void handle_request(ConnectionId connection, Rights rights, const ClientRequest& request,
-                      std::string_view encoded_request);
+  void handle_request(DecodedRequest& item);
 
   void run_timers();
   void push_commit_notices();
@@ -119,6 +119,7 @@ class Node final : public TransportHandler, public ReplicaHost {
   Wal& wal_;
   ReplicaSet replicas_;
   const std::uint64_t placement_hash_;
+  RequestBatch request_batch_;
   PeerLinks links_;
   ClientCore client_;
   std::optional<Checkpointer> checkpointer_;

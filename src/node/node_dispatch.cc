@@ -2,7 +2,6 @@
 
 #include "common/keys.h"
 #include "node/node.h"
-#include "replication/request_validation.h"
 
 namespace tandemkv {
 
@@ -106,13 +105,11 @@ bool Node::handle_hello(ConnectionId connection, Connection& state, std::string_
 bool Node::handle_client_frame(ConnectionId connection, Connection& state,
                                std::string_view payload) {
   const auto type = get_frame_type<MessageType>(payload);
-  if (ClientRequest request; type == ClientRequest::type && decode_frame(payload, request) &&
-                             request.shard <= config.get_metadata_shard()) {
-    handle_request(connection, state.rights, request, payload.substr(1));
+  if (type == ClientRequest::type) {
     if (!state.notices.writes.empty() && get_time() >= state.notices.piggyback_time) {
       send_notices(state.notices, connection, *this, replicas_);
     }
-    return true;
+    return request_batch_.add_request(connection, state.rights, payload.substr(1));
   }
   if (ShardLookup lookup; type == ShardLookup::type && decode_frame(payload, lookup) &&
                           lookup.shard <= config.get_metadata_shard()) {
@@ -132,12 +129,11 @@ bool Node::handle_client_frame(ConnectionId connection, Connection& state,
   return false;
 }
 
-void Node::handle_request(ConnectionId connection, Rights rights, const ClientRequest& request,
-                          std::string_view encoded_request) {
-  const Status status =
-      request.shard != config.get_metadata_shard() || rights.is_operator || rights.is_peer
-          ? validate_request(request, config, operations)
-          : make_error(ErrorCode::Unauthorized, "the metadata shard needs operator credentials");
+void Node::handle_request(DecodedRequest& item) {
+  const ConnectionId connection = item.connection;
+  const ClientRequest& request = item.request;
+  const Status& status = item.status;
+  std::swap(operations, item.operations);
   Replica* const replica = find_replica(request.shard);
   if (status.is_ok() && replica != nullptr) [[likely]] {
     if (request.kind <= RequestKind::StrongWrite &&
@@ -148,7 +144,7 @@ void Node::handle_request(ConnectionId connection, Rights rights, const ClientRe
       sample.key = operations.front().key;
       sample.time = get_time();
     }
-    replica->handle_request(connection, request, encoded_request);
+    replica->handle_request(connection, request, item.encoded_request);
     return;
   }
   ClientReply reply{.shard = request.shard, .tag = request.tag, .trust = Trust::Excluded};

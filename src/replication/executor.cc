@@ -55,7 +55,7 @@ bool Executor::find_records() {
   bool is_complete = true;
   Record* record = nullptr;
   for (const Operation& operation : host_.operations) {
-    if (record == nullptr || record->key != operation.key) {
+    if (record == nullptr || record->get_key() != operation.key) {
       record = &state_.get_cache().get_record(operation.key);
       is_complete = is_complete && record->is_complete;
     }
@@ -146,7 +146,7 @@ void Executor::execute_decision(const TransactionId& transaction, bool is_commit
 }
 
 std::optional<std::int64_t> Executor::get_deadline(const Record& record, ReadPoint point) const {
-  const Cell* cell = record.find_cell(deadline_cell_name);
+  const Cell* cell = record.find_deadline();
   return cell == nullptr ? std::nullopt : parse_deadline(versions_.read_cell(*cell, point));
 }
 
@@ -156,7 +156,7 @@ bool Executor::is_overdue(const Record& record, ReadPoint point) const {
     return false;
   }
   const auto now = std::chrono::floor<std::chrono::milliseconds>(host_.clock.get_wall_time());
-  const std::array deletion = {Operation{OperationKind::DeleteRecord, record.key}};
+  const std::array deletion = {Operation{OperationKind::DeleteRecord, record.get_key()}};
   return *deadline <= now.count() && (latest_.get_locks().find_conflict(deletion) == nullptr ||
                                       IS_MUTATED("T3_expire_locked_record"));
 }

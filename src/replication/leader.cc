@@ -183,7 +183,9 @@ void Leader::advance_commit() {
   for (const FollowerLink& link : links_) {
     replicated_index_ = std::min(replicated_index_, link.match_index);
   }
-  state_.log.trim_through(replicated_index_);
+  if (replicated_index_ >= state_.log.get_base_index() + ShardState::apply_batch_size) {
+    state_.log.trim_through(replicated_index_);
+  }
 }
 
 void Leader::handle_snapshot_reply(NodeId sender, const SnapshotReply& reply) {
@@ -218,15 +220,17 @@ bool Leader::run_timers() {
     pause_writes(Duration(0));
   }
   Append header = make_header();
-  std::size_t responsive_count = 0;
+  std::size_t alive_count = 0;
   for (FollowerLink& link : links_) {
     const bool is_own = link.node == host_.node_id;
     if (!is_own) {
       link.send_entries(header, get_send_limit(), link.run_timers(header.epoch));
       link.send_commit_index(header);
     }
-    responsive_count += link.is_voter && (is_own || link.is_responsive()) ? 1 : 0;
+    // A slow disk is no reason to resign: a successor would need the same followers.
+    alive_count += link.is_voter && host_.get_peer(link.node).is_alive ? 1 : 0;
   }
+  state_.log.trim_through(replicated_index_);
   service_.run_timers();
   if (is_serving()) {
     if (!is_paused()) {
@@ -237,7 +241,7 @@ bool Leader::run_timers() {
   }
   previous_tick_commit_index_ = state_.get_commit_index();
   // A new leader's links may still be opening.
-  return responsive_count > voter_count_ / 2 || now - start_time_ < host_.get_retransmit_interval();
+  return alive_count > voter_count_ / 2 || now - start_time_ < host_.get_retransmit_interval();
 }
 
 void Leader::pause_writes(Duration duration) {

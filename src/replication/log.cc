@@ -1,6 +1,7 @@
 #include "replication/log.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/check.h"
 #include "wire/codec.h"
@@ -55,11 +56,11 @@ EntryRun Log::get_run(LogIndex index, LogIndex max_index, LogIndex& run_end) con
   if (term != last_term_start_.term) {
     max_index = std::min(max_index, get_last_index_of(term));
   }
-  if (index < chunks_.back().first_index) {
+  if (index < last_chunk_index_) {
     const auto next = std::partition_point(chunks_.begin(), chunks_.end(), [&](const Chunk& chunk) {
       return chunk.first_index <= index;
     });
-    max_index = std::min(max_index, next->first_index - 1);
+    max_index = next == chunks_.end() ? max_index : std::min(max_index, next->first_index - 1);
   }
   run_end = max_index;
   return {
@@ -71,14 +72,13 @@ std::size_t Log::get_byte_count(LogIndex after_index, LogIndex last_index) const
 }
 
 char* Log::allocate_bytes(std::size_t size) {
-  if (chunks_.empty() || chunks_.back().capacity - chunks_.back().size < size) {
+  if (free_bytes_.size() < size) {
     const std::size_t capacity = std::max(size, chunk_bytes);
-    chunks_.push_back(
-        {std::make_unique_for_overwrite<char[]>(capacity), capacity, 0, last_index_ + 1});
+    last_chunk_index_ = last_index_ + 1;
+    chunks_.push_back({std::make_unique_for_overwrite<char[]>(capacity), last_chunk_index_});
+    free_bytes_ = {chunks_.back().bytes.get(), capacity};
   }
-  Chunk& chunk = chunks_.back();
-  chunk.size += size;
-  return chunk.bytes.get() + chunk.size - size;
+  return std::exchange(free_bytes_, free_bytes_.subspan(size)).data();
 }
 
 std::string_view Log::append_entry(Term term, std::string_view entry) {
@@ -91,7 +91,8 @@ std::string_view Log::append_entry(Term term, std::string_view entry) {
   char* const data = allocate_bytes(size);
   char* const payload = write_varint(data, entry.size());
   std::copy(entry.begin(), entry.end(), payload);
-  slots_.push_back({data, (slots_.empty() ? base_offset_ : slots_.back().end_offset) + size});
+  end_offset_ += size;
+  slots_.push_back({data, end_offset_});
   ++last_index_;
   node_byte_count_ += size + sizeof(Slot);
   return {payload, entry.size()};
@@ -102,10 +103,9 @@ void Log::truncate_after(LogIndex index) {
     chunks_.pop_back();
   }
   // Later entries start a new chunk, which keeps the entries within a chunk contiguous.
-  if (!chunks_.empty()) {
-    chunks_.back().size = chunks_.back().capacity;
-  }
+  free_bytes_ = {};
   node_byte_count_ -= get_byte_count(index, last_index_) + (last_index_ - index) * sizeof(Slot);
+  end_offset_ = get_end_offset(index);
   slots_.resize(index - base_index_);
   last_index_ = index;
   term_starts_ = get_term_starts(index);
@@ -125,16 +125,15 @@ void Log::trim_through(LogIndex index) {
   while (chunks_.size() > 1 && chunks_[1].first_index <= index + 1) {
     chunks_.pop_front();
   }
-  if (slots_.empty() && chunks_.back().capacity > chunk_bytes) {
+  if (slots_.empty() && free_bytes_.empty()) {
     chunks_.clear();
-  } else if (slots_.empty()) {
-    chunks_.back().size = 0;  // Reused from the start, which is still in the CPU cache.
   }
 }
 
 void Log::reset_log(LogIndex base_index, std::vector<Position> term_starts) {
   trim_through(last_index_);
   chunks_.clear();
+  free_bytes_ = {};
   base_index_ = base_index;
   last_index_ = base_index;
   term_starts_ = std::move(term_starts);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -56,8 +57,6 @@ class Log {
   };
   struct Chunk {
     std::unique_ptr<char[]> bytes;
-    std::size_t capacity = 0;
-    std::size_t size = 0;
     LogIndex first_index = 0;
   };
 
@@ -65,6 +64,9 @@ class Log {
     return slots_[index - base_index_ - 1];
   }
   [[nodiscard]] std::uint64_t get_end_offset(LogIndex index) const {
+    if (index == last_index_) {
+      return end_offset_;
+    }
     return index <= base_index_ ? base_offset_ : get_slot(index).end_offset;
   }
   char* allocate_bytes(std::size_t size);
@@ -74,6 +76,10 @@ class Log {
   LogIndex last_index_ = 0;
   Position last_term_start_;  // A copy of term_starts_.back(), which saves a cache miss.
   std::uint64_t base_offset_ = 0;
+  std::uint64_t end_offset_ = 0;
+  // The free part and the first index of the last chunk, so that an append reads neither deque.
+  std::span<char> free_bytes_;
+  LogIndex last_chunk_index_ = 0;
   std::deque<Slot> slots_;
   std::deque<Chunk> chunks_;
   std::vector<Position> term_starts_;

@@ -61,6 +61,7 @@ void Replica::forget_leader() {
 void Replica::become_leader(const std::vector<Vote>& votes) {
   spdlog::debug("node {} leads shard {} in term {}", host_.node_id, shard_, get_term());
   ++host_.counters.won_elections;
+  apply_announced_entries();
   leader_node_ = host_.node_id;
   leader_ = std::make_unique<Leader>(host_, *this);
   leader_->start_failover(votes);
@@ -89,6 +90,25 @@ void Replica::commit_entries(LogIndex index, LogIndex leader_view_index) {
     COVER_BRANCH("V1_verified");
     vouch_for_disk();
   }
+}
+
+void Replica::apply_announced_entries() {
+  if (!leader_ && !is_replacing_state_) {
+    commit_entries(announced_commit_index_, 0);
+    state.log.trim_through(std::min(announced_replicated_index_, state.get_commit_index()));
+  }
+}
+
+SlowReason Replica::record_request(const ClientRequest& request, std::string_view encoded_request) {
+  if (leader_) {
+    return SlowReason::OldView;  // The leader's own witness decides when it executes (S2).
+  }
+  const SlowReason reason = state.record_request(request, encoded_request, host_.operations, 0);
+  if (reason == SlowReason::None || announced_commit_index_ <= state.get_commit_index()) {
+    return reason;
+  }
+  apply_announced_entries();  // That may drop the record that is in the way.
+  return state.record_request(request, encoded_request, host_.operations, 0);
 }
 
 bool Replica::accept_leader(NodeId sender, Term term) {
@@ -124,8 +144,14 @@ void Replica::handle_message(NodeId sender, const Append& message) {
     if (has_new_entries) {
       host_.group_commit.append_record(WalEntries{shard_, commit_index, message.run});
     }
-    commit_entries(commit_index, message.view_index);
-    state.log.trim_through(std::min(message.replicated_index, state.get_commit_index()));
+    announced_commit_index_ = std::max(announced_commit_index_, commit_index);
+    announced_replicated_index_ = message.replicated_index;
+    if (state.has_pending_view() || state.get_trust() != Trust::Verified) {
+      commit_entries(commit_index, message.view_index);
+    }
+    if (commit_index >= state.get_commit_index() + ShardState::apply_batch_size) {
+      apply_announced_entries();
+    }
     reply.index = *last_index;
   } else {
     CHECK_INVARIANT(previous_index > state.get_commit_index(),
@@ -195,6 +221,7 @@ void Replica::replace_state(StoreBatch batch, ShardMetadata metadata) {
   host_.store.write_batch(std::move(batch), [this, metadata = std::move(metadata)] {
     COVER_BRANCH("snapshot_installed");
     state.install_metadata(metadata);
+    announced_commit_index_ = 0;
     checkpoint_index = metadata.position.index;
     has_stale_generation = true;
     is_replacing_state_ = false;
@@ -292,10 +319,7 @@ void Replica::handle_request(ConnectionId connection, const ClientRequest& reque
     host_.send_shard_info(connection, shard_);
     reply.kind = ReplyKind::NotLeader;
   } else if (request.kind == RequestKind::Witness) {
-    // The leader's own witness decides when the leader executes (S2).
-    const SlowReason reason =
-        leader_ ? SlowReason::OldView
-                : state.record_request(request, encoded_request, host_.operations, 0);
+    const SlowReason reason = record_request(request, encoded_request);
     ++host_.counters.witness_verdicts[to_integer(reason)];
     reply.kind = reason == SlowReason::None ? ReplyKind::Accepted : ReplyKind::Rejected;
   }
@@ -358,6 +382,7 @@ void Replica::run_timers() {
   }
   if (now >= next_background_time_) {
     next_background_time_ = now + host_.add_jitter(host_.settings.witness_report_delay / 2);
+    apply_announced_entries();
     report_stale_records();
   }
 }

@@ -80,6 +80,8 @@ class Replica {
  private:
   // Returns false, and tells the sender the current term, if term is earlier.
   bool accept_leader(NodeId sender, Term term);
+  void apply_announced_entries();
+  SlowReason record_request(const ClientRequest& request, std::string_view encoded_request);
   void forget_leader();
   void step_down();
   void create_shard_if_empty();
@@ -90,6 +92,9 @@ class Replica {
   const ShardId shard_;
   NodeId leader_node_ = NodeId::None;
   Instant leader_contact_time_;
+  // What leaders have said of this follower's log. It applies committed entries in batches.
+  LogIndex announced_commit_index_ = 0;
+  LogIndex announced_replicated_index_ = 0;
   std::unique_ptr<Leader> leader_;
   bool is_replacing_state_ = false;
   bool is_placed_ = false;

@@ -10,11 +10,13 @@
 
 #include "common/config.h"
 #include "common/types.h"
+#include "execution/entry.h"
 #include "execution/evaluator.h"
 #include "net/transport.h"
 #include "replication/counters.h"
 #include "replication/group_commit.h"
 #include "storage/cell_cache.h"
+#include "storage/prefetcher.h"
 #include "storage/record_store.h"
 #include "wire/messages.h"
 
@@ -109,6 +111,9 @@ class ReplicaHost {
   std::vector<Record*> records;
   ByteBuffer entry_buffer;
   ByteBuffer detail_buffer;
+  // Scratch space for one batch of committed entries.
+  std::vector<Entry> entries;
+  Prefetcher prefetcher;
 };
 
 }  // namespace tandemkv

@@ -39,8 +39,8 @@ void RequestService::run_causal_read(Attempt& attempt) {
     // The latest state is not overdue, so a pending entry has expired the record or renewed it.
     if (executor_.is_overdue(*record, point)) {
       COVER_BRANCH("causal_read_waits_for_expiry");
-      await_commit(attempt, executor_.get_versions().get_last_write_index(
-                                *record->find_cell(deadline_cell_name)));
+      await_commit(attempt,
+                   executor_.get_versions().get_last_write_index(*record->find_deadline()));
       return;
     }
   }

@@ -82,21 +82,44 @@ void ShardState::write_entries(LogIndex first_index) {
   }
 }
 
+// Fills host.entries with some of the entries up to last_index, and prefetches their cells.
+void ShardState::decode_entries(LogIndex last_index) {
+  constexpr std::size_t max_prefetched_bytes = 8 * kibibyte;
+  const std::string_view run = log.get_run(commit_index_ + 1, last_index, last_index).entries;
+  prefetch_bytes(run.data(), std::min(run.size(), max_prefetched_bytes));
+  host_.entries.clear();
+  for (Decoder decoder(run); !decoder.is_at_end() && !host_.prefetcher.is_full();) {
+    std::string_view bytes;
+    decoder(bytes);
+    Entry& entry = host_.entries.emplace_back();
+    CHECK_INVARIANT(decode_fields(bytes, entry), "an entry after index={} is malformed",
+                    commit_index_);
+    visit_effects(entry.effects, [&](const Effect& effect, bool /*is_new_record*/) {
+      host_.prefetcher.add_target(cache_->get_table(), effect.key, effect.cell_name);
+    });
+  }
+  host_.prefetcher.prefetch_targets();
+}
+
+void ShardState::apply_entry(const Entry& entry) {
+  committed_.apply_entry(entry, ++commit_index_);
+  apply_effects(entry.effects, *cache_);
+  if (entry.kind == EntryKind::StrongWrite || entry.kind == EntryKind::Cancel) {
+    witness.drop_record(entry.id);
+  } else if (entry.kind == EntryKind::View) {
+    pending_views_.erase(pending_views_.begin());
+    witness.drop_records_before(committed_.get_view().position);
+  }
+}
+
 std::optional<std::string_view> ShardState::apply_entries(LogIndex index) {
   while (commit_index_ < index) {
-    ++commit_index_;
-    const auto entry = decode_trusted<Entry>(log.get_entry(commit_index_));
-    committed_.apply_entry(entry, commit_index_);
-    visit_effects(entry.effects, *cache_, [&](Record& record, const Effect& effect) {
-      cache_->write_cell(record, effect.cell_name, effect.value);
-    });
-    if (entry.kind == EntryKind::StrongWrite || entry.kind == EntryKind::Cancel) {
-      witness.drop_record(entry.id);
-    } else if (entry.kind == EntryKind::View) {
-      pending_views_.erase(pending_views_.begin());
-      witness.drop_records_before(committed_.get_view().position);
-    } else if (entry.kind == EntryKind::Marker) {
-      return entry.detail;
+    decode_entries(index);
+    for (const Entry& entry : host_.entries) {
+      apply_entry(entry);
+      if (entry.kind == EntryKind::Marker) {
+        return entry.detail;
+      }
     }
   }
   return std::nullopt;

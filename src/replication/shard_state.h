@@ -32,6 +32,9 @@ struct ShardMetadata {
 // roles and sends nothing, and recovery drives it through the same functions as replication.
 class ShardState {
  public:
+  // Applying this many entries together overlaps their cache misses.
+  static constexpr LogIndex apply_batch_size = 32;
+
   ShardState(ReplicaHost& host, ShardId shard, const std::vector<NodeId>& initial_voters);
 
   [[nodiscard]] const HardState& get_hard_state() const { return hard_state_; }
@@ -77,6 +80,8 @@ class ShardState {
 
  private:
   void truncate_after(LogIndex index);
+  void decode_entries(LogIndex last_index);
+  void apply_entry(const Entry& entry);
 
   ReplicaHost& host_;
   HardState hard_state_;

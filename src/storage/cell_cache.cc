@@ -1,10 +1,12 @@
 #include "storage/cell_cache.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "common/instrumentation.h"
 #include "common/keys.h"
+#include "storage/prefetcher.h"
 #include "storage/store_keys.h"
 #include "wire/codec.h"
 
@@ -29,16 +31,12 @@ CellCache::~CellCache() {
 }
 
 Record& CellCache::get_record(std::string_view key) {
-  std::unique_ptr<Record>* link = &buckets_[hash_bytes(key)];
-  for (; *link; link = &(*link)->next_in_bucket) {
-    if ((*link)->key == key) {
-      (*link)->is_referenced = true;
-      return **link;
-    }
+  const std::uint64_t hash = hash_bytes(key);
+  if (Record* record = table_.find_record(key, hash)) {
+    record->is_referenced = true;
+    return *record;
   }
-  *link = std::make_unique<Record>();
-  Record& record = **link;
-  record.key = key;
+  Record& record = table_.add_record(key, hash);
   record.is_complete = is_fully_cached_;
   change_memory_bytes(record, 0, sizeof(Record) + record_overhead_bytes + key.size());
   clock_queue_.push_back(&record);
@@ -48,8 +46,9 @@ Record& CellCache::get_record(std::string_view key) {
 Cell& CellCache::get_cell(Record& record, std::string_view name) {
   // Dirty even if the cell stays absent, so that write-back removes it again.
   mark_dirty(record);
-  const std::size_t index = record.find_lower_bound(name);
-  if (!record.has_cell_at(index, name)) {
+  bool is_found = false;
+  const std::size_t index = record.find_lower_bound(name, is_found);
+  if (!is_found) {
     record.cells.emplace(record.cells.begin() + static_cast<std::ptrdiff_t>(index), name, "");
     change_memory_bytes(record, 0, record.cells[index].get_memory_bytes());
   }
@@ -91,7 +90,7 @@ void CellCache::load_record(Record& record, std::function<void()> callback) {
   }
   ++account_.load_count;
   std::string prefix;
-  append_record_prefix(prefix, generation_prefix_, record.key);
+  append_record_prefix(prefix, generation_prefix_, record.get_key());
   store_.load_record(std::move(prefix), [this, &record, alive = std::weak_ptr(load_callbacks_)](
                                             const ScanResult& result) {
     if (alive.expired()) {
@@ -141,10 +140,34 @@ bool CellCache::write_back_records(ByteBuffer& pairs, std::size_t max_record_cou
   const std::size_t size_limit = pairs.get_size() + max_slice_bytes;
   for (; selected_count_ > 0 && max_record_count > 0 && pairs.get_size() < size_limit;
        --selected_count_, --max_record_count) {
+    prefetch_dirty_records();
     write_back_record(*dirty_records_.front(), pairs);
     dirty_records_.pop_front();
   }
   return selected_count_ == 0;
+}
+
+// Each record passes three steps on its way to the front, so their cache misses overlap.
+void CellCache::prefetch_dirty_records() const {
+  constexpr std::size_t step_distance = 5;
+  constexpr std::size_t max_cell_count = 64;
+  if (dirty_records_.size() <= 3 * step_distance) {
+    return;
+  }
+  const auto get_cells = [&](std::size_t index) {
+    const std::vector<Cell>& cells = dirty_records_[index]->cells;
+    return std::span(cells.data(), std::min(cells.size(), max_cell_count));
+  };
+  prefetch_bytes(dirty_records_[3 * step_distance], sizeof(Record));
+  const std::span<const Cell> cells = get_cells(2 * step_distance);
+  if (!cells.empty()) {
+    prefetch_bytes(cells.data(), cells.size_bytes());
+  }
+  for (const Cell& cell : get_cells(step_distance)) {
+    if (cell.is_dirty) {
+      prefetch_cell(cell);
+    }
+  }
 }
 
 void CellCache::write_back_record(Record& record, ByteBuffer& pairs) {
@@ -153,18 +176,19 @@ void CellCache::write_back_record(Record& record, ByteBuffer& pairs) {
   dirty_bytes_ -= record.memory_bytes;
   account_.dirty_bytes -= record.memory_bytes;
   store_key_.clear();
-  append_record_prefix(store_key_, generation_prefix_, record.key);
+  append_record_prefix(store_key_, generation_prefix_, record.get_key());
   const std::size_t prefix_size = store_key_.size();
   for (Cell& cell : record.cells) {
-    if (!std::exchange(cell.is_dirty, false)) {
+    if (!cell.is_dirty) {
       continue;
     }
+    cell.is_dirty = false;
     ++account_.written_cell_count;
     store_key_.resize(prefix_size);
     store_key_ += cell.get_name();
     encode_fields(pairs, StorePair{store_key_, cell.get_value()});
     if (cell.get_name() == deadline_cell_name) {
-      const std::string index_key = generation_prefix_ + expiry_section + record.key;
+      const std::string index_key = (generation_prefix_ + expiry_section).append(record.get_key());
       encode_fields(pairs, StorePair{index_key, cell.get_value()});
     }
   }
@@ -203,15 +227,7 @@ void CellCache::erase_record(Record& record) {
   ++account_.eviction_count;
   is_fully_cached_ = is_fully_cached_ && record.cells.empty();
   change_memory_bytes(record, record.memory_bytes, 0);
-  const auto bucket = buckets_.find(hash_bytes(record.key));
-  std::unique_ptr<Record>* link = &bucket->second;
-  while (link->get() != &record) {
-    link = &(*link)->next_in_bucket;
-  }
-  *link = std::move(record.next_in_bucket);
-  if (!bucket->second) {
-    buckets_.erase(bucket);
-  }
+  table_.erase_record(record, hash_bytes(record.get_key()));
 }
 
 }  // namespace tandemkv

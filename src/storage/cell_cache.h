@@ -14,6 +14,7 @@
 #include "common/byte_buffer.h"
 #include "storage/record.h"
 #include "storage/record_store.h"
+#include "storage/record_table.h"
 
 namespace tandemkv {
 
@@ -60,6 +61,8 @@ class CellCache {
 
   [[nodiscard]] const std::string& get_generation_prefix() const { return generation_prefix_; }
 
+  [[nodiscard]] const RecordTable& get_table() const { return table_; }
+
   // Versions below this number are committed or discarded.
   VersionNumber first_live_version = 1;
 
@@ -67,6 +70,7 @@ class CellCache {
   void mark_dirty(Record& record);
   void change_memory_bytes(Record& record, std::size_t old_bytes, std::size_t new_bytes);
   void merge_stored_cells(Record& record, std::string_view pairs);
+  void prefetch_dirty_records() const;
   void write_back_record(Record& record, ByteBuffer& pairs);
   void erase_record(Record& record);
 
@@ -75,7 +79,7 @@ class CellCache {
   const std::string generation_prefix_;
   // True while every record of the store is cached and complete, so that a miss needs no read.
   bool is_fully_cached_;
-  absl::flat_hash_map<std::uint64_t, std::unique_ptr<Record>> buckets_;  // By the key's hash.
+  RecordTable table_;
   std::deque<Record*> clock_queue_;
   std::deque<Record*> dirty_records_;
   std::size_t selected_count_ = 0;  // A prefix of dirty_records_.

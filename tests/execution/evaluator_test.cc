@@ -47,9 +47,7 @@ class EvaluatorTest : public testing::Test {
 
   void commit_entries(LogIndex index) {
     for (; commit_index_ < index; ++commit_index_) {
-      visit_effects(log_[commit_index_], cache_, [&](Record& record, const Effect& effect) {
-        cache_.write_cell(record, effect.cell_name, effect.value);
-      });
+      apply_effects(log_[commit_index_], cache_);
     }
     versions_.release_versions(index);
   }
