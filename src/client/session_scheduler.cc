@@ -177,7 +177,9 @@ void SessionScheduler::start_calls(Task& task) {
   task.dependency = task.session->dependency;
   if (plan.is_transaction()) {
     task.call_count = 1;
-    coordinator_.start_transaction(plan, task.reply, task.deadline,
+    // Backoff alone starves a transaction whose rival locks again right after each decision.
+    const bool waits_for_locks = task.retry_count >= 2;
+    coordinator_.start_transaction(plan, task.reply, task.deadline, waits_for_locks,
                                    [this, &task](const CallResult& result) {
                                      handle_result(task, &task.plan.parts.front(), result);
                                    });

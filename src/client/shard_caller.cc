@@ -16,6 +16,7 @@ constexpr std::uint64_t tag_generation_step = std::uint64_t{1} << 24;
 constexpr Duration background_server_timeout = std::chrono::seconds(5);
 // The leader's refusal, and a cancellation after it, should arrive before the deadline.
 constexpr Duration max_timeout_margin = milliseconds(100);
+constexpr std::uint32_t max_lock_wait_ms = 10;
 constexpr Duration initial_probe_interval = milliseconds(20);
 constexpr Duration max_probe_interval = milliseconds(250);
 
@@ -93,6 +94,9 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
   request.term = route.term;
   request.epoch = IS_MUTATED("E1_omit_epoch") ? Epoch::None : context_.epoch;
   request.timeout_ms = get_server_timeout_ms(context_.get_time(), call.deadline);
+  if (request.waits_for_lock) {
+    request.timeout_ms = std::min(request.timeout_ms, max_lock_wait_ms);
+  }
   if (is_numbered(request.kind)) {
     if (request.id.sequence == 0) {
       request.id = ids_.allocate_id(request.shard);
@@ -101,7 +105,7 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
   }
   // A retry skips the witnesses, which may hold the records of the earlier attempt.
   call.has_witness_records = request.kind == RequestKind::StrongWrite &&
-                             !call.has_uncertain_attempt &&
+                             !call.has_uncertain_attempt && !request.waits_for_lock &&
                              witness_policy_.is_fast_path_possible(route, request);
   request.view = call.has_witness_records ? route.view : Position{};
   request.wall_time_ms =
@@ -336,6 +340,8 @@ void ShardCaller::handle_refusal(Call& call, const ClientReply& reply) {
     COVER_BRANCH("client_cancels_refused_write");
     call.cancellation_cause = code;
     start_cancellation(call);
+  } else if (call.request.waits_for_lock && reply.kind == ReplyKind::TimedOut) {
+    finish_call(call, {{ErrorCode::Conflict, "another transaction holds a lock"}});
   } else {
     finish_call(call, {make_refusal_error(code, call.request.shard)});
   }

@@ -21,15 +21,17 @@ TransactionCoordinator::TransactionCoordinator(ClientContext& context, ShardCall
 }
 
 void TransactionCoordinator::start_transaction(const RequestPlan& plan, Reply& reply,
-                                               Instant deadline, CallCallback callback) {
+                                               Instant deadline, bool waits_for_locks,
+                                               CallCallback callback) {
   const TransactionId id{plan.shard, ids_.allocate_id(plan.shard)};
-  const auto transaction = std::make_shared<Transaction>(
-      Transaction{plan, reply, deadline, std::move(callback), id, {}, plan.parts.size() - 1});
+  const auto transaction = std::make_shared<Transaction>(Transaction{
+      plan, reply, deadline, std::move(callback), id, {}, plan.parts.size() - 1, waits_for_locks});
   for (const RequestPart& part : std::span(plan.parts).subspan(1)) {
     caller_.start_call({.kind = RequestKind::Prepare,
                         .shard = part.shard,
                         .operations = part.operations,
-                        .transactions = {id}},
+                        .transactions = {id},
+                        .waits_for_lock = waits_for_locks},
                        deadline, [this, transaction, &part](const CallResult& result) {
                          handle_vote(transaction, part, result);
                        });
@@ -58,7 +60,8 @@ void TransactionCoordinator::handle_vote(const std::shared_ptr<Transaction>& tra
                         .shard = id.decider,
                         .operations = transaction->plan.parts.front().operations,
                         .id = id.request,
-                        .participants = transaction->participants},
+                        .participants = transaction->participants,
+                        .waits_for_lock = transaction->waits_for_locks},
                        transaction->deadline, [this, transaction](const CallResult& outcome) {
                          handle_decider_result(transaction, outcome);
                        });

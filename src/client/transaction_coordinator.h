@@ -18,7 +18,7 @@ class TransactionCoordinator {
   // decider's call. Otherwise it gets the error in reply. plan and reply must stay valid until the
   // first result. Precondition: the session has no dependency.
   void start_transaction(const RequestPlan& plan, Reply& reply, Instant deadline,
-                         CallCallback callback);
+                         bool waits_for_locks, CallCallback callback);
 
  private:
   struct Transaction {
@@ -29,6 +29,7 @@ class TransactionCoordinator {
     TransactionId id;
     std::vector<ShardId> participants;  // Those that may hold a lock.
     std::size_t unanswered_count = 0;   // Of prepares, and later of decisions.
+    bool waits_for_locks = false;
   };
 
   void handle_vote(const std::shared_ptr<Transaction>& transaction, const RequestPart& part,

@@ -47,7 +47,7 @@ void Replica::observe_term(Term term) {
 void Replica::step_down() {
   leader_node_ = NodeId::None;
   if (const std::unique_ptr<Leader> leader = std::move(leader_)) {
-    spdlog::debug("node {} stops leading shard {} in term {}", host_.node_id, shard_, get_term());
+    spdlog::info("node {} stops leading shard {} in term {}", host_.node_id, shard_, get_term());
     leader->resign_leadership();
   }
 }
@@ -59,7 +59,7 @@ void Replica::forget_leader() {
 }
 
 void Replica::become_leader(const std::vector<Vote>& votes) {
-  spdlog::debug("node {} leads shard {} in term {}", host_.node_id, shard_, get_term());
+  spdlog::info("node {} leads shard {} in term {}", host_.node_id, shard_, get_term());
   ++host_.counters.won_elections;
   apply_announced_entries();
   leader_node_ = host_.node_id;

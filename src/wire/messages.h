@@ -157,13 +157,16 @@ struct ClientRequest {
   // With a stamp, the client's Unix time. A record whose expiry deadline is not later keeps the
   // request off the fast path (S2) and out of replay (F2).
   std::int64_t wall_time_ms = 0;
+  // For a prepare, or a decider's part without a stamp: wait for a conflicting lock instead of
+  // failing with Conflict. timeout_ms is then short, which also ends any deadlock.
+  bool waits_for_lock = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.kind, self.shard, self.tag, self.term, self.epoch, self.timeout_ms, self.dependency,
           self.fast_completion, self.operations);
     if (self.kind != RequestKind::CausalRead && self.kind != RequestKind::StrongRead) {
       visit(self.id, self.watermark, self.view, self.participants, self.transactions,
-            self.wall_time_ms);
+            self.wall_time_ms, self.waits_for_lock);
     }
   }
 };
