@@ -380,6 +380,10 @@ void Replica::run_timers() {
       }
     }
   }
+  if (announced_commit_index_ > state.get_commit_index() &&
+      now - leader_contact_time_ >= host_.settings.tick_interval) {
+    apply_announced_entries();  // The batch will not fill soon.
+  }
   if (now >= next_background_time_) {
     next_background_time_ = now + host_.add_jitter(host_.settings.witness_report_delay / 2);
     apply_announced_entries();
