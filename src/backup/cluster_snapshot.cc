@@ -101,7 +101,11 @@ Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, Dura
                         max_pause > Duration::zero() ? ", or its pause timed out" : "");
     }
   }
-  return wait_for_holders();
+  // A snapshot at the marker's position proves that the log up to the marker has committed.
+  if (const auto shard = wait_for_holders([](ShardId) { return 1; }, holder_timeout)) {
+    return make_error(ErrorCode::Unavailable, "the marker of shard {} did not commit", *shard);
+  }
+  return {};
 }
 
 void ClusterSnapshot::record_markers(const std::vector<AdminCall>& calls,
@@ -118,20 +122,22 @@ void ClusterSnapshot::record_markers(const std::vector<AdminCall>& calls,
   }
 }
 
-// A snapshot at the marker's position proves that the log up to the marker has committed.
-Status ClusterSnapshot::wait_for_holders() {
-  const auto deadline = SteadyClock::now() + holder_timeout;
-  for (;; std::this_thread::sleep_for(20ms)) {
+std::optional<ShardId> ClusterSnapshot::wait_for_holders(
+    const std::function<std::size_t(ShardId)>& get_min_count, Duration stall_timeout) {
+  auto progress_time = SteadyClock::now();
+  for (std::size_t previous_count = 0;; std::this_thread::sleep_for(50ms)) {
     refresh_holders();
-    const auto missing = std::find_if(shards_.begin(), shards_.end(),
-                                      [](const auto& item) { return item.second.holders.empty(); });
-    if (missing == shards_.end()) {
-      return {};
+    std::optional<ShardId> incomplete_shard;
+    std::size_t holder_count = 0;
+    for (const auto& [shard, snapshot] : shards_) {
+      holder_count += snapshot.holders.size();
+      incomplete_shard = snapshot.holders.size() < get_min_count(shard) ? shard : incomplete_shard;
     }
-    const NodeId leader = missing->second.leader;
-    if (SteadyClock::now() > deadline || std::count(nodes_.begin(), nodes_.end(), leader) == 0) {
-      return make_error(ErrorCode::Unavailable, "the marker of shard {} did not commit",
-                        missing->first);
+    if (std::exchange(previous_count, holder_count) < holder_count) {
+      progress_time = refresh_time_;
+    }
+    if (!incomplete_shard || refresh_time_ > progress_time + stall_timeout) {
+      return incomplete_shard;
     }
   }
 }

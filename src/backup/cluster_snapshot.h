@@ -3,6 +3,7 @@
 #include <chrono>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -41,8 +42,10 @@ class ClusterSnapshot {
   // The time for which the successful attempt of mark_shards paused writes, at most.
   [[nodiscard]] Duration get_pause_duration() const { return pause_duration_; }
 
-  // Extends the lifetime, and adds replicas that have reached their marker since the last call.
-  void refresh_holders();
+  // Waits until enough replicas of each shard have reached its marker. Returns a shard that has too
+  // few if no replica of any shard arrives for stall_timeout.
+  std::optional<ShardId> wait_for_holders(const std::function<std::size_t(ShardId)>& get_min_count,
+                                          Duration stall_timeout);
   // Each holder hashes its own copy.
   Hashes compute_hashes(const ProgressHandler& report_progress);
   Result<TransactionsReply> read_transactions(ShardId shard);
@@ -55,7 +58,8 @@ class ClusterSnapshot {
   Status attempt_marking(const std::vector<ShardId>& shards, Duration max_pause);
   void record_markers(const std::vector<AdminCall>& calls,
                       const std::vector<Result<std::string>>& replies);
-  Status wait_for_holders();
+  // Also extends the lifetime of the snapshots.
+  void refresh_holders();
   [[nodiscard]] NodeId get_reader(ShardId shard) const;
   // Call after a read at node has failed with error. Fails if shard has no other holder.
   Status discard_holder(NodeId node, ShardId shard, const Status& error);

@@ -75,20 +75,6 @@ Status run_vouch(AdminClient& admin, const ShardOptions& options, const ClusterS
   return reply.get_status();
 }
 
-// Gives lagging voters a few seconds to reach the markers.
-void wait_for_voters(ClusterSnapshot& snapshot, const ClusterStatus& status) {
-  const auto is_complete = [&](const auto& item) {
-    return item.second.holders.size() >= status.get_shard(item.first).voters.size();
-  };
-  const auto& shards = snapshot.get_shards();
-  for (const auto deadline = std::chrono::steady_clock::now() + 10s;
-       !std::all_of(shards.begin(), shards.end(), is_complete) &&
-       std::chrono::steady_clock::now() < deadline;
-       snapshot.refresh_holders()) {
-    std::this_thread::sleep_for(50ms);
-  }
-}
-
 Status run_compare(AdminClient& admin, const ShardOptions& options, const ClusterStatus& status) {
   ClusterSnapshot snapshot(admin);
   if (Status error = snapshot.mark_shards(
@@ -96,7 +82,8 @@ Status run_compare(AdminClient& admin, const ShardOptions& options, const Cluste
       !error.is_ok()) {
     return error;
   }
-  wait_for_voters(snapshot, status);
+  snapshot.wait_for_holders([&](ShardId shard) { return status.get_shard(shard).voters.size(); },
+                            5s);
   const ClusterSnapshot::Hashes hashes = snapshot.compute_hashes(ProgressPrinter());
   std::size_t differing_count = 0;
   std::size_t incomplete_count = 0;

@@ -136,7 +136,7 @@ void Node::handle_request(DecodedRequest& item) {
   std::swap(operations, item.operations);
   Replica* const replica = find_replica(request.shard);
   if (status.is_ok() && replica != nullptr) [[likely]] {
-    if (request.kind <= RequestKind::StrongWrite &&
+    if (request.kind <= RequestKind::StrongWrite && request.shard != config.get_metadata_shard() &&
         ++counters.keyed_requests % Counters::key_sample_period == 0) {
       KeySample& sample =
           counters.key_samples[counters.keyed_requests / Counters::key_sample_period %

@@ -5,6 +5,8 @@
 #include <random>
 #include <thread>
 
+#include "common/config_file.h"
+#include "tests/backup/delaying_proxy.h"
 #include "tests/support/command_matchers.h"
 #include "tests/support/test_cluster.h"
 
@@ -105,6 +107,12 @@ TEST(BackupTest, RestoresWholeTradesInCausalOrder) {
     int write_count = 0;
   };
   const TestCluster source({.shard_count = 8});
+  // Commands reach one node later than the others, so its markers come later.
+  ClusterConfig config = source.get_config();
+  const DelayingProxy proxy(config.nodes.front().address, 10ms);
+  config.nodes.front().address = proxy.get_address();
+  const std::string config_path = source.get_directory() / "delayed.toml";
+  ASSERT_TRUE(write_config(config_path, config).is_ok());
   std::vector<Backup> backups;
   {
     const TradingLoad load(source);
@@ -113,7 +121,8 @@ TEST(BackupTest, RestoresWholeTradesInCausalOrder) {
     for (int index = 0; index < 6; ++index) {
       backups.push_back({source.get_directory() / fmt::format("backup{}", index), load.trade_count,
                          load.write_count});
-      ASSERT_THAT(source.run_command({"backup", backups.back().path, "--max-pause-ms", "2000"}),
+      ASSERT_THAT(run_tandemkv({"backup", backups.back().path, "--config", config_path,
+                                "--max-pause-ms", "2000"}),
                   succeeds_with("Saved 208 records"));
     }
   }

@@ -100,6 +100,22 @@ TEST_F(RepairTest, AddsAndRemovesNodesAndKeepsMapAcrossRestart) {
   expect_data_on({2, 3, 4});
 }
 
+TEST_F(RepairTest, ServesAfterEveryFounderIsReplaced) {
+  start_cluster(3, 3, 0s);
+  for (const std::uint32_t node : {1, 2, 3}) {
+    ASSERT_THAT(
+        cluster->run_command({"node", "replace", std::to_string(node), std::to_string(node + 3)}),
+        succeeds_with("Removed"));
+    cluster->kill_node(NodeId{node});
+  }
+  cluster->kill_all_nodes();
+  for (const std::uint32_t node : {4, 5, 6}) {
+    cluster->start_node(NodeId{node});
+  }
+  EXPECT_THAT(cluster->run_command({"shard", "transfer", "0", "5"}), succeeds_with("leads"));
+  expect_data_on({4, 5, 6});
+}
+
 TEST_F(RepairTest, RepairsLostNodeAndUsesItAgainWhenItReturns) {
   start_cluster(3, 1, 2s);
   ASSERT_THAT(cluster->run_command({"node", "add", "4"}), succeeds_with("No replica is moving"));
