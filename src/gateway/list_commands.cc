@@ -25,8 +25,6 @@ std::int64_t parse_index(Command& command, std::size_t argument_index) {
                     -max_list_capacity - 1, max_list_capacity);
 }
 
-Range parse_range(Command& command) { return {parse_index(command, 2), parse_index(command, 3)}; }
-
 template <const std::string_view& order>
 void translate_push(Command& command) {
   const std::string_view key = command.arguments[1];
@@ -50,7 +48,8 @@ void translate_push(Command& command) {
 
 void translate_ltrim(Command& command) {
   const std::string_view key = command.arguments[1];
-  const auto [start, stop] = parse_range(command);
+  const std::int64_t start = parse_index(command, 2);
+  const std::int64_t stop = parse_index(command, 3);
   const bool keeps_head = start == 0 && stop >= 0;
   const bool keeps_tail = start < 0 && stop == -1;
   constexpr std::string_view range_error =
@@ -108,7 +107,7 @@ std::vector<std::string_view> select_range(Results results, Range range) {
 }
 
 void translate_lrange(Command& command) {
-  const Range range = parse_range(command);
+  const Range range{parse_index(command, 2), parse_index(command, 3)};
   add_range_read(command, range);
   command.plan.format_reply = [range](Results results, RespWriter& writer) {
     writer.write_bulk_array(select_range(results, range));

@@ -104,8 +104,8 @@ def cluster(make_cluster):
 @pytest.fixture
 def reference(tmp_path):
     port = reserve_ports(1)
-    with subprocess.Popen(["redis-server", "--bind", "127.0.0.1", "--port", str(port), "--save", ""],
-                          cwd=tmp_path, stdout=subprocess.PIPE, text=True) as process:
+    command = ["redis-server", "--bind", "127.0.0.1", "--port", str(port), "--save", ""]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert any("Ready to accept" in line for line in process.stdout)
             with RespConnection(port) as connection:

@@ -12,7 +12,8 @@ def make_tls_context(authority_directory, certificate_directory=None):
     context = ssl.create_default_context(cafile=authority_directory / "ca.crt")
     context.verify_flags |= ssl.VERIFY_X509_STRICT
     if certificate_directory:
-        context.load_cert_chain(certificate_directory / "tls.crt", certificate_directory / "tls.key")
+        context.load_cert_chain(certificate_directory / "tls.crt",
+                                certificate_directory / "tls.key")
     return context
 
 
