@@ -55,8 +55,7 @@ def run_suite() -> int:
         enter_private_namespaces()
     options = Options(arguments.bin_directory.resolve(),
                       Path(tempfile.mkdtemp(prefix="tandemkv-faults-")), arguments.seed,
-                      arguments.duration, arguments.trials,
-                      [f"--rate={arguments.rate}", f"--sessions={arguments.sessions}"])
+                      arguments.duration, arguments.trials, arguments.rate, arguments.sessions)
     results = [run_scenario(name, options, arguments.keep) for name in names]
     if any(options.output_directory.iterdir()):
         print(f"Files are in {options.output_directory}")

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import IO, Any
 
-from network import LoopbackNetwork, RoutedNetwork
+from network import Network, RoutedNetwork
 
 NODE_IDS = [1, 2, 3, 4, 5]
 SHARD_COUNT = 16
@@ -44,7 +44,7 @@ def start_process(command: list[str], stdout: IO[str], stderr: IO[str]) -> subpr
 
 class Cluster:
     def __init__(self, bin_directory: Path, directory: Path,
-                 network: LoopbackNetwork | RoutedNetwork, settings: Json) -> None:
+                 network: Network, settings: Json) -> None:
         self.bin_directory = bin_directory
         self.directory = directory
         self.network = network

@@ -45,7 +45,8 @@ class Load:
         """Returns the benchmark's report. Call it when the cluster can serve the audit."""
         exit_code = self.process.wait(self.get_remaining_seconds() + 2 * RECOVERY_TIMEOUT_SECONDS)
         self.cluster.check_processes()
-        require_condition(exit_code in (0, 1), f"tandemkv-bench failed: {self.log_path.read_text()}")
+        require_condition(exit_code in (0, 1),
+                          f"tandemkv-bench failed: {self.log_path.read_text()}")
         report: Json = json.loads(self.report_path.read_text())
         return report
 

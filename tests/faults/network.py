@@ -1,4 +1,4 @@
-"""Connects the nodes of a test cluster: through loopback, or through a router that drops packets."""
+"""Connects the nodes of a test cluster through loopback, or a router that drops packets."""
 
 import os
 import socket
@@ -81,7 +81,8 @@ class RoutedNetwork:
                 ", ".join(f"10.0.{other_id}.1" for other_id in self.addresses)
                 if node_id == CLIENTS else f"10.0.{node_id}.2" for node_id in node_ids)
 
-        rule = (f"ip saddr {{ {format_hosts(sources)} }} ip daddr {{ {format_hosts(destinations)} }}"
+        rule = (f"ip saddr {{ {format_hosts(sources)} }}"
+                f" ip daddr {{ {format_hosts(destinations)} }}"
                 f" numgen random mod 101 <= {loss_percent} drop")
         run_command("nft -f -", "table ip faults {\n" + "".join(
             f"chain {hook} {{ type filter hook {hook} priority 0; {rule}; }}\n"
@@ -100,3 +101,6 @@ class RoutedNetwork:
         run_command("nft flush ruleset")
         for node_id in self.addresses:
             run_command(f"tc qdisc replace dev node{node_id} root pfifo")
+
+
+Network = LoopbackNetwork | RoutedNetwork

@@ -1,4 +1,4 @@
-"""One run of a scenario: a fresh cluster, one load, and the checks that every scenario ends with."""
+"""One run of a scenario: a fresh cluster, one load, and the final checks."""
 
 import random
 import shutil
@@ -7,9 +7,10 @@ from pathlib import Path
 
 from cluster import NODE_IDS, Cluster, Json, require_condition
 from load import Load
-from network import LoopbackNetwork, RoutedNetwork
+from network import LoopbackNetwork, Network, RoutedNetwork
 
 DEFAULT_WORKLOAD = Path(__file__).parent / "workload.toml"
+RATE_PER_THREAD = 30_000  # Recording a history slows the generator.
 
 
 @dataclass
@@ -19,7 +20,8 @@ class Options:
     seed: int
     duration_seconds: float
     trial_count: int
-    bench_arguments: list[str]
+    rate: int
+    session_count: int
 
 
 class Run:
@@ -29,7 +31,7 @@ class Run:
         self.figures: Json = {}
         directory = options.output_directory / name
         directory.mkdir()
-        network = RoutedNetwork(NODE_IDS) if is_routed else LoopbackNetwork(NODE_IDS)
+        network: Network = RoutedNetwork(NODE_IDS) if is_routed else LoopbackNetwork(NODE_IDS)
         self.cluster = Cluster(options.bin_directory, directory, network, settings)
         self.load: Load | None = None
 
@@ -41,12 +43,15 @@ class Run:
         self.cluster.start_nodes(NODE_IDS)
         self.cluster.wait_until_healthy()
 
-    def start_load(self, duration_seconds: float | None = None,
-                   workload: Path = DEFAULT_WORKLOAD) -> Load:
+    def start_load(self, duration_seconds: float | None = None, workload: Path = DEFAULT_WORKLOAD,
+                   assignments: tuple[str, ...] = ()) -> Load:
         """Returns when the measured window begins."""
-        arguments = self.options.bench_arguments if workload == DEFAULT_WORKLOAD else []
+        arguments = [f"--set={assignment}" for assignment in (
+            f"groups.players.rate={self.options.rate}",
+            f"groups.players.session_count={self.options.session_count}", *assignments)]
         self.load = Load(self.cluster, workload, duration_seconds or self.options.duration_seconds,
-                         [f"--seed={self.options.seed}", *arguments])
+                         [f"--seed={self.options.seed}", *arguments,
+                          f"--threads={1 + self.options.rate // RATE_PER_THREAD}"])
         self.load.wait_for_phase()
         return self.load
 

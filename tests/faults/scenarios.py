@@ -6,7 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -23,7 +23,7 @@ SMALL_CAPACITIES = QUICK_LEADER_RETURN | {
     "cache_bytes": "16MiB"}
 
 
-def repeat_faults(run: Run, faults: list[Callable[[Run], None]]) -> None:
+def repeat_faults(run: Run, faults: Sequence[Callable[[Run], None]]) -> None:
     """Runs faults in turn for as long as the load lasts. Each undoes itself."""
     load = run.start_load()
     run.figures["fault_count"] = 0
@@ -168,7 +168,7 @@ NETWORK_FAULTS = [partition_minority, isolate_minority, partition_one_way,
                   partition_around_one_node, drop_replies, slow_links]
 
 
-def make_fault_loop(faults: list[Callable[[Run], None]]) -> Callable[[Run], None]:
+def make_fault_loop(faults: Sequence[Callable[[Run], None]]) -> Callable[[Run], None]:
     def run_fault_loop(run: Run) -> None:
         run.start_cluster()
         repeat_faults(run, run.random.sample(faults, len(faults)))
@@ -191,6 +191,14 @@ def run_steady(run: Run) -> None:
     first_term_sum = sum_terms()
     require_no_miss(run.finish_load())
     run.figures["election_count"] = sum_terms() - first_term_sum
+
+
+def run_uncontended(run: Run) -> None:
+    """fast_path_ratio of the run is that of strong writes with no conflict and no dependency."""
+    run.start_cluster()
+    run.start_load(workload=Path(__file__).parent / "uncontended.toml",
+                   assignments=("groups.players.session_count=50000",))
+    require_no_miss(run.finish_load())
 
 
 def run_planned_restart(run: Run) -> None:
@@ -220,7 +228,10 @@ def run_two_of_five(run: Run) -> None:
     for is_paused in (False, True):
         time.sleep(0.5)
         majority = run.random.sample(NODE_IDS, 3)
-        (run.cluster.pause_nodes if is_paused else run.cluster.stop_nodes)(majority)
+        if is_paused:
+            run.cluster.pause_nodes(majority)
+        else:
+            run.cluster.stop_nodes(majority)
         start_time = time.monotonic_ns()
         time.sleep(outage_seconds)
         load.majority_losses.append((start_time, time.monotonic_ns()))
@@ -321,10 +332,11 @@ def make_failover_trials(is_silent: bool) -> Callable[[Run], None]:
         while run.figures["trial_count"] < run.options.trial_count and \
                 load.get_remaining_seconds() > 1:
             leaders = [cluster.get_shards()[run.figures["trial_count"] % 5]["leader"]]
-            (cluster.pause_nodes if is_silent else cluster.stop_nodes)(leaders)
+            cluster.send_signal(leaders, signal.SIGSTOP if is_silent else signal.SIGKILL)
             time.sleep(1)
-            if is_silent:
-                cluster.stop_nodes(leaders)
+            process = cluster.processes.pop(leaders[0])
+            process.kill()
+            process.wait()
             cluster.start_nodes(leaders)
             cluster.wait_until_healthy()
             time.sleep(1)
@@ -342,6 +354,7 @@ class Scenario:
 
 SCENARIOS = {
     "steady": Scenario(run_steady),
+    "uncontended": Scenario(run_uncontended),
     "process_faults": Scenario(make_fault_loop(PROCESS_FAULTS), SMALL_CAPACITIES),
     "disk_faults": Scenario(make_fault_loop(DISK_FAULTS), SMALL_CAPACITIES),
     "total_crash": Scenario(make_fault_loop(TOTAL_FAULTS), SMALL_CAPACITIES),
