@@ -1,10 +1,10 @@
 #pragma once
 
-#include <boost/container/deque.hpp>
 #include <cstdint>
 #include <vector>
 
 #include "client/client_context.h"
+#include "client/compact_deque.h"
 #include "client/shard_router.h"
 
 namespace tandemkv {
@@ -28,7 +28,7 @@ class RequestIds {
     ClientId client;
     std::uint64_t watermark = 0;  // 0 if there is no client id.
     // One flag per sequence from watermark on. Invariant: the first flag is false.
-    boost::container::deque<bool> is_resolved;
+    CompactDeque<bool> is_resolved;
     Instant allocation_time;  // Of the last sequence.
   };
 

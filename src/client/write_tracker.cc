@@ -14,7 +14,7 @@ constexpr Duration flush_delay = std::chrono::seconds(1);
 constexpr LogIndex max_log_index = std::numeric_limits<LogIndex>::max();
 
 // Returns the first write after position.
-auto find_successor(boost::container::deque<UnconfirmedWrite>& writes, Position position) {
+auto find_successor(CompactDeque<UnconfirmedWrite>& writes, Position position) {
   return std::partition_point(writes.begin(), writes.end(), [&](const UnconfirmedWrite& write) {
     return write.position <= position;
   });

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <boost/container/deque.hpp>
 #include <vector>
 
+#include "client/compact_deque.h"
 #include "client/shard_caller.h"
 
 namespace tandemkv {
@@ -43,7 +43,7 @@ class WriteTracker {
 
  private:
   struct ShardWrites {
-    boost::container::deque<UnconfirmedWrite> writes;  // Sorted by position.
+    CompactDeque<UnconfirmedWrite> writes;  // Sorted by position.
     bool is_flushing = false;
     QueuedTimer flush_timer;
   };
