@@ -59,6 +59,9 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   table.format_version = 5;
   table.checksum = rocksdb::kXXH3;
   table.block_size = 16 * kibibyte;
+  // A record that continues into a second block is read with one more request, not one per block.
+  table.num_file_reads_for_auto_readahead = 1;
+  table.initial_auto_readahead_size = 32 * kibibyte;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.whole_key_filtering = false;
   // Partitioned indexes and filters are paged through the cache, which then bounds all three.

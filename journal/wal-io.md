@@ -1,0 +1,61 @@
+# How the WAL reaches the disk, and how it recognizes damage
+
+## Problem
+
+A node commits thousands of batches per second, and all five replicas pay for each. The write must
+cost little CPU and must never block the event loop.
+
+## The write path
+
+A test program wrote to a pre-written 32 MiB file on ext4 (virtio disk with a write-back cache and
+no FUA, 32-core VM with other work running) while its main thread polled for the completion.
+Ranges over three alternating runs of 800 writes, in µs per write:
+
+| Method | Size | p50 | p99 | On the loop | Writer thread CPU | Kernel workers CPU |
+|---|---|---|---|---|---|---|
+| Thread, `O_DIRECT \| O_DSYNC` (chosen) | 4 KiB | 116-190 | 304-435 | 0.5-3.4 | 41-59 | 19-28 |
+| The same | 512 B | 129-200 | 267-382 | 0.5-4.1 | 38-64 | 21-22 |
+| The same | 32 KiB | 140-186 | 270-404 | 0.6-2.6 | 55-62 | 19-23 |
+| Thread, buffered `O_DSYNC` | 4 KiB | 134-160 | 247-453 | 0.4-3.9 | 54-61 | 19-33 |
+| io_uring | 4 KiB | 134-3,998 | 4,004-4,071 | 20-69 | 0 | 55-88 |
+| Linux AIO | 4 KiB | 129-161 | 1,306-4,065 | 16-31 | 0 | 49-62 |
+
+The guess was that io_uring would win by saving two context switches. It moves the cost instead: the
+total is 65 to 90 µs for most runs of every method, and the submission runs on the loop. Both
+asynchronous interfaces also had a 4 ms tail. The likely cause, not confirmed, is that the kernel
+worker that issues the flush waits for a scheduler tick behind the polling thread on the same core.
+They would look cheaper in a per-process CPU figure only because kernel workers are not counted there.
+
+512-byte writes were no faster, and on this disk, whose physical sectors have 4 KiB, they rewrite
+sectors that hold durable data. Blocks are therefore 4 KiB. Buffered writes cost about the same at
+this size, but fill the page cache with data that is never read.
+
+The cost is per write, not per byte, so the number of batches is what the node should minimize.
+
+The finished WAL, on the same machine at a load average of about 25, so these are noisy:
+
+| Case | Result |
+|---|---|
+| 2 KB batches, back to back | p50 0.18-0.75 ms, p99 2-11 ms, 72-172 µs of thread CPU |
+| 30 KB batches, with segments being created and recycled | p50 0.33-0.43 ms, p99 1.7-3.1 ms |
+| 120 MB batches | 0.31 s into recycled segments, 0.56 s into new ones |
+| First start | 7-13 ms |
+| Recovery | 150 MB in 0.35 s |
+
+## Telling a torn tail from corruption
+
+Each header names the end of the preceding batch, and its checksum covers its own position and the
+log id. Because one batch is written at a time, any valid header that names a later end proves that
+the unreadable batch had been durable. Batch numbers were the first idea. They fail after damage,
+when recovery cannot know the highest number on the disk; positions never repeat.
+
+Three mistakes were made on the way:
+
+- **Searching only the next segments for later batches.** A batch that spans five segments hides its
+  successor. Every segment whose first header is valid is now searched, and so is the one after it.
+- **One empty batch as the evidence that keeps an old cursor Damaged.** The randomized crash test
+  corrupted exactly that block and cut the power (seed 36), and the disk came back as Unknown. There
+  are now two.
+- **Assuming that a checksum chain keeps a torn tail dead.** It does not: a later torn write of similar
+  data can supply the missing block while the old header survives. Recovery overwrites that header
+  before it returns.
