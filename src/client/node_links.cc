@@ -34,8 +34,8 @@ NodeLink& NodeLinks::add_node(NodeId node, const std::string& address) {
     link->silence_timeout = initial_silence_timeout;
     link->silence_timer.callback = [this, added_link = link] { check_silence(*added_link); };
   }
-  if (!address.empty()) {
-    link->address = address;
+  if (!address.empty() && address != link->address) {
+    (link->address.empty() ? link->address : link->alternate_address) = address;
   }
   return *link;
 }
@@ -143,6 +143,9 @@ void NodeLinks::record_failure(NodeLink& link, const Status& reason, bool is_ref
   link.is_refused = is_refused;
   link.last_error =
       make_error(reason.code, "node {} at {}: {}", link.node, link.address, reason.message);
+  if (!link.alternate_address.empty()) {
+    link.address.swap(link.alternate_address);
+  }
   link.unanswered_time = Instant::max();
   link.silence_timer.unlink();
   link.reconnect_time =

@@ -18,6 +18,9 @@ namespace tandemkv {
 struct NodeLink {
   NodeId node = NodeId::None;
   std::string address;
+  // Differs from address, and replaces it after a failure. The node may have moved, or the address
+  // that the cluster reports may be unreachable from this client.
+  std::string alternate_address;
   ConnectionId connection = ConnectionId::None;
   // The node has answered on this connection, so it runs and has accepted the Hello.
   bool is_ready = false;
@@ -48,7 +51,7 @@ class NodeLinks final : private TransportHandler {
       : context_(context), transport_(transport), listener_(listener) {}
   ~NodeLinks() override;
 
-  // The reference stays valid. An empty address leaves the known one unchanged.
+  // The reference stays valid. address may be empty, and becomes the alternate if one is known.
   NodeLink& add_node(NodeId node, const std::string& address);
   // Precondition: a node was added.
   NodeLink& pick_random_link();

@@ -78,13 +78,15 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
     route.lookup_target = nullptr;
   }
   route.client_floor = std::max(route.client_floor, info.client_floor);
-  if (info.view > route.view || (!info.view.is_set() && !info.voters.empty())) {
-    std::vector<NodeLink*>& replicas = info.view.is_set() ? route.voters : route.placement;
-    replicas.clear();
-    for (const NodeAddress& voter : info.voters) {
-      replicas.push_back(&links_.add_node(voter.node, voter.address));
-    }
-    route.view = std::max(route.view, info.view);
+  std::vector<NodeLink*> voters;
+  for (const NodeAddress& voter : info.voters) {
+    voters.push_back(&links_.add_node(voter.node, voter.address));
+  }
+  if (info.view > route.view) {
+    route.view = info.view;
+    route.voters = std::move(voters);
+  } else if (!info.view.is_set() && !voters.empty()) {
+    route.placement = std::move(voters);
   }
   const bool is_new_leader =
       info.term > route.term || (info.term == route.term && route.leader == nullptr);

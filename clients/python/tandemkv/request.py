@@ -3,7 +3,7 @@
 import math
 import operator
 from enum import IntEnum
-from typing import Literal, Self
+from typing import Any, Literal, Self
 
 from ._native import NativeOperation, NativeRequest
 from .errors import InvalidArgumentError
@@ -86,7 +86,7 @@ class Request:
         if consistency not in ("causal", "strong"):
             raise InvalidArgumentError(
                 f"consistency={consistency!r}; expected 'causal' or 'strong'")
-        self._operations: list[tuple[int | bytes, ...]] = []  # The fields of NativeOperation.
+        self._operations: list[Any] = []  # Tuples with the fields of NativeOperation.
         self._is_causal = consistency == "causal"
         self._timeout_ms = convert_timeout("timeout", timeout)
         self._decider = encode_bytes("decider", decider)

@@ -75,6 +75,15 @@ TEST_F(RoutingTest, ReportsRefusalAtOnce) {
   EXPECT_THAT((*reply)->status.message, HasSubstr("no client rights"));
 }
 
+TEST_F(RoutingTest, UsesReportedAddressOnlyAfterConfiguredOneFails) {
+  info.voters[0].address = "11";
+  const ReceivedRequest request = write_causally(0, 5);
+  EXPECT_EQ(request.node, NodeId{1});
+  crashed_nodes = {NodeId{1}};
+  advance_time(80ms);
+  EXPECT_EQ(write_causally(0, 6).node, NodeId{11});
+}
+
 TEST_F(RoutingTest, ClosesSilentConnection) {
   write_causally(0, 5);
   silent_nodes = {NodeId{1}};
