@@ -11,47 +11,18 @@
 #include "net/listener.h"
 #include "net/resolver.h"
 #include "net/socket.h"
-#include "net/tls.h"
+#include "net/tcp_connection.h"
 
 namespace tandemkv {
 namespace {
 
-// The most that one connection is read in one iteration.
-constexpr std::size_t max_read_bytes = 256 * kibibyte;
 // Longer unconsumed input is extended in its own buffer, not copied into the shared one.
 constexpr std::size_t max_copied_input_bytes = 16 * kibibyte;
-// An inbound connection with more queued output is not read.
-constexpr std::size_t default_max_output_bytes = 4 * mebibyte;
 // Covers the name lookup and the TCP and TLS handshakes.
 constexpr Duration setup_timeout = std::chrono::seconds(10);
 
-enum class Phase : std::uint8_t { Connecting, Handshaking, Open, Failed };
-
-struct Connection {
-  ConnectionId id = ConnectionId::None;  // None while the slot is free.
-  Phase phase = Phase::Connecting;
-  bool is_inbound = false;
-  bool is_paused = false;
-  bool is_dirty = false;            // It is in dirty_connections_.
-  bool has_deferred_input = false;  // input is to be delivered again once it is readable.
-  std::uint32_t watched_events = 0;
-  FileDescriptor socket;
-  StreamHandler* handler = nullptr;  // Null after close_after_flush.
-  std::unique_ptr<TlsSession> tls;
-  ByteBuffer output;       // Plaintext that follows wire_output.
-  ByteBuffer wire_output;  // The first sent_bytes of it have been sent.
-  std::size_t sent_bytes = 0;
-  std::size_t max_output_bytes = default_max_output_bytes;
-  ByteBuffer input;  // Unconsumed plaintext.
-
-  [[nodiscard]] std::size_t get_queued_bytes() const {
-    return output.get_size() + wire_output.get_size() - sent_bytes;
-  }
-  [[nodiscard]] bool is_readable() const {
-    return phase != Phase::Failed && !is_paused &&
-           !(is_inbound && get_queued_bytes() > max_output_bytes);
-  }
-};
+using Connection = TcpConnection;
+using Phase = TcpConnection::Phase;
 
 }  // namespace
 
@@ -99,7 +70,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
 
   void close_connection(ConnectionId id) {
     if (Connection* connection = find_slot(id)) {
-      send_output(*connection);
+      connection->send_output(buffer_pool_);
       free_connection(*connection);
     }
   }
@@ -120,7 +91,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
 
   // The slot stays allocated until run_deferred_work has called handle_close.
   void fail_connection(Connection& connection, Status reason) {
-    send_output(connection);
+    connection.send_output(buffer_pool_);
     if (connection.handler == nullptr ||
         (connection.is_inbound && connection.phase != Phase::Open)) {
       free_connection(connection);
@@ -256,6 +227,12 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       }
     } else if (!connection.is_readable() && (events & (EPOLLERR | EPOLLHUP)) != 0) {
       fail_connection(connection, make_socket_error("cannot send", ECONNRESET));
+    } else if (connection.phase == Phase::Handshaking && connection.is_inbound &&
+               (events & EPOLLIN) != 0) {
+      if (!std::exchange(connection.is_paused, true)) {
+        waiting_handshakes_.push_back(connection.id);
+      }
+      mark_dirty(connection);
     } else {
       if ((events & EPOLLOUT) != 0 || !connection.is_readable()) {
         mark_dirty(connection);
@@ -279,7 +256,10 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     }
 
     const ConnectionId id = connection.id;
-    const Status status = read_socket(connection, input);
+    const Status status = connection.read_socket(input, shared_wire_input_);
+    if (!connection.wire_output.is_empty()) {
+      mark_dirty(connection);
+    }
     if (connection.phase == Phase::Handshaking && connection.tls->is_established()) {
       report_open(connection);
     }
@@ -290,29 +270,6 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       fail_connection(connection, status);
     }
     buffer_pool_.reclaim_capacity(large_input);
-  }
-
-  // Appends the plaintext of one recv call to input.
-  Status read_socket(Connection& connection, ByteBuffer& input) {
-    char* destination = (connection.tls ? shared_wire_input_ : input).reserve_tail(max_read_bytes);
-    const ssize_t byte_count =
-        ::recv(connection.socket.get_number(), destination, max_read_bytes, 0);
-    if (byte_count == 0) {
-      return {ErrorCode::IoError, "the other side closed the connection"};
-    }
-    if (byte_count < 0) {
-      return errno == EAGAIN ? Status() : make_socket_error("cannot receive", errno);
-    }
-    if (!connection.tls) {
-      input.set_size(input.get_size() + byte_count);
-      return {};
-    }
-    Status status = connection.tls->decrypt_input(
-        {destination, static_cast<std::size_t>(byte_count)}, input, connection.wire_output);
-    if (!connection.wire_output.is_empty()) {
-      mark_dirty(connection);
-    }
-    return status;
   }
 
   // Replaces connection.input with the part of input that the handler does not consume.
@@ -343,51 +300,9 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     }
   }
 
-  // Sends until the socket buffer is full. An error shuts the socket down, so that it is reported
-  // by a later read, after any input that the other side sent before it closed.
-  void send_output(Connection& connection) {
-    if (connection.phase != Phase::Open && connection.phase != Phase::Handshaking) {
-      return;
-    }
-    const int descriptor = connection.socket.get_number();
-    ByteBuffer& wire_output = connection.wire_output;
-    while (!wire_output.is_empty() || refill_wire_output(connection)) {
-      const std::string_view unsent = wire_output.get_view().substr(connection.sent_bytes);
-      const ssize_t byte_count = ::send(descriptor, unsent.data(), unsent.size(), MSG_NOSIGNAL);
-      if (byte_count < 0 && errno != EAGAIN) {
-        ::shutdown(descriptor, SHUT_RDWR);
-      } else if (std::cmp_less(byte_count, unsent.size())) {
-        connection.sent_bytes += std::max<ssize_t>(byte_count, 0);
-        return;
-      }
-      connection.sent_bytes = 0;
-      buffer_pool_.reclaim_capacity(wire_output);
-    }
-  }
-
-  // Moves output to the empty wire_output. Returns false if there is nothing to send.
-  bool refill_wire_output(Connection& connection) {
-    if (connection.phase != Phase::Open) {
-      return false;
-    }
-    if (!connection.tls) {
-      std::swap(connection.output, connection.wire_output);
-    } else if (!connection.output.is_empty()) {
-      buffer_pool_.provide_capacity(connection.wire_output);
-      if (!connection.tls->encrypt_output(connection.output.get_view(), connection.wire_output)
-               .is_ok()) {
-        ::shutdown(connection.socket.get_number(), SHUT_RDWR);
-      }
-    }
-    buffer_pool_.reclaim_capacity(connection.output);
-    if (connection.wire_output.is_empty()) {
-      buffer_pool_.reclaim_capacity(connection.wire_output);
-    }
-    return !connection.wire_output.is_empty();
-  }
-
   [[nodiscard]] Instant get_deadline() const override {
-    if (!dirty_connections_.empty() || !resumed_connections_.empty() || !failures_.empty()) {
+    if (!dirty_connections_.empty() || !resumed_connections_.empty() || !failures_.empty() ||
+        !waiting_handshakes_.empty()) {
       return Instant();
     }
     return setup_deadlines_.empty() ? Instant::max() : setup_deadlines_.front().second;
@@ -395,6 +310,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
 
   void run_deferred_work() override {
     expire_setups();
+    continue_one_handshake();
     for (const ConnectionId id : std::exchange(resumed_connections_, {})) {
       Connection* connection = find_connection(id);
       if (connection != nullptr && std::exchange(connection->has_deferred_input, false)) {
@@ -407,6 +323,20 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
         connection->handler->handle_close(id, reason);
         close_connection(id);
       }
+    }
+  }
+
+  // A step of a TLS handshake takes about a millisecond, so a burst of them in one iteration would
+  // delay heartbeats. The newest goes first: under overload the oldest are about to time out.
+  void continue_one_handshake() {
+    Connection* connection = nullptr;
+    for (; connection == nullptr && !waiting_handshakes_.empty(); waiting_handshakes_.pop_back()) {
+      connection = find_connection(waiting_handshakes_.back());
+    }
+    if (connection != nullptr) {
+      connection->is_paused = false;
+      mark_dirty(*connection);
+      receive_input(*connection);
     }
   }
 
@@ -433,7 +363,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       if (connection->phase == Phase::Connecting) {
         continue;
       }
-      send_output(*connection);
+      connection->send_output(buffer_pool_);
       if (connection->handler == nullptr && connection->wire_output.is_empty()) {
         free_connection(*connection);
         continue;
@@ -461,6 +391,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   std::vector<Connection*> connections_by_descriptor_;
   std::vector<ConnectionId> dirty_connections_;
   std::vector<ConnectionId> resumed_connections_;
+  std::vector<ConnectionId> waiting_handshakes_;  // Inbound, paused, and with input.
   std::vector<std::pair<ConnectionId, Status>> failures_;
   std::deque<std::pair<ConnectionId, Instant>> setup_deadlines_;  // In ascending order.
 };

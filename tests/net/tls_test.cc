@@ -53,6 +53,20 @@ TEST_F(TlsTest, GrantsTheRightsOfTheCertificateRole) {
   }
 }
 
+TEST_F(TlsTest, CompletesAtMostOneInboundHandshakePerIteration) {
+  TransportPair pair(load_role(own, Role::Peer), load_role(own, Role::Client));
+  constexpr std::size_t connection_count = 50;
+  for (std::size_t count = 0; count < connection_count; ++count) {
+    send_payload(pair.client, pair.open_connection(), "request");
+  }
+  std::size_t previous_count = 0;
+  EXPECT_TRUE(run_until(pair.loop, [&] {
+    EXPECT_LE(pair.server_handler.opened.size(), previous_count + 1);
+    previous_count = pair.server_handler.opened.size();
+    return pair.server_handler.frames.size() == connection_count;
+  }));
+}
+
 TEST_F(TlsTest, RefusesAClientWithoutTls) { expect_refusal(load_role(own, Role::Peer), {}); }
 
 TEST_F(TlsTest, RefusesACertificateOfAnotherAuthority) {

@@ -1,0 +1,74 @@
+#include "net/tcp_connection.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <utility>
+
+#include "net/socket.h"
+
+namespace tandemkv {
+namespace {
+
+// The most that one connection is read in one iteration.
+constexpr std::size_t max_read_bytes = 256 * kibibyte;
+
+// Moves output to the empty wire_output. Returns false if there is nothing to send.
+bool refill_wire_output(TcpConnection& connection, BufferPool& pool) {
+  if (connection.phase != TcpConnection::Phase::Open) {
+    return false;
+  }
+  if (!connection.tls) {
+    std::swap(connection.output, connection.wire_output);
+  } else if (!connection.output.is_empty()) {
+    pool.provide_capacity(connection.wire_output);
+    if (!connection.tls->encrypt_output(connection.output.get_view(), connection.wire_output)
+             .is_ok()) {
+      ::shutdown(connection.socket.get_number(), SHUT_RDWR);
+    }
+  }
+  pool.reclaim_capacity(connection.output);
+  if (connection.wire_output.is_empty()) {
+    pool.reclaim_capacity(connection.wire_output);
+  }
+  return !connection.wire_output.is_empty();
+}
+
+}  // namespace
+
+Status TcpConnection::read_socket(ByteBuffer& plaintext, ByteBuffer& scratch) {
+  char* destination = (tls ? scratch : plaintext).reserve_tail(max_read_bytes);
+  const ssize_t byte_count = ::recv(socket.get_number(), destination, max_read_bytes, 0);
+  if (byte_count == 0) {
+    return {ErrorCode::IoError, "the other side closed the connection"};
+  }
+  if (byte_count < 0) {
+    return errno == EAGAIN ? Status() : make_socket_error("cannot receive", errno);
+  }
+  if (tls) {
+    return tls->decrypt_input({destination, static_cast<std::size_t>(byte_count)}, plaintext,
+                              wire_output);
+  }
+  plaintext.set_size(plaintext.get_size() + byte_count);
+  return {};
+}
+
+void TcpConnection::send_output(BufferPool& pool) {
+  if (phase != Phase::Open && phase != Phase::Handshaking) {
+    return;
+  }
+  while (!wire_output.is_empty() || refill_wire_output(*this, pool)) {
+    const std::string_view unsent = wire_output.get_view().substr(sent_bytes);
+    const ssize_t byte_count =
+        ::send(socket.get_number(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
+    if (byte_count < 0 && errno != EAGAIN) {
+      ::shutdown(socket.get_number(), SHUT_RDWR);
+    } else if (std::cmp_less(byte_count, unsent.size())) {
+      sent_bytes += std::max<ssize_t>(byte_count, 0);
+      return;
+    }
+    sent_bytes = 0;
+    pool.reclaim_capacity(wire_output);
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+
+#include "net/buffer_pool.h"
+#include "net/file_descriptor.h"
+#include "net/tls.h"
+
+namespace tandemkv {
+
+class StreamHandler;
+
+// The state, buffers and socket I/O of one connection. Internal to TcpStreams.
+struct TcpConnection {
+  enum class Phase : std::uint8_t { Connecting, Handshaking, Open, Failed };
+
+  [[nodiscard]] std::size_t get_queued_bytes() const {
+    return output.get_size() + wire_output.get_size() - sent_bytes;
+  }
+  [[nodiscard]] bool is_readable() const {
+    return phase != Phase::Failed && !is_paused &&
+           !(is_inbound && get_queued_bytes() > max_output_bytes);
+  }
+
+  // Appends the plaintext of one recv call to plaintext. TLS uses scratch and may add wire_output.
+  Status read_socket(ByteBuffer& plaintext, ByteBuffer& scratch);
+  // Sends until the socket buffer is full. An error shuts the socket down, so that it is reported
+  // by a later read, after any input that the other side sent before it closed.
+  void send_output(BufferPool& pool);
+
+  ConnectionId id = ConnectionId::None;  // None while the slot is free.
+  Phase phase = Phase::Connecting;
+  bool is_inbound = false;
+  bool is_paused = false;
+  bool is_dirty = false;            // A send and an update of the subscription are scheduled.
+  bool has_deferred_input = false;  // input is to be delivered again once it is readable.
+  std::uint32_t watched_events = 0;
+  FileDescriptor socket;
+  StreamHandler* handler = nullptr;  // Null after close_after_flush.
+  std::unique_ptr<TlsSession> tls;
+  ByteBuffer output;       // Plaintext that follows wire_output.
+  ByteBuffer wire_output;  // The first sent_bytes of it have been sent.
+  std::size_t sent_bytes = 0;
+  std::size_t max_output_bytes = 4 * mebibyte;  // An inbound connection with more is not read.
+  ByteBuffer input;                             // Unconsumed plaintext.
+};
+
+}  // namespace tandemkv
