@@ -7,19 +7,15 @@ build_directory=${1:?usage: check_mutations.sh BUILD_DIRECTORY [MUTATION...]}
 shift
 simulator=$build_directory/bin/tandemkv-simulator
 scenarios=$build_directory/test_bin/simulator_test
-seed_count=${SEED_COUNT:-3000}
+seed_count=${SEED_COUNT:-10000}
 
 run_scenarios() {
   # The largest scenario reaches no rule that the others miss.
   timeout 120 "$scenarios" --gtest_fail_fast --gtest_filter='*Scenario*:-*DropsBacklog*' 2>&1
 }
 
-run_seeds() {
-  "$simulator" --seed 1 --seed-count "$seed_count" --jobs "${JOBS:-$(nproc)}" "$@" 2>&1
-}
-
-if ! output=$(run_scenarios) || ! output=$(run_seeds); then
-  printf '%s\nThe check fails without any mutation.\n' "$output"
+if ! output=$(run_scenarios); then
+  printf '%s\nThe scenarios fail without any mutation.\n' "$output"
   exit 1
 fi
 
@@ -30,12 +26,17 @@ fi
 missed_count=0
 for mutation in "${mutations[@]}"; do
   "$simulator" --mutation "$mutation" --list-mutations > /dev/null || exit 2
+  verdict=""
   if ! output=$(TANDEMKV_MUTATION=$mutation run_scenarios); then
-    verdict="caught by $(sed -n 's/^\[ RUN *\] //p' <<< "$output" | tail -n 1)"
-  elif ! output=$(run_seeds --mutation "$mutation"); then
-    verdict="caught by $(grep -m 1 '^seed .* FAILED' <<< "$output" | cut -c 1-100)"
-  else
-    verdict="NOT CAUGHT by the scenarios or $seed_count seeds"
+    verdict=$(sed -n '/^\[  FAILED/q; s/^\[ RUN *\] //p' <<<"$output" | tail -n 1)
+  elif ! output=$("$simulator" --mutation "$mutation" --seed-count "$seed_count" \
+    --jobs "${JOBS:-$(nproc)}" 2>&1); then
+    read -r _ seed _ reason < <(grep -m 1 '^seed .* FAILED' <<<"$output")
+    # The failure counts only if the same seed passes without the mutation.
+    "$simulator" --seed "$seed" >/dev/null && verdict="seed $seed: ${reason:0:60}"
+  fi
+  if [[ -z $verdict ]]; then
+    verdict="NOT CAUGHT by the scenarios or by $seed_count seeds"
     missed_count=$((missed_count + 1))
   fi
   printf '%-36s %s\n' "$mutation" "$verdict"

@@ -140,6 +140,9 @@ void FaultInjector::fail_leader_with_backlog() {
   }
   const Duration backlog_duration = random_.draw_duration(1ms, 30ms);
   network_faults_.withhold_appends(*leader, backlog_duration + 1ms);
+  if (random_.draw_boolean(0.5)) {
+    network_faults_.skew_client_routes(backlog_duration);
+  }
   workload_.start_burst();
   schedule_action(backlog_duration, [this, leader] {
     if (random_.draw_boolean(0.3)) {

@@ -94,6 +94,15 @@ void NetworkFaults::withhold_appends(const SimulatedNode& leader, Duration durat
       duration);
 }
 
+void NetworkFaults::skew_client_routes(Duration duration) {
+  for (const SimulatedClient* client : clients_) {
+    for (const Host* host : draw_node_hosts(0.4)) {
+      network_.delay_route(client->get_host(), *host, random_.draw_duration(100us, duration));
+    }
+  }
+  schedule_healing(duration);
+}
+
 // A host on neither side reaches both.
 void NetworkFaults::split_hosts() {
   std::array<std::vector<const Host*>, 3> sides;

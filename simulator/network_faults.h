@@ -20,6 +20,8 @@ class NetworkFaults {
   void disconnect_silently(const SimulatedNode& node, Duration duration);
   // Loses the Appends of leader to most followers, while all its other frames pass.
   void withhold_appends(const SimulatedNode& leader, Duration duration);
+  // Gives each route from a client its own latency, so that witnesses see different orders.
+  void skew_client_routes(Duration duration);
 
  private:
   void split_hosts();

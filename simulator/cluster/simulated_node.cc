@@ -81,6 +81,10 @@ void SimulatedNode::set_cluster_map(const ClusterMap& map) {
   }
 }
 
+void SimulatedNode::request_checkpoint() {
+  process_.post_event([this] { node_->request_checkpoint(); });
+}
+
 void SimulatedNode::set_disk_latency(Duration max_latency) {
   storage_.set_latency(max_latency / 5, max_latency);
 }

@@ -53,7 +53,8 @@ class SimulatedNode {
   }
 
   // Precondition of these: is_running().
-  [[nodiscard]] Node& get_node() const { return *node_; }
+  void request_checkpoint();
+  [[nodiscard]] const Node& get_node() const { return *node_; }
   [[nodiscard]] const Counters& get_counters() const { return node_->counters; }
   [[nodiscard]] const ShardState& get_state(ShardId shard) const;
 

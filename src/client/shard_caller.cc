@@ -248,7 +248,8 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
       break;
     case ReplyKind::Accepted:
     case ReplyKind::ProbeAnswer:
-      if (reply.term == call.request.term || IS_MUTATED("S5_ignore_probe_term")) {
+      if (reply.term == call.request.term || IS_MUTATED("S5_ignore_probe_term") ||
+          (reply.kind == ReplyKind::Accepted && IS_MUTATED("S1_ignore_term"))) {
         call.poll.add_answer(sender, reply.trust);
         complete_if_confirmed(call);
       }

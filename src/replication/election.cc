@@ -20,8 +20,8 @@ std::uint64_t get_leader_priority(const Replica& replica, NodeId node) {
 bool Election::is_eligible() const {
   const ShardState& state = replica_.state;
   // A replica that a pending view removes may hold the only log that can win.
-  return (state.get_trust() != Trust::Excluded || IS_MUTATED("V3_excluded_campaigns")) &&
-         !host_.is_stopping && !replica_.is_replacing_state() &&
+  return state.get_trust() != Trust::Excluded && !host_.is_stopping &&
+         !replica_.is_replacing_state() &&
          (state.get_last_view().has_voter(host_.node_id) ||
           state.get_committed_view().has_voter(host_.node_id));
 }

@@ -78,7 +78,7 @@ TEST_F(DiskScenario, ConvergesAfterPowerLossAtEachStepOfCheckpoint) {
     write_value("value", std::to_string(step));
     SimulatedNode& leader = wait_for_leader();
     const std::uint64_t checkpoint_count = leader.get_counters().checkpoints;
-    leader.get_process().post_event([&leader] { leader.get_node().request_checkpoint(); });
+    leader.request_checkpoint();
     run_iterations(leader, step);
     is_complete = leader.get_counters().checkpoints > checkpoint_count;
     leader.stop_process(Failure::PowerLoss);

@@ -92,6 +92,24 @@ Request ScenarioTest::make_get(Consistency consistency, std::string_view field,
   return Request(consistency).get_field(get_key(shard), field);
 }
 
+Request ScenarioTest::make_claim(std::string_view owner) const {
+  return Request().require_absent(get_key(), "owner").set_field(get_key(), "owner", owner);
+}
+
+Reply ScenarioTest::complete_unlogged_write(const Request& request) {
+  const TestSession session = open_session();
+  const LogIndex last_index = wait_for_leader().get_state(first_shard).log.get_last_index();
+  drop_appends();
+  Reply reply = execute_request(session, request);
+  session.client->crash_process(Failure::ProcessCrash);
+  EXPECT_TRUE(reply.used_fast_path);
+  for (const SimulatedNode* follower : get_followers()) {
+    EXPECT_TRUE(!follower->is_running() ||
+                follower->get_state(first_shard).log.get_last_index() <= last_index);
+  }
+  return reply;
+}
+
 void ScenarioTest::write_value(std::string_view field, std::string_view value, ShardId shard) {
   SimulatedClient& client =
       cluster_->create_client({.default_timeout = 20s, .use_witnesses = false});
@@ -127,7 +145,7 @@ void ScenarioTest::wait_for_witness_records(const std::vector<SimulatedNode*>& n
   run_for(3ms);  // Until they are durable.
 }
 
-SimulatedNode& ScenarioTest::depose_leader(ShardId shard) {
+SimulatedNode& ScenarioTest::isolate_leader(ShardId shard) {
   SimulatedNode& leader = wait_for_leader(shard);
   leader.get_process().set_clock_rate(1);
   get_network().add_filter([host = &leader.get_host()](const Envelope& envelope) {
@@ -135,6 +153,11 @@ SimulatedNode& ScenarioTest::depose_leader(ShardId shard) {
                          (envelope.source == host || envelope.destination == host);
     return is_lost ? FilterAction::Drop : FilterAction::Deliver;
   });
+  return leader;
+}
+
+SimulatedNode& ScenarioTest::depose_leader(ShardId shard) {
+  SimulatedNode& leader = isolate_leader(shard);
   wait_until("another leader serves", [&] { return cluster_->find_leader(shard) != &leader; });
   EXPECT_TRUE(leader.is_serving(shard));
   return leader;

@@ -59,6 +59,11 @@ class ScenarioTest : public testing::Test {
                                  std::string_view value, ShardId shard = first_shard) const;
   [[nodiscard]] Request make_get(Consistency consistency, std::string_view field,
                                  ShardId shard = first_shard) const;
+  // A strong write of the field "owner" that requires it to be absent.
+  [[nodiscard]] Request make_claim(std::string_view owner) const;
+  // Completes request on the fast path with a client that then crashes. From now on, the first
+  // shard's Appends are lost.
+  Reply complete_unlogged_write(const Request& request);
   // Commits a strong write, and waits until every running replica has applied it.
   void write_value(std::string_view field, std::string_view value, ShardId shard = first_shard);
 
@@ -66,8 +71,10 @@ class ScenarioTest : public testing::Test {
   // Returns the voters besides the serving leader.
   std::vector<SimulatedNode*> get_followers(ShardId shard = first_shard);
   void wait_for_witness_records(const std::vector<SimulatedNode*>& nodes, std::size_t count);
-  // Lets the other replicas elect a new leader, and returns the old one, which keeps serving: it
-  // exchanges no replication message, and its clock is too slow for a timeout.
+  // Returns the leader, which keeps serving although it exchanges no replication message, because
+  // its clock is too slow for a timeout.
+  SimulatedNode& isolate_leader(ShardId shard = first_shard);
+  // Like isolate_leader, and waits until another leader serves too.
   SimulatedNode& depose_leader(ShardId shard = first_shard);
   // Hides from the session's client who leads the shard, so that it keeps its route.
   FilterId freeze_route(const TestSession& session, ShardId shard = first_shard);

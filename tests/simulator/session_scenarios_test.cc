@@ -140,6 +140,50 @@ TEST_F(SessionScenario, DoesNotExecuteRetryOfExpiredClient) {
   EXPECT_EQ(read_value("coins"), "5");
 }
 
+TEST_F(SessionScenario, ReturnsStoredResultAfterLaterRequestOfSameClient) {
+  start_cluster();
+  const TestSession session = open_session(false);
+  const FilterId filter = filter_messages<ClientReply>(
+      FilterAction::Drop, [](const auto&, const auto&) { return true; });
+  const PendingReply reply =
+      submit_request(session, Request().increment_field(get_key(), "coins", 5));
+  run_for(10ms);
+  get_network().remove_filter(filter);
+  ASSERT_TRUE(execute_request({session.client, session.client->open_session()}, make_claim("later"))
+                  .is_ok());
+  ASSERT_FALSE(reply->has_value());
+  get_network().abort_connections(session.get_host(), wait_for_leader().get_host());
+
+  ASSERT_TRUE(wait_for_reply(reply).is_ok());
+  EXPECT_EQ(read_value("coins"), "5");
+}
+
+TEST_F(SessionScenario, HoldsRequestsBehindIndeterminateWrite) {
+  start_cluster();
+  const TestSession session = open_session(false);
+  const SimulatedNode& leader = wait_for_leader();
+  // The write stays in flight on a connection that the client has given up.
+  const FilterId filter = filter_messages<ClientRequest>(
+      FilterAction::Stall, [](const Envelope&, const ClientRequest& request) {
+        return request.kind == RequestKind::StrongWrite;
+      });
+  const FilterId cancel_filter = filter_requests(FilterAction::Drop, RequestKind::Cancel);
+  const Reply reply =
+      execute_request(session, make_set(Strong, "owner", "first").set_timeout(20ms));
+  ASSERT_EQ(reply.status.code, ErrorCode::Indeterminate);
+  get_network().abort_connections(session.get_host(), leader.get_host());
+  const PendingReply later_reply = submit_request(session, make_set(Causal, "owner", "second"));
+  run_for(100ms);
+  get_network().remove_filter(filter);
+  run_for(100ms);
+  get_network().remove_filter(cancel_filter);
+  get_network().abort_connections(session.get_host(), leader.get_host());
+
+  ASSERT_TRUE(wait_for_reply(later_reply).is_ok());
+  run_for(100ms);
+  EXPECT_EQ(read_value("owner"), "second");
+}
+
 TEST_F(SessionScenario, NeverAppliesRefusedRequest) {
   options_.settings.max_shard_pending_entries = 8;
   options_.settings.max_shard_waiting_requests = 8;

@@ -118,5 +118,26 @@ TEST_F(PendingEntryScenario, KeepsWriteThatFollowsPendingExpiry) {
   expect_later_write_to_survive(writer, first_shard);
 }
 
+using LockScenario = ScenarioTest;
+
+TEST_F(LockScenario, ExpiresLockedRecordOnlyAfterDecision) {
+  options_.shard_count = 2;
+  start_cluster();
+  const TestSession trader = open_session();
+  const TestSession reader = open_session();
+  const std::string key = get_key(second_shard);
+  ASSERT_TRUE(
+      execute_request(trader, Request().increment_field(key, "coins", 5).set_expiry(key, 100ms))
+          .is_ok());
+  const FilterId filter = filter_requests(FilterAction::Stall, RequestKind::CommitTransaction);
+  ASSERT_TRUE(
+      execute_request(trader, make_claim("trader").increment_field(key, "coins", 1)).is_ok());
+  run_for(150ms);
+  ASSERT_TRUE(execute_request(reader, make_get(Strong, "unlocked", second_shard)).is_ok());
+  get_network().remove_filter(filter);
+
+  EXPECT_EQ(read_value("coins", second_shard), "absent");
+}
+
 }  // namespace
 }  // namespace tandemkv::simulator

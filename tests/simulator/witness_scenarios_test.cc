@@ -5,31 +5,13 @@ namespace {
 
 using enum Consistency;
 
-class WitnessScenario : public ScenarioTest {
- protected:
-  // Completes request on the fast path, while no follower logs it and its client cannot retry.
-  Reply complete_unlogged_write(const Request& request) {
-    const TestSession session = open_session();
-    const LogIndex last_index = wait_for_leader().get_state(first_shard).log.get_last_index();
-    append_filter_ = drop_appends();
-    Reply reply = execute_request(session, request);
-    session.client->crash_process(Failure::ProcessCrash);
-    EXPECT_TRUE(reply.used_fast_path);
-    for (const SimulatedNode* follower : get_followers()) {
-      EXPECT_TRUE(!follower->is_running() ||
-                  follower->get_state(first_shard).log.get_last_index() <= last_index);
-    }
-    return reply;
-  }
-
-  FilterId append_filter_{};
-};
+using WitnessScenario = ScenarioTest;
 
 TEST_F(WitnessScenario, RecoversAcknowledgedWriteThatNoFollowerLogged) {
   start_cluster();
   ASSERT_TRUE(complete_unlogged_write(make_set(Strong, "owner", "player:42")).is_ok());
   wait_for_leader().stop_process(Failure::PowerLoss);
-  get_network().remove_filter(append_filter_);
+  get_network().end_faults();
 
   EXPECT_EQ(read_value("owner"), "player:42");
   EXPECT_EQ(wait_for_leader().get_counters().replayed_writes, 1);
@@ -47,7 +29,10 @@ TEST_F(WitnessScenario, KeepsRecordWhileElectionsAreBlockedBeyondEveryTimer) {
   ASSERT_EQ(cluster_->find_leader(first_shard), nullptr);
   // The records must also outlive the WAL segments that a checkpoint has released.
   for (SimulatedNode* follower : followers) {
-    ASSERT_GT(follower->get_counters().checkpoints, 0);
+    const std::uint64_t checkpoint_count = follower->get_counters().checkpoints;
+    follower->request_checkpoint();
+    wait_until("a checkpoint ends",
+               [&] { return follower->get_counters().checkpoints > checkpoint_count; });
     follower->stop_process(Failure::ProcessCrash);
     follower->start_process();
   }
@@ -92,9 +77,6 @@ TEST_F(WitnessScenario, KeepsWriteAfterPowerLossOfLeaderAndWitness) {
 
 TEST_F(WitnessScenario, KeepsFastResultAgainstEntryThatFormerLeaderLoggedAlone) {
   start_cluster();
-  const auto make_claim = [&](std::string_view owner) {
-    return Request().require_absent(get_key(), "owner").set_field(get_key(), "owner", owner);
-  };
   const TestSession first_session = open_session(false);
   SimulatedNode& first_leader = wait_for_leader();
   drop_appends();

@@ -1,0 +1,181 @@
+// States that separate one rule of elections or commits from its mutation.
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+class ElectionRuleScenario : public ScenarioTest {
+ protected:
+  // Loses the Appends to node, and delivers payload instead of each.
+  void replace_appends(const SimulatedNode& node, const std::string& payload) {
+    filter_messages<Append>(
+        FilterAction::Drop, [&node, payload, this](const Envelope& envelope, const Append& append) {
+          const bool is_replaced =
+              envelope.destination == &node.get_host() && append.shard == first_shard;
+          if (is_replaced) {
+            get_network().inject_frame(envelope.connection, payload);
+          }
+          return is_replaced;
+        });
+  }
+
+  static std::string encode_payload(const auto& message) {
+    return static_cast<char>(message.type) + encode_to_string(message);
+  }
+
+  // An Append without entries that node accepts in its present state.
+  static Append make_matching_append(const SimulatedNode& node) {
+    const ShardState& state = node.get_state(first_shard);
+    return {.shard = first_shard,
+            .term = state.get_hard_state().term,
+            .commit_index = state.get_commit_index(),
+            .view_index = state.get_last_view().position.index,
+            .run = {.previous = state.log.get_position(state.log.get_last_index())}};
+  }
+};
+
+TEST_F(ElectionRuleScenario, DoesNotCommitEntryOfEarlierTermByCountingReplicas) {
+  options_.replica_count = 3;
+  start_cluster();
+  const TestSession session = open_session(false);
+  SimulatedNode& first = wait_for_leader();
+  SimulatedNode& voter = *get_followers()[0];
+  SimulatedNode& second = *get_followers()[1];
+  const LogIndex index = first.get_state(first_shard).log.get_last_index() + 1;
+  const Term first_term = first.get_state(first_shard).get_hard_state().term;
+  const auto elect_node = [&](SimulatedNode& node) {
+    const FilterId filter = restrict_elections(&node);
+    node.start_process();
+    wait_until("the node wins", [&] { return node.is_leader(first_shard); });
+    get_network().remove_filter(filter);
+  };
+  const FilterId append_filter = drop_appends();
+  submit_request(session, make_claim("overwritten"));
+  run_for(10ms);
+  session.client->crash_process(Failure::ProcessCrash);
+  first.stop_process(Failure::ProcessCrash);
+  elect_node(second);
+  run_for(10ms);
+  second.stop_process(Failure::ProcessCrash);
+  elect_node(first);
+  get_network().remove_filter(append_filter);
+  filter_messages<Append>(FilterAction::Drop, [=](const Envelope&, const Append& append) {
+    return append.shard == first_shard && append.run.term > first_term;
+  });
+  wait_until("a majority holds the entry", [&] {
+    return voter.get_state(first_shard).log.has_position({first_term, index});
+  });
+  run_for(10ms);
+  first.stop_process(Failure::ProcessCrash);
+  get_network().end_faults();
+  elect_node(second);
+
+  EXPECT_EQ(read_value("owner"), "absent");
+}
+
+TEST_F(ElectionRuleScenario, DoesNotVoteTwiceForOneNodeWithTwoBootIds) {
+  start_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& candidate = *get_followers().front();
+  const auto image = candidate.get_storage().copy_disk();
+  const Append append = make_matching_append(candidate);
+  // The leader stays in its term. A transfer skips the pre-vote, which would reveal the next term.
+  get_network().add_filter([&leader, &candidate, append, this](const Envelope& envelope) {
+    const MessageType type = envelope.get_type();
+    const bool is_lost = (envelope.destination == &leader.get_host() && type > Heartbeat::type) ||
+                         (envelope.source == &candidate.get_host() && type == Append::type);
+    if (type == Heartbeat::type && envelope.source == &leader.get_host() &&
+        envelope.destination == &candidate.get_host()) {
+      const ShardSignal signal{first_shard, append.term, SignalKind::Campaign};
+      get_network().inject_frame(envelope.connection, encode_payload(append));
+      get_network().inject_frame(envelope.connection, encode_payload(signal));
+    }
+    return is_lost ? FilterAction::Drop : FilterAction::Deliver;
+  });
+  restrict_elections(&candidate);
+  wait_until("the candidate wins", [&] { return candidate.is_leader(first_shard); });
+  const Term term = candidate.get_state(first_shard).get_hard_state().term;
+  candidate.stop_process(Failure::PowerLoss);
+  candidate.get_storage().restore_disk(*image);
+  filter_messages<VoteRequest>(FilterAction::Drop, [](const Envelope&, const VoteRequest& request) {
+    return request.is_pre_vote;
+  });
+  const auto reply_count = count_messages<VoteReply>([=](const Envelope&, const VoteReply& reply) {
+    return reply.shard == first_shard && reply.term == term;
+  });
+  candidate.start_process();
+  wait_until("three voters answer", [&] { return *reply_count >= 3; });
+  run_for(5ms);
+
+  EXPECT_FALSE(candidate.is_leader(first_shard));
+}
+
+TEST_F(ElectionRuleScenario, DoesNotVerifyOldDiskByDelayedAppend) {
+  options_.replica_count = 3;
+  start_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  const auto followers = get_followers();
+  const auto image = followers[0]->get_storage().copy_disk();
+  const Append delayed_append = make_matching_append(*followers[0]);
+  drop_appends(first_shard, {followers[1]});
+  write_value("owner", "committed");
+  followers[0]->stop_process(Failure::PowerLoss);
+  followers[0]->get_storage().restore_disk(*image);
+  replace_appends(*followers[0], encode_payload(delayed_append));
+  followers[0]->start_process();
+  wait_until("the delayed Append arrives", [&] {
+    return followers[0]->find_replica(first_shard)->get_leader_node() == leader.get_id();
+  });
+  leader.stop_process(Failure::ProcessCrash);
+  get_network().end_faults();
+  run_for(3s);
+  leader.start_process();
+
+  EXPECT_EQ(read_value("owner"), "committed");
+}
+
+TEST_F(ElectionRuleScenario, DoesNotCountTwoDisksThatAreKnownToBeOld) {
+  start_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  const auto followers = get_followers();
+  const std::array images = {followers[0]->get_storage().copy_disk(),
+                             followers[1]->get_storage().copy_disk()};
+  drop_appends(first_shard, {followers[2], followers[3]});
+  write_value("owner", "committed");
+  leader.stop_process(Failure::ProcessCrash);
+  for (std::size_t index = 0; index < images.size(); ++index) {
+    followers[index]->stop_process(Failure::ProcessCrash);
+    followers[index]->get_storage().restore_disk(*images.at(index));
+    followers[index]->start_process();
+  }
+  get_network().end_faults();
+  run_for(3s);
+  leader.start_process();
+
+  EXPECT_EQ(read_value("owner"), "committed");
+}
+
+TEST_F(ElectionRuleScenario, KeepsLogOfLeaderThatResignedWithUnflushedEntry) {
+  options_.replica_count = 3;
+  options_.settings.batch_window = 1s;
+  start_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  const auto followers = get_followers();
+  const TestSession session = open_session();
+  ASSERT_TRUE(execute_request(session, make_set(Consistency::Causal, "first", "1")).is_ok());
+  followers[0]->stop_process(Failure::ProcessCrash);
+  followers[1]->stop_process(Failure::ProcessCrash);
+  wait_until("the leader resigns", [&] { return !leader.is_leader(first_shard); });
+  followers[0]->start_process();
+  write_value("owner", "committed");
+  followers[0]->stop_process(Failure::ProcessCrash);
+  leader.stop_process(Failure::ProcessCrash);
+  leader.start_process();
+  followers[1]->start_process();
+
+  EXPECT_EQ(read_value("owner"), "committed");
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
