@@ -17,9 +17,10 @@ constexpr std::size_t max_retained_buffer_bytes = 8 * mebibyte;
 }  // namespace
 
 SegmentedWal::SegmentedWal(std::unique_ptr<WalDisk> disk, std::size_t max_segment_bytes)
-    : disk_(std::move(disk)),
-      pool_(*disk_, max_segment_bytes, [this] { start_pending_jobs(); }),
-      block_bytes_(disk_->get_block_bytes()) {}
+    : disk_(*disk),
+      pool_(disk_, max_segment_bytes, [this] { start_pending_jobs(); }),
+      block_bytes_(disk_.get_block_bytes()),
+      owned_disk_(std::move(disk)) {}
 
 WalRecovery SegmentedWal::recover_frames(
     std::string_view cursor, BootId fresh_boot_id,
@@ -45,15 +46,15 @@ WalRecovery SegmentedWal::recover_frames(
     write_empty_batch();
   }
   boot_id_ = recovery.boot_id;
-  disk_->write_marker({end_, boot_id_});
+  disk_.write_marker({end_, boot_id_});
   start_pending_jobs();
   return recovery;
 }
 
 WalRecovery SegmentedWal::replay_batches(
     BootId fresh_boot_id, const std::function<void(std::string_view)>& handle_frame) {
-  const std::optional<WalMarker> marker = disk_->read_marker();
-  WalReader reader(*disk_, pool_.get_segments(), end_);
+  const std::optional<WalMarker> marker = disk_.read_marker();
+  WalReader reader(disk_, pool_.get_segments(), end_);
   bool has_cursor_batch = false;
   bool contains_marker = false;
   while (std::optional<std::string_view> batch = reader.read_batch()) {
@@ -103,10 +104,10 @@ void SegmentedWal::release_segments(std::string_view cursor) {
 void SegmentedWal::start_pending_jobs() {
   if (is_waiting_for_space_ && allocate_fragments()) {
     is_waiting_for_space_ = false;
-    disk_->start_job(
+    disk_.start_job(
         DiskQueue::Commit, [this] { write_fragments(); },
         [this] {
-          disk_->write_marker({end_, boot_id_});
+          disk_.write_marker({end_, boot_id_});
           ++durable_batch_;
         });
   }
@@ -157,7 +158,7 @@ void SegmentedWal::write_fragments() {
                             .batch_start = batch_start,
                             .checksum = end_.checksum},
                            end_.log_id, position, blocks);
-    disk_->write_blocks(position, {blocks, fragment_bytes});
+    disk_.write_blocks(position, {blocks, fragment_bytes});
     end_.position = {position.segment,
                      static_cast<std::uint32_t>(position.offset + fragment_bytes)};
   }

@@ -15,8 +15,6 @@ namespace tandemkv {
 class SegmentedWal final : public Wal {
  public:
   SegmentedWal(std::unique_ptr<WalDisk> disk, std::size_t max_segment_bytes);
-  // Stops the jobs before the buffers that they use are freed.
-  ~SegmentedWal() override { disk_.reset(); }
 
   WalRecovery recover_frames(std::string_view cursor, BootId fresh_boot_id,
                              const std::function<void(std::string_view)>& handle_frame) override;
@@ -47,7 +45,7 @@ class SegmentedWal final : public Wal {
   // Blocks. Writes closed_buffer_ and advances end_.
   void write_fragments();
 
-  std::unique_ptr<WalDisk> disk_;
+  WalDisk& disk_;
   SegmentPool pool_;
   const std::uint32_t block_bytes_;
   BootId boot_id_ = BootId::None;
@@ -61,6 +59,9 @@ class SegmentedWal final : public Wal {
   ByteBuffer closed_buffer_;
   std::vector<Fragment> fragments_;
   ByteBuffer staging_buffer_;
+
+  // Last, so that the jobs end before the other members are destroyed.
+  const std::unique_ptr<WalDisk> owned_disk_;
 };
 
 }  // namespace tandemkv

@@ -22,6 +22,7 @@ struct WalPosition {
   SegmentNumber segment = 0;
   std::uint32_t offset = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive in the generated comparison.
   auto operator<=>(const WalPosition&) const = default;
 };
 

@@ -18,6 +18,7 @@ namespace {
 
 constexpr NodeId node_id{1};
 constexpr std::uint32_t shard_count = 2;
+constexpr int max_restart_count = 2;  // Per input: a restart costs as much as many requests.
 constexpr Duration time_step = std::chrono::milliseconds(50);
 
 // The clock, network and disk of a one-node cluster, and one client connection at a time.
@@ -211,8 +212,9 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   spdlog::set_level(spdlog::level::critical);
   FuzzInput input(data, size);
   NodeHarness harness;
-  while (!input.is_exhausted()) {
-    if (const std::uint64_t action = input.take_below(32); action == 0) {
+  for (int restart_count = 0; !input.is_exhausted();) {
+    const std::uint64_t action = input.take_below(32);
+    if (action == 31 && ++restart_count <= max_restart_count) {
       harness.restart_node();
     } else if (action == 1) {
       harness.close_client();

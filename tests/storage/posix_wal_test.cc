@@ -129,6 +129,18 @@ TEST_F(PosixWalTest, KeepsAcknowledgedBatchesAfterSigkill) {
   munmap(shared_memory, sizeof acknowledged_count);
 }
 
+TEST_F(PosixWalTest, ClosesWhileBatchIsBeingWritten) {
+  const std::string payload(256 * kibibyte, 'x');
+  for (int trial = 0; trial < 20; ++trial) {
+    append_payload(*wal_, payload);
+    wal_->start_write();
+    std::this_thread::sleep_for(std::chrono::microseconds(20 * trial));
+    const RecoveredWal recovered = restart_process();
+    ASSERT_EQ(recovered.condition, WalCondition::Current);
+    ASSERT_TRUE(recovered.payloads.back() == "first" || recovered.payloads.back() == payload);
+  }
+}
+
 TEST_F(PosixWalTest, FullDiskStopsProcess) {
   wal_.reset();
   EXPECT_EXIT(
