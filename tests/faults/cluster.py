@@ -13,6 +13,7 @@ from typing import IO, Any
 from network import Network, RoutedNetwork
 
 NODE_IDS = [1, 2, 3, 4, 5]
+SPARE_NODE_IDS = [6, 7]
 SHARD_COUNT = 16
 RECOVERY_TIMEOUT_SECONDS = 90
 Json = dict[str, Any]
@@ -53,9 +54,16 @@ class Cluster:
         lines = [f'name = "faults-{os.getpid()}"', f"shard_count = {SHARD_COUNT}",
                  f"trusted_network = {json.dumps(isinstance(network, RoutedNetwork))}",
                  "[settings]", *(f"{key} = {json.dumps(value)}" for key, value in settings.items())]
-        for node_id, address in network.addresses.items():
-            lines += ["[[nodes]]", f"id = {node_id}", f'address = "{address}"']
         self.config_path.write_text("\n".join(lines) + "\n")
+        self.member_ids: list[int] = []
+        for node_id in NODE_IDS:
+            self.declare_node(node_id)
+
+    def declare_node(self, node_id: int) -> None:
+        self.member_ids.append(node_id)
+        with self.config_path.open("a") as config:
+            config.write(f"[[nodes]]\nid = {node_id}\nfounder = {json.dumps(node_id in NODE_IDS)}\n"
+                         f'address = "{self.network.addresses[node_id]}"\n')
 
     def log_event(self, text: str) -> None:
         """Appends to events.log, with the wall time of node logs and the time of the history."""

@@ -5,7 +5,7 @@ import shutil
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import NODE_IDS, Cluster, Json, require_condition
+from cluster import NODE_IDS, SPARE_NODE_IDS, Cluster, Json, require_condition
 from load import Load
 from network import LoopbackNetwork, Network, RoutedNetwork
 
@@ -31,7 +31,8 @@ class Run:
         self.figures: Json = {}
         directory = options.output_directory / name
         directory.mkdir()
-        network: Network = RoutedNetwork(NODE_IDS) if is_routed else LoopbackNetwork(NODE_IDS)
+        node_ids = NODE_IDS + SPARE_NODE_IDS
+        network: Network = RoutedNetwork(node_ids) if is_routed else LoopbackNetwork(node_ids)
         self.cluster = Cluster(options.bin_directory, directory, network, settings)
         self.load: Load | None = None
 
@@ -64,7 +65,7 @@ class Run:
                           f"audit_scope={report['audit_scope']} violations={report['violations']}")
         require_condition(counts["unanswered_request_count"] == 0, f"missing replies: {counts}")
         require_condition(counts["undecided_write_count"] == 0, f"unresolved writes: {counts}")
-        self.cluster.start_nodes([node_id for node_id in NODE_IDS
+        self.cluster.start_nodes([node_id for node_id in self.cluster.member_ids
                                   if node_id not in self.cluster.processes])
         self.cluster.wait_until_healthy()
         self.cluster.get_output("shard", "compare")

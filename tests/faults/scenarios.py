@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from cluster import NODE_IDS, Json, require_condition, wait_until
+from cluster import NODE_IDS, SHARD_COUNT, SPARE_NODE_IDS, Json, require_condition, wait_until
 from network import CLIENTS
 from run import Run
 
@@ -101,6 +101,12 @@ def pause_minority(run: Run) -> None:
     run.cluster.send_signal(minority, signal.SIGCONT)
 
 
+def transfer_leadership(run: Run) -> None:
+    run.cluster.wait_until_healthy()
+    run.cluster.get_output("shard", "transfer", str(run.random.randrange(SHARD_COUNT)),
+                           str(run.random.choice(NODE_IDS)))
+
+
 def kill_all_nodes(run: Run) -> None:
     run.cluster.stop_nodes(NODE_IDS)
     run.cluster.start_nodes(NODE_IDS)
@@ -161,7 +167,7 @@ def slow_links(run: Run) -> None:
     heal_later(run, f"slow to {minority}, lossy from {majority[0]}")
 
 
-PROCESS_FAULTS = [kill_minority, pause_minority, reboot_minority]
+PROCESS_FAULTS = [kill_minority, pause_minority, reboot_minority, transfer_leadership]
 DISK_FAULTS = [wipe_minority, restore_old_disk]
 TOTAL_FAULTS = [kill_all_nodes, reboot_all_nodes]
 NETWORK_FAULTS = [partition_minority, isolate_minority, partition_one_way,
@@ -212,6 +218,30 @@ def run_planned_restart(run: Run) -> None:
         run.cluster.wait_until_healthy()
         time.sleep(max(0, load.get_remaining_seconds() / 10))
     require_no_miss(run.finish_load())
+
+
+def run_node_replacement(run: Run) -> None:
+    """Replaces a dead node, and then a running one while another node crashes."""
+    cluster = run.cluster
+    run.start_cluster()
+    load = run.start_load()
+    dead_id, running_id, crashing_id = run.random.sample(NODE_IDS, 3)
+    cluster.stop_nodes([dead_id])
+    for old_id, new_id in zip([dead_id, running_id], SPARE_NODE_IDS):
+        require_condition(load.get_remaining_seconds() > 0,
+                          f"the load ended before node {old_id} was replaced; raise --duration")
+        cluster.declare_node(new_id)
+        cluster.start_nodes([new_id])
+        wait_until(lambda: "listens" in cluster.get_path(new_id, "log").read_text(),
+                   f"node {new_id} listened")
+        cluster.get_output("node", "replace", str(old_id), str(new_id), "--no-wait")
+        if old_id == running_id:
+            cluster.stop_nodes([crashing_id])
+            cluster.start_nodes([crashing_id])
+        cluster.get_output("node", "remove", str(old_id))
+        cluster.member_ids.remove(old_id)
+    cluster.stop_nodes([running_id])
+    run.finish_load()
 
 
 def run_three_of_five(run: Run) -> None:
@@ -364,6 +394,7 @@ SCENARIOS = {
         SMALL_CAPACITIES, True),
     "full_disk": Scenario(run_full_disk, SMALL_CAPACITIES, True),
     "planned_restart": Scenario(run_planned_restart, QUICK_LEADER_RETURN),
+    "node_replacement": Scenario(run_node_replacement, SMALL_CAPACITIES),
     "three_of_five": Scenario(run_three_of_five),
     "two_of_five": Scenario(run_two_of_five),
     "leader_crash": Scenario(run_leader_crash),
