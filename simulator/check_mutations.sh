@@ -15,7 +15,7 @@ run_scenarios() {
 }
 
 if ! output=$(run_scenarios); then
-  printf '%s\nThe scenarios fail without any mutation.\n' "$output"
+  printf '%s\nThe scenarios fail without any mutation.\n' "$(grep -B 8 FAILED <<<"$output")"
   exit 1
 fi
 

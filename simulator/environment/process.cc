@@ -98,7 +98,10 @@ void Process::run_iteration() {
   running_events_.clear();
   const Instant now = get_time();
   const Duration sleep_time = std::clamp(loop_body_(), now, now + max_sleep_time) - now;
-  request_iteration(scheduler_.get_time() + sleep_time * 100 / rate_percent_ + min_iteration_time);
+  if (rate_percent_ > 0 || sleep_time == Duration::zero()) {
+    request_iteration(scheduler_.get_time() + min_iteration_time +
+                      sleep_time * 100 / std::max<std::int64_t>(rate_percent_, 1));
+  }
 }
 
 }  // namespace tandemkv::simulator

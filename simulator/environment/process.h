@@ -21,7 +21,7 @@ class Process final : public Clock {
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] Instant get_time() const override;
   [[nodiscard]] Duration get_wall_time() const override;
-  // Both clocks advance by rate_percent for each 100 units of true time.
+  // Both clocks advance by rate_percent for each 100 units of true time. 0 stops them.
   void set_clock_rate(std::int64_t rate_percent);
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
 

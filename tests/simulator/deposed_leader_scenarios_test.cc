@@ -191,7 +191,7 @@ TEST_F(DeposedLeaderScenario, DoesNotExposeValueFromBeforeDiscardedTrade) {
       });
   old_leader.get_process().set_clock_rate(100);
   wait_until("the deposed leader's lock times out", [&] { return *verdict_count > 0; });
-  old_leader.get_process().set_clock_rate(1);
+  old_leader.get_process().set_clock_rate(0);
   run_for(5ms);
   // The write puts the reader's snapshot after any decision in the deposed leader's log.
   ASSERT_TRUE(execute_request(reader, make_set(Causal, "other", "1", second_shard)).is_ok());

@@ -147,7 +147,7 @@ void ScenarioTest::wait_for_witness_records(const std::vector<SimulatedNode*>& n
 
 SimulatedNode& ScenarioTest::isolate_leader(ShardId shard) {
   SimulatedNode& leader = wait_for_leader(shard);
-  leader.get_process().set_clock_rate(1);
+  leader.get_process().set_clock_rate(0);
   get_network().add_filter([host = &leader.get_host()](const Envelope& envelope) {
     const bool is_lost = envelope.get_type() >= MessageType::Heartbeat &&
                          (envelope.source == host || envelope.destination == host);

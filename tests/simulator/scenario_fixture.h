@@ -72,7 +72,7 @@ class ScenarioTest : public testing::Test {
   std::vector<SimulatedNode*> get_followers(ShardId shard = first_shard);
   void wait_for_witness_records(const std::vector<SimulatedNode*>& nodes, std::size_t count);
   // Returns the leader, which keeps serving although it exchanges no replication message, because
-  // its clock is too slow for a timeout.
+  // its clock is stopped.
   SimulatedNode& isolate_leader(ShardId shard = first_shard);
   // Like isolate_leader, and waits until another leader serves too.
   SimulatedNode& depose_leader(ShardId shard = first_shard);
