@@ -13,12 +13,12 @@ namespace fs = std::filesystem;
 using testing::ExitedWithCode;
 using testing::HasSubstr;
 
-class RocksdbStoreTest : public testing::Test, protected RocksdbStoreDriver {
+// The parent of a death test opens no store before it forks, since RocksDB's threads never end.
+class RocksdbStoreDeathTest : public testing::Test, protected RocksdbStoreDriver {
  protected:
-  RocksdbStoreTest() {
+  void create_store() {
     reopen_store();
     write_pairs({{prefix_, make_random_bytes(random_, 100 * kibibyte)}});
-    store.reset();
   }
 
   [[nodiscard]] fs::path find_file(std::string_view name_part) const {
@@ -60,6 +60,14 @@ class RocksdbStoreTest : public testing::Test, protected RocksdbStoreDriver {
   const std::string prefix_ = make_record_prefix("player");
 };
 
+class RocksdbStoreTest : public RocksdbStoreDeathTest {
+ protected:
+  RocksdbStoreTest() {
+    create_store();
+    store.reset();
+  }
+};
+
 TEST_F(RocksdbStoreTest, SetsAsideStoreWithCorruptManifest) {
   overwrite_bytes("MANIFEST", 10);
   expect_store_is_set_aside();
@@ -80,24 +88,23 @@ TEST_P(MissingStoreFileTest, SetsAsideStore) {
 
 INSTANTIATE_TEST_SUITE_P(, MissingStoreFileTest, testing::Values(".sst", "MANIFEST", "CURRENT"));
 
-TEST_F(RocksdbStoreTest, CorruptionFoundByLoadStopsProcessAndSetsStoreAsideAtNextStart) {
-  overwrite_bytes(".sst", 1000);
-  // The child needs none of RocksDB's background threads, which a fork lacks.
+TEST_F(RocksdbStoreDeathTest, CorruptionFoundByLoadStopsProcessAndSetsStoreAsideAtNextStart) {
   EXPECT_EXIT(
       {
         log_to_standard_error();
-        reopen_store();
+        create_store();
+        overwrite_bytes(".sst", 1000);
         load_pairs(prefix_);
       },
       ExitedWithCode(1), "checksum mismatch");
   expect_store_is_set_aside();
 }
 
-TEST_F(RocksdbStoreTest, FullDiskStopsProcessAndKeepsStore) {
+TEST_F(RocksdbStoreDeathTest, FullDiskStopsProcessAndKeepsStore) {
   EXPECT_EXIT(
       {
         log_to_standard_error();
-        reopen_store();
+        create_store();
         limit_file_size(mebibyte);
         write_pairs({{"key", make_random_bytes(random_, 2 * mebibyte)}});
       },
