@@ -82,7 +82,8 @@ Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, Dura
     const std::vector<Result<std::string>> replies = admin_.execute_calls(calls, max_pause);
     for (const Result<std::string>& reply : replies) {
       if (!reply.is_ok()) {
-        return reply.get_status();
+        return make_error(ErrorCode::Unavailable, "cannot pause writes: {}",
+                          reply.get_status().message);
       }
     }
   }

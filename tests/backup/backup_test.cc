@@ -118,6 +118,9 @@ TEST(BackupTest, RestoresWholeTradesInCausalOrder) {
     const TradingLoad load(source);
     ASSERT_TRUE(
         wait_until([&] { return load.trade_count > 50 && load.write_count > chain_length; }));
+    EXPECT_THAT(run_tandemkv({"backup", source.get_directory() / "backup0", "--config", config_path,
+                              "--max-pause-ms", "1"}),
+                fails_with("cannot pause writes"));
     for (int index = 0; index < 6; ++index) {
       backups.push_back({source.get_directory() / fmt::format("backup{}", index), load.trade_count,
                          load.write_count});

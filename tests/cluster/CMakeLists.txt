@@ -1,1 +1,1 @@
-tandemkv_add_test(cluster DEPENDS tandemkv_cluster_admin)
+tandemkv_add_test(cluster DEPENDS tandemkv_cluster)

@@ -2,6 +2,8 @@
 
 #include <csignal>
 
+#include "storage/posix/rocksdb_store.h"
+#include "storage/store_keys.h"
 #include "tests/operations/operations_support.h"
 
 namespace tandemkv {
@@ -80,6 +82,29 @@ TEST(StatusTest, TransfersLeadership) {
   EXPECT_EQ(get_status(cluster).shards.at(2).leader, target);
   EXPECT_THAT(cluster.run_command({"shard", "transfer", "2", "7"}), fails_with("has no replica"));
   EXPECT_THAT(cluster.run_command({"shard", "transfer", "9", "1"}), fails_with("the last shard"));
+}
+
+TEST(StatusTest, FindsReplicaWhoseStateDiffers) {
+  TestCluster cluster({.shard_count = 1});
+  ASSERT_THAT(cluster.run_command({"set", "key", "field", "value"}), succeeds_with(""));
+  ASSERT_THAT(cluster.run_command({"shard", "compare"}), succeeds_with("on node 1, 2, 3"));
+  cluster.stop_node(NodeId{3});
+  {
+    EventLoop loop;
+    const auto store =
+        open_rocksdb_store({cluster.get_node_directory(NodeId{3}) / "data/store"}, loop);
+    std::string key;
+    append_record_prefix(key, get_generation_prefix(ShardId{0}, 0), "extra");
+    StoreBatch batch;
+    encode_fields(batch.pairs, StorePair{key + "ffield", "bvalue"});
+    (*store)->write_batch(std::move(batch), [&] { loop.request_stop(); });
+    loop.run_until_stopped();
+  }
+  cluster.start_node(NodeId{3});
+  ASSERT_TRUE(wait_for_status(cluster, "healthy"));
+  const ProgramResult result = cluster.run_command({"shard", "compare", "--shard", "0"});
+  EXPECT_THAT(result, fails_with("the replicas of 1 shards differ"));
+  EXPECT_THAT(result.output, HasSubstr(" on node 3"));
 }
 
 TEST(StatusTest, RefusesClientCredentialsAndInvalidCommands) {
