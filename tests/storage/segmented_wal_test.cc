@@ -162,5 +162,14 @@ TEST_F(SegmentedWalTest, RefusesCursorOfAnotherFormatVersion) {
   EXPECT_DEATH(restart_process(), "format version 2");
 }
 
+TEST(WalFormatTest, HeaderIsValidOnlyForItsLogAndPosition) {
+  std::string block(sizeof(FragmentHeader), '\0');
+  encode_fragment_header({}, 7, {3, 64}, block.data());
+  EXPECT_TRUE(decode_fragment_header(block, 7, {3, 64}));
+  EXPECT_FALSE(decode_fragment_header(block, 8, {3, 64}));
+  EXPECT_FALSE(decode_fragment_header(block, 7, {4, 64}));
+  EXPECT_FALSE(decode_fragment_header(block, 7, {3, 128}));
+}
+
 }  // namespace
 }  // namespace tandemkv
