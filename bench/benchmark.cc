@@ -26,6 +26,7 @@ using std::chrono::system_clock;
 constexpr std::uint64_t min_fan_in_client_count = 100;
 constexpr double multiplexed_actions_per_thread = 100'000;
 constexpr double fan_in_actions_per_thread = 25'000;
+constexpr double history_cost_factor = 3;
 // Covers the barrier's polling interval and the last worker's request.
 constexpr std::chrono::seconds common_start_delay(2);
 
@@ -97,6 +98,7 @@ class Worker {
         workload_.client_count / options_.worker_count >= min_fan_in_client_count
             ? fan_in_actions_per_thread
             : multiplexed_actions_per_thread;
+    const double cost_factor = options_.history_path.empty() ? 1 : history_cost_factor;
     double action_rate = 0;
     for (const Group& group : workload_.groups) {
       double max_factor = 0;
@@ -107,8 +109,9 @@ class Worker {
                      static_cast<double>(options_.worker_count);
     }
     return std::clamp<std::uint64_t>(
-        static_cast<std::uint64_t>(std::ceil(action_rate / actions_per_second_per_thread)), 1,
-        std::max(std::thread::hardware_concurrency() / 2, 1U));
+        static_cast<std::uint64_t>(
+            std::ceil(action_rate * cost_factor / actions_per_second_per_thread)),
+        1, std::max(std::thread::hardware_concurrency() / 2, 1U));
   }
 
   Coordinator& get_coordinator() {

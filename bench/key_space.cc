@@ -25,24 +25,24 @@ std::uint64_t hash_definition(const RecordSet& set) {
 }  // namespace
 
 KeySpace::KeySpace(const Workload& workload, std::string_view run_id, std::uint32_t shard_count)
-    : workload_(workload), shard_count_(shard_count) {
+    : workload_(workload), shard_count_(shard_count), probe_keys_(shard_count) {
   for (const RecordSet& set : workload.record_sets) {
     key_prefixes_.push_back(set.is_persistent
                                 ? fmt::format("{:08x}:{}:", hash_definition(set) >> 32, set.name)
                                 : fmt::format("{}:{}:", run_id, set.name));
   }
-  if (!workload.reserved_shard) {
-    return;
-  }
-  if (shard_count < 2 || *workload.reserved_shard >= shard_count) {
+  if (workload.reserved_shard && (shard_count < 2 || *workload.reserved_shard >= shard_count)) {
     throw std::runtime_error(
         fmt::format("reserved_shard={} must be one of at least 2 shards, but shard_count={}",
                     *workload.reserved_shard, shard_count));
   }
-  std::uint64_t tag_number = 0;
-  do {
-    reserved_shard_tag_ = fmt::format("{{{}}}", tag_number++);
-  } while (get_shard(reserved_shard_tag_) != *workload.reserved_shard);
+  for (std::uint32_t tag_number = 0, found_count = 0; found_count < shard_count; ++tag_number) {
+    const std::string tag = fmt::format("{{{}}}", tag_number);
+    if (std::string& key = probe_keys_[get_shard(tag)]; key.empty()) {
+      key = tag;
+      ++found_count;
+    }
+  }
 }
 
 std::uint32_t KeySpace::get_shard(std::string_view key) const {
@@ -65,7 +65,7 @@ std::uint32_t KeySpace::make_key(std::size_t set_index, std::uint64_t record_ind
   const fmt::format_int digits(record_index);
   key.assign(key_prefixes_[set_index]).append(digits.data(), digits.size());
   if (workload_.reserved_shard && is_on_reserved_shard(set_index, record_index)) {
-    key += reserved_shard_tag_;
+    key += probe_keys_[*workload_.reserved_shard];
     return *workload_.reserved_shard;
   }
   std::uint32_t shard = get_shard(key);

@@ -21,6 +21,10 @@ class KeySpace {
   [[nodiscard]] const std::string& get_key_prefix(std::size_t set_index) const {
     return key_prefixes_[set_index];
   }
+  // Returns a key of shard whose record no run writes.
+  [[nodiscard]] const std::string& get_probe_key(std::uint32_t shard) const {
+    return probe_keys_[shard];
+  }
   [[nodiscard]] std::uint32_t get_shard_count() const { return shard_count_; }
 
  private:
@@ -30,7 +34,7 @@ class KeySpace {
   const Workload& workload_;
   std::uint32_t shard_count_;
   std::vector<std::string> key_prefixes_;
-  std::string reserved_shard_tag_;
+  std::vector<std::string> probe_keys_;  // Each is a key tag, such as "{12}".
 };
 
 // The inventory field of a player's initial item, and of the item from a drop record.

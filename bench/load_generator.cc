@@ -12,6 +12,7 @@ using std::chrono::microseconds;
 // Bounds how long replies stay unread while the generator catches up with its schedule.
 constexpr int max_arrivals_per_poll = 256;
 constexpr std::size_t max_pending_flush_count = 4096;
+constexpr std::size_t max_connecting_client_count = 16;
 constexpr microseconds drain_poll_timeout(1000);
 
 }  // namespace
@@ -37,6 +38,39 @@ LoadGenerator::LoadGenerator(const RunContext& context, Partition partition)
     model_.handle_resolution(session, reply);
   };
   backend_ = context.open_backend({result_.client_count, result_.session_count, options});
+  if (!workload_.has_cold_clients) {
+    connect_clients();
+  }
+}
+
+// A strong read makes a client look up the shard's leader and connect to all of its replicas.
+void LoadGenerator::connect_clients() {
+  for (std::size_t index = 0; index < std::min(result_.client_count, result_.session_count);
+       ++index) {
+    ++pending_request_count_;
+    probe_shards(index, 0);
+    wait_for_requests(max_connecting_client_count);
+  }
+  wait_for_requests(0);
+}
+
+// Stops at the first failure, and leaves it to the run to report an unavailable shard.
+void LoadGenerator::probe_shards(std::size_t session_index, std::uint32_t shard) {
+  Request request;
+  request.get_field(context_.key_space.get_probe_key(shard), "bench_probe");
+  backend_->submit_request(session_index, std::move(request), [=, this](const Reply& reply) {
+    if (reply.is_ok() && shard + 1 < context_.key_space.get_shard_count()) {
+      probe_shards(session_index, shard + 1);
+    } else {
+      --pending_request_count_;
+    }
+  });
+}
+
+void LoadGenerator::wait_for_requests(std::size_t max_pending_count) {
+  while (pending_request_count_ > max_pending_count) {
+    backend_->poll_events(drain_poll_timeout);
+  }
 }
 
 std::vector<LoadGenerator::GroupState> LoadGenerator::make_group_states() {
@@ -160,27 +194,22 @@ void LoadGenerator::handle_reply(ActionState& action, const Reply& reply) {
 void LoadGenerator::settle_sessions() {
   const auto deadline = std::chrono::steady_clock::now() + context_.recovery_timeout;
   const auto has_time_left = [&] { return std::chrono::steady_clock::now() < deadline; };
-  const auto wait_for_flushes = [&](std::size_t max_pending_count) {
-    while (pending_flush_count_ > max_pending_count) {
-      backend_->poll_events(drain_poll_timeout);
-    }
-  };
   for (bool is_settled = false; !is_settled && has_time_left();) {
     is_settled = true;
     for (std::size_t index = 0; index < result_.session_count && has_time_left(); ++index) {
       if (!model_.is_settled(index)) {
         is_settled = false;
-        ++pending_flush_count_;
+        ++pending_request_count_;
         backend_->submit_flush(index, [this, index](const Reply& reply) {
-          --pending_flush_count_;
+          --pending_request_count_;
           if (reply.is_ok()) {
             model_.confirm_writes(index);
           }
         });
-        wait_for_flushes(max_pending_flush_count);
+        wait_for_requests(max_pending_flush_count);
       }
     }
-    wait_for_flushes(0);
+    wait_for_requests(0);
     backend_->poll_events(drain_poll_timeout);
   }
 }

@@ -16,7 +16,7 @@ namespace tandemkv::bench {
 // Drives one thread's sessions, open loop: arrivals follow their schedule whatever the replies do.
 class LoadGenerator {
  public:
-  // Opens the clients and the sessions.
+  // Opens the sessions, and connects the clients.
   LoadGenerator(const RunContext& context, Partition partition);
 
   // Runs the warm-up before window_start and the measured window after it. Then waits until no
@@ -33,6 +33,9 @@ class LoadGenerator {
   };
 
   std::vector<GroupState> make_group_states();
+  void connect_clients();
+  void probe_shards(std::size_t session_index, std::uint32_t shard);
+  void wait_for_requests(std::size_t max_pending_count);
   [[nodiscard]] double get_time() const;
   GroupState& find_next_group();
   void wait_until(double time);
@@ -53,8 +56,8 @@ class LoadGenerator {
   std::chrono::steady_clock::time_point window_start_;
   std::deque<ActionState> actions_;
   std::vector<ActionState*> free_actions_;
-  std::size_t pending_flush_count_ = 0;
-  std::unique_ptr<Backend> backend_;  // Last: its destructor may run callbacks.
+  std::size_t pending_request_count_ = 0;  // Of the probes and the final flushes.
+  std::unique_ptr<Backend> backend_;       // Last: its destructor may run callbacks.
 };
 
 }  // namespace tandemkv::bench

@@ -55,6 +55,7 @@ class WorkloadParser {
     workload_.duration_seconds = root.get_number("duration_seconds", 0.1, max_seconds, 10);
     workload_.warmup_seconds = root.get_number("warmup_seconds", 0, max_seconds, 1);
     workload_.client_count = root.get_integer("client_count", 1, 1'000'000, 1);
+    workload_.has_cold_clients = root.get_boolean("cold_clients");
     workload_.timeout = std::chrono::milliseconds(root.get_integer("timeout_ms", 1, 600'000, 2000));
     workload_.submit_interval =
         std::chrono::microseconds(root.get_integer("submit_interval_us", 0, 1'000'000, 0));

@@ -119,6 +119,7 @@ struct Workload {
   double warmup_seconds = 0;
   std::uint64_t session_count = 0;
   std::uint64_t client_count = 0;
+  bool has_cold_clients = false;  // The clients connect under load, not before the warm-up.
   std::chrono::milliseconds timeout{0};
   std::chrono::microseconds submit_interval{0};
   // Only the groups and record sets that ask for it have keys on this shard.
