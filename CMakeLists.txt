@@ -17,7 +17,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-
 option(TANDEMKV_BUILD_TESTS "Build the tests" ON)
 set(TANDEMKV_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
 if(TANDEMKV_SANITIZERS)
-  add_compile_options(-fsanitize=${TANDEMKV_SANITIZERS} -fno-sanitize-recover=all)
+  # The vptr check opens a pipe, so it gives false reports in tests that exhaust descriptors.
+  add_compile_options(-fsanitize=${TANDEMKV_SANITIZERS} -fno-sanitize=vptr -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${TANDEMKV_SANITIZERS})
 endif()
 

@@ -181,7 +181,6 @@ INSTANTIATE_TEST_SUITE_P(, TcpTransportTest, testing::Bool(),
 TEST(ListenerTest, AcceptsAgainAfterDescriptorsWereExhausted) {
   TransportPair pair;
   pair.enable_echo();
-  // UndefinedBehaviorSanitizer needs descriptors at the first virtual call on each type.
   send_payload(pair.client, pair.open_connection(), "first");
   ASSERT_TRUE(run_until(pair.loop, [&] { return pair.client_handler.frames.size() == 1; }));
   send_payload(pair.client, pair.open_connection(), "second");

@@ -50,6 +50,13 @@ TestCluster::TestCluster(const TestClusterOptions& options)
 
 void TestCluster::ProcessKiller::operator()(LocalCluster* processes) const {
   EXPECT_EQ(processes->stop_nodes(processes->get_node_ids(), SIGKILL).message, "");
+  // The other replicas hide the crash of one node from the test itself.
+  for (const NodeId node : processes->get_node_ids()) {
+    const std::filesystem::path log_path = processes->get_node_directory(node) / "log";
+    EXPECT_EQ(
+        run_program({"grep", "-E", ": invariant .* is violated|runtime error:", log_path}).output,
+        "");
+  }
   if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0) {
     for (const NodeId node : processes->get_node_ids()) {
       const std::filesystem::path log_path = processes->get_node_directory(node) / "log";
