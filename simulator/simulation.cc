@@ -72,6 +72,28 @@ ClusterOptions draw_options(std::uint64_t seed) {
   return options;
 }
 
+// A minority of the nodes stays down, paused, or cut off in one direction or both.
+void fail_minority(SimulatedCluster& cluster) {
+  Random& random = cluster.get_random();
+  for (std::uint32_t count = cluster.get_config().replica_count / 2; count > 0; --count) {
+    SimulatedNode& node = cluster.get_nodes()[random.draw_index(cluster.get_nodes().size())];
+    const std::size_t kind = random.draw_index(5);
+    if (kind == 0) {
+      node.stop_process(random.draw_item({Failure::ProcessCrash, Failure::PowerLoss}));
+    } else if (kind == 1) {
+      node.get_process().set_paused(true);
+    }
+    for (const SimulatedNode& other : cluster.get_nodes()) {
+      if (kind == 2 || kind == 4) {
+        cluster.get_network().block_route(node.get_host(), other.get_host());
+      }
+      if (kind == 3 || kind == 4) {
+        cluster.get_network().block_route(other.get_host(), node.get_host());
+      }
+    }
+  }
+}
+
 }  // namespace
 
 SimulationResult run_simulation(std::uint64_t seed, bool is_tracing) {
@@ -89,6 +111,14 @@ SimulationResult run_simulation(std::uint64_t seed, bool is_tracing) {
   fault_injector.end_faults();
   workload.check_liveness(liveness_timeout);
   cluster.check_convergence(liveness_timeout);
+  if (random.draw_boolean(0.25)) {
+    workload.restart_traffic();
+    cluster.run_for(2ms);
+    fail_minority(cluster);
+    workload.check_liveness(liveness_timeout);
+    cluster.end_faults();
+    cluster.check_convergence(liveness_timeout);
+  }
   cluster.check_history();
   return {cluster.get_violation(), cluster.get_scheduler().get_fingerprint(),
           cluster.get_history().invocations.size()};

@@ -49,6 +49,11 @@ void Workload::start_burst() {
   }
 }
 
+void Workload::restart_traffic() {
+  remaining_request_count_ = burst_request_count;
+  start_burst();
+}
+
 void Workload::crash_client() {
   SimulatedClient*& client = clients_[random_.draw_index(clients_.size())];
   client->crash_process(random_.draw_item({Failure::ProcessCrash, Failure::PowerLoss}));

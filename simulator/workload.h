@@ -17,6 +17,8 @@ class Workload {
 
   // Every idle session sends a few requests in quick succession.
   void start_burst();
+  // Starts one more burst after check_liveness.
+  void restart_traffic();
   // Replaces a random client by a new one.
   void crash_client();
   [[nodiscard]] const std::vector<SimulatedClient*>& get_clients() const { return clients_; }

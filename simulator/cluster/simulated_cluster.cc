@@ -159,6 +159,13 @@ std::string SimulatedCluster::find_divergence(ShardId shard) {
   }
   for (const SimulatedNode& node : nodes_) {
     const Replica* const replica = node.find_replica(shard);
+    if (const Node& host = node.get_node();
+        shard == config_.get_metadata_shard() &&
+        host.pending_bytes + host.waiting_bytes + host.snapshot_sender_count != 0) {
+      return fmt::format("idle node {} has pending_bytes={} waiting_bytes={} snapshot senders={}",
+                         node.get_id(), host.pending_bytes, host.waiting_bytes,
+                         host.snapshot_sender_count);
+    }
     const bool is_placed = absl::c_linear_search(map_.placement[to_integer(shard)], node.get_id());
     if (is_placed != leader_state.get_committed_view().has_voter(node.get_id())) {
       return fmt::format("the view and the placement differ in node {}", node.get_id());

@@ -106,6 +106,29 @@ TEST_F(DeposedLeaderScenario, IgnoresDuplicatedAndDelayedProbeAnswers) {
   EXPECT_GT(*stale_reply_count, 0);
 }
 
+TEST_F(DeposedLeaderScenario, IgnoresItsReplyAfterRetryInLaterTerm) {
+  start_cluster();
+  const TestSession session = open_session();
+  const auto stall_replies = [&](const SimulatedNode& node) {
+    return filter_messages<ClientReply>(
+        FilterAction::Stall, [&node](const Envelope& envelope, const ClientReply& reply) {
+          return envelope.source == &node.get_host() && reply.kind == ReplyKind::Executed;
+        });
+  };
+  const FilterId old_reply_filter = stall_replies(wait_for_leader());
+  const PendingReply reply = submit_request(session, make_set(Causal, "position", "moved"));
+  depose_leader();
+  const FilterId new_reply_filter = stall_replies(wait_for_leader());
+  wait_until("the retry executes",
+             [&] { return wait_for_leader().get_counters().causal_writes == 1; });
+  get_network().remove_filter(old_reply_filter);
+  run_for(10ms);
+  get_network().remove_filter(new_reply_filter);
+
+  ASSERT_TRUE(wait_for_reply(reply).is_ok());
+  EXPECT_TRUE(execute_request(session, make_get(Strong, "position")).is_ok());
+}
+
 TEST_F(DeposedLeaderScenario, CannotRemoveMembersInIsolation) {
   options_.replica_count = 3;
   options_.spare_node_count = 2;

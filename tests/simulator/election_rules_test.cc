@@ -101,10 +101,14 @@ TEST_F(ElectionRuleScenario, DoesNotVoteTwiceForOneNodeWithTwoBootIds) {
   filter_messages<VoteRequest>(FilterAction::Drop, [](const Envelope&, const VoteRequest& request) {
     return request.is_pre_vote;
   });
+  const FilterId vote_filter = filter_messages<VoteRequest>(
+      FilterAction::Stall, [](const Envelope&, const VoteRequest&) { return true; });
   const auto reply_count = count_messages<VoteReply>([=](const Envelope&, const VoteReply& reply) {
     return reply.shard == first_shard && reply.term == term;
   });
   candidate.start_process();
+  run_for(200ms);  // Until the voters have links on which to answer.
+  get_network().remove_filter(vote_filter);
   wait_until("three voters answer", [&] { return *reply_count >= 3; });
   run_for(5ms);
 

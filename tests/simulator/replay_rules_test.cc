@@ -58,6 +58,38 @@ TEST_F(ReplayRuleScenario, ReplaysRecordAtReplayThreshold) {
   EXPECT_EQ(read_value("owner"), "completed");
 }
 
+TEST_F(ReplayRuleScenario, DoesNotCompleteWriteOnMajorityOfWitnesses) {
+  start_cluster();
+  const auto followers = get_followers();
+  const TestSession session = open_session();
+  filter_requests(FilterAction::Drop, RequestKind::Witness, followers[2]);
+  filter_requests(FilterAction::Drop, RequestKind::Witness, followers[3]);
+  drop_appends();
+  const PendingReply reply = submit_request(session, make_claim("acknowledged"));
+  wait_for_witness_records({followers[0], followers[1]}, 1);
+  followers[0]->stop_process(Failure::ProcessCrash);
+  fail_over_to(*followers[3], {});
+
+  ASSERT_TRUE(wait_for_reply(reply).is_ok());
+  EXPECT_EQ(read_value("owner"), "acknowledged");
+}
+
+TEST_F(ReplayRuleScenario, ReplaysRecordAfterLaterRecordOfSameClient) {
+  start_cluster();
+  const auto followers = get_followers();
+  const TestSession session = open_session();
+  drop_appends();
+  const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::Witness, followers[3]);
+  ASSERT_TRUE(execute_request(session, make_set(Strong, "first", "1")).used_fast_path);
+  get_network().remove_filter(filter);
+  ASSERT_TRUE(execute_request(session, make_set(Strong, "second", "2")).used_fast_path);
+  wait_for_witness_records({followers[3]}, 1);
+  // The second record, whose watermark passes the first, reaches the threshold one vote earlier.
+  fail_over_to(*followers[3], {});
+
+  EXPECT_EQ(read_value("first"), "1");
+}
+
 TEST_F(ReplayRuleScenario, RejectsRecordAtUnverifiedWitness) {
   start_cluster();
   write_value("other", "makes the commit of the view durable");

@@ -184,6 +184,37 @@ TEST_F(SessionScenario, HoldsRequestsBehindIndeterminateWrite) {
   EXPECT_EQ(read_value("owner"), "second");
 }
 
+TEST_F(SessionScenario, FailsNoRequestDuringPlannedRestartOfEachNode) {
+  options_.shard_count = 2;
+  start_cluster();
+  const std::array sessions = {open_session(), open_session()};
+  std::int64_t round_count = 0;
+  const auto run_round = [&] {
+    const std::array replies = {
+        submit_request(sessions[0], Request(Causal).increment_field(get_key(), "causal", 1)),
+        submit_request(sessions[1], Request()
+                                        .increment_field(get_key(first_shard), "strong", 1)
+                                        .increment_field(get_key(second_shard), "strong", 1))};
+    ++round_count;
+    return wait_for_reply(replies[0]).is_ok() && wait_for_reply(replies[1]).is_ok();
+  };
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    ASSERT_TRUE(run_round());
+    node.begin_shutdown();
+    while (node.is_running()) {
+      ASSERT_TRUE(run_round());
+    }
+    node.start_process();
+    for (int count = 0; count < 100; ++count) {
+      ASSERT_TRUE(run_round());
+    }
+  }
+
+  run_for(100ms);
+  EXPECT_EQ(read_value("causal"), std::to_string(round_count));
+  EXPECT_EQ(read_value("strong", second_shard), std::to_string(round_count));
+}
+
 TEST_F(SessionScenario, NeverAppliesRefusedRequest) {
   options_.settings.max_shard_pending_entries = 8;
   options_.settings.max_shard_waiting_requests = 8;

@@ -120,6 +120,27 @@ TEST_F(PendingEntryScenario, KeepsWriteThatFollowsPendingExpiry) {
 
 using LockScenario = ScenarioTest;
 
+TEST_F(LockScenario, KeepsResultWhileParticipantHoldsLock) {
+  options_.shard_count = 2;
+  start_cluster();
+  const TestSession trader = open_session();
+  filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+  filter_requests(FilterAction::Drop, RequestKind::Cancel);
+  const auto confirmation_count =
+      count_messages<ClientRequest>([](const Envelope&, const auto& request) {
+        return request.kind == RequestKind::ConfirmRelease;
+      });
+  ASSERT_TRUE(execute_request(
+                  trader, make_claim("trader").set_field(get_key(second_shard), "item", "traded"))
+                  .is_ok());
+  ASSERT_TRUE(execute_request(trader, make_set(Strong, "watermark", "passed")).is_ok());
+  run_for(10s);
+  ASSERT_GT(*confirmation_count, 0);
+  get_network().end_faults();
+
+  EXPECT_EQ(read_value("item", second_shard), "traded");
+}
+
 TEST_F(LockScenario, ExpiresLockedRecordOnlyAfterDecision) {
   options_.shard_count = 2;
   start_cluster();
