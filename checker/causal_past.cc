@@ -8,14 +8,15 @@ const std::vector<Index>& CausalPastSearch::find_versions(Index reader, Index ce
   versions_.clear();
   queue_.assign({reader});
   visits_[reader] = {++search_number_, no_index};
-  std::size_t next = 0;
-  for (; next < queue_.size() && next < max_request_count; ++next) {
+  is_truncated_ = false;
+  for (std::size_t next = 0; next < queue_.size() && !is_truncated_; ++next) {
     const Index request = queue_[next];
     const auto visit_predecessor = [&](Index predecessor) {
       if (predecessor == no_index || visits_[predecessor].search_number == search_number_ ||
           model_.requests[predecessor].interval.latest < horizon) {
         return;
       }
+      is_truncated_ = queue_.size() >= max_request_count;
       visits_[predecessor] = {search_number_, request};
       const Index version = model_.find_version(predecessor, cell);
       if (version != no_index && model_.is_effective(version)) {
@@ -30,11 +31,12 @@ const std::vector<Index>& CausalPastSearch::find_versions(Index reader, Index ce
     // The reads of a causal multi-get have no mutual order.
     if (request != reader || state.is_linearizable || state.is_single_shard) {
       for (const Index source : state.sources) {
-        visit_predecessor(source);
+        if (!is_truncated_) {
+          visit_predecessor(source);
+        }
       }
     }
   }
-  is_truncated_ = next < queue_.size();
   return versions_;
 }
 

@@ -12,7 +12,7 @@
 namespace tandemkv::checker {
 namespace {
 
-constexpr int max_round_count = 8;
+constexpr int max_round_count = 10;
 
 void add_session_orders(const Model& model, OrderGraph& graph) {
   for (Index request = 0; request < model.requests.size(); ++request) {
@@ -33,11 +33,10 @@ void derive_orders(Model& model) {
       visitor(cell);
     }
   };
-  visit_cells([&](Index cell) { resolver.resolve_observations(cell, false); });
   bool has_changed = true;
   for (int round = 0; round < max_round_count && has_changed; ++round) {
-    has_changed = false;
-    visit_cells([&](Index cell) { has_changed |= resolver.resolve_observations(cell, true); });
+    has_changed = round == 0;
+    visit_cells([&](Index cell) { has_changed |= resolver.resolve_observations(cell, round > 0); });
     visit_cells([&](Index cell) { version_order.add_orders(cell); });
     if (!model.report.violations.empty()) {
       return;

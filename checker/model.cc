@@ -10,10 +10,15 @@
 namespace tandemkv::checker {
 
 Index Model::find_version(Index request, Index cell) const {
-  for (Index version = requests[request].first_version; version < requests[request].end_version;
-       ++version) {
-    if (versions[version].cell == cell && !versions[version].is_void) {
-      return version;
+  const RequestState& state = requests[request];
+  const std::vector<Index>& candidates = cells[cell].versions;
+  if (state.first_version == state.end_version) {
+    return no_index;
+  }
+  for (auto version = std::lower_bound(candidates.begin(), candidates.end(), state.first_version);
+       version != candidates.end() && *version < state.end_version; ++version) {
+    if (!versions[*version].is_void) {
+      return *version;
     }
   }
   return no_index;

@@ -86,7 +86,7 @@ struct CausalOrder {
 struct Cell {
   std::string_view key;
   std::string_view field;
-  std::vector<Index> versions;  // The initial version is first.
+  std::vector<Index> versions;  // Ascending, so the initial version is first.
   std::vector<Observation> observations;
   std::vector<CausalOrder> causal_orders;
 };

@@ -12,7 +12,7 @@ using Kind = Value::Kind;
 constexpr std::size_t max_unknown_sum_count = 64;
 // Request limits for the search of a causal past: if a newer version is known to exist, and if not.
 constexpr std::size_t max_stale_search_length = 4096;
-constexpr std::size_t max_search_length = 32;
+constexpr std::size_t max_search_length = 64;
 
 }  // namespace
 
@@ -57,8 +57,7 @@ bool SourceResolver::resolve_observations(Index cell, bool searches_causal_past)
     }
     if (observation.source == no_index) {
       has_new_source |= resolve_observation(observation, searches_causal_past);
-    }
-    if (observation.source != no_index && searches_causal_past) {
+    } else {
       compare_causal_past(observation);
     }
   }
@@ -188,14 +187,17 @@ void SourceResolver::compare_causal_past(Observation& observation) {
   observation.is_searched = true;
   const RequestState& reader = model_.requests[observation.reader];
   const Interval source = model_.get_writer(observation.source).interval;
+  // Intervals have been propagated along causal order, so neither bound decreases along a path.
   Timestamp horizon = Timestamp::max();
   bool is_stale = false;
-  const bool is_complete =
-      index_.visit_versions(std::nullopt, {source.earliest, reader.interval.latest}, [&](Index id) {
+  const bool is_complete = index_.visit_versions(
+      std::nullopt, {source.earliest, reader.interval.earliest}, [&](Index id) {
+        const Interval other = model_.get_writer(id).interval;
         if (id != observation.source && model_.is_effective(id) &&
-            model_.versions[id].writer != observation.reader) {
-          horizon = std::min(horizon, model_.get_writer(id).interval.earliest);
-          is_stale |= model_.get_writer(id).interval.earliest > source.earliest;
+            model_.versions[id].writer != observation.reader &&
+            other.latest <= reader.interval.latest) {
+          horizon = std::min(horizon, other.latest);
+          is_stale |= other.latest > source.latest;
         }
         return true;
       });

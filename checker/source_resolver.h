@@ -16,7 +16,7 @@ class SourceResolver {
   explicit SourceResolver(Model& model) : model_(model), index_(model), causal_past_(model) {}
 
   // For the observations of effective requests. Returns true if it found a new source.
-  // searches_causal_past should be false until every cell has been resolved once.
+  // searches_causal_past should be false until intervals have been propagated once.
   bool resolve_observations(Index cell, bool searches_causal_past);
   // For answered requests that are lost or undecided. These may see any write that a deposed leader
   // executed, but nothing older than a write of their own session.

@@ -30,10 +30,10 @@ Only the last was built. The others were rejected by reasoning, without measurem
    a violation, one is a reads-from order, and several wait for the next round. Unique values are thus an
    aid and not a requirement.
 4. `causal_past.cc` searches backward from a read through session order and reads-from. It stops at requests that
-   ended before any competing write began, so its cost depends on staleness and not on the session count.
+   ended before every competing write, so its cost depends on staleness and not on the session count.
 5. `version_order.cc` derives overwrite orders, and `order_graph.cc` propagates each request's earliest and
    latest instant along them. A cycle or an empty interval is a violation. Smaller intervals single out more
-   sources, so steps 3 to 5 repeat, at most 8 times.
+   sources, so steps 3 to 5 repeat, at most 10 times.
 
 An order that real time already implies is never stored.
 
@@ -60,8 +60,24 @@ The first column failed the test's threshold of half, and the test now uses the 
 defective store may be valid, because the stale or lost value was never read. No exhaustive checker was
 built to tell such histories from misses.
 
+The fault suite was run once against a scratch build with one rule broken at a time (15 s of load, 300 sessions, one client).
+
+| Mutation | Scenario | Result |
+|---|---|---|
+| `F2_skip_replay` | `leader_crash` | `not_linearizable` |
+| `C2_read_latest`, `S5_skip_write_wait` | `network_faults` | `lost_value_read` |
+| `R4_skip_barrier`, `L1_skip_report` | `network_faults` | `loss_report` |
+| `C3_ignore_fast_entries` | `steady` | `causal_order` |
+| `T3_write_ignores_lock` | `steady` | `not_linearizable` |
+| `S5_skip_probes` | `network_faults` | Missed. It needs one client on the old leader while another writes to the new one. The workload now has 8 clients |
+
 ## Wrong guesses
 
+- The search of a causal past was first bounded by invocation times. When 100 sessions queued requests for up to 2 s,
+  those times said little: 604,000 requests took 113 s, with 129,756 truncated searches. Searching after the first
+  propagation, bounded by completion times, took 18 s with 8,606. A faster version lookup alone had not helped much.
+- The main job's mix seemed enough for the fault suite, but it never reads a causally written field with strong
+  consistency, so it cannot violate P4. The suite's workload adds such actions.
 - A lost request was compared with all earlier lost writes of its session, including those of an earlier,
   already reported loss. About 1 valid history in 1,000 raised an alarm. All handwritten tests had passed.
 - The time of `on_lost_writes` was compared without the clock error. The generated histories found that too.
