@@ -19,13 +19,14 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
       mean_interval_(mean_interval),
       power_loss_probability_(random_.draw_item({0.0, 0.3, 0.3, 1.0})),
       disk_damage_probability_(random_.draw_item({0.0, 0.0, 0.3, 0.8})) {
-  for (const Fault fault :
-       {&FaultInjector::crash_one_node, &FaultInjector::crash_many_nodes,
-        &FaultInjector::fail_leader_with_backlog, &FaultInjector::depose_leader,
-        &FaultInjector::pause_process, &FaultInjector::shut_down_node,
-        &FaultInjector::disturb_network, &FaultInjector::disturb_network,
-        &FaultInjector::disturb_clock, &FaultInjector::slow_down_disk, &FaultInjector::fail_disk,
-        &FaultInjector::crash_client, &FaultInjector::change_membership}) {
+  for (const Fault fault : {&FaultInjector::crash_one_node, &FaultInjector::crash_many_nodes,
+                            &FaultInjector::fail_leader_with_backlog, &FaultInjector::depose_leader,
+                            &FaultInjector::pause_process, &FaultInjector::shut_down_node,
+                            &FaultInjector::disturb_network, &FaultInjector::disturb_network,
+                            &FaultInjector::disturb_clock, &FaultInjector::slow_down_disk,
+                            &FaultInjector::fail_disk, &FaultInjector::crash_client,
+                            cluster.has_admin_service() ? &FaultInjector::submit_map_change
+                                                        : &FaultInjector::change_placement}) {
     faults_.insert(faults_.end(), random_.draw_item({0, 0, 1, 1, 4}), fault);
   }
   faults_.push_back(&FaultInjector::fail_leader_with_backlog);
@@ -211,8 +212,20 @@ void FaultInjector::fail_disk() {
 
 void FaultInjector::crash_client() { workload_.crash_client(); }
 
+void FaultInjector::submit_map_change() {
+  using enum MapChangeKind;
+  MapChange change{
+      random_.draw_item({AddNode, DrainNode, DrainNode, UndrainNode, PreferLeader, Rebalance})};
+  change.node = draw_node().get_id();
+  change.shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count + 1));
+  if (change.kind == AddNode || (change.kind == DrainNode && random_.draw_boolean(0.7))) {
+    change.new_node = make_map_node(random_.draw_item(cluster_.get_config().nodes));
+  }
+  draw_node().submit_map_change(change);
+}
+
 // Replaces one replica or changes the preferred leader. Each node learns of it at another time.
-void FaultInjector::change_membership() {
+void FaultInjector::change_placement() {
   const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
   // Only its initial voters can create a shard, and only while the map lists them.
   if (!cluster_.is_created(shard)) {

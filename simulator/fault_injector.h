@@ -53,7 +53,8 @@ class FaultInjector {
   void slow_down_disk();
   void fail_disk();
   void crash_client();
-  void change_membership();
+  void submit_map_change();
+  void change_placement();
 
   void crash_node(SimulatedNode& node, Failure failure);
   void damage_disk(SimulatedNode& node);

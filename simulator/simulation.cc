@@ -35,6 +35,7 @@ Settings draw_settings(Random& random) {
   vary_duration(settings.witness_report_delay, 1ms, 2s);
   vary_duration(settings.lock_timeout, 1ms, 100ms);
   vary_duration(settings.client_expiry, 20ms, 2s);
+  vary_duration(settings.repair_delay, failure_timeout, 4 * failure_timeout);
   vary_duration(settings.checkpoint_interval, failure_timeout / 2, 4 * failure_timeout);
   if (random.draw_boolean(probability)) {
     settings.commit_notice_delay = Duration::zero();
@@ -65,6 +66,7 @@ ClusterOptions draw_options(std::uint64_t seed) {
   options.shard_count = random.draw_item({1U, 2U, 2U, 3U});
   options.extra_founder_count = random.draw_item({0U, 0U, 0U, 1U});
   options.spare_node_count = random.draw_item({0U, 0U, 1U, 2U});
+  options.has_admin_service = random.draw_boolean(0.3);
   options.settings = draw_settings(random);
   if (random.draw_boolean(0.05)) {
     options.strong_only_fields = {"coins", "item:*"};
@@ -101,7 +103,8 @@ SimulationResult run_simulation(std::uint64_t seed, bool is_tracing) {
   options.is_tracing = is_tracing;
   SimulatedCluster cluster(options);
   Random& random = cluster.get_random();
-  if (random.draw_boolean(0.8)) {
+  // A shard whose replica moves before its creation needs an operator (V3).
+  if (options.has_admin_service || random.draw_boolean(0.8)) {
     cluster.check_convergence(liveness_timeout);
   }
   const Duration duration = options.settings.failure_timeout * random.draw_item({6, 15, 30});

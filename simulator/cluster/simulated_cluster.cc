@@ -35,11 +35,12 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     : scheduler_(options.seed, options.is_tracing),
       network_(scheduler_),
       config_(make_config(options)),
+      has_admin_service_(options.has_admin_service),
       map_(make_initial_map(config_)),
       recorder_({.shard_count = options.shard_count}) {
   spdlog::set_level(spdlog::level::off);
   for (const NodeConfig& node_config : config_.nodes) {
-    nodes_.emplace_back(scheduler_, network_, config_, node_config,
+    nodes_.emplace_back(scheduler_, network_, config_, node_config, has_admin_service_,
                         [this](SimulatedNode& node) { observe_node(node); });
   }
   for (SimulatedNode& node : nodes_) {
@@ -119,7 +120,9 @@ void SimulatedCluster::end_faults() {
     restore_process(node.get_process());
     node.get_storage().set_writes_failing(false);
     node.set_disk_latency(SimulatedNode::normal_disk_latency);
-    node.set_cluster_map(map_);
+    if (!has_admin_service_) {
+      node.set_cluster_map(map_);
+    }
     node.start_process();
   }
   for (SimulatedClient& client : clients_) {
@@ -146,6 +149,9 @@ std::string SimulatedCluster::find_divergence(ShardId shard) {
   const SimulatedNode* const leader = find_leader(shard);
   if (leader == nullptr) {
     return "no leader serves";
+  }
+  if (!map_.moves.empty()) {
+    return fmt::format("the move of shard {} is not complete", map_.moves.front().shard);
   }
   const ShardState& leader_state = leader->get_state(shard);
   const ControlState& committed = leader_state.get_committed();
@@ -193,15 +199,16 @@ std::string SimulatedCluster::compare_state_hashes(ShardId shard) {
       leader.find_replica(shard)->get_leader()->append_marker(label);
     }
   });
-  const std::vector<NodeId>& placement = map_.placement[to_integer(shard)];
+  const std::vector<NodeId> placement = map_.placement[to_integer(shard)];
   const auto has_hash = [&](NodeId id) { return get_node(id).get_state_hashes().contains(label); };
   if (!wait_until([&] { return absl::c_all_of(placement, has_hash); }, 200ms)) {
     return "a replica reports no state hash";
   }
   for (const NodeId id : placement) {
-    if (get_node(id).get_state_hashes().at(label) != leader.get_state_hashes().at(label)) {
+    if (get_node(id).get_state_hashes().at(label) !=
+        get_node(placement.front()).get_state_hashes().at(label)) {
       report_violation(fmt::format("in shard {}, the state hashes of nodes {} and {} differ", shard,
-                                   id, leader.get_id()));
+                                   id, placement.front()));
     }
   }
   return {};
@@ -229,6 +236,9 @@ void SimulatedCluster::observe_node(SimulatedNode& node) {
   record_majority_loss();
   if (node.is_running()) {
     report_violation(invariants_.check_node(node.get_node()));
+    if (const ClusterMap& map = node.get_node().get_cluster_map(); map.version > map_.version) {
+      map_ = map;
+    }
   }
   if (observer_) {
     observer_(node);

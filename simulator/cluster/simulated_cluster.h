@@ -21,6 +21,9 @@ struct ClusterOptions {
   std::uint32_t shard_count = 1;
   std::uint32_t extra_founder_count = 0;  // Founders beyond replica_count.
   std::uint32_t spare_node_count = 0;     // Nodes with no initial replica. They have the last ids.
+  // If true, the nodes keep the cluster map in the metadata shard and replace silent nodes.
+  // Otherwise the map changes only by set_placement.
+  bool has_admin_service = false;
   std::vector<std::string> strong_only_fields;
   Settings settings;
 };
@@ -50,6 +53,8 @@ class SimulatedCluster {
   bool is_created(ShardId shard) { return invariants_.get_commit_index(shard) > 0; }
   // True if node runs, and is verified in every shard whose view may list it.
   bool is_verified_everywhere(const SimulatedNode& node);
+  [[nodiscard]] bool has_admin_service() const { return has_admin_service_; }
+  // The latest version.
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // Creates the next version of the cluster map. The caller passes it to the nodes.
   void set_placement(ShardId shard, std::vector<NodeId> placement);
@@ -76,6 +81,7 @@ class SimulatedCluster {
   Scheduler scheduler_;
   Network network_;
   ClusterConfig config_;
+  const bool has_admin_service_;
   ClusterMap map_;
   checker::HistoryRecorder recorder_;
   ReplicaInvariants invariants_;

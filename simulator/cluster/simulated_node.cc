@@ -1,5 +1,6 @@
 #include "simulator/cluster/simulated_node.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "replication/leader.h"
@@ -7,10 +8,12 @@
 namespace tandemkv::simulator {
 
 SimulatedNode::SimulatedNode(Scheduler& scheduler, Network& network, const ClusterConfig& config,
-                             const NodeConfig& node_config, Observer observer)
+                             const NodeConfig& node_config, bool has_admin_service,
+                             Observer observer)
     : scheduler_(scheduler),
       config_(config),
       id_(node_config.id),
+      has_admin_service_(has_admin_service),
       observer_(std::move(observer)),
       process_(scheduler, node_config.address),
       host_(network.add_host(process_)),
@@ -35,6 +38,9 @@ void SimulatedNode::start_process() {
       config_, id_, {process_, host_, *wal_, *store_, scheduler_.get_random().draw_bits()});
   CHECK_INVARIANT(node.is_ok(), "{} cannot start: {}", get_name(), node.get_status().message);
   node_ = std::move(*node);
+  if (has_admin_service_) {
+    admin_service_.emplace(*node_);
+  }
   node_->marker_filter = [](const Replica& /*replica*/, std::string_view /*label*/) {
     return true;
   };
@@ -58,6 +64,7 @@ void SimulatedNode::stop_process(Failure failure) {
     storage_.crash_process();
   }
   process_.stop_loop();
+  admin_service_.reset();
   node_.reset();
   store_.reset();
   wal_.reset();
@@ -78,6 +85,16 @@ void SimulatedNode::set_cluster_map(const ClusterMap& map) {
   map_ = map.version > map_.version ? map : map_;
   if (is_running()) {
     process_.post_event([this] { node_->set_cluster_map(map_); });
+  }
+}
+
+void SimulatedNode::submit_map_change(const MapChange& change) {
+  if (is_running()) {
+    scheduler_.write_trace("fault: {} changes the map: kind={} node={}", get_name(), change.kind,
+                           change.node);
+    process_.post_event([this, change] {
+      admin_service_->get_map_store().change_map({change}, 3, [](const Status& /*status*/) {});
+    });
   }
 }
 
@@ -109,7 +126,8 @@ const ShardState& SimulatedNode::get_state(ShardId shard) const {
 }
 
 Instant SimulatedNode::run_loop_body() {
-  const Instant deadline = node_->run_pending_work();
+  Instant deadline = admin_service_ ? admin_service_->run_pending_work() : Instant::max();
+  deadline = std::min(deadline, node_->run_pending_work());
   host_.flush_output();
   ++iteration_count_;
   if (node_->is_stopping && node_->is_shutdown_complete()) {

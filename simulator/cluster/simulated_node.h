@@ -5,8 +5,10 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
+#include "node/admin/admin_service.h"
 #include "node/node.h"
 #include "simulator/environment/network.h"
 #include "simulator/environment/process.h"
@@ -22,7 +24,7 @@ class SimulatedNode {
 
   // observer runs after each iteration of the event loop, and when the process starts or stops.
   SimulatedNode(Scheduler& scheduler, Network& network, const ClusterConfig& config,
-                const NodeConfig& node_config, Observer observer);
+                const NodeConfig& node_config, bool has_admin_service, Observer observer);
 
   // These do nothing if the process is in that state already. A power loss also affects a machine
   // whose process has stopped.
@@ -32,6 +34,8 @@ class SimulatedNode {
   void begin_shutdown();
   // The node gets map in its next iteration, and again at each start.
   void set_cluster_map(const ClusterMap& map);
+  // Precondition: has_admin_service. The change may fail, and is lost if the process is down.
+  void submit_map_change(const MapChange& change);
   void set_disk_latency(Duration max_latency);
 
   [[nodiscard]] NodeId get_id() const { return id_; }
@@ -65,6 +69,7 @@ class SimulatedNode {
   Scheduler& scheduler_;
   const ClusterConfig& config_;
   const NodeId id_;
+  const bool has_admin_service_;
   const Observer observer_;
   Process process_;
   Host& host_;
@@ -76,6 +81,7 @@ class SimulatedNode {
   std::unique_ptr<Wal> wal_;
   std::unique_ptr<RecordStore> store_;
   std::unique_ptr<Node> node_;
+  std::optional<AdminService> admin_service_;
 };
 
 }  // namespace tandemkv::simulator
