@@ -52,8 +52,9 @@ class NodeCommand {
     }
     const Result<ClusterMap> map = map_client_.change_map(make_changes(MapChangeKind::RemoveNode));
     if (map.is_ok()) {
-      fmt::print("Removed node {}. Stop its process. Keep a founder in the configuration.\n",
-                 fmt::join(options_.nodes, ", "));
+      fmt::print(
+          "Removed node {}. Stop its process. If it is a founder, keep it in the configuration.\n",
+          fmt::join(options_.nodes, ", "));
     }
     return map.get_status();
   }
