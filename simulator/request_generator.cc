@@ -53,9 +53,11 @@ RequestGenerator::RequestGenerator(Random& random, std::uint32_t shard_count)
       const std::string prefix = fmt::format("{}{}", is_transient ? "transient" : "account", index);
       records_by_shard_[shard].push_back(
           {make_shard_key(prefix, ShardId{shard}, shard_count), is_transient});
-      audit_.get_record(records_by_shard_[shard].back().key);
       if (!is_transient) {
-        account_keys_.push_back(records_by_shard_[shard].back().key);
+        const std::string& key = account_keys_.emplace_back(records_by_shard_[shard].back().key);
+        audit_.get_prefix(key, coins_field)
+            .get_prefix(key, item_prefix)
+            .get_prefix(key, dropped_prefix);
       }
     }
   }
@@ -122,14 +124,19 @@ std::vector<Request> RequestGenerator::generate_liveness_requests() {
   std::vector<Request> requests;
   Request transaction;
   for (const std::vector<RecordKey>& records : records_by_shard_) {
-    for (const Consistency consistency : {Consistency::Causal, Consistency::Strong}) {
-      const std::string& key = records.front().key;
-      requests.push_back(Request(consistency).get_record(key));
-      requests.push_back(Request(consistency).increment_field(key, counter_field, 1));
-    }
+    const std::string& key = records.front().key;
+    requests.push_back(Request(Consistency::Causal).increment_field(key, counter_field, 1));
+    requests.push_back(Request(Consistency::Causal).get_record(key));
+    requests.push_back(Request(Consistency::Strong).increment_field(key, counter_field, 1));
     transaction.set_field(records.back().key, value_fields_.front(), make_unique_value());
   }
   requests.push_back(transaction);
+  requests.push_back(audit_);
+  for (const std::vector<RecordKey>& records : records_by_shard_) {
+    for (const RecordKey& record : records) {
+      requests.push_back(Request().get_record(record.key));
+    }
+  }
   return requests;
 }
 
@@ -258,17 +265,19 @@ Request RequestGenerator::generate_transfer(RequestType type) {
   const std::size_t item = random_.draw_index(item_count);
   const std::string item_field = fmt::format("{}{}", item_prefix, item);
   const std::int64_t amount = random_.draw_integer(1, max_amount);
+  // Always small, so that an audit fits the smallest max_waiting_bytes.
+  const std::string value = fmt::format("v{}", ++value_count_);
   Request request;
   if (type == RequestType::Drop) {
     const std::string dropped_field = fmt::format("{}{}", dropped_prefix, item);
     return request.require_absent(account_keys_.front(), dropped_field)
-        .set_field(account_keys_.front(), dropped_field, make_unique_value())
-        .set_field(target, item_field, make_unique_value());
+        .set_field(account_keys_.front(), dropped_field, value)
+        .set_field(target, item_field, value);
   }
   if (type == RequestType::Trade) {
     request.require_exists(target, item_field)
         .delete_field(target, item_field)
-        .set_field(source, item_field, make_unique_value());
+        .set_field(source, item_field, value);
   }
   // Balances start at 0, with a credit of max_amount. A third account may get a fee.
   const std::int64_t fee = random_.draw_boolean(0.3) ? amount / 3 : 0;

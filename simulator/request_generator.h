@@ -28,10 +28,8 @@ class RequestGenerator {
 
   // Prefers preferred_shard, since a session's dependency on its own shard takes a separate path.
   Request generate_request(ShardId preferred_shard);
-  // Returns one request of each consistency and direction for every shard, and a transaction.
+  // Returns requests of every kind for every shard, and then a strong read of every record.
   std::vector<Request> generate_liveness_requests();
-  // Returns a strong read of every record.
-  [[nodiscard]] const Request& get_audit() const { return audit_; }
   // Returns a description of the violation if request is an audit and its totals are wrong.
   // Also remembers the values in reply, for later conditions.
   std::optional<std::string> process_reply(const Request& request, const Reply& reply);

@@ -77,14 +77,13 @@ void Workload::check_liveness(Duration timeout) {
                                             client->get_unresolved_count()));
     }
   }
-  for (const Request& request : generator_.generate_liveness_requests()) {
-    require_success(players_[random_.draw_index(players_.size())], request, timeout);
-  }
   // The checker can judge a session's causal writes only after a flush.
   for (SimulatedClient* client : clients_) {
     client->flush_sessions();
   }
-  require_success(players_.front(), generator_.get_audit(), timeout);
+  for (const Request& request : generator_.generate_liveness_requests()) {
+    require_success(players_[random_.draw_index(players_.size())], request, timeout);
+  }
 }
 
 SimulatedClient* Workload::create_client() {
