@@ -46,7 +46,7 @@ Clients share one event loop per thread (`Client::open_sibling`). With 2,000 cli
 10,000 operations/s collapsed to about 1,000. The first guess was the 10,000 connections and 32,000
 leader lookups of a cold start, so clients now read from every shard before the warm-up
 (`cold_clients` restores the storm). That was not the whole cause: one of two later runs collapsed too.
-The profile showed the route timers of the clients: when a starved thread delays replies by 100 ms,
+The profile showed the route timers of the clients. The likely cause: when a starved thread delays replies by 100 ms,
 every client starts to look for new leaders, which adds to the delay.
 
 ## Giving the peers their best case
