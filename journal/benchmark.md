@@ -55,9 +55,13 @@ every client starts to look for new leaders, which adds to the delay.
 - With one client, the strong median was then 500 ms, half of the replicas' 1 s reporting period,
   against 50 ms with 2,000 clients. A replica apparently answers the prompt of a `WAITAOF` before its
   fsync, and reports that fsync only when prompted again. With few clients the driver therefore
-  repeats `WAITAOF` every 2 ms.
-- Efficiency rises with the backlog: durable Valkey gave 6,000 to 22,000 operations per core-second at
-  sustained rates, and up to 44,000 when saturated. The comparison reports both.
+  repeats `WAITAOF` every 2 ms, which brought the median to 14 ms.
+- One pipelined connection was a wrong guess at Valkey's best case. With 1, 8 and 32 clients at an
+  offered 120,000 operations/s, durable Valkey completed 48,000, 116,000 and 118,000, at 55,000, 83,000
+  and 90,000 per core-second. Asynchronous Valkey gave 137,000, 123,000 and 148,000 per core-second
+  at an offered 250,000. The multiplexed comparison gives Valkey 32 clients.
+- Efficiency rises with the backlog: durable Valkey gave 6,000 to 44,000 operations per core-second at
+  sustained rates, and up to 90,000 when saturated. The comparison reports both.
 - The etcd driver speaks gRPC through nghttp2 on the benchmark's own event loop, so all systems share
   one generator and one network layer. `GOMAXPROCS` 2 and 8 gave 2,200 to 3,400 and about 2,400
   operations per core-second, within the noise.

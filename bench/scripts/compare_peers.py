@@ -22,6 +22,8 @@ import peer_servers
 # The first rate of each system's search.
 START_RATES = {"tandemkv": 100_000, "valkey-durable": 25_000, "valkey-async": 25_000, "etcd": 4000}
 CLIENT_COUNTS = {"multiplexed": 1, "fan-in": 2000}
+# Valkey reaches a higher rate and efficiency with several connections (journal/benchmark.md).
+MIN_VALKEY_CLIENT_COUNT = 32
 MIN_RATE = 500
 MIN_COMPLETED_SHARE = 0.97
 BISECTION_COUNT = 2
@@ -56,6 +58,11 @@ def start_system(name: str, options: argparse.Namespace,
     arguments = (peer_servers.start_etcd(group) if name == "etcd"
                  else peer_servers.start_valkey(group, is_durable=name == "valkey-durable"))
     return [options.bin_directory / "tandemkv-peer-bench", *arguments]
+
+
+def get_client_count(system_name: str, shape_name: str) -> int:
+    is_valkey = system_name.startswith("valkey")
+    return max(CLIENT_COUNTS[shape_name], MIN_VALKEY_CLIENT_COUNT if is_valkey else 1)
 
 
 def search_best_rate(contender: Contender, options: argparse.Namespace) -> None:
@@ -132,7 +139,7 @@ def main() -> int:
         contenders = [
             Contender(name, shape, [
                 *command, "--workload", harness.WORKLOAD_DIRECTORY / "single_record.toml",
-                f"--set=client_count={CLIENT_COUNTS[shape]}", *arguments])
+                f"--set=client_count={get_client_count(name, shape)}", *arguments])
             for shape in options.shapes for name, command in commands.items()]
         for contender in contenders:
             search_best_rate(contender, options)
