@@ -96,17 +96,12 @@ std::string_view Executor::encode_detail(const auto& detail) {
   return host_.detail_buffer.get_view();
 }
 
-bool Executor::check_lock_conflict(bool is_prepare) {
-  const Instant now = host_.clock.get_time();
-  const bool is_locked = latest_.get_locks().find_conflict(host_.operations) != nullptr;
-  write_intents_.record_outcome(host_.operations, is_locked, now);
-  return is_locked || (is_prepare && write_intents_.blocks_prepare(host_.operations, now));
-}
-
 Evaluation Executor::execute_write(const ClientRequest& request, bool is_replay) {
   const bool is_prepare = request.kind == RequestKind::Prepare;
-  const bool has_lock_conflict = (is_prepare || !request.participants.empty()) &&
-                                 check_lock_conflict(is_prepare) && !IS_MUTATED("T1_ignore_locks");
+  const bool has_lock_conflict =
+      (is_prepare || !request.participants.empty()) && !IS_MUTATED("T1_ignore_locks") &&
+      (latest_.get_locks().find_conflict(host_.operations) != nullptr ||
+       (is_prepare && write_intents_.blocks_prepare(host_.operations, host_.clock.get_time())));
   const Evaluation evaluation = has_lock_conflict ? Evaluation{.outcome = ErrorCode::Conflict,
                                                                .has_ineffective_mutation = true}
                                                   : evaluate_operations();

@@ -26,6 +26,7 @@ class Executor {
   [[nodiscard]] const ControlState& get_latest() const { return latest_; }
   [[nodiscard]] const PendingVersions& get_versions() const { return versions_; }
   [[nodiscard]] std::size_t get_pending_bytes() const { return pending_bytes_; }
+  WriteIntents& get_write_intents() { return write_intents_; }
 
   // Fills host.records. Returns true if all of them are complete.
   bool find_records();
@@ -53,8 +54,6 @@ class Executor {
   void add_pending_entry(const Entry& entry, std::string_view stored_entry, LogIndex index);
   [[nodiscard]] std::optional<std::int64_t> get_deadline(const Record& record,
                                                          ReadPoint point) const;
-  // For a prepare or a decider's part.
-  bool check_lock_conflict(bool is_prepare);
   std::string_view encode_detail(const auto& detail);
 
   ReplicaHost& host_;

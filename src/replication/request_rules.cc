@@ -118,6 +118,9 @@ void RequestService::run_write(Attempt& attempt) {
   if (!reserve_entry(attempt, is_causal ? Room::Causal : Room::Strong) || !open_records(attempt)) {
     return;
   }
+  if (request.waits_for_lock) {
+    executor_.get_write_intents().add_intents(host_.operations, host_.clock.get_time());
+  }
   if (request.waits_for_lock ||
       (!is_prepare && request.participants.empty() && !IS_MUTATED("T3_write_ignores_lock"))) {
     if (const TransactionId* transaction = latest.get_locks().find_conflict(host_.operations)) {

@@ -12,21 +12,18 @@
 
 namespace tandemkv {
 
-// The records that a transaction has just failed to write because of a lock. Read-only prepares on
-// them vote no for a short time, so that overlapping read locks cannot starve the writer's retry.
+// The records that a transaction wants to write after repeated conflicts. Read-only prepares on
+// them vote no for a short time, since overlapping read locks would outlast any wait of the writer.
 // Only a leader keeps this state. Safety does not depend on it, since any prepare may vote no.
 class WriteIntents {
  public:
-  // Records or removes the intents of a prepare or a decider's part.
-  void record_outcome(Operations operations, bool has_lock_conflict, Instant now) {
+  void add_intents(Operations operations, Instant now) {
     if (now >= last_deadline_ || deadlines_.size() >= max_intent_count) {
       deadlines_.clear();
     }
     for (const Operation& operation : operations) {
-      if (operation.is_mutation() && has_lock_conflict) {
+      if (operation.is_mutation()) {
         deadlines_[hash_bytes(operation.key)] = last_deadline_ = now + intent_duration;
-      } else if (operation.is_mutation() && !deadlines_.empty()) {
-        deadlines_.erase(hash_bytes(operation.key));
       }
     }
   }
@@ -40,8 +37,9 @@ class WriteIntents {
   }
 
  private:
-  // Longer than a client's first few retry delays.
-  static constexpr Duration intent_duration = std::chrono::milliseconds(50);
+  // About the time for read locks to drain. Longer intents starve the readers instead; see
+  // journal/transaction-starvation.md.
+  static constexpr Duration intent_duration = std::chrono::milliseconds(12);
   static constexpr std::size_t max_intent_count = 4096;
 
   absl::flat_hash_map<std::uint64_t, Instant> deadlines_;  // By the hash of a key.
