@@ -15,7 +15,8 @@ namespace tandemkv::gateway {
 
 // Stock clients replace a closed connection silently and resend its unanswered commands. This
 // carries what the closed connection could not report to its successors: the connections with the
-// same identity, which is a hash of the peer's host and the client name. See journal/gateway-reconnects.md.
+// same identity, which is a hash of the peer's host and the client name. See
+// journal/gateway-reconnects.md.
 class ReconnectTracker {
  public:
   using Identity = std::uint64_t;
