@@ -37,6 +37,10 @@ struct PlantedFault {
   std::uint64_t fault_period = 5;
 };
 
+void PrintTo(const PlantedFault& planted, std::ostream* stream) {
+  *stream << "fault " << static_cast<int>(planted.fault) << ": " << planted.expected_message;
+}
+
 class PlantedFaultTest : public testing::TestWithParam<PlantedFault> {};
 
 TEST_P(PlantedFaultTest, IsReported) {
@@ -66,8 +70,7 @@ INSTANTIATE_TEST_SUITE_P(
         PlantedFault{Fault::StrongWriteLost, "not with their acknowledged owners"},
         PlantedFault{Fault::LowerBidWins, "highest bid did not win", "hot_auction", 1},
         PlantedFault{Fault::HighBidRefused, "highest bid did not win", "hot_auction", 1},
-        PlantedFault{Fault::DamagedValue, "damaged or foreign value"}),
-    [](const auto& test) { return std::to_string(test.index); });
+        PlantedFault{Fault::DamagedValue, "damaged or foreign value"}));
 
 TEST(AuditTest, PassesOnCorrectStoreTwice) {
   MemoryTarget target;
