@@ -13,6 +13,7 @@ using std::chrono::milliseconds;
 
 // A tag is the index of the call's slot plus this times the number of the slot's past attempts.
 constexpr std::uint64_t tag_generation_step = std::uint64_t{1} << 24;
+constexpr std::uint64_t unused_tag = ~std::uint64_t{0};
 constexpr Duration background_server_timeout = std::chrono::seconds(5);
 // The leader's refusal, and a cancellation after it, should arrive before the deadline.
 constexpr Duration max_timeout_margin = milliseconds(100);
@@ -255,6 +256,14 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
       }
       break;
     case ReplyKind::Rejected:
+      // The leader may consider the entry fast, and then leaves its commit to the batch window.
+      if (const ShardRoute& route = router_.get_route(call.request.shard);
+          route.has_ready_leader() && !std::exchange(call.has_requested_flush, true)) {
+        links_.send_request(*route.leader, {.kind = RequestKind::Flush,
+                                            .shard = call.request.shard,
+                                            .tag = unused_tag,
+                                            .term = call.request.term});
+      }
       break;
   }
 }

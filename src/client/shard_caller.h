@@ -59,6 +59,7 @@ class ShardCaller {
     bool has_uncertain_attempt = false;
     bool has_witness_records = false;  // The current attempt went to the witnesses.
     bool has_leader_reply = false;     // leader_reply is of the current attempt.
+    bool has_requested_flush = false;
     ErrorCode cancellation_cause = ErrorCode::Unavailable;
     std::uint32_t retry_count = 0;
   };

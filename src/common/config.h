@@ -35,8 +35,8 @@ struct Settings {
   Duration leader_return_delay = std::chrono::seconds(5);
   Duration commit_notice_delay = std::chrono::milliseconds(200);  // 0: clients pull notices.
   bool confirm_epochs_ahead = true;
-  std::size_t follower_window_bytes = 4 * mebibyte;  // Per shard and follower.
-  std::size_t retained_log_bytes = 256 * mebibyte;   // Committed entries kept for slow followers.
+  std::size_t follower_window_bytes = 512 * kibibyte;  // Per shard and follower.
+  std::size_t retained_log_bytes = 256 * mebibyte;     // Committed entries kept for slow followers.
   std::size_t snapshot_chunk_bytes = 512 * kibibyte;
   std::size_t snapshot_bytes_per_second = 200 * mebibyte;
 

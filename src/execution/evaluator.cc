@@ -358,7 +358,7 @@ void Evaluator::add_elements(ResultItemKind kind, std::string_view field, const 
   const auto count = static_cast<std::uint32_t>(std::min<std::int64_t>(header.length, max_count));
   elements_.clear();
   for (std::uint32_t index = header.length - count; index < header.length; ++index) {
-    __builtin_prefetch(elements_.emplace_back(peek_element(field, header.get_slot(index))).data());
+    prefetch_line(elements_.emplace_back(peek_element(field, header.get_slot(index))).data());
   }
   for (const std::string_view element : elements_) {
     add_item(kind, element);

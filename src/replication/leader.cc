@@ -104,7 +104,6 @@ void Leader::expedite_commit(LogIndex index) {
   if (index > flushed_index_ && !replica_.has_urgent_flush) {
     host_.schedule_flush(replica_, true);
   }
-  expedited_index_ = std::max(expedited_index_, index);
 }
 
 bool Leader::admit_epoch(Epoch epoch) {
@@ -169,7 +168,7 @@ void Leader::advance_commit() {
     const bool had_pending_view = state_.has_pending_view();
     replica_.commit_entries(index, state_.get_last_view().position.index);
     executor_.release_entries(old_commit_index);
-    if (expedited_index_ > old_commit_index && !replica_.has_scheduled_flush) {
+    if (announced_index_ > old_commit_index && !replica_.has_scheduled_flush) {
       host_.schedule_flush(replica_, false);
     }
     service_.handle_commit();

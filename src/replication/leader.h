@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -52,6 +53,8 @@ class Leader {
   [[nodiscard]] Epoch get_served_epoch() const { return served_epoch_; }
   // Flushes with the next group commit instead of at the end of the batch window.
   void expedite_commit(LogIndex index);
+  // Tells the followers within a batch window once index commits, which frees witness records.
+  void announce_commit(LogIndex index) { announced_index_ = std::max(announced_index_, index); }
 
   [[nodiscard]] RequestService& get_service() { return service_; }
   [[nodiscard]] Executor& get_executor() { return executor_; }
@@ -106,8 +109,7 @@ class Leader {
   LogIndex first_view_index_ = 0;
   LogIndex flushed_index_;
   LogIndex replicated_index_ = 0;
-  // Followers learn of this commit within a batch window, since it frees witness records.
-  LogIndex expedited_index_ = 0;
+  LogIndex announced_index_ = 0;
   Epoch confirmed_epoch_ = Epoch::None;
   Epoch served_epoch_ = Epoch::None;
   Epoch sent_epoch_ = Epoch::None;

@@ -32,7 +32,6 @@ void Leader::append_view(std::vector<Member> members) {
   update_links();
   // A new link starts at the end of the log, which must therefore be flushed.
   flush_log();
-  expedite_commit(view.position.index);
 }
 
 bool Leader::is_ready(const FollowerLink& link) const {

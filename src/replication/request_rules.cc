@@ -168,7 +168,14 @@ void RequestService::answer_strong_write(const Attempt& attempt, const Evaluatio
   reply.is_contended =
       evaluation.last_write_index > std::max(commit_index, request.dependency.index) ||
       reason == SlowReason::WitnessConflict || !has_room(Room::Causal);
-  send_reply_after_commit(attempt, reply, index);
+  queue_reply(attempt, reply, index);
+  // The commit of a fast entry is urgent only if a witness rejects it, and the client then says so.
+  if (reason != SlowReason::None) {
+    leader_.expedite_commit(index);
+  }
+  if (request.view.is_set()) {
+    leader_.announce_commit(index);
+  }
   if (reason == SlowReason::None ||
       (reason == SlowReason::WitnessConflict && IS_MUTATED("S2_ignore_own_witness"))) {
     reply.kind = ReplyKind::Fast;
@@ -214,6 +221,10 @@ void RequestService::answer_known_request(const Attempt& attempt, const RequestL
 // R4, L1.
 void RequestService::run_flush(Attempt& attempt) {
   const Position dependency = attempt.request.dependency;
+  if (!dependency.is_set()) {
+    leader_.expedite_commit(state_.log.get_last_index());
+    return;
+  }
   const LogIndex index = dependency.term == leader_.get_term()
                              ? dependency.index
                              : state_.log.get_last_index_of(dependency.term);
@@ -253,7 +264,8 @@ void RequestService::run_decision(Attempt& attempt) {
     }
     index = state_.log.get_last_index();
   }
-  send_reply_after_commit(attempt, {.kind = ReplyKind::Committed}, index);
+  // Any request that needs the decision committed expedites it.
+  queue_reply(attempt, {.kind = ReplyKind::Committed}, index);
 }
 
 // T4.

@@ -226,12 +226,16 @@ void RequestService::send_reply(const Attempt& attempt, ClientReply reply) {
 
 void RequestService::send_reply_after_commit(const Attempt& attempt, ClientReply reply,
                                              LogIndex index) {
+  leader_.expedite_commit(index);
+  queue_reply(attempt, reply, index);
+}
+
+void RequestService::queue_reply(const Attempt& attempt, ClientReply reply, LogIndex index) {
   reply.view = state_.get_last_view().position;
   if (index <= state_.get_commit_index()) {
     send_reply(attempt, reply);
     return;
   }
-  leader_.expedite_commit(index);
   reply.tag = attempt.request.tag;
   host_.waiting_bytes += reply.result.size();
   pending_replies_.emplace_hint(

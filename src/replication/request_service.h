@@ -74,7 +74,9 @@ class RequestService {
   void complete_reply(ClientReply& reply) const;
   void send_reply(ConnectionId connection, ClientReply reply);
   void send_reply(const Attempt& attempt, ClientReply reply);
+  // The first of these expedites the commit, and the second leaves it to the batch window.
   void send_reply_after_commit(const Attempt& attempt, ClientReply reply, LogIndex index);
+  void queue_reply(const Attempt& attempt, ClientReply reply, LogIndex index);
 
   // In request_rules.cc.
   void run_causal_read(Attempt& attempt);

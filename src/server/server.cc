@@ -14,6 +14,7 @@
 #include "node/admin/report_builder.h"
 #include "node/node.h"
 #include "server/data_directory.h"
+#include "server/heap_reserve.h"
 #include "server/http_endpoint.h"
 #include "server/metrics.h"
 #include "storage/posix/posix_wal.h"
@@ -136,7 +137,9 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   admin.add_command("process", [&](const nlohmann::json&, const AdminResponder& responder) {
     responder.send_json(monitor.get_usage());
   });
+  HeapReserve heap_reserve(loop, config.settings);
   loop.add_work_hook([&] {
+    heap_reserve.follow_usage((*node)->cache_account.total_bytes + (*node)->log_bytes);
     const Instant admin_time = admin.run_pending_work();
     const Instant node_time = (*node)->run_pending_work();
     monitor.record_iteration();

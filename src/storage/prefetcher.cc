@@ -13,7 +13,7 @@ constexpr std::size_t max_fetched_cells = Record::small_cell_count;
 
 void prefetch_cells(const Cell* first_cell, std::size_t cell_count) {
   if (cell_count > max_fetched_cells) {
-    __builtin_prefetch(first_cell + cell_count / 2);
+    prefetch_line(first_cell + cell_count / 2);
   } else if (cell_count > 0) {
     prefetch_bytes(first_cell, cell_count * sizeof(Cell));
   }
@@ -62,7 +62,7 @@ void Prefetcher::prefetch_targets() {
     if (target.record != nullptr) {
       target.first_cell = target.record->cells.data();
       target.cell_count = target.record->cells.size();
-      __builtin_prefetch(target.first_cell);  // The deadline.
+      prefetch_line(target.first_cell);  // The deadline.
       prefetch_cells(target.first_cell, target.cell_count);
       if (target.cell_count > max_fetched_cells) {
         prefetch_bytes(&guess_cell(target), sizeof(Cell));

@@ -14,9 +14,9 @@ inline void prefetch_bytes(const void* data, std::size_t byte_count) {
   constexpr std::size_t line_bytes = 64;
   const auto* const bytes = static_cast<const char*>(data);
   for (std::size_t offset = 0; offset < byte_count; offset += line_bytes) {
-    __builtin_prefetch(bytes + offset);
+    prefetch_line(bytes + offset);
   }
-  __builtin_prefetch(bytes + byte_count - 1);
+  prefetch_line(bytes + byte_count - 1);
 }
 
 // Prefetches the start of a cell's name and value.

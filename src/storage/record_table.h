@@ -10,6 +10,13 @@
 
 namespace tandemkv {
 
+// GCC treats a function that only prefetches as free of effects, and drops the calls to it. The
+// empty asm statement prevents that.
+inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address);
+  asm volatile("");
+}
+
 // Owns records, by key. Linear probing with the hash beside the pointer lets a prefetch reach a
 // record through one cache line, where a Swiss table needs two dependent ones.
 class RecordTable {
@@ -29,7 +36,7 @@ class RecordTable {
   Record& add_record(std::string_view key, std::uint64_t hash);
   void erase_record(const Record& record, std::uint64_t hash);
 
-  void prefetch_slot(std::uint64_t hash) const { __builtin_prefetch(&slots_[hash & get_mask()]); }
+  void prefetch_slot(std::uint64_t hash) const { prefetch_line(&slots_[hash & get_mask()]); }
   // Like find_record, but does not read the record, so its key may differ.
   [[nodiscard]] const Record* guess_record(std::uint64_t hash) const {
     std::size_t index = hash & get_mask();

@@ -119,6 +119,7 @@ enum class RequestKind : std::uint8_t {
   Probe = 6,
   // Committed once dependency has committed; flushes the batch at once (R4). If the dependency is
   // of a past term, the index of the Committed or RolledBack reply is that term's last index (L1).
+  // Without a dependency it only flushes, and there is no reply.
   Flush = 7,
   // For id (R5, T4): Committed with the stored result, Cancelled, Forgotten or Expired.
   Cancel = 8,

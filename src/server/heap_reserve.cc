@@ -1,0 +1,55 @@
+#include "server/heap_reserve.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <memory>
+
+#ifdef TANDEMKV_USES_MIMALLOC
+#include <mimalloc.h>
+#endif
+
+namespace tandemkv {
+namespace {
+
+constexpr std::size_t min_used_bytes = 64 * mebibyte;
+// mimalloc takes regions in segments of this size, and at most 64 regions.
+constexpr std::size_t segment_bytes = 32 * mebibyte;
+constexpr std::size_t max_region_count = 48;
+
+// The allocator never returns such a region to the kernel. After a failure it maps memory itself.
+void add_region([[maybe_unused]] std::size_t byte_count) {
+#ifdef TANDEMKV_USES_MIMALLOC
+  std::size_t mapped_bytes = byte_count + segment_bytes;
+  void* region =
+      ::mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (region == MAP_FAILED) {
+    return;
+  }
+  std::align(segment_bytes, byte_count, region, mapped_bytes);
+  ::madvise(region, byte_count, MADV_HUGEPAGE);
+  // One write per page, since MADV_POPULATE_WRITE would block the loop's own mmap calls.
+  for (std::size_t offset = 0; offset < byte_count; offset += 4 * kibibyte) {
+    static_cast<volatile char*>(region)[offset] = 0;
+  }
+  mi_manage_os_memory(region, byte_count, /*is_committed=*/true, /*is_large=*/true,
+                      /*is_zero=*/true, /*numa_node=*/-1);
+#endif
+}
+
+}  // namespace
+
+HeapReserve::HeapReserve(EventLoop& loop, const Settings& settings)
+    : max_bytes_((settings.cache_bytes + settings.retained_log_bytes) / 4 * 5),
+      region_bytes_((max_bytes_ / max_region_count / segment_bytes + 1) * segment_bytes),
+      worker_(loop, "heap-reserve", 1) {}
+
+void HeapReserve::follow_usage(std::size_t used_bytes) {
+  const std::size_t target_bytes = std::min(used_bytes / 2 * 3, max_bytes_);
+  for (; used_bytes >= min_used_bytes && reserved_bytes_ + region_bytes_ <= target_bytes;
+       reserved_bytes_ += region_bytes_) {
+    worker_.submit_job([byte_count = region_bytes_] { add_region(byte_count); }, [] {});
+  }
+}
+
+}  // namespace tandemkv
