@@ -76,7 +76,8 @@ Instant Node::run_pending_work() {
     if (is_tick_due) {
       run_timers();
     }
-    wake_time = client_.run_pending_work();
+    wake_time = replicas_.run_timers() ? now : wake_time;
+    wake_time = std::min(wake_time, client_.run_pending_work());
     spread_epoch();
     wake_time = std::min(wake_time, replicas_.flush_logs());
   }
@@ -104,9 +105,7 @@ void Node::run_timers() {
     }
   }
   links_.run_timers();
-  for (Replica* replica : get_replicas()) {
-    replica->run_timers();
-  }
+  replicas_.start_timers();
   replicas_.trim_logs();
   push_commit_notices();
 }

@@ -49,6 +49,16 @@ void ReplicaSet::set_map(ClusterMap map) {
   }
 }
 
+bool ReplicaSet::run_timers() {
+  constexpr std::size_t replicas_per_call = 40;
+  for (std::size_t count = 0; count < replicas_per_call && timer_count_ > 0; ++count) {
+    --timer_count_;
+    timer_cursor_ = (timer_cursor_ + 1) % replicas_.size();
+    replicas_[timer_cursor_]->run_timers();
+  }
+  return timer_count_ > 0;
+}
+
 void ReplicaSet::schedule_flush(Replica& replica, bool is_urgent) {
   if (!std::exchange(is_urgent ? replica.has_urgent_flush : replica.has_scheduled_flush, true)) {
     (is_urgent ? urgent_replicas_ : scheduled_replicas_).push_back(&replica);

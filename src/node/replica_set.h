@@ -26,6 +26,11 @@ class ReplicaSet {
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   void set_map(ClusterMap map);
 
+  // A tick runs the timers of a few replicas per call, so that requests pass in between.
+  void start_timers() { timer_count_ = replicas_.size(); }
+  // Returns true if more remain.
+  bool run_timers();
+
   void schedule_flush(Replica& replica, bool is_urgent);
   // Flushes the logs that are due, and returns the time of the next flush.
   Instant flush_logs();
@@ -47,6 +52,8 @@ class ReplicaSet {
   std::vector<Replica*> flushing_replicas_;
   Instant batch_deadline_ = Instant::max();
   std::size_t eviction_cursor_ = 0;
+  std::size_t timer_cursor_ = 0;
+  std::size_t timer_count_ = 0;  // Replicas whose timers have yet to run in this tick.
 };
 
 }  // namespace tandemkv
