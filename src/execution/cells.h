@@ -26,7 +26,7 @@ inline constexpr char list_value_tag = 'l';
 struct ListHeader {
   std::uint32_t capacity = 0;
   std::uint32_t length = 0;
-  std::uint32_t first_slot = 0;  // Of the oldest element. Invariant: 0 unless length == capacity.
+  std::uint32_t first_slot = 0;  // Of the oldest element.
 
   [[nodiscard]] std::uint32_t get_slot(std::uint32_t element_index) const {
     return (first_slot + element_index) % capacity;

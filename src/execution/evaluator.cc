@@ -213,9 +213,15 @@ void Evaluator::delete_elements(std::string_view field) {
   const std::string_view value =
       workspace_.peek_cell(record_->find_cell(make_field_cell_name(name_, field)));
   if (is_list(value)) {
-    for (std::uint32_t slot = decode_header(value).length; slot > 0; --slot) {
-      workspace_.delete_cell(*record_, make_element_cell_name(name_, field, slot - 1));
-    }
+    const ListHeader header = decode_header(value);
+    delete_oldest_elements(header, header.length);
+  }
+}
+
+void Evaluator::delete_oldest_elements(const ListHeader& header, std::uint32_t element_count) {
+  for (std::uint32_t index = element_count; index > 0; --index) {
+    workspace_.delete_cell(
+        *record_, make_element_cell_name(name_, operation_->field, header.get_slot(index - 1)));
   }
 }
 
@@ -254,7 +260,9 @@ void Evaluator::append_element() {
 void Evaluator::trim_list() {
   std::optional<ListHeader> header = read_list();
   if (header && header->length > operation_->integer) {
-    resize_list(*header, static_cast<std::uint32_t>(operation_->integer));
+    const auto removed_count = static_cast<std::uint32_t>(header->length - operation_->integer);
+    delete_oldest_elements(*header, removed_count);
+    *header = {header->capacity, header->length - removed_count, header->get_slot(removed_count)};
     write_header(*header);
   } else {
     evaluation_.has_ineffective_mutation = true;
@@ -282,12 +290,13 @@ void Evaluator::resize_list(ListHeader& header, std::uint32_t capacity) {
       fail_field("is too large for a change of its capacity");
       elements.clear();
     }
-    for (std::uint32_t slot = 0; slot < header.length; ++slot) {
-      const std::string_view name = make_element_cell_name(name_, field, slot);
-      if (slot < elements.size()) {
-        workspace_.write_cell(*record_, name, bytes_value_tag, elements[slot]);
-      } else {
-        workspace_.delete_cell(*record_, name);
+    for (std::uint32_t slot = 0; slot < elements.size(); ++slot) {
+      workspace_.write_cell(*record_, make_element_cell_name(name_, field, slot), bytes_value_tag,
+                            elements[slot]);
+    }
+    for (std::uint32_t index = 0; index < header.length; ++index) {
+      if (const std::uint32_t slot = header.get_slot(index); slot >= elements.size()) {
+        workspace_.delete_cell(*record_, make_element_cell_name(name_, field, slot));
       }
     }
   }

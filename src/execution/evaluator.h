@@ -43,6 +43,7 @@ class Evaluator {
   void write_header(const ListHeader& header);
   void resize_list(ListHeader& header, std::uint32_t capacity);
   void delete_elements(std::string_view field);
+  void delete_oldest_elements(const ListHeader& header, std::uint32_t element_count);
   void write_deadline();
 
   std::string_view read_field();
