@@ -136,7 +136,7 @@ enum class SignalKind : std::uint8_t {
   ReportTerm = 2,  // The answer. Term 0 means that the sender is empty too.
   Campaign = 3,    // The leader has drained its log and hands over to the receiver.
   Resign = 4,      // The sender no longer leads term.
-  Retire = 5,      // The committed view at index does not list the receiver.
+  Retire = 5,      // The committed view at (term, index) does not list the receiver.
   Erase = 6,       // To itself, once its exclusion is durable.
 };
 

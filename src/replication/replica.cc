@@ -278,7 +278,9 @@ void Replica::retire_replica(const ShardSignal& message) {
     snapshot_receiver_.reset();
     leader_node_ = NodeId::None;
     state.witness = {};
-    replace_state({}, {.control_state = ControlState().encode_state()});
+    // An interrupted snapshot may have left cells in the next generation.
+    replace_state({{get_prefix_range(get_generation_prefix(shard_, state.get_generation() + 1))}},
+                  {.control_state = ControlState().encode_state()});
   }
 }
 
