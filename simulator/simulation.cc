@@ -107,10 +107,12 @@ SimulationResult run_simulation(std::uint64_t seed, bool is_tracing) {
   if (options.has_admin_service || random.draw_boolean(0.8)) {
     cluster.check_convergence(liveness_timeout);
   }
-  const Duration duration = options.settings.failure_timeout * random.draw_item({6, 15, 30});
-  Workload workload(cluster, duration);
-  FaultInjector fault_injector(cluster, workload, duration / random.draw_item({4, 10, 20}));
-  cluster.run_for(duration);
+  const Duration period = options.settings.failure_timeout * random.draw_item({6, 15, 30});
+  // A few long runs reach states that take many faults in a row.
+  const int period_count = random.draw_boolean(0.02) ? 8 : 1;
+  Workload workload(cluster, period);
+  FaultInjector fault_injector(cluster, workload, period / random.draw_item({4, 10, 20}));
+  cluster.run_for(period * period_count);
   fault_injector.end_faults();
   workload.check_liveness(liveness_timeout);
   cluster.check_convergence(liveness_timeout);

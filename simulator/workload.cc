@@ -11,24 +11,22 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t max_request_count = 2500;
-constexpr std::size_t background_request_count = 200;
+constexpr std::size_t background_requests_per_period = 200;
 constexpr std::int64_t burst_request_count = 40;
 
 }  // namespace
 
-Workload::Workload(SimulatedCluster& cluster, Duration duration)
+Workload::Workload(SimulatedCluster& cluster, Duration period)
     : cluster_(cluster),
       random_(cluster.get_random()),
       generator_(random_, cluster.get_config().shard_count),
       players_(random_.draw_item({2, 4, 8, 16})),
-      max_background_interval_(2 * duration * std::ssize(players_) / background_request_count),
+      max_background_interval_(2 * period * std::ssize(players_) / background_requests_per_period),
       max_burst_interval_(random_.draw_item<Duration>({100us, 1ms, 5ms})),
       request_timeout_(random_.draw_item<Duration>({20ms, 200ms, 2s})),
       flush_probability_(random_.draw_item({0.0, 0.03})),
       move_probability_(random_.draw_item({0.0, 0.0, 0.05})),
-      abandon_probability_(random_.draw_item({0.0, 0.5, 1.0})),
-      remaining_request_count_(max_request_count) {
+      abandon_probability_(random_.draw_item({0.0, 0.5, 1.0})) {
   for (auto count = random_.draw_integer(1, 5); count > 0; --count) {
     clients_.push_back(create_client());
   }
@@ -50,7 +48,7 @@ void Workload::start_burst() {
 }
 
 void Workload::restart_traffic() {
-  remaining_request_count_ = burst_request_count;
+  is_active_ = true;
   start_burst();
 }
 
@@ -67,7 +65,7 @@ void Workload::crash_client() {
 }
 
 void Workload::check_liveness(Duration timeout) {
-  remaining_request_count_ = 0;
+  is_active_ = false;
   for (const SimulatedClient* client : clients_) {
     const auto is_resolved = [&] { return client->get_unresolved_count() == 0; };
     cluster_.run_for(1ms);
@@ -101,7 +99,7 @@ void Workload::open_session(Player& player) {
 void Workload::schedule_background_request(Player& player) {
   const Duration delay(random_.draw_integer(1, max_background_interval_.count()));
   cluster_.get_scheduler().schedule_action(delay, [this, &player] {
-    if (remaining_request_count_ == 0) {
+    if (!is_active_) {
       return;
     }
     if (player.outstanding_count == 0) {
@@ -113,10 +111,9 @@ void Workload::schedule_background_request(Player& player) {
 }
 
 void Workload::run_step(Player& player) {
-  if (remaining_request_count_ == 0) {
+  if (!is_active_) {
     return;
   }
-  --remaining_request_count_;
   if (player.outstanding_count == 0 && random_.draw_boolean(move_probability_)) {
     move_session(player);
     return;

@@ -13,7 +13,8 @@ namespace tandemkv::simulator {
 // in short bursts, so that a fault can meet many requests in flight at a low total cost.
 class Workload {
  public:
-  Workload(SimulatedCluster& cluster, Duration duration);
+  // Outside of bursts, the sessions together start a few hundred requests per period.
+  Workload(SimulatedCluster& cluster, Duration period);
 
   // Every idle session sends a few requests in quick succession.
   void start_burst();
@@ -56,7 +57,7 @@ class Workload {
   double flush_probability_;
   double move_probability_;
   double abandon_probability_;
-  std::size_t remaining_request_count_;
+  bool is_active_ = true;
 };
 
 }  // namespace tandemkv::simulator

@@ -200,9 +200,8 @@ TEST_F(DeposedLeaderScenario, DoesNotExposeValueFromBeforeDiscardedTrade) {
   ASSERT_TRUE(execute_request(trader, make_set(Strong, "item", "after", first_shard)
                                           .set_field(get_key(second_shard), "item", "after"))
                   .is_ok());
-  run_for(5ms);
   const ControlState& decider_state = decider.get_state(first_shard).get_committed();
-  ASSERT_EQ(decider_state.get_kept_results().size(), 1);
+  wait_until("the result is kept", [&] { return decider_state.get_kept_results().size() == 1; });
   depose_leader(second_shard);
   wait_until("the result is discarded", [&] { return decider_state.get_kept_results().empty(); });
   ASSERT_TRUE(execute_request(trader, make_set(Strong, "watermark", "passed")).is_ok());

@@ -19,6 +19,8 @@ ScenarioTest::ScenarioTest() {
   const char* const seed = std::getenv("TANDEMKV_SEED");
   options_.seed = seed != nullptr ? std::stoull(seed) : 1;
   options_.is_tracing = std::getenv("TANDEMKV_TRACE") != nullptr;
+  // The scenarios take 10 ms to be enough for a commit.
+  options_.settings.batch_window = 2ms;
   options_.settings.leader_return_delay = 24h;
   options_.settings.wal_segment_bytes = 64 * kibibyte;
 }

@@ -1,0 +1,89 @@
+# The simulator and what it found
+
+## Problem
+
+The protocol's model had covered neither R6, R7, B1 to B3, V4 to V6, expiry nor transactions with
+several participants, and a model says nothing about the code. The code had to run under faults,
+reproducibly, at a cost that allows a million runs. All reviews here are model-labelled.
+
+## Design
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Requests come in bursts around each fault | A constant rate | A run spans seconds of timeouts, but a strong write is exposed for under a millisecond. A rate that keeps requests in flight at every fault would take an estimated hundred times more requests per seed. Not built |
+| Each seed omits a random subset of fault and operation kinds | Every kind in every seed | Kinds mask each other: frequent crashes prevent long backlogs, and frequent deletes make reads ambiguous to the checker |
+| Coverage points double as fault triggers | Separate injection points | One macro marks a rare state, counts it and crashes a node in it |
+| Invariants on replica state after each event | The client history alone | Bug 1 was reported at the election that lost the entries, not at some later read |
+| Seeds run in forked processes | Threads | An aborted seed is printed and the run goes on, and instrumentation needs no locks |
+
+A seed takes 26 ms of CPU (300 seeds, 7.8 s, on a machine with a load average of 60). The profile is
+flat: the event queue has 12%, and no other function more than 3%.
+
+## Bugs
+
+| | Found by | Bug | Fix |
+|---|---|---|---|
+| 1 | 10 of 10,000 seeds | **Committed entries were lost.** A leader that stepped down kept its unflushed entries in memory and never wrote them to the WAL. Later entries were written behind that gap. After a plain process crash, recovery stopped at the gap, and the replica voted as verified with a short log | A resigning leader writes them |
+| 2 | Scenario: a write follows a pending expiry | **A hole in the protocol deleted an acknowledged write.** See below | New clauses in S2 and F2 |
+| 3 | A quarter of the seeds | A transaction whose participant's condition failed always named operation 0 | The client merged the vote twice |
+| 4 | 1 of 15,000 seeds | A removed replica that had campaigned past the leader's term ignored every order to retire. By reading: so did one with a divergent view at a higher index | Compare view positions, and ignore the term |
+| 5 | 1 of 15,000 seeds | A discard has no reply, so a client with no other request for that shard kept sending discards to a retired leader, and kept results stayed forever | A refusal with no call waiting clears the route |
+| 6 | Traces of stalled seeds | After a snapshot was delivered, the leader waited for the shard timeout although its log had already passed the snapshot | Abandon the transfer at once |
+| 7 | Reading, after seeds stalled at shard creation | A voter granted the first pre-vote before its creation was durable. After a power loss it came back uncreated in term 1, and too few replicas could stand. No seed is known to have hit this | That pre-vote waits for the WAL |
+| 8 | Reading | Erasing a replica kept the cells of an interrupted snapshot, which wasted space | Delete that range |
+
+### Expiry against replay
+
+A record is overdue. The leader appends its expiry, then a strong write that recreates the record.
+The write is not fast, but the witnesses hold it. The leader dies with both entries unsynced. F2
+replays the write, and applies no expiry, so the write lands in the overdue record and inherits its
+deadline. The client's retry gets the stored success. The next request expires the record, write
+included. The history checker cannot see this, since it accepts an expiry at any time.
+
+| Option | Verdict |
+|---|---|
+| Expire by the new leader's clock during replay | Changes the result of a write that completed before the deadline |
+| No fast path and no replay on any record with a deadline | Correct, with no change to the wire, but every record with a time to live pays the slow path |
+| Expire by the client's time in the request | A client with a fast clock would delete records early |
+| The request carries the client's time. A deadline at or before it makes the entry slow, and replay skips the record | Chosen. Both sides decide from the same bytes, and a wrong clock costs only the fast path. It adds 6 bytes to a stamped request |
+
+What remains: if the client's clock is behind by some interval, a write within that interval after
+the deadline can still be replayed before the expiry. By its own clock it preceded the deadline.
+
+## Limits that are by design
+
+- A new shard's replicas are excluded until they are verified, so they count against V2's budget. A
+  corrupt disk before the first election stalls the shard until an operator vouches (4 of the first
+  1,000 seeds). The fault budget now starts out used up.
+- A shard whose replica is moved before the shard exists can never be created, since a node that the
+  map does not list takes no part (3 of 15,000 seeds). Letting it take part would let wiped former
+  members create a second copy of a shard that has moved away. Seeds move only existing shards.
+- A follower never catches up while more log is trimmed during each snapshot transfer than
+  `retained_log_bytes` holds. It does once writes slow down.
+
+## False alarms of the simulator
+
+- The convergence check appended its marker while the leader had not yet heard that a snapshot was
+  installed. With a retained log of 1 byte, each marker caused the next snapshot (35 of 1,000 seeds).
+  It now also waits for the leader's match indexes.
+- "No majority runs" does not forbid an answer: a leader replied, died, and a restarted follower
+  answered the probe. Each node start now ends such an interval.
+- With `max_waiting_bytes` at 2 KiB, one 3 KiB vote of an audit made the same node refuse the audit's
+  other prepare, every time. The audit now reads only small fields, and whole records are read singly.
+
+## Mutations
+
+At first, the fault scenarios and 3,000 seeds caught 60 of 74. Most of the other 14 need three or more
+coinciding faults, such as Raft's Figure 8, or an old disk plus a delayed transfer signal for the boot
+id in votes. Thirteen got a scenario each. Most of those that took hundreds of seeds or more got one
+too, so that an unrelated change, which shifts every seed, does not make the check fail.
+
+- `V3_excluded_campaigns` was removed as harmless. An excluded candidate still needs a quorum, in
+  which a majority of intact voters compares logs and remembers its votes by boot id. The rule
+  only saves elections that are likely to fail.
+- `S1_ignore_term` was harmless at the witness alone, because the client also ignores an acceptance
+  from another term. The mutation now breaks both checks.
+- `F2_ignore_stamp` looked harmless: a witness drops older records before it accepts a newer one.
+  That was wrong. The commit of a view is not durable, so a restarted witness recovers both.
+- `R3_watermark_passes_unresolved` loses no data. It turns a knowable outcome into `indeterminate`,
+  which a scenario now rejects.
