@@ -69,7 +69,7 @@ The fault suite was run once against a scratch build with one rule broken at a t
 | `R4_skip_barrier`, `L1_skip_report` | `network_faults` | `loss_report` |
 | `C3_ignore_fast_entries` | `steady` | `causal_order` |
 | `T3_write_ignores_lock` | `steady` | `not_linearizable` |
-| `S5_skip_probes` | `network_faults` | Missed. It needs one client on the old leader while another writes to the new one. The workload now has 8 clients |
+| `S5_skip_probes` | `network_faults` | Missed, also with 8 clients for 60 s. A stale read needs one client on the old leader after another has written to the new one, and check-quorum leaves almost no such window |
 
 ## Wrong guesses
 
