@@ -27,6 +27,8 @@ class ReplayRuleScenario : public ScenarioTest {
   // Elects candidate, whose own vote comes first and those of late_voters last.
   void fail_over_to(SimulatedNode& candidate, const std::vector<SimulatedNode*>& late_voters) {
     wait_for_leader().stop_process(Failure::ProcessCrash);
+    restrict_elections(nullptr);
+    run_for(1ms);  // The leader's last Appends are lost too.
     get_network().end_faults();
     restrict_elections(&candidate);
     for (const SimulatedNode* voter : late_voters) {
