@@ -63,6 +63,7 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
                                                    .target = link.node});
   }
   transport_.send_message(link.connection, ShardLookup{shard});
+  link.lookup_time = std::min(link.lookup_time, context_.get_time());
   expect_answer(link);
   return true;
 }
@@ -107,7 +108,8 @@ void NodeLinks::check_silence(NodeLink& link) {
 
 void NodeLinks::handle_frame(ConnectionId connection, std::string_view payload) {
   NodeLink& link = *links_by_connection_.at(connection);
-  link.unanswered_time = Instant::max();
+  link.frame_time = context_.get_time();
+  link.unanswered_time = link.lookup_time = Instant::max();
   if (Refusal refusal; get_frame_type<MessageType>(payload) == MessageType::Refusal &&
                        decode_frame(payload, refusal)) {
     const bool is_unauthorized = refusal.code == ErrorCode::Unauthorized;
@@ -146,7 +148,7 @@ void NodeLinks::record_failure(NodeLink& link, const Status& reason, bool is_ref
   if (!link.alternate_address.empty()) {
     link.address.swap(link.alternate_address);
   }
-  link.unanswered_time = Instant::max();
+  link.unanswered_time = link.lookup_time = Instant::max();
   link.silence_timer.unlink();
   link.reconnect_time =
       context_.get_time() +

@@ -28,8 +28,10 @@ struct NodeLink {
   std::uint32_t failure_count = 0;  // Connections that ended since the node last answered.
   Status last_error;
   Instant reconnect_time;
+  Instant frame_time;  // Of the last frame from the node.
   // When the first message after the node's last frame was sent, or Instant::max().
   Instant unanswered_time = Instant::max();
+  Instant lookup_time = Instant::max();  // Like unanswered_time, but only for lookups.
   Duration silence_timeout{};
   QueuedTimer silence_timer;
 };

@@ -12,12 +12,27 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Lookups begin when a leader with outstanding calls has not replied for this long.
-constexpr Duration leader_silence_timeout = milliseconds(100);
+// Lookups begin when a connected leader has not replied for this long, and its node has sent
+// nothing.
+constexpr Duration node_silence_timeout = milliseconds(100);
+// They also begin after this long without a reply, although the node sends other frames.
+constexpr Duration shard_silence_timeout = milliseconds(500);
 constexpr Duration min_lookup_interval = milliseconds(20);
 constexpr Duration max_lookup_interval = milliseconds(250);
-// Between those limits, the interval is the duration of the outage divided by this.
-constexpr int outage_to_interval_ratio = 32;
+
+bool has_connected_leader(const ShardRoute& route) {
+  return route.leader != nullptr && route.leader->connection != ConnectionId::None &&
+         route.leader->failure_count == 0;
+}
+
+// The interval grows with the outage. A connected leader is more often slow than silent, and then
+// lookups add to the overload, so they are rarer.
+Duration get_lookup_interval(const ShardRoute& route, Instant now) {
+  const Duration outage = now - route.progress_time;
+  return std::clamp(
+      has_connected_leader(route) ? std::max(outage / 8, 3 * min_lookup_interval) : outage / 32,
+      min_lookup_interval, max_lookup_interval);
+}
 
 absl::InlinedVector<NodeLink*, 8> list_replicas(const ShardRoute& route) {
   absl::InlinedVector<NodeLink*, 8> replicas(route.placement.begin(), route.placement.end());
@@ -68,7 +83,7 @@ void ShardRouter::add_call(ShardId shard) {
   if (!route.has_ready_leader()) {
     context_.timers.schedule_now(route.lookup_timer);
   } else if (!route.lookup_timer.is_linked()) {
-    context_.timers.schedule_at(route.lookup_timer, route.progress_time + leader_silence_timeout);
+    context_.timers.schedule_at(route.lookup_timer, route.progress_time + node_silence_timeout);
   }
 }
 
@@ -158,8 +173,10 @@ void ShardRouter::check_route(ShardId shard) {
     return;
   }
   Instant due_time = route.next_lookup_time;
-  if (route.has_ready_leader()) {
-    due_time = std::max(due_time, route.progress_time + leader_silence_timeout);
+  if (has_connected_leader(route)) {
+    const Instant frame_time = std::max(route.progress_time, route.leader->frame_time);
+    due_time = std::max(due_time, std::min(frame_time + node_silence_timeout,
+                                           route.progress_time + shard_silence_timeout));
   }
   const Instant now = context_.get_time();
   if (now < due_time) {
@@ -170,18 +187,23 @@ void ShardRouter::check_route(ShardId shard) {
     links_.connect_link(*route.leader, shard);
   }
   const bool is_sent = send_next_lookup(shard);
-  context_.timers.schedule_at(route.lookup_timer,
-                              is_sent ? route.next_lookup_time : now + min_lookup_interval);
+  context_.timers.schedule_at(
+      route.lookup_timer, is_sent ? route.next_lookup_time : now + get_lookup_interval(route, now));
   report_refusal(shard);
 }
 
 // Rotates over the replicas and one other node, whose cluster map names replicas that have moved.
+// Skips a node with an overdue lookup, so that lookups never accumulate on a connection.
 bool ShardRouter::send_next_lookup(ShardId shard) {
   ShardRoute& route = routes_[to_integer(shard)];
   auto targets = list_replicas(route);
-  targets.push_back(&links_.pick_random_link());
+  if (!has_connected_leader(route)) {
+    targets.push_back(&links_.pick_random_link());
+  }
+  const Instant overdue_time = context_.get_time() - min_lookup_interval;
   for (std::size_t count = 0; count < targets.size(); ++count) {
-    if (send_lookup(shard, *targets[route.lookup_count++ % targets.size()])) {
+    NodeLink& target = *targets[route.lookup_count++ % targets.size()];
+    if (target.lookup_time > overdue_time && send_lookup(shard, target)) {
       return true;
     }
   }
@@ -194,10 +216,8 @@ bool ShardRouter::send_lookup(ShardId shard, NodeLink& target) {
   }
   ShardRoute& route = routes_[to_integer(shard)];
   const Instant now = context_.get_time();
-  const Duration interval = std::clamp((now - route.progress_time) / outage_to_interval_ratio,
-                                       min_lookup_interval, max_lookup_interval);
   route.lookup_target = &target;
-  route.next_lookup_time = now + context_.add_jitter(interval);
+  route.next_lookup_time = now + context_.add_jitter(get_lookup_interval(route, now));
   return true;
 }
 

@@ -40,6 +40,15 @@ TEST_F(RoutingTest, HoldsRequestsWithoutLeaderAndSharesOneLookup) {
   EXPECT_LT(lookup_count, 100);
 }
 
+TEST_F(RoutingTest, SendsNoFurtherLookupsWhileEarlierOnesAreUnanswered) {
+  submit_request(make_write(Causal, 0));
+  silent_nodes = {NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}, NodeId{5}};
+  advance_time(600ms);
+  EXPECT_GT(std::exchange(unread_bytes, 0), 0);
+  advance_time(1s);
+  EXPECT_EQ(unread_bytes, 0);
+}
+
 TEST_F(RoutingTest, KeepsServingLeaderDespiteCandidateInLaterTerm) {
   const ReceivedRequest request = write_causally(0, 5);
   deliver_message(request.connection, ShardInfo{.shard = ShardId{0}, .term = Term{2}});

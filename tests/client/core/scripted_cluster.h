@@ -142,6 +142,7 @@ class ScriptedClusterTest : public testing::Test, private Transport, private Clo
   std::set<NodeId> silent_nodes;
   std::optional<Refusal> refusal;
   std::size_t lookup_count = 0;
+  std::size_t unread_bytes = 0;  // Sent to silent nodes.
   std::vector<std::pair<SessionId, std::vector<RequestNumber>>> lost_writes;
   std::vector<Reply> resolutions;
 
@@ -170,6 +171,7 @@ class ScriptedClusterTest : public testing::Test, private Transport, private Clo
       }
       const ByteBuffer output = std::move(connection.output);
       std::string_view input = output.get_view();
+      unread_bytes += silent_nodes.contains(connection.node) ? input.size() : 0;
       while (connection.is_open && !silent_nodes.contains(connection.node) && !input.empty()) {
         serve_frame(id, *take_frame(input));
         has_event = true;
