@@ -31,6 +31,21 @@ One polled thread completed 990,000 causal requests/s in one 1 s run against thr
 sessions, 100-byte values), and 250,000 to 600,000 while the machine was busy. Its profile is flat: the
 largest item is `malloc` and `free`, at about 15%.
 
+## Lookups that sustained an overload
+
+At first, 100 ms without a reply on a shard started a lookup every 20 ms. With 2,000 clients on one
+thread, a short delay multiplied the traffic, and throughput stayed near 1,000 operations/s. Now any
+frame from the leader's node postpones lookups (for up to 500 ms), a connected leader makes them at
+least three times rarer, and a node with an overdue lookup gets no other. The three changes were
+measured only together. At 30,000 operations/s offered, beyond that thread's capacity, three alternating
+runs completed 9,500, 13,100 and 10,700 before, and 16,800, 16,900 and 15,700 after.
+
+Skipping every node with any overdue answer was wrong: a lookup is what shows that a node with a long
+wait is alive, so its connection was closed as silent.
+
+Failover afterward, as the longest request of 48 sessions on 5 nodes in tmpfs, 8 trials each: 20 to 30 ms
+after SIGKILL, and 481 to 530 ms after SIGSTOP.
+
 ## A bug that the scripted tests missed
 
 A participant's false condition was merged into the reply twice, the second time with index 0, which
