@@ -62,6 +62,10 @@ class ControlState {
  public:
   void apply_entry(const Entry& entry, LogIndex index);
 
+  void prefetch_client(const ClientId& id) const {
+    clients_.prefetch(id);
+    asm volatile("");  // As in prefetch_line.
+  }
   [[nodiscard]] RequestLookup find_request(const RequestId& id) const;
   // True if some client has no entry after index.
   [[nodiscard]] bool has_idle_client(LogIndex index) const;

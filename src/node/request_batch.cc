@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "execution/cells.h"
+#include "replication/leader.h"
 #include "replication/request_validation.h"
 
 namespace tandemkv {
@@ -49,8 +50,15 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
 
 void RequestBatch::add_prefetch_targets(const DecodedRequest& item) {
   Replica* const replica = replicas_.find_replica(item.request.shard);
-  if (!item.status.is_ok() || !has_operations(item.request.kind) || replica == nullptr ||
-      replica->get_leader() == nullptr) {
+  if (!item.status.is_ok() || !has_operations(item.request.kind) || replica == nullptr) {
+    return;
+  }
+  Leader* const leader = replica->get_leader();
+  if (item.request.id.sequence != 0) {
+    (leader != nullptr ? leader->get_executor().get_latest() : replica->state.get_committed())
+        .prefetch_client(item.request.id.client);
+  }
+  if (leader == nullptr) {
     return;
   }
   for (const Operation& operation : item.operations) {

@@ -94,6 +94,7 @@ void ShardState::decode_entries(LogIndex last_index) {
     Entry& entry = host_.entries.emplace_back();
     CHECK_INVARIANT(decode_fields(bytes, entry), "an entry after index={} is malformed",
                     commit_index_);
+    committed_.prefetch_client(entry.id.client);
     visit_effects(entry.effects, [&](const Effect& effect, bool /*is_new_record*/) {
       host_.prefetcher.add_target(cache_->get_table(), effect.key, effect.cell_name);
     });
