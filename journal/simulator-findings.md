@@ -31,6 +31,16 @@ flat: the event queue has 12%, and no other function more than 3%.
 | 6 | Traces of stalled seeds | After a snapshot was delivered, the leader waited for the shard timeout although its log had already passed the snapshot | Abandon the transfer at once |
 | 7 | Reading, after seeds stalled at shard creation | A voter granted the first pre-vote before its creation was durable. After a power loss it came back uncreated in term 1, and too few replicas could stand. No seed is known to have hit this | That pre-vote waits for the WAL |
 | 8 | Reading | Erasing a replica kept the cells of an interrupted snapshot, which wasted space | Delete that range |
+| 9 | 1 of about 100,000 seeds | **A hole in V5 left a shard without a leader for good,** with only two of five voters failed. See below | A learner may stand |
+
+### A learner with the latest log
+
+Leader A alone logs the promotion of learner L, and crashes. B wins the next term, sends its view to
+L alone, and fails together with C. A returns. Its view has six voters, so it needs L's vote, and L's
+log is later. D and E need A's vote, and A's log is later than theirs. L was not allowed to stand.
+Now it does, after the voters, and counts only their votes; as leader it hands over like any
+non-voter. Letting L vote without comparing logs was rejected, since L may in fact be a voter that
+holds committed entries.
 
 ### Expiry against replay
 

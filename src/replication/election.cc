@@ -11,6 +11,9 @@
 namespace tandemkv {
 
 std::uint64_t get_leader_priority(const Replica& replica, NodeId node) {
+  if (!replica.state.get_last_view().has_voter(node)) {
+    return UINT64_MAX;
+  }
   if (replica.get_placement().front() == node) {
     return 0;
   }
@@ -19,11 +22,15 @@ std::uint64_t get_leader_priority(const Replica& replica, NodeId node) {
 
 bool Election::is_eligible() const {
   const ShardState& state = replica_.state;
-  // A replica that a pending view removes may hold the only log that can win.
+  // A replica that a pending view removes may hold the only log that can win. So may a learner,
+  // whose vote another candidate needs because that one's pending view has promoted it.
+  const auto is_candidate_in = [&](const View& view) {
+    return IS_MUTATED("V5_learner_never_stands") ? view.has_voter(host_.node_id)
+                                                 : view.find_member(host_.node_id) != nullptr;
+  };
   return state.get_trust() != Trust::Excluded && !host_.is_stopping &&
          !replica_.is_replacing_state() &&
-         (state.get_last_view().has_voter(host_.node_id) ||
-          state.get_committed_view().has_voter(host_.node_id));
+         (is_candidate_in(state.get_last_view()) || is_candidate_in(state.get_committed_view()));
 }
 
 // Doubles with every fourth attempt, up to the failure timeout.

@@ -20,7 +20,7 @@ struct Vote {
 };
 
 // Spreads the shards of a failed node over the others: in each shard the lowest priority goes
-// first. The preferred leader has priority 0.
+// first. The preferred leader has priority 0, and a node that is no voter goes last.
 std::uint64_t get_leader_priority(const Replica& replica, NodeId node);
 
 // Pre-votes and votes of one replica, as a candidate and as a voter (F1, V2, V3).

@@ -160,6 +160,43 @@ TEST_F(ElectionRuleScenario, DoesNotCountTwoDisksThatAreKnownToBeOld) {
   EXPECT_EQ(read_value("owner"), "committed");
 }
 
+TEST_F(ElectionRuleScenario, ElectsLearnerWhoseLogBlocksEveryVoter) {
+  options_.spare_node_count = 1;
+  start_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  const auto followers = get_followers();
+  SimulatedNode& learner = cluster_->get_node(NodeId{6});
+  const ShardState& state = leader.get_state(first_shard);
+  // Only the leader logs the promotion of the learner.
+  filter_messages<Append>(FilterAction::Drop, [&](const Envelope& envelope, const Append& append) {
+    return envelope.source == &leader.get_host() && append.shard == first_shard &&
+           leader.is_running() &&
+           leader.get_state(first_shard).get_last_view().has_voter(NodeId{6});
+  });
+  std::vector<NodeId> placement = cluster_->get_map().placement.front();
+  placement.back() = learner.get_id();
+  cluster_->set_placement(first_shard, placement);
+  leader.set_cluster_map(cluster_->get_map());
+  wait_until("the promotion is logged", [&] { return state.get_last_view().has_voter(NodeId{6}); });
+  run_for(10ms);
+  leader.stop_process(Failure::ProcessCrash);
+  // Only the learner gets the next leader's view.
+  drop_appends(first_shard, followers);
+  restrict_elections(followers[0]);
+  wait_until("the learner's log is the latest", [&] {
+    return learner.get_state(first_shard).has_pending_view() &&
+           followers[0]->is_leader(first_shard);
+  });
+  followers[0]->stop_process(Failure::ProcessCrash);
+  followers[1]->stop_process(Failure::ProcessCrash);
+  run_for(10ms);
+  get_network().end_faults();
+  leader.start_process();
+
+  EXPECT_EQ(read_value("owner"), "absent");
+  EXPECT_GT(learner.get_counters().won_elections, 0);
+}
+
 TEST_F(ElectionRuleScenario, KeepsLogOfLeaderThatResignedWithUnflushedEntry) {
   options_.replica_count = 3;
   options_.settings.batch_window = 1s;
