@@ -29,7 +29,7 @@ flat: the event queue has 12%, and no other function more than 3%.
 | 4 | 1 of 15,000 seeds | A removed replica that had campaigned past the leader's term ignored every order to retire. By reading: so did one with a divergent view at a higher index | Compare view positions, and ignore the term |
 | 5 | 1 of 15,000 seeds | A discard has no reply, so a client with no other request for that shard kept sending discards to a retired leader, and kept results stayed forever | A refusal with no call waiting clears the route |
 | 6 | Traces of stalled seeds | After a snapshot was delivered, the leader waited for the shard timeout although its log had already passed the snapshot | Abandon the transfer at once |
-| 7 | Reading, after seeds stalled at shard creation | A voter granted the first pre-vote before its creation was durable. After a power loss it came back uncreated in term 1, and too few replicas could stand. No seed is known to have hit this | That pre-vote waits for the WAL |
+| 7 | Reading; then 1 of 12,000 seeds | A voter granted the first pre-vote before its creation was durable. After a power loss it came back uncreated in term 1, and too few replicas could stand. The first fix missed the candidate's own pre-vote, which a seed then hit | Every such pre-vote waits for the WAL |
 | 8 | Reading | Erasing a replica kept the cells of an interrupted snapshot, which wasted space | Delete that range |
 | 9 | 1 of about 100,000 seeds | **A hole in V5 left a shard without a leader for good,** with only two of five voters failed. See below | A learner may stand |
 

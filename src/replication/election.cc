@@ -100,8 +100,7 @@ void Election::start_pre_vote() {
       host_.send_to_peer(node, request);
     }
   }
-  handle_reply(host_.node_id,
-               {request.shard, request.term, true, true, host_.boot_id, state.get_trust()});
+  grant_pre_vote(host_.node_id, request.term);
 }
 
 void Election::start_election() {
@@ -189,14 +188,21 @@ void Election::handle_pre_vote(NodeId sender, const VoteRequest& request, bool i
     ++attempt_count_;
     postpone_campaign();
   }
-  const VoteReply reply{request.shard,    request.term, true, true, host_.get_peer(sender).boot_id,
-                        state.get_trust()};
+  grant_pre_vote(sender, request.term);
+}
+
+void Election::grant_pre_vote(NodeId candidate, Term term) {
+  const VoteReply reply{
+      replica_.get_shard(),      term, true, true, host_.get_peer(candidate).boot_id,
+      replica_.state.get_trust()};
   // V3. Once any replica is in term 1, no other can be created. So that term may begin only when a
-  // majority has persisted its creation.
+  // majority, the candidate included, has persisted its creation.
   if (replica_.get_term() == Term::None) {
-    host_.send_after_sync(sender, reply);
+    host_.send_after_sync(candidate, reply);
+  } else if (candidate == host_.node_id) {
+    handle_reply(candidate, reply);
   } else {
-    host_.send_to_peer(sender, reply);
+    host_.send_to_peer(candidate, reply);
   }
 }
 

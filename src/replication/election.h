@@ -47,6 +47,7 @@ class Election {
  private:
   void start_pre_vote();
   void handle_pre_vote(NodeId sender, const VoteRequest& request, bool is_log_current);
+  void grant_pre_vote(NodeId candidate, Term term);
   void broadcast_request(const VoteRequest& request);
   void send_vote(NodeId candidate, Position view);
   [[nodiscard]] Duration get_backoff(Duration base) const;
