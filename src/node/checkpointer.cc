@@ -22,6 +22,28 @@ Checkpointer::Checkpointer(ReplicaHost& host, Wal& wal, ReplicaSet& replicas, No
       // The nodes of a group fill their WALs at one rate, and should not checkpoint at one time.
       wal_byte_limit_(host.settings.checkpoint_wal_bytes / 16 * (8 + host.random() % 9)) {}
 
+bool Checkpointer::is_cache_full() const {
+  const CacheAccount& cache = host_.cache_account;
+  return cache.total_bytes > host_.settings.cache_bytes &&
+         cache.dirty_bytes > host_.settings.cache_bytes / 2;
+}
+
+// Unless someone waits for it, a checkpoint spreads its shards over half the time to the next one.
+// A burst of table files would delay the WAL's syncs, which flush the whole disk.
+bool Checkpointer::is_ahead_of_schedule() const {
+  const Settings& settings = host_.settings;
+  const auto get_ratio = [](auto part, auto whole) {
+    return static_cast<double>(part) / static_cast<double>(whole);
+  };
+  const double elapsed_share = std::max(
+      get_ratio(wal_.get_live_bytes() - start_wal_bytes_, settings.checkpoint_wal_bytes),
+      get_ratio((host_.get_time() - start_time_).count(), settings.checkpoint_interval.count()));
+  return !is_urgent_ && !is_cache_full() && current_replica_ == nullptr &&
+         !remaining_replicas_.empty() &&
+         1 - get_ratio(remaining_replicas_.size(), replicas_.get_replicas().size()) >
+             2 * elapsed_share;
+}
+
 bool Checkpointer::is_due() const {
   const Settings& settings = host_.settings;
   const CacheAccount& cache = host_.cache_account;
@@ -33,8 +55,7 @@ bool Checkpointer::is_due() const {
     return replica->has_stale_generation;
   };
   return (wal_.get_live_bytes() >= wal_byte_limit_ && wal_.get_durable_batch() > last_wal_batch_) ||
-         (cache.total_bytes > settings.cache_bytes &&
-          cache.dirty_bytes > settings.cache_bytes / 2) ||
+         is_cache_full() ||
          (idle_time >= settings.checkpoint_interval &&
           (cache.dirty_bytes > 0 ||
            absl::c_any_of(replicas_.get_replicas(), has_stale_generation)));
@@ -52,7 +73,8 @@ bool Checkpointer::run_slice(std::size_t record_count) {
        wal_.get_live_bytes() > 4 * (settings.checkpoint_wal_bytes + settings.max_pending_bytes));
   const auto can_write = [&] {
     return phase_ == Phase::WritingCells &&
-           cache.open_store_batch - 1 - cache.durable_store_batch < max_unwritten_batches;
+           cache.open_store_batch - 1 - cache.durable_store_batch < max_unwritten_batches &&
+           !is_ahead_of_schedule();
   };
   if (can_write()) {
     write_cells(record_count);
@@ -67,6 +89,8 @@ void Checkpointer::start_checkpoint() {
   COVER_BRANCH("checkpoint_started");
   phase_ = Phase::WritingCells;
   is_requested_ = false;
+  start_time_ = host_.get_time();
+  start_wal_bytes_ = wal_.get_live_bytes();
   metadata_.wal_cursor = wal_.start_checkpoint();
   // The cursor becomes valid with the open batch, which is written only if it is not empty.
   host_.group_commit.append_record(WalCheckpoint{});
@@ -153,7 +177,7 @@ void Checkpointer::commit_checkpoint() {
     wal_.release_segments(metadata_.wal_cursor);
     ++host_.counters.checkpoints;
     phase_ = Phase::Idle;
-    is_requested_ = false;  // Whoever still needs one asks again.
+    is_requested_ = is_urgent_ = false;  // Whoever still needs one asks again.
     end_time_ = host_.get_time();
     wal_byte_limit_ = host_.settings.checkpoint_wal_bytes;
   });

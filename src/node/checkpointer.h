@@ -20,7 +20,7 @@ class Checkpointer {
  public:
   Checkpointer(ReplicaHost& host, Wal& wal, ReplicaSet& replicas, NodeMetadata metadata);
 
-  void request_checkpoint() { is_requested_ = true; }
+  void request_checkpoint() { is_requested_ = is_urgent_ = true; }
   // Call before GroupCommit::start_write. Handles up to record_count records. Returns true if it
   // can go on without an event.
   bool run_slice(std::size_t record_count);
@@ -35,6 +35,8 @@ class Checkpointer {
   };
 
   [[nodiscard]] bool is_due() const;
+  [[nodiscard]] bool is_cache_full() const;
+  [[nodiscard]] bool is_ahead_of_schedule() const;
   void start_checkpoint();
   void write_cells(std::size_t record_count);
   void capture_replica(Replica& replica);
@@ -47,7 +49,10 @@ class Checkpointer {
   NodeMetadata metadata_;
   Phase phase_ = Phase::Idle;
   bool is_requested_ = false;
+  bool is_urgent_ = false;
+  Instant start_time_;
   Instant end_time_;
+  std::uint64_t start_wal_bytes_ = 0;
   std::size_t wal_byte_limit_ = 0;
   std::vector<Replica*> remaining_replicas_;
   Replica* current_replica_ = nullptr;
