@@ -69,7 +69,8 @@ Evaluation Evaluator::evaluate_expiry(Record& record, PendingVersions& versions)
 }
 
 std::string_view Evaluator::read_field() {
-  return workspace_.read_cell(record_->find_cell(make_field_cell_name(name_, operation_->field)));
+  return workspace_.read_cell(
+      record_->cells.find_cell(make_field_cell_name(name_, operation_->field)));
 }
 
 std::optional<std::int64_t> Evaluator::read_size() {
@@ -111,23 +112,22 @@ std::optional<ListHeader> Evaluator::read_list() {
 // Whoever writes an element writes the header too, and the caller has read that.
 std::string_view Evaluator::peek_element(std::string_view field, std::uint32_t slot) {
   const std::string_view value =
-      workspace_.peek_cell(record_->find_cell(make_element_cell_name(name_, field, slot)));
+      workspace_.peek_cell(record_->cells.find_cell(make_element_cell_name(name_, field, slot)));
   CHECK_INVARIANT(!value.empty(), "slot={} of list {} in key {} is absent", slot,
                   quote_bytes(field), quote_bytes(record_->get_key()));
   return value.substr(1);
 }
 
 void Evaluator::visit_prefix(std::string_view prefix, const auto& visit_field) {
-  const std::vector<Cell>& cells = record_->cells;
-  bool is_equal = false;
   // Field cells sort last.
-  for (std::size_t index = record_->find_lower_bound(make_field_cell_name(name_, prefix), is_equal);
-       index < cells.size() && cells[index].get_name().substr(1).starts_with(prefix); ++index) {
-    const std::string_view value = workspace_.read_cell(&cells[index]);
-    if (!value.empty() && !visit_field(cells[index].get_name().substr(1), value)) {
-      return;
+  record_->cells.visit_cells(make_field_cell_name(name_, prefix), [&](const Cell& cell) {
+    const std::string_view field = cell.get_name().substr(1);
+    if (!field.starts_with(prefix)) {
+      return false;
     }
-  }
+    const std::string_view value = workspace_.read_cell(&cell);
+    return value.empty() || visit_field(field, value);
+  });
 }
 
 bool Evaluator::has_prefix(std::string_view prefix) {
@@ -211,7 +211,7 @@ void Evaluator::run_mutation() {
 // A write that replaces a list stays blind: no client can observe the removal of the elements.
 void Evaluator::delete_elements(std::string_view field) {
   const std::string_view value =
-      workspace_.peek_cell(record_->find_cell(make_field_cell_name(name_, field)));
+      workspace_.peek_cell(record_->cells.find_cell(make_field_cell_name(name_, field)));
   if (is_list(value)) {
     const ListHeader header = decode_header(value);
     delete_oldest_elements(header, header.length);

@@ -1,5 +1,9 @@
 #include "execution/footprint.h"
 
+#include <algorithm>
+#include <tuple>
+#include <vector>
+
 #include "common/check.h"
 #include "common/keys.h"
 
@@ -29,7 +33,39 @@ bool is_written_by(const Operation& operation, const Operation& mutation) {
   }
 }
 
+// With the mutations sorted, each operation needs two comparisons: with the first mutation of its
+// record, where record mutations sort, and with the first one at or after its field.
+bool search_write_to(Operations writer, Operations other) {
+  using SortKey = std::tuple<std::string_view, bool, std::string_view>;
+  const auto get_sort_key = [](const Operation* mutation) {
+    return SortKey(mutation->key, !is_record_mutation(*mutation), mutation->field);
+  };
+  std::vector<const Operation*> mutations;
+  for (const Operation& operation : writer) {
+    if (operation.is_mutation()) {
+      mutations.push_back(&operation);
+    }
+  }
+  std::sort(mutations.begin(), mutations.end(), [&](const Operation* left, const Operation* right) {
+    return get_sort_key(left) < get_sort_key(right);
+  });
+  return std::any_of(other.begin(), other.end(), [&](const Operation& operation) {
+    const auto is_written_at = [&](const SortKey& key) {
+      const auto mutation =
+          std::partition_point(mutations.begin(), mutations.end(),
+                               [&](const Operation* other) { return get_sort_key(other) < key; });
+      return mutation != mutations.end() && is_written_by(operation, **mutation);
+    };
+    return is_written_at({operation.key, false, ""}) ||
+           is_written_at({operation.key, true, operation.field});
+  });
+}
+
 bool has_write_to(Operations writer, Operations other) {
+  constexpr std::size_t max_pairwise_count = 32;
+  if (std::min(writer.size(), other.size()) > max_pairwise_count) {
+    return search_write_to(writer, other);
+  }
   for (const Operation& mutation : writer) {
     if (!mutation.is_mutation()) {
       continue;

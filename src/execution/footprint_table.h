@@ -22,6 +22,7 @@ class FootprintTable {
  public:
   struct IndexedItem : Item {
     absl::InlinedVector<std::uint64_t, 2> key_hashes;
+    mutable std::uint64_t last_visit = 0;  // The last call of visit_conflicts that tested it.
   };
   using Items = std::map<Id, IndexedItem>;
 
@@ -62,19 +63,21 @@ class FootprintTable {
     items_.erase(item);
   }
 
-  // Calls visit_item(id, item), at least once each, for the items that conflict with operations,
+  // Calls visit_item(id, item), once each, for the items that conflict with operations,
   // until it returns false.
   void visit_conflicts(Operations operations, const auto& visit_item) const {
     bool is_visiting = !items_.empty();
     if (!is_visiting) {
       return;
     }
+    ++visit_count_;
     visit_key_hashes(operations, [&](std::uint64_t hash) {
       const auto ids = ids_by_key_.find(hash);
       for (std::size_t index = 0;
            is_visiting && ids != ids_by_key_.end() && index < ids->second.size(); ++index) {
-        const Item& item = items_.at(ids->second[index]);
-        is_visiting = !has_conflict(operations, decode_footprint(item)) ||
+        const IndexedItem& item = items_.at(ids->second[index]);
+        is_visiting = std::exchange(item.last_visit, visit_count_) == visit_count_ ||
+                      !has_conflict(operations, decode_footprint(item)) ||
                       visit_item(ids->second[index], item);
       }
     });
@@ -116,6 +119,7 @@ class FootprintTable {
   }
 
   Items items_;
+  mutable std::uint64_t visit_count_ = 0;
   absl::flat_hash_map<std::uint64_t, absl::InlinedVector<Id, 1>> ids_by_key_;
 };
 

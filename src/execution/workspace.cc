@@ -10,6 +10,7 @@ void Workspace::begin_request(PendingVersions& versions, ReadPoint point) {
   versions_ = &versions;
   point_ = point;
   is_tentative_ = true;
+  first_tentative_version_ = versions.get_next_version();
   last_write_index_ = 0;
   effects_.clear_contents();
   last_written_record_ = nullptr;
@@ -67,13 +68,17 @@ void Workspace::delete_cell(Record& record, std::string_view name) {
 void Workspace::delete_record(Record& record) {
   delete_cell(record, deadline_cell_name);
   // These cells exist, so no tentative version inserts one during the loop.
-  for (const Cell& cell : record.cells) {
+  record.cells.visit_cells("", [&](const Cell& cell) {
+    // Otherwise repeated deletions would multiply the effects by the number of operations.
+    const bool is_own_write = cell.newest_version >= first_tentative_version_;
     if (cell.get_name() != deadline_cell_name &&
-        (!cell.get_value().empty() || !peek_cell(&cell).empty() ||
-         versions_->get_last_write_index(cell) != 0)) {
+        (!peek_cell(&cell).empty() ||
+         (!is_own_write &&
+          (!cell.get_value().empty() || versions_->get_last_write_index(cell) != 0)))) {
       delete_cell(record, cell.get_name());
     }
-  }
+    return true;
+  });
 }
 
 }  // namespace tandemkv

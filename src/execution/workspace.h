@@ -48,6 +48,7 @@ class Workspace {
   PendingVersions* versions_ = nullptr;
   ReadPoint point_;
   bool is_tentative_ = true;
+  VersionNumber first_tentative_version_ = 0;
   LogIndex last_write_index_ = 0;
   ByteBuffer effects_;
   const Record* last_written_record_ = nullptr;

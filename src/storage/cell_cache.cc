@@ -46,13 +46,11 @@ Record& CellCache::get_record(std::string_view key) {
 Cell& CellCache::get_cell(Record& record, std::string_view name) {
   // Dirty even if the cell stays absent, so that write-back removes it again.
   mark_dirty(record);
-  bool is_found = false;
-  const std::size_t index = record.find_lower_bound(name, is_found);
-  if (!is_found) {
-    record.cells.emplace(record.cells.begin() + static_cast<std::ptrdiff_t>(index), name, "");
-    change_memory_bytes(record, 0, record.cells[index].get_memory_bytes());
+  const auto [cell, is_new] = record.cells.insert_cell(name, "");
+  if (is_new) {
+    change_memory_bytes(record, 0, cell.get_memory_bytes());
   }
-  return record.cells[index];
+  return cell;
 }
 
 void CellCache::write_cell(Record& record, std::string_view name, std::string_view value) {
@@ -106,28 +104,21 @@ void CellCache::load_record(Record& record, std::function<void()> callback) {
 
 // The record has been cached since the read began, so it holds every cell written since then.
 void CellCache::merge_stored_cells(Record& record, std::string_view pairs) {
-  std::vector<Cell> merged;
   std::size_t added_bytes = 0;
-  auto cached = record.cells.begin();
   std::size_t prefix_size = 0;
   for (Decoder decoder(pairs); !decoder.is_at_end();) {
     StorePair pair;
     decoder(pair);
     prefix_size = prefix_size != 0 ? prefix_size : get_record_prefix_size(pair.key);
-    const std::string_view name = pair.key.substr(prefix_size);
-    for (; cached != record.cells.end() && cached->get_name() < name; ++cached) {
-      merged.push_back(std::move(*cached));
-    }
-    if (cached == record.cells.end() || cached->get_name() != name) {
-      added_bytes += merged.emplace_back(name, pair.value).get_memory_bytes();
-    } else if (!cached->is_written) {
+    const auto [cell, is_new] = record.cells.insert_cell(pair.key.substr(prefix_size), pair.value);
+    if (is_new) {
+      added_bytes += cell.get_memory_bytes();
+    } else if (!cell.is_written) {
       COVER_BRANCH("cache_load_under_pending_version");
-      cached->set_value(pair.value);
+      cell.set_value(pair.value);
       added_bytes += pair.value.size();
     }
   }
-  std::move(cached, record.cells.end(), std::back_inserter(merged));
-  record.cells = std::move(merged);
   record.is_complete = true;
   record.is_loading = false;
   change_memory_bytes(record, 0, added_bytes);
@@ -155,8 +146,8 @@ void CellCache::prefetch_dirty_records() const {
     return;
   }
   const auto get_cells = [&](std::size_t index) {
-    const std::vector<Cell>& cells = dirty_records_[index]->cells;
-    return std::span(cells.data(), std::min(cells.size(), max_cell_count));
+    const std::span<const Cell> cells = dirty_records_[index]->cells.get_first_chunk();
+    return cells.first(std::min(cells.size(), max_cell_count));
   };
   prefetch_bytes(dirty_records_[3 * step_distance], sizeof(Record));
   const std::span<const Cell> cells = get_cells(2 * step_distance);
@@ -178,30 +169,26 @@ void CellCache::write_back_record(Record& record, ByteBuffer& pairs) {
   store_key_.clear();
   append_record_prefix(store_key_, generation_prefix_, record.get_key());
   const std::size_t prefix_size = store_key_.size();
-  for (Cell& cell : record.cells) {
-    if (!cell.is_dirty) {
-      continue;
-    }
-    cell.is_dirty = false;
-    ++account_.written_cell_count;
-    store_key_.resize(prefix_size);
-    store_key_ += cell.get_name();
-    encode_fields(pairs, StorePair{store_key_, cell.get_value()});
-    if (cell.get_name() == deadline_cell_name) {
-      const std::string index_key = (generation_prefix_ + expiry_section).append(record.get_key());
-      encode_fields(pairs, StorePair{index_key, cell.get_value()});
-    }
-  }
-  // An incomplete record keeps its absent cells, which may have to override a load in progress.
-  if (record.is_complete) {
-    std::erase_if(record.cells, [&](const Cell& cell) {
-      const bool is_unused = cell.get_value().empty() && cell.newest_version < first_live_version;
-      if (is_unused) {
-        change_memory_bytes(record, cell.get_memory_bytes(), 0);
+  record.cells.update_cells([&](Cell& cell) {
+    if (cell.is_dirty) {
+      cell.is_dirty = false;
+      ++account_.written_cell_count;
+      store_key_.resize(prefix_size);
+      store_key_ += cell.get_name();
+      encode_fields(pairs, StorePair{store_key_, cell.get_value()});
+      if (cell.get_name() == deadline_cell_name) {
+        const auto index_key = (generation_prefix_ + expiry_section).append(record.get_key());
+        encode_fields(pairs, StorePair{index_key, cell.get_value()});
       }
-      return is_unused;
-    });
-  }
+    }
+    // An incomplete record keeps its absent cells, which may have to override a load in progress.
+    const bool is_unused =
+        record.is_complete && cell.get_value().empty() && cell.newest_version < first_live_version;
+    if (is_unused) {
+      change_memory_bytes(record, cell.get_memory_bytes(), 0);
+    }
+    return !is_unused;
+  });
 }
 
 bool CellCache::evict_records(std::size_t max_record_count) {
@@ -225,7 +212,7 @@ bool CellCache::evict_records(std::size_t max_record_count) {
 void CellCache::erase_record(Record& record) {
   COVER_BRANCH("cache_eviction");
   ++account_.eviction_count;
-  is_fully_cached_ = is_fully_cached_ && record.cells.empty();
+  is_fully_cached_ = is_fully_cached_ && record.cells.is_empty();
   change_memory_bytes(record, record.memory_bytes, 0);
   table_.erase_record(record, hash_bytes(record.get_key()));
 }

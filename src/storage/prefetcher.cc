@@ -9,7 +9,7 @@ namespace tandemkv {
 namespace {
 
 // A longer range of cells is bisected instead of fetched whole.
-constexpr std::size_t max_fetched_cells = Record::small_cell_count;
+constexpr std::size_t max_fetched_cells = CellList::small_cell_count;
 
 void prefetch_cells(const Cell* first_cell, std::size_t cell_count) {
   if (cell_count > max_fetched_cells) {
@@ -60,8 +60,8 @@ void Prefetcher::prefetch_targets() {
   }
   for (Target& target : targets) {
     if (target.record != nullptr) {
-      target.first_cell = target.record->cells.data();
-      target.cell_count = target.record->cells.size();
+      target.first_cell = target.record->cells.get_first_chunk().data();
+      target.cell_count = target.record->cells.get_first_chunk().size();
       prefetch_line(target.first_cell);  // The deadline.
       prefetch_cells(target.first_cell, target.cell_count);
       if (target.cell_count > max_fetched_cells) {

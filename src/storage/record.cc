@@ -1,5 +1,6 @@
 #include "storage/record.h"
 
+#include <iterator>
 #include <limits>
 
 namespace tandemkv {
@@ -35,23 +36,68 @@ void Cell::set_value(std::string_view value) {
   std::copy(value.begin(), value.end(), bytes_.get() + name_size_);
 }
 
-std::size_t Record::find_lower_bound(std::string_view name, bool& is_equal) const {
+CellList::Location CellList::find_lower_bound(std::string_view name) const {
   const NamePrefix prefix(name);
-  std::size_t index = std::min(prefix.guess_index(), cells.size() - 1);
-  is_equal = cells.size() > small_cell_count && cells[index].has_name(name, prefix);
-  if (!is_equal) {
-    const auto is_before = [&](const Cell& cell) { return cell.is_before(name, prefix); };
-    index = static_cast<std::size_t>(std::partition_point(cells.begin(), cells.end(), is_before) -
-                                     cells.begin());
-    is_equal = index < cells.size() && cells[index].has_name(name, prefix);
+  const auto is_before = [&](const Cell& cell) { return cell.is_before(name, prefix); };
+  std::size_t chunk_index = 0;
+  if (later_chunks_ && is_before(first_chunk_.back())) [[unlikely]] {
+    // The last chunk also takes the names that follow all cells.
+    const auto chunk =
+        std::partition_point(later_chunks_->begin(), later_chunks_->end() - 1,
+                             [&](const Chunk& other) { return is_before(other.back()); });
+    chunk_index = static_cast<std::size_t>(chunk - later_chunks_->begin()) + 1;
   }
-  return index;
+  const Chunk& cells = get_chunk(chunk_index);
+  std::size_t index = std::min(prefix.guess_index(), cells.size() - 1);
+  if (cells.size() > small_cell_count && cells[index].has_name(name, prefix)) {
+    return {chunk_index, index, true};
+  }
+  index = static_cast<std::size_t>(std::partition_point(cells.begin(), cells.end(), is_before) -
+                                   cells.begin());
+  return {chunk_index, index, index < cells.size() && cells[index].has_name(name, prefix)};
 }
 
-const Cell* Record::find_cell(std::string_view name) const {
-  bool is_equal = false;
-  const std::size_t index = find_lower_bound(name, is_equal);
-  return is_equal ? &cells[index] : nullptr;
+const Cell* CellList::find_cell(std::string_view name) const {
+  const Location location = find_lower_bound(name);
+  return location.is_equal ? &get_chunk(location.chunk)[location.index] : nullptr;
+}
+
+std::pair<Cell&, bool> CellList::insert_cell(std::string_view name, std::string_view value) {
+  const Location location = find_lower_bound(name);
+  Chunk& chunk = get_chunk(location.chunk);
+  if (location.is_equal) {
+    return {chunk[location.index], false};
+  }
+  if (chunk.size() == max_chunk_cell_count) {
+    split_chunk(location.chunk);
+    return insert_cell(name, value);
+  }
+  return {*chunk.emplace(chunk.begin() + static_cast<std::ptrdiff_t>(location.index), name, value),
+          true};
+}
+
+void CellList::split_chunk(std::size_t index) {
+  Chunk& chunk = get_chunk(index);
+  const auto middle = chunk.begin() + max_chunk_cell_count / 2;
+  Chunk second_half(std::make_move_iterator(middle), std::make_move_iterator(chunk.end()));
+  chunk.erase(middle, chunk.end());
+  chunk.shrink_to_fit();
+  if (!later_chunks_) {
+    later_chunks_ = std::make_unique<std::vector<Chunk>>();
+  }
+  later_chunks_->insert(later_chunks_->begin() + static_cast<std::ptrdiff_t>(index),
+                        std::move(second_half));
+}
+
+void CellList::erase_empty_chunks() {
+  std::erase_if(*later_chunks_, [](const Chunk& chunk) { return chunk.empty(); });
+  if (first_chunk_.empty() && !later_chunks_->empty()) {
+    first_chunk_ = std::move(later_chunks_->front());
+    later_chunks_->erase(later_chunks_->begin());
+  }
+  if (later_chunks_->empty()) {
+    later_chunks_.reset();
+  }
 }
 
 }  // namespace tandemkv

@@ -7,7 +7,9 @@
 #include <cstdint>
 #include <cstring>
 #include <memory>
+#include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 namespace tandemkv {
@@ -96,27 +98,86 @@ class Cell {
   std::uint8_t capacity_units_ = 0;  // Of bytes_, if it is small; otherwise 0.
 };
 
+// The cells of one record, sorted by name. A large list is split into chunks, so that an insertion
+// moves a bounded number of cells. A small list is only its first chunk.
+class CellList {
+ public:
+  // In a larger chunk, a search first tries the guessed index or else the last cell, which finds
+  // the elements and the header of a single list at once.
+  static constexpr std::size_t small_cell_count = 12;
+  static constexpr std::size_t max_chunk_cell_count = 1024;
+
+  [[nodiscard]] bool is_empty() const { return first_chunk_.empty(); }
+  [[nodiscard]] std::span<const Cell> get_first_chunk() const { return first_chunk_; }
+  // Returns null if there is no such cell.
+  [[nodiscard]] const Cell* find_cell(std::string_view name) const;
+  // Returns the cell, and true if it was missing and has been inserted with value.
+  std::pair<Cell&, bool> insert_cell(std::string_view name, std::string_view value);
+
+  // Calls visit_cell(cell) in order, from the first name that is not less than first_name, until it
+  // returns false. It must not insert cells.
+  void visit_cells(std::string_view first_name, const auto& visit_cell) const {
+    for (Location location = find_lower_bound(first_name); location.chunk < get_chunk_count();
+         location = {location.chunk + 1}) {
+      for (const Cell& cell : std::span(get_chunk(location.chunk)).subspan(location.index)) {
+        if (!visit_cell(cell)) {
+          return;
+        }
+      }
+    }
+  }
+
+  // Calls update_cell(cell) for every cell in order, and erases those for which it returns false.
+  void update_cells(const auto& update_cell) {
+    for (std::size_t index = 0; index < get_chunk_count(); ++index) {
+      Chunk& chunk = get_chunk(index);
+      std::erase_if(chunk, [&](Cell& cell) { return !update_cell(cell); });
+    }
+    if (later_chunks_) {
+      erase_empty_chunks();
+    }
+  }
+
+ private:
+  using Chunk = std::vector<Cell>;
+  struct Location {
+    std::size_t chunk = 0;
+    std::size_t index = 0;  // May be the size of the chunk.
+    bool is_equal = false;
+  };
+
+  [[nodiscard]] std::size_t get_chunk_count() const {
+    return later_chunks_ ? later_chunks_->size() + 1 : 1;
+  }
+  [[nodiscard]] const Chunk& get_chunk(std::size_t index) const {
+    return index == 0 ? first_chunk_ : (*later_chunks_)[index - 1];
+  }
+  Chunk& get_chunk(std::size_t index) {
+    return index == 0 ? first_chunk_ : (*later_chunks_)[index - 1];
+  }
+  [[nodiscard]] Location find_lower_bound(std::string_view name) const;
+  void split_chunk(std::size_t index);
+  void erase_empty_chunks();
+
+  // Invariant: no chunk is empty, unless the list is.
+  Chunk first_chunk_;
+  std::unique_ptr<std::vector<Chunk>> later_chunks_;
+};
+
 // The cached part of one record. Followers hold only the cells that they have written.
 class alignas(64) Record {
  public:
-  // In a larger record, a search first tries the guessed index or else the last cell, which finds
-  // the elements and the header of a single list at once.
-  static constexpr std::size_t small_cell_count = 12;
-
   explicit Record(std::string_view key) : key_(key.begin(), key.end()) {}
 
   [[nodiscard]] std::string_view get_key() const { return {key_.data(), key_.size()}; }
-  // Returns the index of the first cell whose name is not less than name.
-  [[nodiscard]] std::size_t find_lower_bound(std::string_view name, bool& is_equal) const;
-  // Returns null if the record has no such cell.
-  [[nodiscard]] const Cell* find_cell(std::string_view name) const;
   [[nodiscard]] const Cell* find_deadline() const {
-    const bool is_found = !cells.empty() && cells.front().has_name(deadline_cell_name,
-                                                                   NamePrefix(deadline_cell_name));
-    return is_found ? cells.data() : nullptr;
+    const Cell* const cell = cells.get_first_chunk().data();
+    const bool is_found =
+        !cells.is_empty() && cell->has_name(deadline_cell_name, NamePrefix(deadline_cell_name));
+    return is_found ? cell : nullptr;
   }
 
-  std::vector<Cell> cells;   // Sorted by name.
+  CellList cells;
   bool is_complete = false;  // cells includes every cell of the store.
   bool is_dirty = false;     // The record is in the cache's dirty list.
   bool is_referenced = false;
@@ -127,7 +188,8 @@ class alignas(64) Record {
   std::uint64_t store_batch = 0;  // The batch that holds the cells that were last written back.
 
  private:
-  absl::FixedArray<char, 56> key_;  // A usual key fills the rest of the record's two cache lines.
+  absl::FixedArray<char, 48> key_;  // A usual key fills the rest of the record's two cache lines.
 };
+static_assert(sizeof(Record) == 128);
 
 }  // namespace tandemkv

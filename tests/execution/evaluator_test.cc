@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <map>
 #include <random>
 
 #include "execution/entry.h"
@@ -160,7 +161,62 @@ TEST_F(EvaluatorTest, KeepsListsRightThroughResizesCommitsAndEviction) {
   EXPECT_EQ(account_.total_bytes, 0);
   EXPECT_THAT(run_request(Request().get_record("key")).results[0].fields,
               ElementsAre(Field{"list", false, "bytes"}));
-  EXPECT_EQ(cache_.get_record("key").cells.size(), 1) << "an element was not deleted";
+  EXPECT_EQ(cache_.get_record("key").cells.get_first_chunk().size(), 1)
+      << "an element was not deleted";
+}
+
+TEST_F(EvaluatorTest, RecordOfManyChunksMatchesAMap) {
+  constexpr std::size_t field_count = 8 * CellList::max_chunk_cell_count;
+  std::mt19937 random(1);
+  std::map<std::string, std::string> expected_values;
+  for (int step = 0; step < 40; ++step) {
+    Request request;
+    for (int index = 0; index < 1000; ++index) {
+      // Half of the names differ only beyond the prefix that a cell stores inline.
+      const std::string field =
+          std::to_string(random() % field_count).insert(0, random() % 2 * 20, 'x');
+      request.set_field("key", field, expected_values[field] = std::to_string(step));
+    }
+    // Deleting a range empties whole chunks, the first one included.
+    auto item = expected_values.lower_bound(step % 2 == 0 ? "" : std::to_string(random() % 10));
+    for (int index = 0; step % 5 == 4 && index < 2500 && item != expected_values.end(); ++index) {
+      request.delete_field("key", item->first);
+      item = expected_values.erase(item);
+    }
+    ASSERT_TRUE(run_request(request).is_ok());
+    commit_entries(log_.size());
+    // A pinned record is written back, but not evicted and loaded again.
+    RecordPins pins;
+    if (step % 3 != 0) {
+      pins.pin_record(cache_.get_record("key"));
+    }
+    write_back_and_evict();
+    std::vector<Field> expected_fields;
+    expected_fields.reserve(expected_values.size());
+    for (const auto& [field, value] : expected_values) {
+      expected_fields.push_back({field, false, value});
+      ASSERT_EQ(read_field(field), value) << "step=" << step;
+    }
+    ASSERT_TRUE(run_request(Request().get_record("key")).results[0].fields == expected_fields)
+        << "step=" << step;
+  }
+  EXPECT_GT(expected_values.size(), 3 * CellList::max_chunk_cell_count);
+  EXPECT_LE(cache_.get_record("key").cells.get_first_chunk().size(),
+            CellList::max_chunk_cell_count);
+}
+
+TEST_F(EvaluatorTest, RepeatedRecordDeletionWritesEachOldFieldOnce) {
+  Request creation;
+  Request deletions;
+  for (int index = 0; index < 1000; ++index) {
+    creation.set_field("key", std::to_string(index), "value");
+    deletions.set_field("key", "new", "value").delete_record("key");
+  }
+  run_request(creation);
+  commit_entries(1);
+  run_request(deletions);
+  EXPECT_LT(log_.back().size(), 10 * log_.front().size());
+  EXPECT_THAT(run_request(Request().get_record("key")).results[0].fields, ElementsAre());
 }
 
 }  // namespace
