@@ -13,6 +13,8 @@ namespace {
 constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
 // Epochs advance by one per election, so no real one comes near this and none can overflow.
 constexpr Epoch max_epoch{std::uint64_t{1} << 48};
+// An expired id raises the floor of all later ids (R7), which therefore needs room above it.
+constexpr std::uint64_t max_creation_time_us = std::uint64_t{1} << 62;
 
 Status validate_operations(const ClientRequest& request, const ClusterConfig& config,
                            Operations operations) {
@@ -42,6 +44,10 @@ Status validate_request(const ClientRequest& request, const ClusterConfig& confi
   const RequestKind kind = request.kind;
   if (kind < CausalRead || kind > DiscardResults || request.epoch > max_epoch) {
     return make_error(invalid, "request kind={} or epoch={} is out of range", kind, request.epoch);
+  }
+  if (request.id.client.creation_time_us > max_creation_time_us) {
+    return make_error(invalid, "creation_time_us={} of the client id is out of range",
+                      request.id.client.creation_time_us);
   }
   const auto is_data_shard = [&](ShardId shard) { return shard < config.get_metadata_shard(); };
   const auto has_decider = [&](const TransactionId& id) { return is_data_shard(id.decider); };

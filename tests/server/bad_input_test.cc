@@ -103,6 +103,17 @@ TEST_F(BadInputTest, AppliesNoPartOfARequestWithAnInvalidOperation) {
             ReplyKind::Committed);
 }
 
+TEST_F(BadInputTest, RefusesAClientIdWhoseExpiryWouldExpireAllOthers) {
+  const std::string operations = Request().set_field("key", "field", "").get_encoded_operations();
+  RawConnection connection(cluster);
+  ClientRequest request = make_write(connection, operations);
+  request.id.client.creation_time_us = UINT64_MAX;
+  connection.send_message(request);
+  ClientReply reply;
+  ASSERT_TRUE(connection.receive_message(reply));
+  EXPECT_EQ(reply.kind, ReplyKind::Invalid);
+}
+
 TEST_F(BadInputTest, SurvivesTruncatedAndRandomlyChangedRequests) {
   const std::string operations = Request()
                                      .increment_field("other record", "count", 1)
