@@ -58,12 +58,44 @@ void Election::postpone_campaign() {
 
 void Election::stop_campaign() {
   attempt_count_ = 0;
+  voting_batch_ = 0;
+  voting_end_time_ = {};
   postpone_campaign();
 }
 
+void Election::begin_voting_period() {
+  voting_batch_ = host_.group_commit.get_open_batch();
+  voting_start_time_ = host_.get_time();
+}
+
+// A pre-vote needs no WAL write. Without this period, each one would end the preceding election
+// whenever a write takes longer than the backoff. The first tick_interval is measurement error.
+bool Election::is_in_voting_period() {
+  const Instant now = host_.get_time();
+  if (voting_batch_ != 0 && host_.group_commit.is_durable(voting_batch_)) {
+    voting_batch_ = 0;
+    const Duration write_time = now - voting_start_time_ - host_.settings.tick_interval;
+    voting_end_time_ = now + std::min(3 * write_time, 2 * host_.get_shard_timeout());
+  }
+  return voting_batch_ != 0 || now < voting_end_time_;
+}
+
 void Election::run_timers() {
-  if (host_.get_time() >= campaign_time_ && !replica_.is_dormant()) {
-    start_pre_vote();
+  const Instant now = host_.get_time();
+  if (!is_in_voting_period()) {
+    if (now >= campaign_time_ && !replica_.is_dormant()) {
+      start_pre_vote();
+    }
+  } else if (is_candidate_ && voting_batch_ != 0 &&
+             now - voting_start_time_ >= host_.settings.tick_interval) {
+    // The vote requests still wait for the disk. The term alone keeps others from splitting votes.
+    COVER_BRANCH("slow_candidate_reports_term");
+    for (const Member& member : replica_.state.get_last_view().members) {
+      if (member.node != host_.node_id) {
+        host_.send_to_peer(member.node, ShardSignal{replica_.get_shard(), replica_.get_term(),
+                                                    SignalKind::ReportTerm});
+      }
+    }
   }
 }
 
@@ -122,6 +154,7 @@ void Election::send_vote(NodeId candidate, Position view) {
   hard_state.voted_node = candidate;
   hard_state.voted_boot_id = host_.get_peer(candidate).boot_id;
   state.set_hard_state(hard_state);
+  begin_voting_period();
   VoteReply reply{.shard = hard_state.shard,
                   .term = hard_state.term,
                   .is_granted = true,
@@ -167,7 +200,8 @@ void Election::handle_pre_vote(NodeId sender, const VoteRequest& request, bool i
   }
   // A leader that asks for pre-votes has stepped down.
   const NodeId leader = replica_.get_leader_node();
-  if ((leader != NodeId::None && leader != sender) || !request.is_eligible) {
+  if ((leader != NodeId::None && leader != sender) || !request.is_eligible ||
+      is_in_voting_period()) {
     return;
   }
   if (!is_log_current) {

@@ -38,6 +38,9 @@ class Election {
   // Ends any campaign, and leaves another candidate the time to win.
   void postpone_campaign();
   void stop_campaign();
+  // Call after a term or a vote was appended to the WAL. No later election gets this replica's
+  // support until the other voters, with disks like its own, have had the time to vote.
+  void begin_voting_period();
   // Enters the next term and asks for votes, without a pre-vote.
   void start_election();
 
@@ -45,6 +48,7 @@ class Election {
   [[nodiscard]] bool is_campaigning() const { return is_pre_candidate_ || is_candidate_; }
 
  private:
+  [[nodiscard]] bool is_in_voting_period();
   void start_pre_vote();
   void handle_pre_vote(NodeId sender, const VoteRequest& request, bool is_log_current);
   void grant_pre_vote(NodeId candidate, Term term);
@@ -58,6 +62,9 @@ class Election {
   bool is_candidate_ = false;      // In the current term.
   Instant campaign_time_;
   std::size_t attempt_count_ = 0;  // Since the replica last knew a leader.
+  BatchNumber voting_batch_ = 0;   // Holds the term or the vote. 0 once that is durable.
+  Instant voting_start_time_;
+  Instant voting_end_time_;
   std::vector<Vote> pre_votes_;
   std::vector<Vote> votes_;
 };

@@ -29,6 +29,9 @@ class GroupCommit {
 
   // True from start_write until release_messages has seen the batch durable.
   [[nodiscard]] bool is_writing() const { return wal_.get_open_batch() - 1 > released_batch_; }
+  // The batch that holds the records appended last, unless a write has started since.
+  [[nodiscard]] BatchNumber get_open_batch() const { return wal_.get_open_batch(); }
+  [[nodiscard]] bool is_durable(BatchNumber batch) const { return batch <= released_batch_; }
   // Starts to write the open batch, unless it is empty or a write is in progress.
   void start_write();
   // Sends the messages whose records are durable.

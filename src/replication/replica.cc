@@ -42,6 +42,7 @@ void Replica::observe_term(Term term) {
   snapshot_receiver_.reset();
   step_down();
   election_.postpone_campaign();
+  election_.begin_voting_period();
 }
 
 void Replica::step_down() {

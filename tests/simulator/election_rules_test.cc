@@ -218,5 +218,27 @@ TEST_F(ElectionRuleScenario, KeepsLogOfLeaderThatResignedWithUnflushedEntry) {
   EXPECT_EQ(read_value("owner"), "committed");
 }
 
+// The parameters are the longest WAL write in ms, and the number of nodes that crash.
+class SlowDiskScenario : public ScenarioTest,
+                         public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(SlowDiskScenario, ElectsLeaderWithinAFewWalWrites) {
+  const std::chrono::milliseconds max_latency(std::get<0>(GetParam()));
+  start_cluster();
+  std::vector<SimulatedNode*> nodes = get_followers();
+  nodes.insert(nodes.begin(), &wait_for_leader());
+  for (SimulatedNode* node : nodes) {
+    node->set_disk_latency(max_latency);
+  }
+  for (int index = 0; index < std::get<1>(GetParam()); ++index) {
+    nodes[index]->stop_process(Failure::ProcessCrash);
+  }
+  EXPECT_TRUE(cluster_->wait_until([&] { return cluster_->find_leader(first_shard) != nullptr; },
+                                   12 * max_latency));
+}
+
+INSTANTIATE_TEST_SUITE_P(Latencies, SlowDiskScenario,
+                         testing::Combine(testing::Values(300, 1000, 3000), testing::Values(1, 2)));
+
 }  // namespace
 }  // namespace tandemkv::simulator
