@@ -9,6 +9,17 @@ from cluster import (RECOVERY_TIMEOUT_SECONDS, Cluster, Json, require_condition,
                      wait_until)
 
 
+def check_history(cluster: Cluster, path: Path) -> dict[str, int]:
+    """Returns the counts that tandemkv-check prints."""
+    result = subprocess.run([f"{cluster.bin_directory}/tandemkv-check", path],
+                            capture_output=True, text=True)
+    path.with_suffix(".log").write_text(result.stdout + result.stderr)
+    require_condition(result.returncode == 0,
+                      f"tandemkv-check failed: {result.stdout[:3000]}{result.stderr}")
+    return {name: int(count) for name, count in
+            (line.split("=") for line in result.stdout.splitlines())}
+
+
 class Load:
     def __init__(self, cluster: Cluster, workload: Path, duration_seconds: float,
                  arguments: list[str]) -> None:
@@ -51,18 +62,11 @@ class Load:
         return report
 
     def check_history(self) -> dict[str, int]:
-        """Returns the counts that tandemkv-check prints."""
         with self.history_path.open("a") as history:
             for start_time, end_time in self.majority_losses:
                 print(json.dumps({"type": "majority_loss", "time": start_time,
                                   "end_time": end_time}), file=history)
-        result = subprocess.run([f"{self.cluster.bin_directory}/tandemkv-check", self.history_path],
-                                capture_output=True, text=True)
-        (self.cluster.directory / "check.log").write_text(result.stdout + result.stderr)
-        require_condition(result.returncode == 0,
-                          f"tandemkv-check failed: {result.stdout[:3000]}{result.stderr}")
-        return {name: int(count) for name, count in
-                (line.split("=") for line in result.stdout.splitlines())}
+        return check_history(self.cluster, self.history_path)
 
     def get_strong_latencies(self, start_time: int, end_time: int) -> list[float]:
         """Returns the seconds until each strong request invoked in the interval had its reply."""

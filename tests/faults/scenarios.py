@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from cluster import NODE_IDS, SHARD_COUNT, SPARE_NODE_IDS, Json, require_condition, wait_until
+from interface_load import InterfaceLoad
 from network import CLIENTS
 from run import Run
 
@@ -179,6 +180,15 @@ def make_fault_loop(faults: Sequence[Callable[[Run], None]]) -> Callable[[Run], 
         run.start_cluster()
         repeat_faults(run, run.random.sample(faults, len(faults)))
     return run_fault_loop
+
+
+def run_client_interfaces(run: Run) -> None:
+    run.start_cluster()
+    interface_load = InterfaceLoad(run.cluster, run.options.seed)
+    faults = PROCESS_FAULTS + TOTAL_FAULTS + NETWORK_FAULTS
+    with interface_load.run_sessions():
+        repeat_faults(run, run.random.sample(faults, len(faults)))
+    run.figures |= interface_load.check_events()
 
 
 def require_no_miss(report: Json) -> None:
@@ -392,6 +402,7 @@ SCENARIOS = {
     "mixed_faults": Scenario(
         make_fault_loop(PROCESS_FAULTS + DISK_FAULTS + TOTAL_FAULTS + NETWORK_FAULTS),
         SMALL_CAPACITIES, True),
+    "client_interfaces": Scenario(run_client_interfaces, SMALL_CAPACITIES, True),
     "full_disk": Scenario(run_full_disk, SMALL_CAPACITIES, True),
     "planned_restart": Scenario(run_planned_restart, QUICK_LEADER_RETURN),
     "node_replacement": Scenario(run_node_replacement, SMALL_CAPACITIES),
