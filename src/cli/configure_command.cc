@@ -44,8 +44,9 @@ Status add_hosts(std::string_view text, ConfigureOptions& options) {
     const std::int64_t node_count =
         words.size() > 2 ? parse_integer(words[2]).value_or(0) : options.nodes_per_host;
     if (words.size() > 3 || node_count < 1 || node_count > max_nodes_per_host) {
-      return make_line_error(fmt::format(
-          "expected HOST [ZONE [NODE_COUNT]] with NODE_COUNT from 1 to {}", max_nodes_per_host));
+      return make_line_error(
+          fmt::format("expected HOST [ZONE [NODES_ON_HOST]] with NODES_ON_HOST from 1 to {}",
+                      max_nodes_per_host));
     }
     const auto colon_count = std::count(host.begin(), host.end(), ':');
     if (colon_count == 1) {
@@ -112,13 +113,13 @@ void add_configure_command(CLI::App& program) {
   CLI::App& command =
       *program.add_subcommand("configure", "Create a cluster configuration from a list of hosts");
   command.option_defaults()->always_capture_default();
-  command.add_option("--hosts", options->hosts_path, "File of lines: HOST [ZONE [NODE_COUNT]]")
+  command.add_option("--hosts", options->hosts_path, "File of lines: HOST [ZONE [NODES_ON_HOST]]")
       ->required();
   command.add_option("--output", options->output_path, "Configuration file to create")->required();
   command.add_option("--name", options->config.name, "Cluster name");
   command.add_option("--shards", options->config.shard_count, "Shard count, fixed at creation");
   command.add_option("--replicas", options->config.replica_count, "Replicas per shard");
-  command.add_option("--nodes-per-host", options->nodes_per_host, "Default NODE_COUNT");
+  command.add_option("--nodes-per-host", options->nodes_per_host, "Default NODES_ON_HOST");
   command.add_option("--base-port", options->base_port, "Port of the first node on each host");
   command.add_option("--metrics-base-port", options->metrics_base_port,
                      "Loopback metrics port of the first node on each host; 0 for none");

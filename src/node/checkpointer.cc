@@ -163,9 +163,7 @@ void Checkpointer::commit_checkpoint() {
   }
   for (Replica* replica : replicas_.get_replicas()) {
     if (std::exchange(replica->has_stale_generation, false)) {
-      batch.deleted_ranges.push_back(
-          {get_generation_prefix(replica->get_shard(), 0),
-           get_generation_prefix(replica->get_shard(), replica->state.get_generation())});
+      batch.deleted_ranges.push_back(replica->get_stale_range());
     }
   }
   encode_fields(batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata_)});

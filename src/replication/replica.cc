@@ -214,6 +214,10 @@ void Replica::handle_message(NodeId sender, const SnapshotReply& message) {
   }
 }
 
+KeyRange Replica::get_stale_range() const {
+  return {get_generation_prefix(shard_, 0), get_generation_prefix(shard_, state.get_generation())};
+}
+
 void Replica::replace_state(StoreBatch batch, ShardMetadata metadata) {
   is_replacing_state_ = true;
   metadata.generation = state.get_generation() + 1;
@@ -224,6 +228,8 @@ void Replica::replace_state(StoreBatch batch, ShardMetadata metadata) {
     state.install_metadata(metadata);
     announced_commit_index_ = 0;
     checkpoint_index = metadata.position.index;
+    // A checkpoint in progress may add cells to the old generation, so its end deletes them again.
+    host_.store.write_batch({.deleted_ranges = {get_stale_range()}}, [] {});
     has_stale_generation = true;
     is_replacing_state_ = false;
   });

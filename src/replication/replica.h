@@ -65,6 +65,8 @@ class Replica {
   void commit_entries(LogIndex index, LogIndex leader_view_index);
   // Writes batch and metadata to the store, and then installs the metadata.
   void replace_state(StoreBatch batch, ShardMetadata metadata);
+  // The store keys of the generations that the present one has replaced.
+  [[nodiscard]] KeyRange get_stale_range() const;
 
   ShardState state;
   // The index of the metadata in the store, from which a snapshot starts.

@@ -10,6 +10,9 @@
 namespace tandemkv {
 namespace {
 
+// With 1, a transfer is bound by the round trip (journal/multi-machine.md).
+constexpr std::size_t max_window_size = 4;
+
 // Appends pairs to output, with the first removed_size bytes of each key replaced by prefix.
 void copy_pairs(std::string_view pairs, std::size_t removed_size, std::string_view prefix,
                 ByteBuffer& output) {
@@ -37,71 +40,72 @@ SnapshotSender::SnapshotSender(ReplicaHost& host, Replica& replica, NodeId recei
                              metadata_ = decode_trusted<StorePair>(result.pairs.get_view()).value;
                              snapshot_index_ =
                                  decode_trusted<ShardMetadata>(metadata_).position.index;
-                             read_chunk(replica_.state.get_cache().get_generation_prefix());
+                             next_key_ = replica_.state.get_cache().get_generation_prefix();
+                             read_next_chunk();
                            }
                          });
 }
 
 SnapshotSender::~SnapshotSender() { --host_.snapshot_sender_count; }
 
-void SnapshotSender::read_chunk(std::string first_key) {
+void SnapshotSender::read_next_chunk() {
+  if (!next_key_ || chunks_.size() > max_window_size) {
+    return;
+  }
   KeyRange range = get_prefix_range(replica_.state.get_cache().get_generation_prefix());
-  range.begin = std::move(first_key);
+  range.begin = *std::exchange(next_key_, std::nullopt);
   host_.store.scan_range(std::move(range), host_.settings.snapshot_chunk_bytes, nullptr,
                          [this, lifetime = std::weak_ptr(lifetime_)](ScanResult result) {
-                           if (!lifetime.expired()) {
-                             next_chunk_ = std::move(result);
-                             send_next_chunk();
+                           if (lifetime.expired()) {
+                             return;
                            }
+                           copy_pairs(result.pairs.get_view(), generation_prefix_bytes, {},
+                                      chunks_.emplace_back());
+                           has_read_last_chunk_ = result.next_key.empty();
+                           if (!has_read_last_chunk_) {
+                             next_key_ = std::move(result.next_key);
+                           }
+                           send_chunks();
                          });
 }
 
-void SnapshotSender::send_next_chunk() {
+void SnapshotSender::send_chunks() {
   const Instant now = host_.get_time();
   // The allowance of one tick may be spent at once, since only a tick resumes a paced transfer.
-  if (!next_chunk_ || !is_acknowledged_ ||
-      host_.next_snapshot_time > now + host_.settings.tick_interval) {
-    return;
+  while (sent_chunk_count_ < std::min(window_size_, chunks_.size()) &&
+         host_.next_snapshot_time <= now + host_.settings.tick_interval) {
+    const std::string_view pairs = chunks_[sent_chunk_count_++].get_view();
+    const bool is_last = has_read_last_chunk_ && sent_chunk_count_ == chunks_.size();
+    host_.counters.sent_snapshot_bytes += pairs.size();
+    host_.next_snapshot_time =
+        std::max(host_.next_snapshot_time, now) +
+        Duration(pairs.size() * std::micro::den / host_.settings.snapshot_bytes_per_second);
+    send_time_ = now;
+    host_.send_to_peer(receiver_,
+                       SnapshotChunk{replica_.get_shard(), replica_.get_term(), transfer_id_,
+                                     acknowledged_sequence_ + sent_chunk_count_, pairs,
+                                     is_last ? std::string_view(metadata_) : "",
+                                     replica_.state.get_commit_index()});
   }
-  ScanResult chunk = *std::exchange(next_chunk_, std::nullopt);
-  const std::size_t size = chunk.pairs.get_size();
-  host_.counters.sent_snapshot_bytes += size;
-  host_.next_snapshot_time =
-      std::max(host_.next_snapshot_time, now) +
-      Duration(size * std::micro::den / host_.settings.snapshot_bytes_per_second);
-  sent_pairs_.clear_contents();
-  copy_pairs(chunk.pairs.get_view(), generation_prefix_bytes, {}, sent_pairs_);
-  ++sent_sequence_;
-  is_acknowledged_ = false;
-  is_last_sent_ = chunk.next_key.empty();
-  send_chunk();
-  if (!is_last_sent_) {
-    read_chunk(std::move(chunk.next_key));
-  }
-}
-
-void SnapshotSender::send_chunk() {
-  send_time_ = host_.get_time();
-  host_.send_to_peer(receiver_, SnapshotChunk{replica_.get_shard(), replica_.get_term(),
-                                              transfer_id_, sent_sequence_, sent_pairs_.get_view(),
-                                              is_last_sent_ ? std::string_view(metadata_) : "",
-                                              replica_.state.get_commit_index()});
+  read_next_chunk();
 }
 
 void SnapshotSender::handle_reply(const SnapshotReply& reply) {
-  if (reply.transfer_id != transfer_id_ || is_acknowledged_) {
+  if (reply.transfer_id != transfer_id_ || chunks_.empty()) {
     return;
   }
   is_refused_ = is_refused_ || reply.sequence == 0;
-  if (reply.sequence == sent_sequence_) {
-    is_acknowledged_ = true;
+  for (; acknowledged_sequence_ < reply.sequence && !chunks_.empty(); ++acknowledged_sequence_) {
+    chunks_.pop_front();
+    sent_chunk_count_ -= std::min<std::size_t>(sent_chunk_count_, 1);
+    window_size_ = max_window_size;
     send_time_ = host_.get_time();
-    send_next_chunk();
   }
+  send_chunks();
 }
 
 LogIndex SnapshotSender::get_delivered_index() const {
-  return is_last_sent_ && is_acknowledged_ ? snapshot_index_ : 0;
+  return has_read_last_chunk_ && chunks_.empty() ? snapshot_index_ : 0;
 }
 
 bool SnapshotSender::run_timers() {
@@ -115,10 +119,12 @@ bool SnapshotSender::run_timers() {
     // The receiver answers no Append until it has installed the snapshot.
     return silence < host_.get_shard_timeout();
   }
-  if (!is_acknowledged_ && silence >= host_.settings.failure_timeout) {
-    send_chunk();
+  if (sent_chunk_count_ > 0 && silence >= host_.settings.failure_timeout) {
+    // The receiver discards the chunks that follow a lost one.
+    sent_chunk_count_ = 0;
+    window_size_ = 1;
   }
-  send_next_chunk();
+  send_chunks();
   return true;
 }
 

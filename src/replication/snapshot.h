@@ -4,6 +4,7 @@
 // are read while they change; the log after the checkpoint then makes them consistent.
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -13,7 +14,7 @@
 
 namespace tandemkv {
 
-// Keeps one chunk in flight and reads the next meanwhile.
+// Keeps a window of chunks in flight and reads the next meanwhile.
 class SnapshotSender {
  public:
   SnapshotSender(ReplicaHost& host, Replica& replica, NodeId receiver);
@@ -26,9 +27,8 @@ class SnapshotSender {
   [[nodiscard]] LogIndex get_delivered_index() const;
 
  private:
-  void read_chunk(std::string first_key);
-  void send_next_chunk();
-  void send_chunk();
+  void read_next_chunk();
+  void send_chunks();
 
   ReplicaHost& host_;
   Replica& replica_;
@@ -36,11 +36,12 @@ class SnapshotSender {
   const std::uint64_t transfer_id_;
   std::string metadata_;
   LogIndex snapshot_index_ = 0;
-  std::optional<ScanResult> next_chunk_;
-  ByteBuffer sent_pairs_;
-  std::uint64_t sent_sequence_ = 0;
-  bool is_last_sent_ = false;
-  bool is_acknowledged_ = true;
+  std::optional<std::string> next_key_;  // Absent during a read, and after the last one.
+  std::deque<ByteBuffer> chunks_;        // Those that follow acknowledged_sequence_.
+  std::uint64_t acknowledged_sequence_ = 0;
+  std::size_t sent_chunk_count_ = 0;  // Of chunks_.
+  std::size_t window_size_ = 1;       // 1 at the start and after a timeout.
+  bool has_read_last_chunk_ = false;
   bool is_refused_ = false;
   Instant send_time_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
