@@ -167,6 +167,36 @@ void PlacementModel::balance_leaders() {
       has_changed |= leader_counts[node] > 0 && shed_leadership(node, leader_counts);
     }
   }
+  spread_leaders_over_hosts(leader_counts);
+}
+
+// Nodes may still differ by one leader, and those with more should not share a host.
+void PlacementModel::spread_leaders_over_hosts(std::vector<std::size_t>& leader_counts) {
+  std::vector<std::size_t> host_sizes(nodes_.size());
+  std::vector<std::size_t> host_leader_counts(nodes_.size());
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    host_sizes[nodes_[node].host] += nodes_[node].is_active ? 1 : 0;
+    host_leader_counts[nodes_[node].host] += leader_counts[node];
+  }
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (std::size_t shard = 0; shard + 1 < members_.size(); ++shard) {
+      NodeIndex& leader = members_[shard].front();
+      for (NodeIndex& member : members_[shard]) {
+        const std::size_t source = nodes_[leader].host;
+        const std::size_t target = nodes_[member].host;
+        if (nodes_[member].is_active && leader_counts[member] < leader_counts[leader] &&
+            (host_leader_counts[target] + 1) * host_sizes[source] <=
+                (host_leader_counts[source] - 1) * host_sizes[target]) {
+          --leader_counts[leader];
+          ++leader_counts[member];
+          --host_leader_counts[source];
+          ++host_leader_counts[target];
+          std::swap(leader, member);
+          has_changed = true;
+        }
+      }
+    }
+  }
 }
 
 // Finds a shortest chain of leader transfers from start to an active node that leads at least two

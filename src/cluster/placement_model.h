@@ -79,6 +79,7 @@ class PlacementModel {
 
   void assign_ranks();
   void update_shared_counts(std::size_t shard, NodeIndex node, int change);
+  void spread_leaders_over_hosts(std::vector<std::size_t>& leader_counts);
   bool shed_leadership(NodeIndex start, std::vector<std::size_t>& leader_counts);
 
   std::vector<ModelNode> nodes_;

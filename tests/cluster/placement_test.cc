@@ -33,6 +33,15 @@ TEST(PlacementTest, PutsOneReplicaInEachOfFiveZones) {
   }
 }
 
+TEST(PlacementTest, GivesEachHostOneLeaderWhenNodesOutnumberShards) {
+  const ClusterMap map = make_initial_map(make_config({400, 2, 5, 400}));
+  std::set<std::string> leader_hosts;
+  for (std::size_t shard = 0; shard < 400; ++shard) {
+    leader_hosts.insert(map.find_node(map.placement[shard].front())->host);
+  }
+  EXPECT_EQ(leader_hosts.size(), 400);
+}
+
 TEST(PlacementTest, KeepsMajorityOutsideEachOfThreeZonesOrHosts) {
   const PlacementSummary summary = summarize_placement(make_initial_map(make_config({3, 4, 3})));
   EXPECT_EQ(summary.max_per_host, 2);

@@ -1,3 +1,5 @@
+#include "simulator/storage/simulated_machine.h"
+#include "storage/store_keys.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -98,6 +100,45 @@ TEST_F(DiskScenario, ConvergesAfterLeaderDiesDuringSnapshotTransfer) {
   ASSERT_EQ(follower.get_counters().installed_snapshots, 0);
 
   EXPECT_EQ(read_value("third"), "value");
+}
+
+TEST_F(DiskScenario, SendsSeveralSnapshotChunksPerRoundTripAndResendsLostOnes) {
+  use_tiny_storage();
+  start_cluster();
+  SimulatedNode& follower = *get_followers().front();
+  const FilterId lost_chunk = filter_messages<SnapshotChunk>(
+      FilterAction::Drop, [](const Envelope&, const SnapshotChunk& chunk) {
+        return chunk.shard == first_shard && chunk.sequence == 2;
+      });
+  const auto later_count =
+      count_messages<SnapshotChunk>([](const Envelope&, const SnapshotChunk& chunk) {
+        return chunk.shard == first_shard && chunk.sequence > 2;
+      });
+  start_snapshot_transfer(follower, "value");
+  wait_until("a chunk follows the unacknowledged one", [&] { return *later_count > 0; });
+  get_network().remove_filter(lost_chunk);
+
+  cluster_->check_convergence(20s);
+}
+
+TEST_F(DiskScenario, DeletesReplacedGenerationWithoutCheckpoint) {
+  use_tiny_storage();
+  start_cluster();
+  SimulatedNode& follower = *get_followers().front();
+  const auto has_first_generation = [&] {
+    const std::string prefix = get_generation_prefix(first_shard, 0);
+    const auto image = follower.get_storage().copy_disk();
+    const auto cell = image->store.lower_bound(prefix);
+    return cell != image->store.end() && cell->first.starts_with(prefix);
+  };
+  write_value("old", "value");
+  follower.request_checkpoint();
+  wait_until("the cell is stored", has_first_generation);
+  start_snapshot_transfer(follower, "value");
+  wait_until(
+      "the old cell is deleted", [&] { return !has_first_generation(); }, 2s);
+
+  EXPECT_EQ(follower.get_counters().checkpoints, 0);
 }
 
 TEST_F(DiskScenario, ExcludesLeaderThatRestartsUnnoticedWithEmptyDisk) {
