@@ -23,3 +23,6 @@ target_link_libraries(tandemkv_simulator PUBLIC tandemkv_checker ${third_party_l
 
 add_executable(tandemkv-simulator main.cc)
 target_link_libraries(tandemkv-simulator PRIVATE tandemkv_simulator CLI11::CLI11)
+
+add_executable(tandemkv-latency-model latency_model_main.cc)
+target_link_libraries(tandemkv-latency-model PRIVATE tandemkv_simulator CLI11::CLI11)

@@ -61,6 +61,7 @@ class SimulatedNode {
   [[nodiscard]] const Node& get_node() const { return *node_; }
   [[nodiscard]] const Counters& get_counters() const { return node_->counters; }
   [[nodiscard]] const ShardState& get_state(ShardId shard) const;
+  [[nodiscard]] std::uint64_t get_sync_count() const { return wal_->get_durable_batch(); }
 
  private:
   Instant run_loop_body();
