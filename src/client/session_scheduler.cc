@@ -87,7 +87,6 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
   task.number = number;
   task.callback = callback ? std::move(callback) : [](const Reply& /*reply*/) {};
   task.retry_count = 0;
-  task.has_passed_barrier = false;
   if (timeout.count() <= 0 || timeout > max_request_timeout) {
     task.reply.status = make_error(ErrorCode::InvalidArgument, "timeout is {} ms; expected 1 to {}",
                                    timeout.count(), max_request_timeout.count());
@@ -163,7 +162,6 @@ bool SessionScheduler::needs_barrier(const Task& task) {
 }
 
 void SessionScheduler::start_barrier(Task& task) {
-  task.has_passed_barrier = true;
   task.call_count = 1;
   tracker_.flush_dependency(task.session->dependency_shard, task.session->dependency, task.deadline,
                             [this, &task](const Status& status) {
@@ -187,10 +185,6 @@ void SessionScheduler::start_calls(Task& task) {
                                    });
   } else if (plan.parts.empty()) {
     start_part(task, plan.shard, task.request.get_encoded_operations(), nullptr);
-    // R4: a session that has just changed shards is likely to do so again.
-    if (task.has_passed_barrier && plan.kind == RequestKind::CausalWrite) {
-      caller_.request_flush(plan.shard);
-    }
   } else {
     for (const RequestPart& part : plan.parts) {
       start_part(task, part.shard, part.operations, &part);

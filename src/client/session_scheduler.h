@@ -47,7 +47,6 @@ class SessionScheduler final : private WriteListener {
     Position dependency;     // As sent to the session's dependency_shard.
     std::uint32_t call_count = 0;  // Calls in flight. With none, timer is scheduled.
     std::uint32_t retry_count = 0;
-    bool has_passed_barrier = false;
     QueuedTimer timer;
   };
 

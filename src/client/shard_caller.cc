@@ -71,14 +71,6 @@ void ShardCaller::start_call(ClientRequest request, Instant deadline, CallCallba
   dispatch_call(call);
 }
 
-void ShardCaller::request_flush(ShardId shard) {
-  if (const ShardRoute& route = router_.get_route(shard); route.has_ready_leader()) {
-    links_.send_request(
-        *route.leader,
-        {.kind = RequestKind::Flush, .shard = shard, .tag = unused_tag, .term = route.term});
-  }
-}
-
 // Precondition: call is in no list.
 void ShardCaller::dispatch_call(Call& call) {
   const ShardRoute& route = router_.get_route(call.request.shard);
@@ -265,8 +257,12 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
       break;
     case ReplyKind::Rejected:
       // The leader may consider the entry fast, and then leaves its commit to the batch window.
-      if (!std::exchange(call.has_requested_flush, true)) {
-        request_flush(call.request.shard);
+      if (const ShardRoute& route = router_.get_route(call.request.shard);
+          route.has_ready_leader() && !std::exchange(call.has_requested_flush, true)) {
+        links_.send_request(*route.leader, {.kind = RequestKind::Flush,
+                                            .shard = call.request.shard,
+                                            .tag = unused_tag,
+                                            .term = call.request.term});
       }
       break;
   }

@@ -33,8 +33,6 @@ class ShardCaller {
   // that has none. Releases the id of a write or a prepare. request.operations must stay valid
   // until the first result. callback may be empty, and never runs inside this function.
   void start_call(ClientRequest request, Instant deadline, CallCallback callback);
-  // Asks the leader, if one is ready, to replicate its log at once. There is no reply.
-  void request_flush(ShardId shard);
 
   void handle_reply(NodeLink& sender, const ClientReply& reply);
   void hold_sent_calls(ShardId shard);
