@@ -5,7 +5,8 @@
 namespace tandemkv {
 
 void GroupCommit::start_write() {
-  if (!is_writing() && !wal_.get_open_buffer().is_empty()) {
+  if (!is_writing() && wal_.get_open_buffer().get_size() > deferred_bytes_) {
+    end_deferral();
     writing_queue_.append_bytes(open_queue_.get_view());
     open_queue_.clear_contents();
     wal_.start_write();
