@@ -86,9 +86,6 @@ Instant Node::run_pending_work() {
       (now - std::exchange(previous_work_time_, now)).count() / 2, 32, 512));
   bool has_more_work = checkpointer_->run_slice(record_count);
   has_more_work |= replicas_.evict_records(4 * record_count);
-  if (is_tick_due) {
-    group_commit.end_deferral();
-  }
   group_commit.start_write();
   return has_more_work || group_commit.has_releasable_messages()
              ? now

@@ -5,8 +5,7 @@
 namespace tandemkv {
 
 void GroupCommit::start_write() {
-  if (!is_writing() && wal_.get_open_buffer().get_size() > deferred_bytes_) {
-    end_deferral();
+  if (!is_writing() && !wal_.get_open_buffer().is_empty()) {
     writing_queue_.append_bytes(open_queue_.get_view());
     open_queue_.clear_contents();
     wal_.start_write();

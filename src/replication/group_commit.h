@@ -21,14 +21,6 @@ class GroupCommit {
 
   void append_record(const auto& record) { append_frame(wal_.get_open_buffer(), record); }
 
-  // The record starts no write. It becomes durable with the next other record, or at the next tick.
-  void append_deferred_record(const auto& record) {
-    const std::size_t old_size = wal_.get_open_buffer().get_size();
-    append_record(record);
-    deferred_bytes_ += wal_.get_open_buffer().get_size() - old_size;
-  }
-  void end_deferral() { deferred_bytes_ = 0; }
-
   void send_after_sync(ConnectionId connection, const auto& message) {
     ByteBuffer& queue = wal_.get_open_buffer().is_empty() ? writing_queue_ : open_queue_;
     encode_fields(queue, connection);
@@ -52,7 +44,6 @@ class GroupCommit {
   Wal& wal_;
   Transport& transport_;
   BatchNumber released_batch_ = 0;
-  std::size_t deferred_bytes_ = 0;  // In the open batch.
   // Each item is a connection id and a frame.
   ByteBuffer open_queue_;
   ByteBuffer writing_queue_;  // For the last closed batch, which may be durable already.

@@ -169,7 +169,10 @@ void RequestService::answer_strong_write(const Attempt& attempt, const Evaluatio
       evaluation.last_write_index > std::max(commit_index, request.dependency.index) ||
       reason == SlowReason::WitnessConflict || !has_room(Room::Causal);
   queue_reply(attempt, reply, index);
-  leader_.expedite_commit(index);  // The witnesses sync their records together with the entry.
+  // The commit of a fast entry is urgent only if a witness rejects it, and the client then says so.
+  if (reason != SlowReason::None) {
+    leader_.expedite_commit(index);
+  }
   if (request.view.is_set()) {
     leader_.announce_commit(index);
   }

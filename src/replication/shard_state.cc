@@ -154,7 +154,7 @@ SlowReason ShardState::record_request(const ClientRequest& request,
     witness.add_record(request, encoded_request,
                        host_.get_time() + host_.settings.witness_report_delay, fast_index);
     if (!IS_MUTATED("S1_skip_witness_write")) {
-      host_.group_commit.append_deferred_record(WalWitness{hard_state_.shard, encoded_request});
+      host_.group_commit.append_record(WalWitness{hard_state_.shard, encoded_request});
     }
   }
   return reason;
