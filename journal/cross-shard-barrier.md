@@ -39,8 +39,8 @@ writes were within 8 µs of each other under all three designs.
 ## Decision
 
 The barrier stays on demand. The eager flush shortens the worst workload by 9% to 19% and gains nothing
-on the main mix. At 25,000 actions/s it sends 1.5 to 5.1 times the frames between nodes, and frames are
-what limits throughput. An application that writes in a row should keep those records in one shard.
+on the main mix. At 25,000 actions/s it sends 1.5 to 5.1 times the frames between nodes, whose CPU
+cost the model leaves out. An application that writes in a row should keep those records in one shard.
 
 ## Wrong guess
 

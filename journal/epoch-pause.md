@@ -28,8 +28,8 @@ tandemkv-latency-model --workload write --rate 100000 --duration-ms 100 --crash-
 | 25, 64 | 2 ms | about 9,500 | 160 to 202 | 70 to 104 | 4.70 ms | 4.66 ms |
 | 25, 64 | 0.1 ms | about 9,500 | 78 to 83 | 13 to 22 | 0.88 ms | 0.77 ms |
 
-Over those 100 ms, confirming ahead sent 0.4% to 1.7% more frames between nodes at a 2 ms round trip,
-and made 3% to 7% fewer syncs. Writes to the crashed node's own shards took up to 30 ms either way.
+Over those 100 ms, confirming ahead sent 0.3% to 1.7% more frames between nodes at a 2 ms round trip,
+and made 2% to 7% fewer syncs. Writes to the crashed node's own shards took up to 30 ms either way.
 
 ## Decision
 
