@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/client_context.h"
+#include "client/input_queue_gauge.h"
 #include "net/transport.h"
 #include "wire/messages.h"
 
@@ -34,6 +35,7 @@ struct NodeLink {
   Instant lookup_time = Instant::max();  // Like unanswered_time, but only for lookups.
   Duration silence_timeout{};
   QueuedTimer silence_timer;
+  InputQueueGauge input_queue;
 };
 
 class LinkListener {

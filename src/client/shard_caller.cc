@@ -18,6 +18,8 @@ constexpr Duration background_server_timeout = std::chrono::seconds(5);
 // The leader's refusal, and a cancellation after it, should arrive before the deadline.
 constexpr Duration max_timeout_margin = milliseconds(100);
 constexpr std::uint32_t max_lock_wait_ms = 10;
+constexpr Duration min_shed_delay = milliseconds(50);
+constexpr Duration max_shed_delay = std::chrono::seconds(5);
 constexpr Duration initial_probe_interval = milliseconds(20);
 constexpr Duration max_probe_interval = milliseconds(250);
 
@@ -81,6 +83,16 @@ void ShardCaller::dispatch_call(Call& call) {
     shard.held_calls.push_back(call);
     return;
   }
+  // A request that would mostly wait in the node's socket takes capacity and then times out.
+  const Instant now = context_.get_time();
+  if (call.stamp.sequence == 0 && !call.has_caller_id && !is_control(call.request.kind) &&
+      route.leader->input_queue.is_congested(
+          now, std::clamp<Duration>((call.deadline - now) / 8, min_shed_delay, max_shed_delay))) {
+    call.state = CallState::Shed;
+    context_.timers.schedule_now(call.timer);
+    return;
+  }
+  call.stamp = route.leader->input_queue.stamp_request(now);
   call.state = CallState::Sent;
   shard.sent_calls.push_back(call);
   send_attempt(call, route);
@@ -210,6 +222,9 @@ void ShardCaller::handle_reply(NodeLink& sender, const ClientReply& reply) {
   Call& call = calls_.get_slot(index);
   if (call.request.tag == reply.tag &&
       (call.state == CallState::Sent || call.state == CallState::Probing)) {
+    if (reply.kind == ReplyKind::Executed || reply.kind == ReplyKind::Committed) {
+      sender.input_queue.record_reply(call.stamp, context_.get_time());
+    }
     handle_call_reply(call, sender, reply);
   }
 }
@@ -362,6 +377,8 @@ void ShardCaller::handle_timer(Call& call) {
   if (now >= call.deadline) {
     abandon_call(call, make_error(ErrorCode::Unavailable, "the request timed out: {}",
                                   router_.describe_outage(call.request.shard)));
+  } else if (call.state == CallState::Shed) {
+    finish_call(call, {make_refusal_error(ErrorCode::Overloaded, call.request.shard)});
   } else if (call.state == CallState::Backoff) {
     dispatch_call(call);
   } else if (router_.get_route(call.request.shard).view != call.poll.get_view()) {

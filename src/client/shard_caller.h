@@ -49,6 +49,7 @@ class ShardCaller {
     Sent,     // Waits for the leader's final reply.
     Probing,  // A strong read that has the leader's reply, and waits for a quorum of probes.
     Backoff,
+    Shed,  // Fails with Overloaded when its timer runs.
   };
 
   struct CallProgress {
@@ -62,6 +63,7 @@ class ShardCaller {
     bool has_requested_flush = false;
     ErrorCode cancellation_cause = ErrorCode::Unavailable;
     std::uint32_t retry_count = 0;
+    InputQueueGauge::Stamp stamp;  // Of the last attempt, if there was one.
   };
 
   struct Call : ListHook, CallProgress {

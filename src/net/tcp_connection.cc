@@ -9,9 +9,6 @@
 namespace tandemkv {
 namespace {
 
-// The most that one connection is read in one iteration.
-constexpr std::size_t max_read_bytes = 256 * kibibyte;
-
 // Moves output to the empty wire_output. Returns false if there is nothing to send.
 bool refill_wire_output(TcpConnection& connection, BufferPool& pool) {
   if (connection.phase != TcpConnection::Phase::Open) {
@@ -36,8 +33,10 @@ bool refill_wire_output(TcpConnection& connection, BufferPool& pool) {
 }  // namespace
 
 Status TcpConnection::read_socket(ByteBuffer& plaintext, ByteBuffer& scratch) {
-  char* destination = (tls ? scratch : plaintext).reserve_tail(max_read_bytes);
-  const ssize_t byte_count = ::recv(socket.get_number(), destination, max_read_bytes, 0);
+  // The limit grows with a long message, which takes no time before it is complete.
+  const std::size_t read_bytes = std::max(max_read_bytes, std::min(plaintext.get_size(), mebibyte));
+  char* destination = (tls ? scratch : plaintext).reserve_tail(read_bytes);
+  const ssize_t byte_count = ::recv(socket.get_number(), destination, read_bytes, 0);
   if (byte_count == 0) {
     return {ErrorCode::IoError, "the other side closed the connection"};
   }

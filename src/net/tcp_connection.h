@@ -44,6 +44,7 @@ struct TcpConnection {
   ByteBuffer wire_output;  // The first sent_bytes of it have been sent.
   std::size_t sent_bytes = 0;
   std::size_t max_output_bytes = 4 * mebibyte;  // An inbound connection with more is not read.
+  std::size_t max_read_bytes = 256 * kibibyte;  // In one iteration.
   ByteBuffer input;                             // Unconsumed plaintext.
 };
 

@@ -454,6 +454,12 @@ bool TcpStreams::is_readable(ConnectionId connection) const {
   return state != nullptr && state->is_readable();
 }
 
+void TcpStreams::set_read_limit(ConnectionId connection, std::size_t max_read_bytes) {
+  if (auto* state = implementation_->find_connection(connection)) {
+    state->max_read_bytes = max_read_bytes;
+  }
+}
+
 void TcpStreams::set_output_limit(ConnectionId connection, std::size_t max_output_bytes) {
   if (auto* state = implementation_->find_connection(connection)) {
     state->max_output_bytes = max_output_bytes;

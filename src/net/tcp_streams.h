@@ -61,6 +61,8 @@ class TcpStreams {
 
   // Replaces the default of 4 MiB of queued output, beyond which an inbound connection is not read.
   void set_output_limit(ConnectionId connection, std::size_t max_output_bytes);
+  // Replaces the default of 256 KiB that the connection is read in one iteration.
+  void set_read_limit(ConnectionId connection, std::size_t max_read_bytes);
   // While paused, the connection is not read and handle_input is not called.
   void set_input_paused(ConnectionId connection, bool is_paused);
 

@@ -40,6 +40,10 @@ Rights TcpTransport::get_rights(ConnectionId connection) const {
 void TcpTransport::set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) {
   if (Framing& framing = get_framing(connection); framing.connection == connection) {
     framing.max_payload_bytes = max_payload_bytes;
+    // Under overload each connection is read to its limit in every iteration. Links between nodes
+    // must then carry all that the clients add, or the backlog grows (journal/overload.md).
+    streams_.set_read_limit(connection,
+                            max_payload_bytes >= max_node_frame_bytes ? mebibyte : 16 * kibibyte);
   }
 }
 
