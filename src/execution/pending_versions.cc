@@ -11,7 +11,7 @@ namespace tandemkv {
 void PendingVersions::link_version(Cell& cell, Version version) {
   const Version* newest = find_version(cell.newest_version);
   version.older = newest != nullptr && !newest->has_effect ? newest->older : cell.newest_version;
-  cell.newest_version = get_next_version();
+  cell.newest_version = cache_.first_live_version + versions_.size();
   versions_.push_back(version);
 }
 

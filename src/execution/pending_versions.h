@@ -25,7 +25,7 @@ class PendingVersions {
   explicit PendingVersions(CellCache& cache) : cache_(cache) {}
   PendingVersions(const PendingVersions&) = delete;
   PendingVersions& operator=(const PendingVersions&) = delete;
-  ~PendingVersions() { cache_.first_live_version = get_next_version(); }
+  ~PendingVersions() { cache_.first_live_version += versions_.size(); }
 
   // Indexes must not decrease from call to call.
   void add_effects(std::string_view effects, LogIndex index);
@@ -43,10 +43,6 @@ class PendingVersions {
   [[nodiscard]] LogIndex get_last_write_index(const Cell& cell) const {
     const Version* version = find_version(cell.newest_version);
     return version != nullptr ? version->index : 0;
-  }
-
-  [[nodiscard]] VersionNumber get_next_version() const {
-    return cache_.first_live_version + versions_.size();
   }
 
   // A request's own writes, which its later operations read. They have no index, and the caller

@@ -10,13 +10,13 @@ void Workspace::begin_request(PendingVersions& versions, ReadPoint point) {
   versions_ = &versions;
   point_ = point;
   is_tentative_ = true;
-  first_tentative_version_ = versions.get_next_version();
   last_write_index_ = 0;
   effects_.clear_contents();
   last_written_record_ = nullptr;
 }
 
 void Workspace::end_request() {
+  record_deletions_.clear();
   for (; !tentative_writes_.empty(); tentative_writes_.pop_back()) {
     const TentativeWrite& write = tentative_writes_.back();
     versions_->pop_tentative_version(*write.record, write.name, write.previous);
@@ -67,18 +67,29 @@ void Workspace::delete_cell(Record& record, std::string_view name) {
 
 void Workspace::delete_record(Record& record) {
   delete_cell(record, deadline_cell_name);
-  // These cells exist, so no tentative version inserts one during the loop.
-  record.cells.visit_cells("", [&](const Cell& cell) {
-    // Otherwise repeated deletions would multiply the effects by the number of operations.
-    const bool is_own_write = cell.newest_version >= first_tentative_version_;
-    if (cell.get_name() != deadline_cell_name &&
-        (!peek_cell(&cell).empty() ||
-         (!is_own_write &&
-          (!cell.get_value().empty() || versions_->get_last_write_index(cell) != 0)))) {
-      delete_cell(record, cell.get_name());
+  if (const auto deletion = record_deletions_.find(&record); deletion != record_deletions_.end()) {
+    // Only the request's own later writes remain, however large the record was.
+    for (std::size_t index = deletion->second, end = tentative_writes_.size(); index < end;
+         ++index) {
+      if (const TentativeWrite& write = tentative_writes_[index];
+          write.record == &record && !write.value.empty()) {
+        delete_cell(record, write.name);
+      }
     }
-    return true;
-  });
+  } else {
+    // These cells exist, so no tentative version inserts one during the loop.
+    record.cells.visit_cells("", [&](const Cell& cell) {
+      if (cell.get_name() != deadline_cell_name &&
+          (!cell.get_value().empty() || !peek_cell(&cell).empty() ||
+           versions_->get_last_write_index(cell) != 0)) {
+        delete_cell(record, cell.get_name());
+      }
+      return true;
+    });
+  }
+  if (is_tentative_) {
+    record_deletions_[&record] = tentative_writes_.size();
+  }
 }
 
 }  // namespace tandemkv

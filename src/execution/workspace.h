@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -48,11 +49,12 @@ class Workspace {
   PendingVersions* versions_ = nullptr;
   ReadPoint point_;
   bool is_tentative_ = true;
-  VersionNumber first_tentative_version_ = 0;
   LogIndex last_write_index_ = 0;
   ByteBuffer effects_;
   const Record* last_written_record_ = nullptr;
   std::deque<TentativeWrite> tentative_writes_;
+  // The size of tentative_writes_ after the request last deleted the record.
+  std::map<const Record*, std::size_t> record_deletions_;
 };
 
 }  // namespace tandemkv

@@ -45,7 +45,6 @@ class Election {
   void start_election();
 
   [[nodiscard]] bool is_eligible() const;
-  [[nodiscard]] bool is_campaigning() const { return is_pre_candidate_ || is_candidate_; }
 
  private:
   [[nodiscard]] bool is_in_voting_period();

@@ -59,7 +59,6 @@ class Leader {
   [[nodiscard]] RequestService& get_service() { return service_; }
   [[nodiscard]] Executor& get_executor() { return executor_; }
   [[nodiscard]] const std::vector<FollowerLink>& get_links() const { return links_; }
-  [[nodiscard]] NodeId get_transfer_target() const { return transfer_target_; }
   // The log is committed, and no member can take over.
   [[nodiscard]] bool is_drained_without_successor() const;
 

@@ -132,7 +132,7 @@ struct SnapshotReply {
 };
 
 enum class SignalKind : std::uint8_t {
-  AskTerm = 1,     // V3: from an empty replica that wants to create the shard.
+  AskTerm = 1,     // V3: from an empty replica that is ready to create the shard.
   ReportTerm = 2,  // The answer. Term 0 means that the sender is empty too.
   Campaign = 3,    // The leader has drained its log and hands over to the receiver.
   Resign = 4,      // The sender no longer leads term.

@@ -37,7 +37,7 @@ class Replica {
   void handle_peer_change(NodeId node);
   void run_timers();
 
-  // Where the cluster map wants the replicas, with the preferred leader first.
+  // The replicas according to the cluster map, with the preferred leader first.
   void set_placement(std::vector<NodeId> placement);
   [[nodiscard]] const std::vector<NodeId>& get_placement() const { return placement_; }
   // V2: the operator declares this replica's disk current.
@@ -49,10 +49,8 @@ class Replica {
   [[nodiscard]] NodeId get_leader_node() const { return leader_node_; }
   // Null unless this replica leads.
   [[nodiscard]] Leader* get_leader() const { return leader_.get(); }
-  [[nodiscard]] const Election& get_election() const { return election_; }
   // True if it holds no log and the cluster map does not list it. It then sends nothing unasked.
   [[nodiscard]] bool is_dormant() const { return !is_placed_ && state.log.get_last_index() == 0; }
-  [[nodiscard]] bool is_receiving_snapshot() const { return snapshot_receiver_ != nullptr; }
   // True while new metadata is being written to the store, and the log must not change.
   [[nodiscard]] bool is_replacing_state() const { return is_replacing_state_; }
 

@@ -12,7 +12,7 @@
 
 namespace tandemkv {
 
-// The records that a transaction wants to write after repeated conflicts. Read-only prepares on
+// The records that a transaction intends to write after repeated conflicts. Read-only prepares on
 // them vote no for a short time, since overlapping read locks would outlast any wait of the writer.
 // Only a leader keeps this state. Safety does not depend on it, since any prepare may vote no.
 class WriteIntents {
