@@ -38,8 +38,8 @@ bool Checkpointer::is_ahead_of_schedule() const {
   const double elapsed_share = std::max(
       get_ratio(wal_.get_live_bytes() - start_wal_bytes_, settings.checkpoint_wal_bytes),
       get_ratio((host_.get_time() - start_time_).count(), settings.checkpoint_interval.count()));
-  return !is_urgent_ && !is_cache_full() && current_replica_ == nullptr &&
-         !remaining_replicas_.empty() &&
+  return !is_urgent_ && !host_.is_cache_exhausted && !is_cache_full() &&
+         current_replica_ == nullptr && !remaining_replicas_.empty() &&
          1 - get_ratio(remaining_replicas_.size(), replicas_.get_replicas().size()) >
              2 * elapsed_share;
 }
