@@ -35,6 +35,12 @@ TEST(PipelineMergeTest, UsesATransactionOnlyForSeveralStrongWrites) {
   EXPECT_EQ(get_merge(make_plans("AaBCdAB"), {.permits_transaction = false}), std::pair(2, false));
 }
 
+TEST(PipelineMergeTest, KeepsLeadingCausalReadsOutOfAWrite) {
+  EXPECT_EQ(get_merge(make_plans("aaAa", Consistency::Causal)).first, 2);
+  EXPECT_EQ(get_merge(make_plans("AaaA", Consistency::Causal)).first, 4);
+  EXPECT_EQ(get_merge(make_plans("aaAa")).first, 4);
+}
+
 TEST(PipelineMergeTest, StopsAtAPlanThatCannotShareTheRequest) {
   std::deque<Plan> plans = make_plans("AAAAAA");
   plans[5].action = Plan::Action::FlushSession;
