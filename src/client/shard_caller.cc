@@ -29,6 +29,10 @@ bool is_write(RequestKind kind) {
 
 bool is_numbered(RequestKind kind) { return is_write(kind) || kind == RequestKind::Prepare; }
 
+bool is_witnessed(RequestKind kind) {
+  return kind == RequestKind::StrongWrite || kind == RequestKind::Prepare;
+}
+
 // A control request is idempotent, and is retried after every refusal.
 bool is_control(RequestKind kind) {
   return kind >= RequestKind::Flush && kind != RequestKind::Prepare;
@@ -117,8 +121,8 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
     request.watermark = ids_.get_watermark(request.shard, request.id.client);
   }
   // A retry skips the witnesses, which may hold the records of the earlier attempt.
-  call.has_witness_records = request.kind == RequestKind::StrongWrite &&
-                             !call.has_uncertain_attempt && !request.waits_for_lock &&
+  call.has_witness_records = is_witnessed(request.kind) && !call.has_uncertain_attempt &&
+                             !request.waits_for_lock &&
                              witness_policy_.is_fast_path_possible(route, request);
   request.view = call.has_witness_records ? route.view : Position{};
   request.wall_time_ms =
@@ -230,7 +234,7 @@ void ShardCaller::handle_reply(NodeLink& sender, const ClientReply& reply) {
 }
 
 void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientReply& reply) {
-  if (reply.is_contended && call.request.kind == RequestKind::StrongWrite) {
+  if (reply.is_contended && is_witnessed(call.request.kind)) {
     witness_policy_.record_contention(call.request);
   }
   switch (reply.kind) {

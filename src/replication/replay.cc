@@ -27,6 +27,9 @@ Replay::Replay(ReplicaHost& host, Replica& replica, Executor& executor,
 
 ClientRequest Replay::open_request(const std::string& encoded_request) {
   auto request = decode_trusted<ClientRequest>(encoded_request);
+  if (!request.transactions.empty()) {
+    request.kind = RequestKind::Prepare;  // A follower's copy has the kind Witness.
+  }
   const Status status = decode_operations(request.operations, host_.operations);
   CHECK_INVARIANT(status.is_ok(), "{}", status.message);
   executor_.find_records();
@@ -66,6 +69,9 @@ void Replay::execute_request(const std::string& encoded_request) {
     COVER_BRANCH("F2_record_overdue");
   } else {
     COVER_BRANCH("F2_replayed");
+    if (request.kind == RequestKind::Prepare) {
+      COVER_BRANCH("F2_prepare_replayed");
+    }
     ++host_.counters.replayed_writes;
     executor_.execute_write(request, true);
   }

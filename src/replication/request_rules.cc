@@ -24,7 +24,7 @@ void RequestService::run_causal_read(Attempt& attempt) {
   ReadPoint point{std::max(state_.get_commit_index(), attempt.request.dependency.index)};
   point.snapshot_index =
       IS_MUTATED("C2_read_latest") ? state_.log.get_last_index() : point.snapshot_index;
-  // A transaction commits only after its prepares have, so only committed locks can hide a write.
+  // A transaction commits only after its prepares are committed or fast. C3 covers the fast ones.
   const TransactionId* transaction =
       state_.get_committed().get_locks().find_conflict(host_.operations);
   if (transaction != nullptr && !IS_MUTATED("T3_causal_read_ignores_lock")) {
@@ -62,7 +62,10 @@ bool RequestService::await_fast_entries(Attempt& attempt, ReadPoint& point) {
   }
   visible_indexes_.clear();
   records.visit_conflicts(host_.operations, [&](const RequestId&, const WitnessRecord& record) {
-    if (record.fast_index > point.snapshot_index) {
+    // A snapshot that includes a pending prepare includes neither its lock nor its effects.
+    const bool is_prepare = !decode_trusted<ClientRequest>(record.request).transactions.empty();
+    if (record.fast_index > point.snapshot_index ||
+        (is_prepare && !IS_MUTATED("C3_ignore_prepare_before_dependency"))) {
       visible_indexes_.push_back(record.fast_index);
     }
     return true;
@@ -135,10 +138,8 @@ void RequestService::run_write(Attempt& attempt) {
     ++host_.counters.causal_writes;
     send_reply(attempt, make_reply(ReplyKind::Executed, evaluation, index));
     host_.schedule_commit_notice(attempt.connection, request.shard, {request.term, index});
-  } else if (is_prepare) {
-    ++host_.counters.prepares;
-    send_reply_after_commit(attempt, make_reply(ReplyKind::Committed, evaluation, index),
-                            IS_MUTATED("T1_vote_before_commit") ? 0 : index);
+  } else if (is_prepare && IS_MUTATED("T1_vote_before_commit")) {
+    send_reply(attempt, make_reply(ReplyKind::Committed, evaluation, index));
   } else {
     answer_strong_write(attempt, evaluation, follows_deadline);
   }
@@ -161,7 +162,7 @@ void RequestService::answer_strong_write(const Attempt& attempt, const Evaluatio
   } else {
     reason = state_.record_request(request, attempt.encoded_request, host_.operations, index);
   }
-  ++host_.counters.strong_writes;
+  ++(request.kind == RequestKind::Prepare ? host_.counters.prepares : host_.counters.strong_writes);
   ++host_.counters.leader_verdicts[to_integer(reason)];
 
   ClientReply reply = make_reply(ReplyKind::Committed, evaluation, index);
@@ -258,7 +259,9 @@ void RequestService::run_decision(Attempt& attempt) {
     executor_.execute_decision(transaction, attempt.request.kind == RequestKind::CommitTransaction);
     queues_.wake_lock_queue(transaction);
     index = state_.log.get_last_index();
-  } else if (state_.get_committed().get_locks().find_item(transaction) != nullptr) {
+  } else if (state_.get_committed().get_locks().find_item(transaction) != nullptr ||
+             !IS_MUTATED("T2_ignore_pending_prepare")) {
+    // The prepare and its decision may both be pending. A failover would replay only the prepare.
     if (!reserve_reply(attempt)) {
       return;
     }
@@ -271,11 +274,17 @@ void RequestService::run_decision(Attempt& attempt) {
 // T4.
 void RequestService::run_confirmation(Attempt& attempt) {
   const bool has_lock = absl::c_any_of(attempt.request.transactions, [&](const TransactionId& id) {
-    return state_.get_committed().get_locks().find_item(id) != nullptr &&
+    const ControlState& control_state =
+        IS_MUTATED("T4_ignore_pending_prepare") ? state_.get_committed() : executor_.get_latest();
+    return control_state.get_locks().find_item(id) != nullptr &&
            !IS_MUTATED("T4_confirm_held_lock");
   });
-  send_reply(attempt, {.kind = ReplyKind::Committed,
-                       .outcome = has_lock ? ErrorCode::Conflict : ErrorCode::Ok});
+  if (reserve_reply(attempt)) {
+    send_reply_after_commit(
+        attempt,
+        {.kind = ReplyKind::Committed, .outcome = has_lock ? ErrorCode::Conflict : ErrorCode::Ok},
+        IS_MUTATED("T4_ignore_pending_prepare") ? 0 : state_.log.get_last_index());
+  }
 }
 
 // T4.

@@ -54,6 +54,8 @@ Status validate_request(const ClientRequest& request, const ClusterConfig& confi
   if (!absl::c_all_of(request.participants, is_data_shard) ||
       !absl::c_all_of(request.transactions, has_decider) ||
       (kind >= Prepare && kind <= AbortTransaction && request.transactions.size() != 1) ||
+      // A witness record with a transaction is replayed as a prepare (F2).
+      (kind == StrongWrite && !request.transactions.empty()) ||
       (!request.participants.empty() && kind != StrongWrite && kind != Witness)) {
     return make_error(invalid, "the transaction of a request of kind={} is malformed", kind);
   }

@@ -105,7 +105,8 @@ void ShardState::decode_entries(LogIndex last_index) {
 void ShardState::apply_entry(const Entry& entry) {
   committed_.apply_entry(entry, ++commit_index_);
   apply_effects(entry.effects, *cache_);
-  if (entry.kind == EntryKind::StrongWrite || entry.kind == EntryKind::Cancel) {
+  if (entry.kind == EntryKind::StrongWrite || entry.kind == EntryKind::Prepare ||
+      entry.kind == EntryKind::Cancel) {
     witness.drop_record(entry.id);
   } else if (entry.kind == EntryKind::View) {
     pending_views_.erase(pending_views_.begin());

@@ -113,7 +113,7 @@ enum class RequestKind : std::uint8_t {
   StrongRead = 3,
   // Fast if S2 holds, and in any case Committed. With participants, it is a decider's part (T2).
   StrongWrite = 4,
-  // A copy of a StrongWrite for a replica other than the leader: Accepted or Rejected (S1).
+  // A copy of a StrongWrite or a Prepare for a follower: Accepted or Rejected (S1).
   Witness = 5,
   // To any replica: ProbeAnswer (S5). Only shard and tag are read.
   Probe = 6,
@@ -123,12 +123,12 @@ enum class RequestKind : std::uint8_t {
   Flush = 7,
   // For id (R5, T4): Committed with the stored result, Cancelled, Forgotten or Expired.
   Cancel = 8,
-  // For transactions[0] (T1): Committed, whose outcome Ok is a yes. id is the prepare's own.
+  // For transactions[0] (T1): as for StrongWrite. Outcome Ok is a yes. id is the prepare's own.
   Prepare = 9,
-  // For transactions[0] (T2): Committed once the committed state holds no lock for it.
+  // For transactions[0] (T2): Committed once no failover can restore its lock.
   CommitTransaction = 10,
   AbortTransaction = 11,
-  // T4: Committed, with outcome Ok if the committed state holds no lock for any of transactions,
+  // T4: Committed, with outcome Ok if no failover can restore a lock of any of transactions,
   // or else Conflict.
   ConfirmRelease = 12,
   // T4: discards the kept results of transactions, whose participants have all answered a decision

@@ -103,6 +103,10 @@ class ScenarioTest : public testing::Test {
                              });
     return count;
   }
+  std::shared_ptr<const int> count_requests(RequestKind kind) {
+    return count_messages<ClientRequest>(
+        [kind](const Envelope&, const auto& request) { return request.kind == kind; });
+  }
   // Loses the shard's Appends to destinations, or to every node if that is empty.
   FilterId drop_appends(ShardId shard = first_shard, std::vector<SimulatedNode*> destinations = {});
   // A null destination stands for every node.

@@ -12,8 +12,8 @@ using enum Consistency;
 constexpr std::uint32_t trade_shard_count = 3;
 
 // The client dies at the given one of the requests that it sends for a trade with two participants:
-// 2 prepares, the decider's part with 4 witness copies, 2 decisions and the discard.
-constexpr int trade_request_count = 10;
+// 2 prepares and the decider's part with 4 witness copies each, 2 decisions and the discard.
+constexpr int trade_request_count = 18;
 constexpr int no_leader_crash = -1;
 
 class ClientCrashScenario : public ScenarioTest,
@@ -41,6 +41,7 @@ TEST_P(ClientCrashScenario, AppliesAllOrNothingAndFreesLocks) {
       FilterAction::Drop, [=, limit = delivered_count](const Envelope& envelope, const auto&) {
         return envelope.source == &session.get_host() && ++*request_count > limit;
       });
+  const auto prepare_count = count_requests(RequestKind::Prepare);
   Request trade;
   for (std::uint32_t shard = 0; shard < trade_shard_count; ++shard) {
     trade.set_field(get_key(ShardId{shard}), "item", "traded");
@@ -50,7 +51,7 @@ TEST_P(ClientCrashScenario, AppliesAllOrNothingAndFreesLocks) {
              [&, limit = delivered_count] { return *request_count > limit; });
   run_for(3ms);
   session.client->crash_process(Failure::ProcessCrash);
-  ASSERT_EQ(has_no_lock(), delivered_count == trade_request_count - 1);
+  ASSERT_EQ(has_no_lock(), *prepare_count == 0 || delivered_count == trade_request_count - 1);
   if (crashing_shard != no_leader_crash) {
     wait_for_leader(static_cast<ShardId>(crashing_shard)).stop_process(Failure::ProcessCrash);
   }
@@ -96,6 +97,7 @@ TEST_F(PendingEntryScenario, KeepsWriteThatFollowsPendingDecision) {
   ASSERT_TRUE(execute_request(trader, make_set(Strong, "item", "traded", first_shard)
                                           .set_field(get_key(second_shard), "item", "traded"))
                   .is_ok());
+  run_for(10ms);  // Until the prepare has committed.
   drop_appends(second_shard);
   get_network().remove_filter(filter);
 
@@ -126,10 +128,7 @@ TEST_F(LockScenario, KeepsResultWhileParticipantHoldsLock) {
   const TestSession trader = open_session();
   filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
   filter_requests(FilterAction::Drop, RequestKind::Cancel);
-  const auto confirmation_count =
-      count_messages<ClientRequest>([](const Envelope&, const auto& request) {
-        return request.kind == RequestKind::ConfirmRelease;
-      });
+  const auto confirmation_count = count_requests(RequestKind::ConfirmRelease);
   ASSERT_TRUE(execute_request(
                   trader, make_claim("trader").set_field(get_key(second_shard), "item", "traded"))
                   .is_ok());
@@ -139,6 +138,50 @@ TEST_F(LockScenario, KeepsResultWhileParticipantHoldsLock) {
   get_network().end_faults();
 
   EXPECT_EQ(read_value("item", second_shard), "traded");
+}
+
+TEST_F(LockScenario, KeepsResultWhilePrepareIsUncommitted) {
+  options_.shard_count = 2;
+  start_cluster();
+  const TestSession trader = open_session();
+  SimulatedNode& leader = wait_for_leader(second_shard);
+  const LogIndex commit_index = leader.get_state(second_shard).get_commit_index();
+  const auto decision_count = count_requests(RequestKind::CommitTransaction);
+  const auto confirmation_count = count_requests(RequestKind::ConfirmRelease);
+  restrict_elections(nullptr);
+  drop_appends(second_shard);
+  ASSERT_TRUE(execute_request(
+                  trader, make_claim("trader").set_field(get_key(second_shard), "item", "traded"))
+                  .is_ok());
+  ASSERT_TRUE(execute_request(trader, make_set(Strong, "watermark", "passed")).is_ok());
+  get_network().reset_connections(trader.get_host(), leader.get_host());
+  run_for(6s);
+  ASSERT_GT(*decision_count, 1);
+  ASSERT_GT(*confirmation_count, 0);
+  ASSERT_EQ(leader.get_state(second_shard).get_commit_index(), commit_index);
+  leader.stop_process(Failure::PowerLoss);
+  get_network().end_faults();
+
+  EXPECT_EQ(read_value("item", second_shard), "traded");
+  EXPECT_EQ(wait_for_leader(second_shard).get_counters().replayed_writes, 1);
+}
+
+TEST_F(LockScenario, HoldsCausalReadWhoseDependencyFollowsUncommittedPrepare) {
+  options_.shard_count = 2;
+  start_cluster();
+  const TestSession trader = open_session();
+  filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+  drop_appends(second_shard);
+  ASSERT_TRUE(execute_request(
+                  trader, make_claim("trader").set_field(get_key(second_shard), "item", "traded"))
+                  .is_ok());
+  ASSERT_TRUE(execute_request(trader, make_set(Causal, "other", "later", second_shard)).is_ok());
+  const PendingReply reply = submit_request(trader, make_get(Causal, "item", second_shard));
+  run_for(20ms);
+  EXPECT_FALSE(reply->has_value());
+  get_network().end_faults();
+
+  EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "traded");
 }
 
 TEST_F(LockScenario, ExpiresLockedRecordOnlyAfterDecision) {
