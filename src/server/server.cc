@@ -52,9 +52,11 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   if (!wal.is_ok()) {
     return wal.get_status();
   }
-  auto store = open_rocksdb_store({.directory = options.data_directory / "store",
-                                   .can_set_aside_corrupt_store = config.replica_count > 1},
-                                  loop);
+  auto store = open_rocksdb_store(
+      {.directory = options.data_directory / "store",
+       .can_set_aside_corrupt_store = config.replica_count > 1,
+       .shard_count = std::size_t{config.shard_count} * config.replica_count / config.nodes.size()},
+      loop);
   if (!store.is_ok()) {
     return store.get_status();
   }

@@ -82,9 +82,12 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.compaction_options_universal.size_ratio = 20;
   options.compaction_options_universal.max_size_amplification_percent = 50;
-  options.level0_file_num_compaction_trigger = 12;  // These three count sorted runs.
-  options.level0_slowdown_writes_trigger = 36;
-  options.level0_stop_writes_trigger = 48;
+  // These three count sorted runs. Each batch is one, but with many shards most do not overlap.
+  const int run_count =
+      static_cast<int>(std::min<std::size_t>(12 + store_options.shard_count / 4, 96));
+  options.level0_file_num_compaction_trigger = run_count;
+  options.level0_slowdown_writes_trigger = 3 * run_count;
+  options.level0_stop_writes_trigger = 4 * run_count;
   // One flush and two compactions, so that a full compaction does not block the small ones.
   options.max_background_jobs = 3;
   options.bytes_per_sync = mebibyte;  // Avoids bursts of writeback that delay WAL commits.

@@ -17,6 +17,8 @@ struct RocksdbStoreOptions {
   std::filesystem::path directory;
   // False if no other replica exists. Opening a corrupt store then fails and leaves it in place.
   bool can_set_aside_corrupt_store = false;
+  // About how many shards the store holds. It tunes compaction.
+  std::size_t shard_count = 1;
   // Covers data, index and filter blocks.
   std::size_t block_cache_bytes = 64 * mebibyte;
 };
