@@ -90,3 +90,24 @@ A store of 1.5 GB opened in 0.02 s; no larger one was measured.
 - With `create_if_missing`, a store that lacks its `CURRENT` file would open as an empty one.
 - Nice 19, RocksDB's own low priority, gives a thread 1.5% of a core that a busy loop shares. Nice 10
   gives it 10%.
+
+## Many shards in one store
+
+The main job at 300,000 operations/s on 5 nodes with 400 replicas each, 40 s, one run each. CPU and
+bytes are one node's.
+
+| Sorted runs before a compaction | Compaction CPU | Bytes written, with the WAL | Strong p99 |
+|---|---|---|---|
+| 12 | 28.7 s | 9.4 GB | 164 ms |
+| 12, file deletion limited to 200 MiB/s | 28.4 s | 9.3 GB | 131 ms |
+| 80 | None within the run | 6.5 GB | 16 ms |
+
+A checkpoint of 400 shards is about 20 batches that do not overlap, and RocksDB counts each as a
+run. The limit is now 12 plus a quarter of the node's replicas, up to 96. That defers compaction as
+much as it avoids it; the long run in docs/performance.md includes it. The guess that deleting large
+files caused the slow syncs was not confirmed, so deletion is not limited. Blob files for large values
+were switched on in one run, but no compaction ran, so they are unmeasured.
+
+Checkpoints also used to run at full speed, and now spread their shards over half the time to the next
+one. The first version of that could keep a node whose WAL was full out of service for a minute: it
+took no entries, so its WAL did not grow, so the checkpoint was never behind (simulator seed 9003690).

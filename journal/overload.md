@@ -1,0 +1,36 @@
+# Overload
+
+## Problem
+
+At twice the capacity (1.5 million operations/s offered to 5 nodes), the leaders kept accepting causal
+writes while replication fell behind. The backlog reached 580,000 entries, nearly every strong request
+timed out, 164,000 writes were indeterminate, and 8 s after the overload the p99 was still 2 s.
+
+The backlog cap (B1) had been expected to pace this. It is per shard, and no shard reached it for long.
+
+## Causes
+
+1. Every connection was read up to 256 KiB per iteration. Fourteen clients could add 3.5 MiB of
+   requests, but the link to a follower carried 256 KiB.
+2. Requests waited in socket buffers for most of their timeout. The server cannot see that wait, so it
+   executed requests that their clients had given up, and then their cancellations.
+
+## Options
+
+- **Deadlines in wall-clock time**, so that the server can drop stale requests. It would make
+  availability depend on clocks, and the server would still read and decode them. Not built.
+- **A fixed window per connection.** Requests that wait for a lock or a lagging shard would fill it.
+  Not built.
+- **Chosen:** clients are read up to 16 KiB per iteration and peers up to 1 MiB. The client refuses a
+  new request with `overloaded` if replies show that the node's input queue is longer than an eighth
+  of the timeout. Order on the connection makes this measurable without the server's help.
+
+With both changes, in the same run: the backlog peaked at 37,000 entries, no write was indeterminate,
+747,000 operations/s completed during the overload, and the median was normal within the first 2 s
+after it. The two were not measured apart.
+
+## Catch-up after a lag
+
+Lifting a throttle on 167,000 pending entries raised the causal p99 of sessions on *other* shards from
+9 to 160 ms (on a loaded machine). The window of 4 MiB let 30,000 entries commit, and be applied, in
+one step. With 512 KiB, on a quiet machine, their p99 is 2.7 ms during the 2 s of recovery.
