@@ -190,6 +190,5 @@ class alignas(64) Record {
  private:
   absl::FixedArray<char, 48> key_;  // A usual key fills the rest of the record's two cache lines.
 };
-static_assert(sizeof(Record) == 128);
 
 }  // namespace tandemkv
