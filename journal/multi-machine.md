@@ -78,3 +78,8 @@ a run continue without a few workers.
 - Steps of a fault schedule that follow a machine replacement slip by 40 s, so some fell after the load.
   Only those under load are counted.
 - For transport, sampled histories were stripped of the flushes of sessions that have no other event.
+
+## A million simulator seeds
+
+Seeds 1 to 1,000,000 at commit `e58a286` took 87 s on 400 cores. None had a safety violation. Seed 952649
+stalled: shard 0 stayed without a leader in term 6 after the faults ended, with two of five voters reporting no view.
