@@ -97,3 +97,11 @@ too, so that an unrelated change, which shifts every seed, does not make the che
   That was wrong. The commit of a view is not durable, so a restarted witness recovers both.
 - `R3_watermark_passes_unresolved` loses no data. It turns a knowable outcome into `indeterminate`,
   which a scenario now rejects.
+
+## The first million seeds
+
+One of them stalled (seed 952649). A wiped replica had become verified in memory, the fault injector
+took that as the end of its state loss and wiped another, and the first crashed before the flag was
+durable. Three voters were then excluded, which V2 does not survive. The protocol had made no false
+claim, since it sends its trust only after a sync, but `status` showed the same early value to an
+operator who replaces disks one after another. Both now use the trust that a crash would leave.

@@ -84,7 +84,7 @@ SimulatedNode* SimulatedCluster::find_leader(ShardId shard) {
 bool SimulatedCluster::is_verified_everywhere(const SimulatedNode& node) {
   for (ShardId shard{}; shard <= config_.get_metadata_shard(); shard = get_successor(shard)) {
     const Replica* const replica = node.find_replica(shard);
-    if (replica != nullptr && replica->state.get_trust() == Trust::Verified) {
+    if (replica != nullptr && replica->state.get_durable_trust() == Trust::Verified) {
       continue;
     }
     // Only the committed view of the replica that is furthest ahead shows that node has left.

@@ -18,9 +18,19 @@ ShardState::ShardState(ReplicaHost& host, ShardId shard, const std::vector<NodeI
 }
 
 void ShardState::set_hard_state(const HardState& hard_state) {
+  const Trust old_trust = get_trust();
   hard_state_ = hard_state;
+  if (get_trust() > old_trust) {
+    previous_trust_ = old_trust;
+    trust_batch_ = host_.group_commit.get_open_batch();
+  }
   host_.highest_epoch = std::max(host_.highest_epoch, hard_state.epoch);
   host_.group_commit.append_record(hard_state_);
+}
+
+Trust ShardState::get_durable_trust() const {
+  return host_.group_commit.is_durable(trust_batch_) ? get_trust()
+                                                     : std::min(previous_trust_, get_trust());
 }
 
 Trust ShardState::get_trust() const {

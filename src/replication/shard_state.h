@@ -40,7 +40,10 @@ class ShardState {
   [[nodiscard]] const HardState& get_hard_state() const { return hard_state_; }
   // Writes the state to the WAL.
   void set_hard_state(const HardState& hard_state);
+  // For messages that are sent after a sync.
   [[nodiscard]] Trust get_trust() const;
+  // The trust that a crash now would leave, which is what an operator may rely on.
+  [[nodiscard]] Trust get_durable_trust() const;
 
   [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
   [[nodiscard]] const ControlState& get_committed() const { return committed_; }
@@ -85,6 +88,9 @@ class ShardState {
 
   ReplicaHost& host_;
   HardState hard_state_;
+  // The WAL batch that holds the last rise of the trust, and the trust before it.
+  BatchNumber trust_batch_ = 0;
+  Trust previous_trust_ = Trust::Excluded;
   LogIndex commit_index_ = 0;  // Also the applied index.
   std::uint32_t generation_ = 0;
   std::unique_ptr<CellCache> cache_;

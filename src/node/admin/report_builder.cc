@@ -43,7 +43,7 @@ ReplicaReport build_replica_report(const Node& node, const Replica& replica) {
   ReplicaReport report{.shard = replica.get_shard(),
                        .term = replica.get_term(),
                        .leader = replica.get_leader_node(),
-                       .trust = state.get_trust(),
+                       .trust = state.get_durable_trust(),
                        .commit_index = state.get_commit_index(),
                        .last_index = state.log.get_last_index(),
                        .view_index = state.get_last_view().position.index};
