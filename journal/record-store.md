@@ -103,12 +103,16 @@ bytes are one node's.
 | 80 | None within the run | 6.5 GB | 16 ms |
 
 A checkpoint of 400 shards is about 20 batches that do not overlap, and RocksDB counts each as a
-run. The limit is now 8 plus 4 per replica of the node, up to 96. (A quarter per replica was tried
-first; with 16 shards at 700,000 operations/s the servers then used 9 to 12 cores, 5 of them in loops.)
- That defers compaction as
+run. The limit is now 12 plus a quarter of the node's replicas, up to 96. That defers compaction as
 much as it avoids it; the long run in docs/performance.md includes it. The guess that deleting large
 files caused the slow syncs was not confirmed, so deletion is not limited. Blob files for large values
 were switched on in one run, but no compaction ran, so they are unmeasured.
+
+Raising it to 72 for 16 shards (`34ced78`) was a mistake, and was reverted. With 2 million players and
+the default cache, which they outgrow, a run with a leader crash at 200,000 operations/s had 37,343
+failures and a causal p99 of 803 ms, against 94 and 38 ms with 16 runs (side by side, one run each).
+The likely cause is that a cold load pays for every run, overlapping or not. Nodes with hundreds of
+replicas therefore need a cache that holds their active records.
 
 Checkpoints also used to run at full speed, and now spread their shards over half the time to the next
 one. The first version of that could keep a node whose WAL was full out of service for a minute: it
