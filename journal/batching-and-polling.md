@@ -57,3 +57,11 @@ ten-line experiment and was not committed.
 | 50 µs (chosen) | 171 | 85,600 | 126,400 |
 
 Polling costs 3 to 9% and saves a quarter of the median. Set it to 0 where cores are scarce.
+
+## Pushing or pulling commit notices
+
+Both are built; `commit_notice_delay = 0` selects pulling. With 2,000 clients at 200,000 operations/s
+of `single_record.toml`, pushing gave 38,700 operations per core-second and pulling 38,300: no
+difference, because each connection had a request every 50 ms for a notice to ride on. Pushing stays,
+since it spares a barrier its round trip. A client that is quieter than the 200 ms delay costs one
+more packet per write either way, as it pulls after a second; that case was not measured.
