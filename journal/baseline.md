@@ -22,4 +22,4 @@ killed with SIGKILL after 20 s and restarted 3 s later. One run.
 | Audit | Passed |
 | Fast path, uncontended writes at 1,000/s (two separate runs) | 95.1%, 95.6% |
 
-The event loops were saturated at this rate, which explains the latency. See memory-latency.md.
+Its 374 tests and its demo script pass. The event loops were saturated at this rate, which explains the latency. See memory-latency.md.
