@@ -82,3 +82,35 @@ scenarios use the C++ client.
 
 Includes between the directories of `src/` have no cycle. Duplicate detection found one repetition
 of 7 lines, between two test models, and otherwise only matches in shape. Four unused accessors were removed.
+
+## Second check, on commit 6ac059c
+
+Model-labelled, by another reviewer that wrote none of the system. Three scenarios ran at a time, each
+on 4 cores of a busy machine, at 5,000 operations/s unless stated. Each ran once, and all passed.
+
+| Seed | Scenario | Figures |
+|---|---|---|
+| 31601 | `crash_failover`, `silent_failover` | Worst of 20 trials: 212 ms and 490 ms |
+| 31601 | `uncontended` at 1,000/s, `planned_restart` | No failed request; 98.4% on the fast path in the first |
+| 31602 | `mixed_faults`, `client_interfaces`, `three_of_five` | 24 and 21 faults; no failed request in the third |
+| 31602 | `leader_crash` | 7,965 causal writes lost and reported |
+| 31603 | `disk_faults`, `total_crash`, `node_replacement` | 10 and 30 faults; no failed request in the third |
+| 31603 | `two_of_five` | 827 strong requests refused, the slowest after 2,000 ms |
+| 31604 | `client_interfaces`, `network_faults`, `full_disk` | 16 and 19 faults, unavailable for up to 3.05 s |
+| 31605 | `mixed_faults` at 10,000/s, `process_faults` | 39 and 20 faults, unavailable for up to 3.03 s and 519 ms |
+| 31,600,000 + 1,500 | Simulator | 68 of 68 rare branches ran |
+
+Reading the witnessed prepares (3d1435e) and the client's load shedding (71e56d6) against P1 to P5
+found no violation. Backups, TLS and the mutation check were not repeated.
+
+The fault budget after seed 952649 (db83056) is V2's: a state loss now lasts until the replica is
+durably verified. The old trace confirms the cause. Node 2 was verified in memory at 2.502 s,
+acknowledged no further append, crashed at 2.598 s and restarted excluded; node 4 was wiped in between.
+150 seeds injected 107 disk faults both with the new budget and with a binary built before the change.
+Two remarks:
+
+- Trust is not always sent after a sync: pre-votes, probe answers and witness rejections carry the
+  value in memory. That is safe, since none of them promises durable state, while votes, append replies
+  and witness acceptances wait for the sync.
+- No test calls `get_durable_trust`, and the fault injector depends on it. If it never returned
+  `Verified`, the random simulation would inject no disk damage.
