@@ -102,6 +102,6 @@ too, so that an unrelated change, which shifts every seed, does not make the che
 
 One of them stalled (seed 952649). A wiped replica had become verified in memory, the fault injector
 took that as the end of its state loss and wiped another, and the first crashed before the flag was
-durable. Three voters were then excluded, which V2 does not survive. The protocol had made no false
-claim, since it sends its trust only after a sync, but `status` showed the same early value to an
+durable. Three voters were then excluded, which V2 does not survive. Votes and acknowledgements carry the trust
+only after a sync, so no promise was at risk, but `status` showed the same early value to an
 operator who replaces disks one after another. Both now use the trust that a crash would leave.

@@ -40,7 +40,7 @@ class ShardState {
   [[nodiscard]] const HardState& get_hard_state() const { return hard_state_; }
   // Writes the state to the WAL.
   void set_hard_state(const HardState& hard_state);
-  // For messages that are sent after a sync.
+  // May not be durable yet. A crash can only lower it, and loses no state that it stood for.
   [[nodiscard]] Trust get_trust() const;
   // The trust that a crash now would leave, which is what an operator may rely on.
   [[nodiscard]] Trust get_durable_trust() const;

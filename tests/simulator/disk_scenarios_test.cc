@@ -271,5 +271,22 @@ TEST_F(DiskScenario, KeepsWipedReplicasExcludedAcrossReboots) {
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
+TEST_F(DiskScenario, ReportsVerificationOnlyOnceItIsDurable) {
+  start_cluster();
+  SimulatedNode& node = *get_followers()[0];
+  Replica& replica = *node.find_replica(first_shard);
+  ASSERT_TRUE(cluster_->is_verified_everywhere(node));
+
+  HardState hard_state = replica.state.get_hard_state();
+  hard_state.is_excluded = true;
+  replica.state.set_hard_state(hard_state);
+  replica.vouch_for_disk();
+  EXPECT_EQ(replica.state.get_trust(), Trust::Verified);
+  EXPECT_EQ(replica.state.get_durable_trust(), Trust::Excluded);
+  EXPECT_FALSE(cluster_->is_verified_everywhere(node));
+
+  wait_until("the verification is durable", [&] { return cluster_->is_verified_everywhere(node); });
+}
+
 }  // namespace
 }  // namespace tandemkv::simulator
