@@ -78,8 +78,7 @@ Status RequestPlanner::plan_request(const Request& request, std::optional<ShardI
 }
 
 Status RequestPlanner::split_operations(RequestPlan& plan) {
-  const std::int64_t now_ms =
-      std::max<std::int64_t>(context_.clock.get_wall_time().count() / 1000, 1);
+  const std::int64_t now_ms = std::max<std::int64_t>(context_.clock.get_wall_time_ms(), 1);
   plan.parts.push_back({plan.shard});
   for (std::uint32_t index = 0; index < operations_.size(); ++index) {
     Operation& operation = operations_[index];

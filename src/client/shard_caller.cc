@@ -125,8 +125,7 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
                              !request.waits_for_lock &&
                              witness_policy_.is_fast_path_possible(route, request);
   request.view = call.has_witness_records ? route.view : Position{};
-  request.wall_time_ms =
-      call.has_witness_records ? context_.clock.get_wall_time().count() / 1000 : 0;
+  request.wall_time_ms = call.has_witness_records ? context_.clock.get_wall_time_ms() : 0;
   links_.send_request(*route.leader, request);
   if (call.has_witness_records || request.kind == RequestKind::StrongRead) {
     call.poll.reset_poll(route.view, route.voters);

@@ -9,7 +9,6 @@
 #include <utility>
 #include <vector>
 
-#include "common/check.h"
 #include "common/keys.h"
 #include "execution/footprint.h"
 
@@ -103,8 +102,7 @@ class FootprintTable {
   // The result is valid until the next call on this thread.
   static Operations decode_footprint(const Item& item) {
     thread_local std::vector<Operation> operations;
-    const Status status = decode_operations(item.get_operations(), operations);
-    CHECK_INVARIANT(status.is_ok(), "{}", status.message);
+    decode_trusted_operations(item.get_operations(), operations);
     return operations;
   }
 

@@ -133,8 +133,7 @@ void Executor::execute_decision(const TransactionId& transaction, bool is_commit
   append_entry({.kind = EntryKind::Decision,
                 .detail = encode_detail(transaction),
                 .effects = is_commit ? std::string_view(lock.prepared_effects) : ""});
-  const Status status = decode_operations(lock.operations, host_.operations);
-  CHECK_INVARIANT(status.is_ok(), "{}", status.message);
+  decode_trusted_operations(lock.operations, host_.operations);
   if (!IS_MUTATED("S2_ignore_pending_lock")) {
     versions_.mark_records(host_.operations, state_.log.get_last_index());
   }
@@ -150,10 +149,10 @@ bool Executor::is_overdue(const Record& record, ReadPoint point) const {
   if (!deadline) {
     return false;
   }
-  const auto now = std::chrono::floor<std::chrono::milliseconds>(host_.clock.get_wall_time());
   const std::array deletion = {Operation{OperationKind::DeleteRecord, record.get_key()}};
-  return *deadline <= now.count() && (latest_.get_locks().find_conflict(deletion) == nullptr ||
-                                      IS_MUTATED("T3_expire_locked_record"));
+  return *deadline <= host_.clock.get_wall_time_ms() &&
+         (latest_.get_locks().find_conflict(deletion) == nullptr ||
+          IS_MUTATED("T3_expire_locked_record"));
 }
 
 bool Executor::follows_deadline(const ClientRequest& request) const {

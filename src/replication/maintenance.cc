@@ -145,12 +145,12 @@ void Maintenance::scan_deadlines() {
 }
 
 void Maintenance::load_overdue_records(const ScanResult& result) {
-  const auto wall_time = std::chrono::floor<std::chrono::milliseconds>(host_.clock.get_wall_time());
+  const std::int64_t wall_time_ms = host_.clock.get_wall_time_ms();
   std::vector<Record*> records;
   for (Decoder decoder(result.pairs.get_view()); !decoder.is_at_end();) {
     StorePair pair;
     decoder(pair);
-    if (parse_deadline(pair.value) <= wall_time.count()) {
+    if (parse_deadline(pair.value) <= wall_time_ms) {
       records.push_back(
           &replica_.state.get_cache().get_record(pair.key.substr(generation_prefix_bytes + 1)));
     }

@@ -30,8 +30,7 @@ ClientRequest Replay::open_request(const std::string& encoded_request) {
   if (!request.transactions.empty()) {
     request.kind = RequestKind::Prepare;  // A follower's copy has the kind Witness.
   }
-  const Status status = decode_operations(request.operations, host_.operations);
-  CHECK_INVARIANT(status.is_ok(), "{}", status.message);
+  decode_trusted_operations(request.operations, host_.operations);
   executor_.find_records();
   return request;
 }

@@ -82,8 +82,7 @@ void RequestService::run_attempt(Attempt& attempt) {
 void RequestService::resume_waiter(Waiter& waiter) {
   const auto request = decode_trusted<ClientRequest>(waiter.encoded_request);
   if (has_operations(request.kind)) {
-    const Status status = decode_operations(request.operations, host_.operations);
-    CHECK_INVARIANT(status.is_ok(), "{}", status.message);
+    decode_trusted_operations(request.operations, host_.operations);
   }
   Attempt attempt{waiter.connection, request, waiter.encoded_request, &waiter};
   run_attempt(attempt);

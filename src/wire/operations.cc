@@ -95,6 +95,12 @@ Status decode_operations(std::string_view encoded_operations, std::vector<Operat
   return {};
 }
 
+void decode_trusted_operations(std::string_view encoded_operations,
+                               std::vector<Operation>& operations) {
+  const Status status = decode_operations(encoded_operations, operations);
+  CHECK_INVARIANT(status.is_ok(), "{}", status.message);
+}
+
 bool has_mutation(Operations operations) {
   return std::any_of(operations.begin(), operations.end(),
                      [](const Operation& operation) { return operation.is_mutation(); });

@@ -19,6 +19,10 @@ void append_operation(std::string& encoded_operations, const Operation& operatio
 // if the list is malformed or empty, or exceeds a limit in tandemkv/request.h.
 Status decode_operations(std::string_view encoded_operations, std::vector<Operation>& operations);
 
+// The same for a list that has been validated before. An error terminates the process.
+void decode_trusted_operations(std::string_view encoded_operations,
+                               std::vector<Operation>& operations);
+
 bool has_mutation(Operations operations);
 
 }  // namespace tandemkv

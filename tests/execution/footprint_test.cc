@@ -1,5 +1,6 @@
 #include "execution/footprint.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "execution/footprint_table.h"
