@@ -16,6 +16,8 @@ void add_load_options(CLI::App& app, BenchmarkOptions& options) {
   app.add_option("--workload", options.workload_path, "Workload file");
   app.add_option("--rate", options.overrides.rate, "Operations per second, over all workers")
       ->check(CLI::Range(0.0, 1e9));
+  app.add_option("--rate-factor", options.overrides.rate_factor, "Multiplies the rate")
+      ->check(CLI::Range(0.0, 1e6));
   app.add_option("--sessions", options.overrides.session_count, "Sessions, over all workers")
       ->check(CLI::Range(2, 2'000'000'000));
   app.add_option("--set", options.overrides.assignments,

@@ -349,7 +349,8 @@ class WorkloadParser {
   void scale_groups(const WorkloadTable& root, const WorkloadOverrides& overrides) {
     const std::uint64_t file_session_count = std::exchange(workload_.session_count, 0);
     for (Group& group : workload_.groups) {
-      group.actions_per_second *= overrides.rate.value_or(total_rate_) / total_rate_;
+      group.actions_per_second *=
+          overrides.rate_factor * overrides.rate.value_or(total_rate_) / total_rate_;
       group.session_count = std::max<std::uint64_t>(
           group.session_count * overrides.session_count.value_or(file_session_count) /
               file_session_count,

@@ -151,6 +151,7 @@ struct WorkloadOverrides {
   // Totals, to which all groups are scaled in proportion.
   std::optional<double> rate;
   std::optional<std::uint64_t> session_count;
+  double rate_factor = 1;  // Multiplies every group's rate, after rate is applied.
 };
 
 // Throws std::runtime_error with the location, the key and the reason.

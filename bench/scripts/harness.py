@@ -2,22 +2,30 @@
 
 import argparse
 import contextlib
+import io
 import json
+import math
 import os
 import signal
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 WORKLOAD_DIRECTORY = REPOSITORY_DIRECTORY / "bench" / "workloads"
 
+MIN_RATE = 500
+MIN_COMPLETED_SHARE = 0.97
+BISECTION_COUNT = 2
+
 Report = dict[str, Any]
+# Functions that run when the benchmark starts a phase, by a prefix of the phase's name.
+PhaseActions = Mapping[str, Callable[[], object]]
 
 
 def add_cluster_options(parser: argparse.ArgumentParser) -> None:
@@ -27,6 +35,7 @@ def add_cluster_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--shards", type=int, default=16)
     parser.add_argument("--base-port", type=int, default=7400)
+    parser.add_argument("--tls", action="store_true")
     parser.add_argument(
         "--cluster-set", action="append", default=[], metavar="KEY=VALUE",
         help="passed to `tandemkv cluster start --set`")
@@ -54,12 +63,70 @@ def run_command(command: Sequence[object], accepted_statuses: Sequence[int] = (0
     return result.stdout
 
 
-def run_benchmark(command: Sequence[object]) -> Report:
+def run_phases(command: Sequence[object], actions: PhaseActions, output: IO[str] | None,
+               log: IO[str]) -> int:
+    """Runs the benchmark, copies its standard error to log, and returns its exit status."""
+    pending_actions = dict(actions)
+    with subprocess.Popen([str(argument) for argument in command], stdout=output,
+                          stderr=subprocess.PIPE, text=True) as process:
+        try:
+            for line in process.stderr or ():
+                log.write(line)
+                for name in list(pending_actions):
+                    if line.startswith(f"measuring phase {name}"):
+                        pending_actions.pop(name)()
+            process.wait()
+        finally:
+            process.kill()
+    if process.returncode == 0 and pending_actions:
+        raise RuntimeError(f"the workload lacks the phases {list(pending_actions)}")
+    return process.returncode
+
+
+def run_benchmark(command: Sequence[object], actions: PhaseActions | None = None) -> Report:
     """Returns the JSON report. Raises RuntimeError if an answer was wrong."""
-    report: Report = json.loads(run_command([*command, "--json"], accepted_statuses=(0, 1)))
+    log = io.StringIO()
+    with tempfile.TemporaryFile("w+") as output:
+        status = run_phases([*command, "--json"], actions or {}, output, log)
+        if status not in (0, 1):
+            raise RuntimeError(f"{command[0]} exited with status {status}:\n{log.getvalue()}")
+        output.seek(0)
+        report: Report = json.load(output)
     if report["violation_count"] > 0:
         raise RuntimeError(f"violation_count={report['violation_count']}: {report['violations']}")
     return report
+
+
+def search_sustained_rates(run_at_rate: Callable[[int], Report], start_rate: int, max_p50_ms: float,
+                           max_rate: float = math.inf) -> dict[int, Report]:
+    """Doubles the rate until it is not sustained, and then bisects. Returns the sustained runs."""
+    reports: dict[int, Report] = {}
+
+    def is_sustained(rate: int) -> bool:
+        if rate > max_rate:
+            return False
+        report = run_at_rate(rate)
+        min_completed_rate = MIN_COMPLETED_SHARE * report["offered_ops_per_second"]
+        if (report["completed_ops_per_second"] >= min_completed_rate
+                and report["failed_operation_count"] == 0
+                and report["causal_p50_us"] <= 1000 * max_p50_ms):
+            reports[rate] = report
+        return rate in reports
+
+    low_rate = start_rate
+    high_rate = 0
+    while not is_sustained(low_rate):
+        low_rate, high_rate = low_rate // 2, low_rate
+        if low_rate < MIN_RATE:
+            raise RuntimeError(f"rate={high_rate} is not sustained")
+    while high_rate == 0 and is_sustained(2 * low_rate):
+        low_rate *= 2
+    high_rate = 2 * low_rate
+    for _ in range(BISECTION_COUNT):
+        middle_rate = round(math.sqrt(low_rate * high_rate))
+        low_rate, high_rate = (
+            (middle_rate, high_rate) if is_sustained(middle_rate) else (low_rate, middle_rate))
+    return reports
 
 
 def format_summary(report: Report) -> str:
@@ -85,6 +152,7 @@ class LocalCluster:
         self.run_tandemkv(
             "cluster", "start", "--data-directory", self.directory, "--nodes", self.options.nodes,
             "--shards", self.options.shards, "--base-port", self.options.base_port,
+            *(["--tls"] if self.options.tls else []),
             *(f"--set={assignment}" for assignment in self.options.cluster_set))
 
     def get_config_path(self) -> Path:
@@ -93,13 +161,19 @@ class LocalCluster:
     def get_benchmark_command(self) -> list[object]:
         return [self.options.bin_directory / "tandemkv-bench", "--config", self.get_config_path()]
 
+    def get_shard_statuses(self) -> list[Report]:
+        return list(json.loads(self.run_tandemkv(
+            "status", "--config", self.get_config_path(), "--json",
+            accepted_statuses=(0, 1)))["shards"])
+
     def find_leader(self, shard: int) -> int:
-        status = json.loads(self.run_tandemkv(
-            "status", "--config", self.get_config_path(), "--json", accepted_statuses=(0, 1)))
-        return int(status["shards"][shard]["leader"])
+        return int(self.get_shard_statuses()[shard]["leader"])
+
+    def get_process_id(self, node_id: int) -> int:
+        return int((self.directory / f"node-{node_id}" / "pid").read_text())
 
     def send_signal(self, node_id: int, signal_number: int) -> None:
-        os.kill(int((self.directory / f"node-{node_id}" / "pid").read_text()), signal_number)
+        os.kill(self.get_process_id(node_id), signal_number)
 
 
 @contextlib.contextmanager
@@ -112,6 +186,31 @@ def start_cluster(options: argparse.Namespace) -> Iterator[LocalCluster]:
         finally:
             if cluster.get_config_path().exists():
                 cluster.run_tandemkv("cluster", "stop", "--data-directory", path)
+
+
+@contextlib.contextmanager
+def start_delayed_cluster(options: argparse.Namespace,
+                          round_trip_us: int) -> Iterator[LocalCluster]:
+    """Starts a cluster whose configured addresses are those of a relay with the given delay."""
+    with contextlib.ExitStack() as stack:
+        def start_process(name: str, *arguments: object) -> None:
+            process = stack.enter_context(subprocess.Popen(
+                [options.bin_directory / name, *map(str, arguments)], stdout=subprocess.DEVNULL))
+            stack.callback(process.kill)
+
+        cluster = stack.enter_context(start_cluster(options))
+        cluster.run_tandemkv("cluster", "stop", "--data-directory", cluster.directory)
+        ports = range(options.base_port, options.base_port + options.nodes)
+        for node_id, port in enumerate(ports, start=1):
+            start_process(
+                "tandemkv", "server", "--config", cluster.get_config_path(), "--node-id", node_id,
+                "--data-directory", cluster.directory / f"node-{node_id}" / "data",
+                "--listen-address", f"127.0.0.1:{port + options.nodes}")
+        start_process("tandemkv-relay", "--round-trip-us", round_trip_us,
+                      "--target-offset", options.nodes, "--ports", *ports)
+        time.sleep(1)  # Nodes must hold their directories, or start_nodes would start them again.
+        cluster.start_nodes()
+        yield cluster
 
 
 @dataclass
@@ -142,18 +241,6 @@ def inject_failure(cluster: LocalCluster, failure: Failure) -> None:
 
 def run_with_failure(cluster: LocalCluster, arguments: Sequence[object], failure: Failure) -> int:
     """Runs the benchmark, whose report goes to standard output. Returns its exit status."""
-    command = [str(argument) for argument in [*cluster.get_benchmark_command(), *arguments]]
-    is_injected = False
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        try:
-            for line in process.stderr or ():
-                print(line, end="", file=sys.stderr)
-                if not is_injected and line.startswith(f"measuring phase {failure.phase_name}"):
-                    is_injected = True
-                    inject_failure(cluster, failure)
-            process.wait()
-        finally:
-            process.kill()
-    if process.returncode == 0 and not is_injected:
-        raise RuntimeError(f"the workload has no phase {failure.phase_name!r}")
-    return process.returncode
+    return run_phases([*cluster.get_benchmark_command(), *arguments],
+                      {failure.phase_name: lambda: inject_failure(cluster, failure)},
+                      None, sys.stderr)
