@@ -362,7 +362,8 @@ void ShardCaller::handle_refusal(Call& call, const ClientReply& reply) {
   end_attempt(call, true);
   const ErrorCode code =
       reply.kind == ReplyKind::Overloaded ? ErrorCode::Overloaded : ErrorCode::Unavailable;
-  if (is_control(call.request.kind)) {
+  if (is_control(call.request.kind) ||
+      (reply.kind == ReplyKind::TimedOut && call.request.timeout_ms > max_leader_wait_ms)) {
     retry_later(call);
   } else if (is_write(call.request.kind) && call.has_uncertain_attempt) {
     COVER_BRANCH("client_cancels_refused_write");

@@ -8,6 +8,19 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using RoutingTest = ScriptedClusterTest;
 
+TEST_F(RoutingTest, RepeatsRequestWhoseTimeoutExceedsTheLongestWaitAtALeader) {
+  const PendingReply reply = submit_request(make_write(Causal, 0).set_timeout(15s));
+  const ReceivedRequest first = take_request(RequestKind::CausalWrite);
+  advance_time(10s);
+  send_reply(first, {.kind = ReplyKind::TimedOut});
+  advance_time(10ms);
+  ASSERT_EQ(get_code(reply), std::nullopt);
+  const ReceivedRequest retry = take_request(RequestKind::CausalWrite);
+  EXPECT_EQ(retry.id, first.id);
+  send_reply(retry, {.kind = ReplyKind::TimedOut});
+  EXPECT_EQ(get_code(reply), ErrorCode::Unavailable);
+}
+
 TEST_F(RoutingTest, RetriesAtNewLeaderAndIgnoresReplyOfSilentOne) {
   const PendingReply reply = submit_request(make_write(Causal, 0));
   const ReceivedRequest first = take_request(RequestKind::CausalWrite);
