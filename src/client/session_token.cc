@@ -7,6 +7,9 @@ namespace tandemkv {
 namespace {
 
 constexpr std::string_view token_prefix = "tkv1-";
+// Far above any real epoch, and far below those that nodes refuse. An imported epoch applies to
+// every session of the client, so a token that exceeded theirs would disable all of them.
+constexpr Epoch max_token_epoch{std::uint64_t{1} << 40};
 
 }  // namespace
 
@@ -20,7 +23,7 @@ Result<Epoch> decode_session_token(std::string_view cluster_name, std::string_vi
     const std::string_view body = token.substr(token_prefix.size());
     const auto epoch =
         static_cast<Epoch>(parse_integer(body.substr(0, body.find('-'))).value_or(0));
-    if (token == encode_session_token(cluster_name, epoch)) {
+    if (epoch <= max_token_epoch && token == encode_session_token(cluster_name, epoch)) {
       return epoch;
     }
   }

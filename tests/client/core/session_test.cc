@@ -181,6 +181,8 @@ TEST(SessionTokenTest, AcceptsOnlyIntactTokenOfSameCluster) {
   EXPECT_FALSE(decode_session_token("other", token).is_ok());
   EXPECT_FALSE(decode_session_token("game", "tkv1-9" + token.substr(5)).is_ok());
   EXPECT_FALSE(decode_session_token("game", "").is_ok());
+  EXPECT_FALSE(
+      decode_session_token("game", encode_session_token("game", Epoch{1ULL << 48})).is_ok());
 }
 
 }  // namespace
