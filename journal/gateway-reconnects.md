@@ -20,6 +20,8 @@ These were reasoned through; only the chosen ones were built.
 | Refuse an identical command once, with `RESENT` | Chosen: a false match is a visible error on a command that did not run |
 | Require an explicit resume command after a reconnect | Rejected: it needs a connect hook in each client. Clients already resend `CLIENT SETNAME`, so host and name identify the successor |
 | A durable "session open" marker, to report a gateway crash | Not built: it costs a strong write per connection, and pools that span gateways would raise false alarms |
+| A marker in a local file that a reboot clears | Rejected: a loss needs a leader failure within a batch window of the crash. That is likely only when one machine takes both down, which also destroys the marker |
+| `SESSION ID` and `SESSION REQUIRE`, an explicit test that the connection is still the same | Added. It holds no state, so it also covers a crash, another gateway and a lost reply. The application must ask for it, and it fails after a harmless reconnect too |
 
 ## Decisions
 
@@ -41,6 +43,10 @@ Testing the idempotency key first is not enough across shards. Participants vote
 runs, so a resent trade fails at "the seller has the item" and would be reported as not applied.
 After any rejection of a transaction with a key, the gateway therefore reads the key. The example
 game server does the same with its receipts.
+
+A connection with 256 queued commands is not read, so its close went unnoticed until the queue drained.
+A client that resent a pipeline of 300 increments got 556 applied. A paused connection now subscribes
+to `EPOLLRDHUP`. A close that is still behind unsent data at the client remains invisible.
 
 `test_silent_resend_does_not_repeat_a_purchase` lets redis-py time out and resend against a paused
 node. `test_successor_connection_learns_of_lost_writes` crashes the node after the connection closes.

@@ -3,8 +3,6 @@
 #include <absl/hash/hash.h>
 #include <absl/strings/ascii.h>
 
-#include <chrono>
-
 #include "common/keys.h"
 
 namespace tandemkv::gateway {
@@ -26,10 +24,6 @@ std::int64_t Command::parse_integer_argument(std::string_view text) {
     set_error(integer_error);
   }
   return value.value_or(0);
-}
-
-std::int64_t Command::get_wall_time_ms() const {
-  return environment.clock.get_wall_time() / std::chrono::milliseconds(1);
 }
 
 std::size_t Command::add_operation(const Operation& operation) {

@@ -23,6 +23,7 @@ namespace tandemkv::gateway {
 
 inline constexpr std::string_view syntax_error = "ERR syntax error";
 inline constexpr std::string_view integer_error = "ERR value is not an integer or out of range";
+inline constexpr std::string_view standalone_error = "ERR Command not allowed inside a transaction";
 
 // What all connections of one gateway share.
 struct Environment {
@@ -65,8 +66,6 @@ class Command {
   void set_arity_error();
   [[nodiscard]] const std::string& get_error() const { return error_; }
   std::int64_t parse_integer_argument(std::string_view text);
-  // Returns the Unix time in ms.
-  [[nodiscard]] std::int64_t get_wall_time_ms() const;
 
   // Returns the index of operation's result.
   std::size_t add_operation(const Operation& operation);

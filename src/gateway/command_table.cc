@@ -42,7 +42,7 @@ void run_definition(Command& command, const CommandDefinition& definition) {
   if (definition.arity >= 0 ? count != definition.arity : count < -definition.arity) {
     command.set_arity_error();
   } else if (command.state.transaction && definition.kind == CommandKind::Standalone) {
-    command.set_error("ERR Command not allowed inside a transaction");
+    command.set_error(standalone_error);
   } else {
     definition.translate(command);
     command.finish_plan();

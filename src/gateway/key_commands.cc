@@ -111,8 +111,7 @@ void translate_ttl(Command& command) {
       writer.write_integer(results[0].is_skipped ? -2 : -1);
       return;
     }
-    const std::int64_t origin_ms =
-        format.is_absolute ? 0 : clock.get_wall_time() / std::chrono::milliseconds(1);
+    const std::int64_t origin_ms = format.is_absolute ? 0 : clock.get_wall_time_ms();
     const std::int64_t time_ms = std::max<std::int64_t>(*deadline_ms - origin_ms, 0);
     const bool rounds_up = 2 * (time_ms % format.unit_ms) >= format.unit_ms;
     writer.write_integer(time_ms / format.unit_ms + (rounds_up ? 1 : 0));

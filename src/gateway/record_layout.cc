@@ -63,7 +63,8 @@ std::int64_t parse_deadline(Command& command, std::string_view text, TimeFormat 
   std::int64_t deadline_ms = 0;
   if ((requires_positive && amount <= 0) ||
       __builtin_mul_overflow(amount, format.unit_ms, &deadline_ms) ||
-      __builtin_add_overflow(deadline_ms, format.is_absolute ? 0 : command.get_wall_time_ms(),
+      __builtin_add_overflow(deadline_ms,
+                             format.is_absolute ? 0 : command.environment.clock.get_wall_time_ms(),
                              &deadline_ms) ||
       deadline_ms == IntegerLimits::max() || deadline_ms == IntegerLimits::min()) {
     command.set_error(fmt::format("ERR invalid expire time in '{}' command",
@@ -74,7 +75,7 @@ std::int64_t parse_deadline(Command& command, std::string_view text, TimeFormat 
 }
 
 void add_deadline(Command& command, std::string_view key, std::int64_t deadline_ms) {
-  command.add_operation(deadline_ms <= command.get_wall_time_ms()
+  command.add_operation(deadline_ms <= command.environment.clock.get_wall_time_ms()
                             ? Operation{DeleteRecord, key}
                             : Operation{ExpireAt, key, {}, {}, deadline_ms});
 }

@@ -55,10 +55,27 @@ void reject_prefix(Command& command) {
   command.set_error("ERR a command takes only one CAUSAL or STRONG prefix");
 }
 
+// No other connection, of any gateway process, has the same id.
+std::string get_session_id(const Command& command) {
+  return fmt::format("{}-{}", command.environment.run_id, command.state.id);
+}
+
 void translate_session(Command& command) {
   const Arguments arguments = command.arguments;
   const Environment& environment = command.environment;
-  if (arguments.size() == 2 && is_keyword(arguments[1], "flush")) {
+  if (arguments.size() == 3 && is_keyword(arguments[1], "require")) {
+    if (arguments[2] != get_session_id(command)) {
+      command.set_error(fmt::format(
+          "UNCONFIRMED this connection is not session {}, whose unflushed causal writes "
+          "may be lost and whose unanswered commands may have been applied",
+          quote_bytes(arguments[2])));
+    }
+    command.reply_ok();
+  } else if (command.state.transaction) {
+    command.set_error(standalone_error);
+  } else if (arguments.size() == 2 && is_keyword(arguments[1], "id")) {
+    command.get_writer().write_bulk(get_session_id(command));
+  } else if (arguments.size() == 2 && is_keyword(arguments[1], "flush")) {
     command.plan.action = Plan::Action::FlushSession;
     command.reply_ok();
   } else if (arguments.size() == 2 && is_keyword(arguments[1], "export")) {
@@ -76,7 +93,7 @@ void translate_session(Command& command) {
       command.set_error("ERR " + epoch.get_status().message);
     }
   } else {
-    command.set_error("ERR expected SESSION FLUSH, SESSION EXPORT or SESSION IMPORT token");
+    command.set_error("ERR expected SESSION FLUSH | EXPORT | IMPORT token | ID | REQUIRE id");
   }
 }
 
@@ -99,7 +116,7 @@ CommandDefinitions get_session_commands() {
       {"causal", -2, Local, {}, reject_prefix},
       {"strong", -2, Local, {}, reject_prefix},
       {"consistency", -1, Standalone, {}, translate_consistency},
-      {"session", -2, Standalone, {}, translate_session},
+      {"session", -2, Local, {}, translate_session},
       {"wait", 3, Standalone, {}, translate_wait},
   };
 }

@@ -227,6 +227,8 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       }
     } else if (!connection.is_readable() && (events & (EPOLLERR | EPOLLHUP)) != 0) {
       fail_connection(connection, make_socket_error("cannot send", ECONNRESET));
+    } else if (!connection.is_readable() && (events & EPOLLRDHUP) != 0) {
+      fail_connection(connection, {ErrorCode::IoError, "the other side closed the connection"});
     } else if (connection.phase == Phase::Handshaking && connection.is_inbound &&
                (events & EPOLLIN) != 0) {
       if (!std::exchange(connection.is_paused, true)) {
@@ -372,8 +374,11 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       if (is_readable && connection->has_deferred_input) {
         resumed_connections_.push_back(id);
       }
+      const bool is_paused_by_handler = connection->is_paused && connection->handler != nullptr &&
+                                        connection->phase == Phase::Open;
       watch_events(*connection,
                    (is_readable ? std::uint32_t{EPOLLIN} : 0) |
+                       (is_paused_by_handler ? std::uint32_t{EPOLLRDHUP} : 0) |
                        (connection->wire_output.is_empty() ? 0 : std::uint32_t{EPOLLOUT}));
     }
     dirty_connections_.clear();

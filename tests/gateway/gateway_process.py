@@ -13,8 +13,8 @@ class Gateway:
 
 
 @contextlib.contextmanager
-def start_gateway(cluster, *options):
-    """Runs a gateway on a free port, and checks that it survives and then stops cleanly."""
+def start_gateway(cluster, *options, expected_status=0):
+    """Runs a gateway on a free port, then sends it SIGTERM and checks its exit status."""
     timeout_options = [] if "--timeout-ms" in options else ["--timeout-ms", "20000"]
     with subprocess.Popen([BIN_DIRECTORY / "tandemkv", "gateway", "--config", cluster.config_path,
                            "--port", "0", *timeout_options, *options],
@@ -27,4 +27,4 @@ def start_gateway(cluster, *options):
         finally:
             process.terminate()
             print(process.stdout.read())
-    assert process.returncode == 0
+    assert process.returncode == expected_status

@@ -176,6 +176,12 @@ def test_protocol_error_follows_earlier_replies_and_closes(connection):
     assert connection.reader.read() == b""
 
 
+def test_transaction_refuses_a_session_flush(connection):
+    replies = connection.run_pipeline("MULTI", "SESSION FLUSH", "EXEC")
+    assert "not allowed inside a transaction" in replies[1]
+    assert replies[2].startswith("EXECABORT")
+
+
 def test_session_token_continues_on_another_gateway(cluster, connection):
     written, token = connection.run_pipeline("CAUSAL HSET token:1 position 9", "SESSION EXPORT")
     assert written == 1

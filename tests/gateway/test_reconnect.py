@@ -104,6 +104,45 @@ def test_closed_connection_does_not_run_its_waiting_commands(cluster, gateway, c
     assert connection.run_command("MGET started waiting") == [b"1", None]
 
 
+def test_resend_of_a_pipeline_longer_than_the_queue_applies_each_command_once(cluster, gateway,
+                                                                              connection):
+    commands = ["HINCRBY player coins 1"] * 300
+    cluster.signal_nodes(signal.SIGSTOP)
+    with RespConnection(gateway.port) as closed:
+        assert closed.run_command("PING") == "PONG"
+        closed.send_commands(*commands)
+    for _ in range(5):
+        connection.run_command("PING")
+    with RespConnection(gateway.port) as successor:
+        successor.send_commands(*commands)
+        for _ in range(3):
+            connection.run_command("PING")
+        cluster.signal_nodes(signal.SIGCONT)
+        replies = [successor.read_reply() for _ in commands]
+    assert connection.run_command("HGET player coins") == b"300"
+    assert replies[0].startswith("RESENT")
+
+
+def test_session_id_exposes_a_loss_that_follows_a_gateway_crash(cluster, gateway):
+    with start_gateway(cluster, expected_status=-signal.SIGKILL) as crashed:
+        with RespConnection(crashed.port) as first:
+            session_id = first.run_command("SESSION ID")
+            purchase = ["MULTI", ["SESSION", "REQUIRE", session_id], "HINCRBY player coins -3",
+                        "EXEC"]
+            assert first.run_pipeline(*purchase)[-1] == ["OK", -3]
+            write_uncommitted_positions(first)
+            assert first.run_command(purchase[1]) == "OK"
+            crashed.process.kill()
+            crashed.process.wait()
+    cluster.restart_node(1)
+    with RespConnection(gateway.port) as successor:
+        assert successor.run_pipeline("CLIENT SETNAME game", "HGET player position") == ["OK", b"0"]
+        replies = successor.run_pipeline(*purchase)
+        assert replies[1].startswith("UNCONFIRMED")
+        assert replies[-1].startswith("EXECABORT")
+        assert successor.run_command("HGET player coins") == b"-3"
+
+
 def test_errors_during_an_outage_tell_whether_a_retry_is_safe(cluster):
     with (start_gateway(cluster, "--timeout-ms", "500") as gateway,
           RespConnection(gateway.port) as connection):
