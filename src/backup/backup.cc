@@ -1,5 +1,6 @@
 #include "backup/backup.h"
 
+#include <absl/time/clock.h>
 #include <fmt/format.h>
 
 #include <map>
@@ -55,8 +56,7 @@ Result<BackupSummary> create_backup(AdminClient& admin, const std::filesystem::p
   if (status.is_ok()) {
     status = snapshot.mark_shards(shards, max_pause);
   }
-  const auto creation_time = std::chrono::duration_cast<std::chrono::milliseconds>(
-      std::chrono::system_clock::now().time_since_epoch());
+  const std::int64_t creation_time_ms = absl::ToUnixMillis(absl::Now());
   if (status.is_ok()) {
     report_progress(fmt::format("writes paused for at most {:.1f} ms",
                                 static_cast<double>(snapshot.get_pause_duration().count()) / 1000));
@@ -76,7 +76,7 @@ Result<BackupSummary> create_backup(AdminClient& admin, const std::filesystem::p
   if (!status.is_ok()) {
     return status;
   }
-  return writer.finish_file(admin.get_config().name, creation_time.count());
+  return writer.finish_file(admin.get_config().name, creation_time_ms);
 }
 
 Status scan_keys(AdminClient& admin, std::string_view key_prefix,
@@ -85,12 +85,18 @@ Status scan_keys(AdminClient& admin, std::string_view key_prefix,
   if (Status status = snapshot.mark_shards(get_data_shards(admin.get_config())); !status.is_ok()) {
     return status;
   }
-  std::map<ShardId, std::string> last_keys;
+  const std::int64_t time_ms = absl::ToUnixMillis(absl::Now());
+  std::map<ShardId, std::string> last_keys;  // That were passed on, or that have expired.
   return snapshot.stream_cells(key_prefix, [&](ShardId shard, std::string_view pairs, bool) {
     for (Decoder decoder(pairs); !decoder.is_at_end();) {
       StorePair pair;
       decoder(pair);
-      if (!pair.key.substr(get_record_prefix_size(pair.key)).starts_with(field_cell_tag)) {
+      const std::string_view cell_name = pair.key.substr(get_record_prefix_size(pair.key));
+      // The deadline is the first cell of its record.
+      if (cell_name == deadline_cell_name && parse_deadline(pair.value) <= time_ms) {
+        last_keys[shard] = get_record_key(pair.key);
+      }
+      if (!cell_name.starts_with(field_cell_tag)) {
         continue;
       }
       const std::string key = get_record_key(pair.key);

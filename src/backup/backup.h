@@ -21,8 +21,8 @@ Result<BackupSummary> create_backup(AdminClient& admin, const std::filesystem::p
 Status restore_backup(Client& client, const std::filesystem::path& path, std::uint64_t record_count,
                       const ProgressHandler& report_progress);
 
-// Passes the committed keys that start with key_prefix to handle_key until it returns false.
-// Keys are in order within a shard only.
+// Passes the committed, unexpired keys that start with key_prefix to handle_key until it returns
+// false. Keys are in order within a shard only.
 Status scan_keys(AdminClient& admin, std::string_view key_prefix,
                  const std::function<bool(const std::string&)>& handle_key);
 

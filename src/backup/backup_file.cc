@@ -10,7 +10,6 @@
 #include "common/check.h"
 #include "common/files.h"
 #include "common/keys.h"
-#include "net/file_descriptor.h"
 #include "wire/codec.h"
 #include "wire/operations.h"
 
@@ -43,6 +42,16 @@ Status visit_operations(std::string_view encoded_operations,
   return status;
 }
 
+Status check_path_unused(const std::filesystem::path& path) {
+  if (!path.has_filename()) {
+    return make_error(ErrorCode::InvalidArgument, "path {} has no file name",
+                      quote_bytes(path.native()));
+  }
+  return std::filesystem::exists(path)
+             ? make_error(ErrorCode::InvalidArgument, "{} already exists", path.string())
+             : Status();
+}
+
 }  // namespace
 
 BackupWriter::BackupWriter(std::filesystem::path path)
@@ -56,8 +65,8 @@ BackupWriter::~BackupWriter() {
 }
 
 Status BackupWriter::create_file() {
-  if (std::filesystem::exists(path_)) {
-    return make_error(ErrorCode::InvalidArgument, "{} already exists", path_.string());
+  if (Status status = check_path_unused(path_); !status.is_ok()) {
+    return status;
   }
   const int descriptor = ::open(partial_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0600);
   file_ = descriptor < 0 ? nullptr : ::fdopen(descriptor, "w");
@@ -88,15 +97,12 @@ Result<BackupSummary> BackupWriter::finish_file(std::string cluster_name,
   summary_.cluster_name = std::move(cluster_name);
   summary_.creation_time_ms = creation_time_ms;
   write_block(summary_block, encode_to_string(summary_));
-  if (!status_.is_ok()) {
-    return status_;
+  Status status = status_.is_ok() ? check_path_unused(path_) : status_;
+  if (status.is_ok()) {
+    status = publish_file(file_, partial_path_, path_);
   }
-  const FileDescriptor directory(
-      ::open(std::filesystem::absolute(path_).parent_path().c_str(), O_RDONLY));
-  if (std::fflush(file_) != 0 || ::fsync(::fileno(file_)) != 0 ||
-      std::rename(partial_path_.c_str(), path_.c_str()) != 0 ||
-      ::fsync(directory.get_number()) != 0) {
-    return make_file_error("cannot write", path_);
+  if (!status.is_ok()) {
+    return status;
   }
   return summary_;
 }

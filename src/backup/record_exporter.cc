@@ -9,13 +9,9 @@
 namespace tandemkv {
 
 void RecordExporter::add_effects(std::string_view effects) {
-  std::string key;
-  for (Decoder decoder(effects); !decoder.is_at_end();) {
-    Effect effect;
-    decoder(effect);
-    key = effect.key.empty() ? key : effect.key;
-    overrides_[key][std::string(effect.cell_name)] = effect.value;
-  }
+  visit_effects(effects, [&](const Effect& effect, bool /*is_new_record*/) {
+    overrides_[std::string(effect.key)][std::string(effect.cell_name)] = effect.value;
+  });
 }
 
 void RecordExporter::add_pairs(std::string_view pairs) {

@@ -65,6 +65,11 @@ Status check_cluster_empty(AdminClient& admin) {
 
 Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
                    const BackupOptions& options) {
+  if (std::filesystem::is_other(options.path)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "{} is not a regular file; a restore reads the backup twice",
+                      options.path.string());
+  }
   if (Status status = options.can_overwrite ? Status{} : check_cluster_empty(admin);
       !status.is_ok()) {
     return status;
@@ -129,7 +134,7 @@ void add_backup_commands(CLI::App& program) {
       [options](AdminClient& admin, const auto&) { return run_scan(admin, *options); });
   scan.add_option("PREFIX", options->key_prefix, "Key prefix (default: all keys)");
   scan.add_option("--limit", options->max_key_count, "Stop after this many keys")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(1U, UINT32_MAX));
 }
 
 const CommandFamily backup_family(add_backup_commands);

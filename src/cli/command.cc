@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <cstdio>
 #include <utility>
 #include <vector>
+
+#include "common/files.h"
 
 namespace tandemkv {
 namespace {
@@ -25,7 +28,11 @@ void CommandFamily::add_all_commands(CLI::App& program) {
 
 void set_action(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
-    if (const Status status = action(); !status.is_ok()) {
+    Status status = action();
+    if (status.is_ok() && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+      status = make_file_error("the command succeeded, but cannot write to", "standard output");
+    }
+    if (!status.is_ok()) {
       fmt::print(stderr, "tandemkv: {}: {}\n", get_error_name(status.code), status.message);
       throw CLI::RuntimeError(1);
     }

@@ -26,7 +26,7 @@ class CommandFamily {
   static void add_all_commands(CLI::App& program);
 };
 
-// Runs action after parsing. If it fails, prints its Status to stderr and exits with status 1.
+// Runs action after parsing. If it or its output fails, prints the cause and exits with status 1.
 void set_action(CLI::App& command, std::function<Status()> action);
 
 // Pass credentials_directory to load_security or to ClientOptions.

@@ -6,6 +6,7 @@
 
 #include "cli/command.h"
 #include "cluster/cluster_map.h"
+#include "common/address.h"
 #include "common/check.h"
 #include "common/config_file.h"
 #include "common/files.h"
@@ -48,19 +49,16 @@ Status add_hosts(std::string_view text, ConfigureOptions& options) {
           fmt::format("expected HOST [ZONE [NODES_ON_HOST]] with NODES_ON_HOST from 1 to {}",
                       max_nodes_per_host));
     }
-    const auto colon_count = std::count(host.begin(), host.end(), ':');
-    if (colon_count == 1) {
+    if (std::count(host.begin(), host.end(), ':') == 1) {
       return make_line_error("HOST must not have a port; use --base-port");
     }
     if (!hosts.insert(host).second) {
       return make_line_error(fmt::format("host {} is listed twice", quote_bytes(host)));
     }
-    const bool needs_brackets = colon_count > 1 && !host.starts_with('[');
     for (std::int64_t index = 0; index < node_count; ++index) {
       NodeConfig& node = options.config.nodes.emplace_back();
       node.id = static_cast<NodeId>(options.config.nodes.size());
-      node.address =
-          fmt::format("{}:{}", needs_brackets ? '[' + host + ']' : host, options.base_port + index);
+      node.address = format_address(host, options.base_port + index);
       node.zone = words.size() > 1 ? words[1] : "";
       node.host = host;
       if (options.metrics_base_port != 0) {

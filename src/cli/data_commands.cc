@@ -120,7 +120,7 @@ std::string format_result(const OperationResult& result) {
   return text;
 }
 
-Status print_results(const DataArguments& arguments, const Request& request, const Reply& reply) {
+void print_results(const DataArguments& arguments, const Request& request, const Reply& reply) {
   const std::vector<Operation> operations = request.get_operations();
   std::string output;
   for (std::size_t index = 0; index < operations.size(); ++index) {
@@ -136,10 +136,7 @@ Status print_results(const DataArguments& arguments, const Request& request, con
     output += is_absent ? "\n" : text;
   }
   const std::size_t size = output.size() - (arguments.omit_newline && !output.empty() ? 1 : 0);
-  if (std::fwrite(output.data(), 1, size, stdout) != size || std::fflush(stdout) != 0) {
-    return make_file_error("the request succeeded, but cannot write to", "standard output");
-  }
-  return {};
+  std::fwrite(output.data(), 1, size, stdout);  // set_action reports an error.
 }
 
 Status run_operations(const DataArguments& arguments) {
@@ -167,7 +164,8 @@ Status run_operations(const DataArguments& arguments) {
     return make_error(flush.code == ErrorCode::RolledBack ? flush.code : ErrorCode::Indeterminate,
                       "the causal write was executed but not confirmed: {}", flush.message);
   }
-  return print_results(arguments, request, reply);
+  print_results(arguments, request, reply);
+  return {};
 }
 
 CLI::App* add_data_command(CLI::App& program, const std::string& name,

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "client/runtime/client_runtime.h"
 #include "cluster/cluster_map.h"
+#include "common/address.h"
 #include "common/config_file.h"
 #include "gateway/gateway.h"
 #include "net/signal_watcher.h"
@@ -39,14 +40,12 @@ Status run_gateway(const GatewayArguments& arguments) {
                     {.default_timeout = std::chrono::milliseconds(arguments.timeout_ms)}, loop,
                     transport, make_random_seed());
   gateway::Gateway gateway(*config, arguments.gateway, loop, client, *security);
-  const bool is_ipv6 = arguments.host.find(':') != std::string::npos;
-  const std::string host = is_ipv6 ? "[" + arguments.host + "]" : arguments.host;
   const Result<std::uint16_t> port =
-      gateway.start_listening(fmt::format("{}:{}", host, arguments.port));
+      gateway.start_listening(format_address(arguments.host, arguments.port));
   if (!port.is_ok()) {
     return port.get_status();
   }
-  spdlog::info("gateway listens on {}:{} {} TLS", host, *port,
+  spdlog::info("gateway listens on {} {} TLS", format_address(arguments.host, *port),
                security->tls_context ? "with" : "without");
   while (signals.get_signal_count() == 0) {
     loop.run_iteration();
@@ -74,7 +73,7 @@ void add_gateway_command(CLI::App& program) {
   command
       ->add_option("--max-connections", arguments->gateway.max_connection_count,
                    "Further connections are refused")
-      ->check(CLI::PositiveNumber)
+      ->check(CLI::Range(1U, UINT32_MAX))
       ->capture_default_str();
   command->add_flag("--require-idempotency-key", arguments->gateway.requires_idempotency_key,
                     "Refuse increments, pushes and APPLY writes that have no idempotency key");

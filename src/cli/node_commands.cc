@@ -153,7 +153,7 @@ void add_node_commands(CLI::App& program) {
       ->required();
   replace.add_option("NEW", options->successor, "Id of a running node of the configuration")
       ->required()
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(1U, UINT32_MAX));
   add_command("rebalance", "Even out replicas and leaders", &NodeCommand::rebalance_nodes);
 }
 

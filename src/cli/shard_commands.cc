@@ -17,7 +17,7 @@ struct ShardOptions {
   ShardId shard{};
   std::vector<ShardId> shards;  // At most one; empty stands for all.
   NodeId node = NodeId::None;
-  std::optional<std::uint64_t> entries_per_second;
+  std::optional<std::uint32_t> entries_per_second;
   std::uint32_t duration_seconds = 600;
   bool is_confirmed = false;
 };

@@ -29,4 +29,9 @@ Result<HostPort> parse_address(std::string_view address) {
   return HostPort{std::string(host), static_cast<std::uint16_t>(port)};
 }
 
+std::string format_address(std::string_view host, std::int64_t port) {
+  const bool needs_brackets = host.find(':') != std::string_view::npos && !host.starts_with('[');
+  return needs_brackets ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
+}
+
 }  // namespace tandemkv

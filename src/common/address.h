@@ -15,5 +15,7 @@ struct HostPort {
 
 // Accepts "host:port" and "[ipv6]:port".
 Result<HostPort> parse_address(std::string_view address);
+// Adds brackets to an IPv6 host that has none. Validates nothing.
+std::string format_address(std::string_view host, std::int64_t port);
 
 }  // namespace tandemkv

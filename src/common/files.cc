@@ -1,5 +1,6 @@
 #include "common/files.h"
 
+#include <dirent.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -43,6 +44,17 @@ Result<std::string> read_file(const std::filesystem::path& path, std::size_t max
   return contents;
 }
 
+Status publish_file(std::FILE* file, const std::filesystem::path& temporary_path,
+                    const std::filesystem::path& path) {
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(
+      ::opendir(path.has_parent_path() ? path.parent_path().c_str() : "."), ::closedir);
+  return directory && std::fflush(file) == 0 && ::fsync(::fileno(file)) == 0 &&
+                 std::rename(temporary_path.c_str(), path.c_str()) == 0 &&
+                 ::fsync(::dirfd(directory.get())) == 0
+             ? Status()
+             : make_file_error("cannot write", path);
+}
+
 Status replace_file(const std::filesystem::path& path, std::string_view contents,
                     unsigned permissions) {
   std::string temporary_path = path.native() + ".XXXXXX";
@@ -51,14 +63,15 @@ Status replace_file(const std::filesystem::path& path, std::string_view contents
     return make_file_error("cannot create", path);
   }
   const File file(::fdopen(descriptor, "w"), std::fclose);
-  if (!file || std::fwrite(contents.data(), 1, contents.size(), file.get()) != contents.size() ||
-      std::fflush(file.get()) != 0 || ::fchmod(descriptor, permissions) != 0 ||
-      ::fsync(descriptor) != 0 || ::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    Status error = make_file_error("cannot write", path);
+  const bool is_written =
+      file && ::fchmod(descriptor, permissions) == 0 &&
+      std::fwrite(contents.data(), 1, contents.size(), file.get()) == contents.size();
+  Status status = is_written ? publish_file(file.get(), temporary_path, path)
+                             : make_file_error("cannot write", path);
+  if (!status.is_ok()) {
     ::unlink(temporary_path.c_str());
-    return error;
   }
-  return {};
+  return status;
 }
 
 }  // namespace tandemkv

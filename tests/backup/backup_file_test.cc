@@ -65,6 +65,16 @@ TEST_F(BackupFileTest, LeavesNoUnfinishedFileAndReplacesNone) {
   EXPECT_TRUE(std::filesystem::is_empty(directory.get_path()));
   write_records(1, "value");
   EXPECT_THAT(BackupWriter(path).create_file().message, testing::HasSubstr("already exists"));
+  EXPECT_THAT(BackupWriter("").create_file().message, testing::HasSubstr("has no file name"));
+}
+
+TEST_F(BackupFileTest, KeepsAFileThatAppearsDuringTheBackup) {
+  BackupWriter writer(path);
+  ASSERT_TRUE(writer.create_file().is_ok());
+  ASSERT_TRUE(replace_file(path, "other").is_ok());
+  EXPECT_THAT(writer.finish_file("name", 1).get_status().message,
+              testing::HasSubstr("already exists"));
+  EXPECT_EQ(*read_file(path, mebibyte), "other");
 }
 
 }  // namespace

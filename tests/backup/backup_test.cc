@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <random>
@@ -173,6 +174,33 @@ TEST(BackupTest, RestoresEveryKindOfFieldWithOneNodeDown) {
   EXPECT_EQ(target.run_command({"scan", "li"}).output, "list\n");
   EXPECT_THAT(target.run_command({"scan", "l", "--limit", "1"}).output,
               testing::AnyOf("list\n", "large\n"));
+}
+
+TEST(BackupTest, RefusesToRestoreFromAPipe) {
+  const TestCluster cluster({.node_count = 1});
+  const std::string path = cluster.get_directory() / "pipe";
+  ASSERT_EQ(::mkfifo(path.c_str(), 0600), 0);
+  EXPECT_THAT(cluster.run_command({"restore", path}), fails_with("is not a regular file"));
+}
+
+TEST(ScanTest, OmitsExpiredRecords) {
+  const TestCluster cluster({.node_count = 1, .shard_count = 1});
+  Client client = cluster.open_client();
+  Session session = client.open_session();
+  execute_request(session, Request()
+                               .set_field("expired", "field", "1")
+                               .set_expiry("expired", 0ms)
+                               .set_field("expiring", "field", "1")
+                               .set_expiry("expiring", 1h));
+  EXPECT_EQ(cluster.run_command({"scan"}).output, "expiring\n");
+}
+
+TEST(ScanTest, FailsIfTheKeysCannotBeWritten) {
+  const TestCluster cluster({.node_count = 1});
+  ASSERT_THAT(cluster.run_command({"set", "key", "field", "1"}), succeeds_with(""));
+  const std::string command =
+      quote_command({TANDEMKV_PROGRAM_PATH, "scan", "--config", cluster.get_config_path()});
+  EXPECT_THAT(run_program({"sh", "-c", command + " >/dev/full"}), fails_with("standard output"));
 }
 
 }  // namespace
