@@ -135,6 +135,10 @@ HistoryHeader parse_header(Json object) {
     throw std::runtime_error("shard_count is missing or 0");
   }
   std::sort(header.sampled_shards.begin(), header.sampled_shards.end());
+  if (!header.sampled_shards.empty() && header.sampled_shards.back() >= header.shard_count) {
+    throw std::runtime_error(fmt::format("sampled shard {} is not below shard_count={}",
+                                         header.sampled_shards.back(), header.shard_count));
+  }
   return header;
 }
 

@@ -84,6 +84,11 @@ TEST_F(HistoryFileTest, RefusesOtherVersion) {
   EXPECT_THAT(read_history_files(paths_).get_status().message, testing::HasSubstr("version 1"));
 }
 
+TEST_F(HistoryFileTest, RefusesSampleOfShardThatDoesNotExist) {
+  write_file(format_header({.shard_count = 4, .sampled_shards = {4}}));
+  EXPECT_THAT(read_history_files(paths_).get_status().message, testing::HasSubstr("shard_count=4"));
+}
+
 TEST_F(HistoryFileTest, FindsViolationAcrossFiles) {
   add_request(1, make_strong().set_field("k", "f", "a"));
   write_history(recorder_.take_history());
