@@ -30,9 +30,7 @@ foreach(directory
     src/common src/wire src/net src/storage src/execution src/replication src/cluster src/client
     src/node src/backup src/server src/gateway src/cli checker bench simulator examples
     clients/timing)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+  add_subdirectory(${directory})
 endforeach()
 
 include(cmake/packaging.cmake)

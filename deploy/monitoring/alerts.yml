@@ -4,6 +4,7 @@ groups:
       - alert: TandemKVShardUnavailable
         expr: >-
           sum by (cluster) (tandemkv_leaders) < max by (cluster) (tandemkv_cluster_shards)
+          or max by (cluster) (up{job="tandemkv"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
