@@ -6,72 +6,8 @@
 #include "common/keys.h"
 
 namespace tandemkv::bench {
-namespace {
 
 using enum OperationKind;
-
-// Returns false if operation is a condition that does not hold.
-bool apply_operation(const Operation& operation, MemoryTarget::Record& record,
-                     OperationResult& result) {
-  const std::string name(operation.field);
-  const bool exists = record.contains(name);
-  const Field old_field = exists ? record[name] : Field{};
-  const std::int64_t integer = parse_integer(old_field.value).value_or(0);
-  std::vector<std::string> elements = old_field.elements;
-  const auto keep_tail = [&] {
-    elements.erase(elements.begin(), elements.end() - std::min<std::int64_t>(operation.integer,
-                                                                             std::ssize(elements)));
-  };
-  switch (operation.kind) {
-    case RequireExists:
-    case RequireAbsent:
-      return exists == (operation.kind == RequireExists);
-    case RequireAtLeast:
-      return integer >= operation.integer;
-    case RequireAtMost:
-      return integer <= operation.integer;
-    case Set:
-      record[name] = {name, false, std::string(operation.value)};
-      break;
-    case DeleteField:
-      record.erase(name);
-      break;
-    case DeleteRecord:
-      record.clear();
-      break;
-    case Increment:
-      result.value = std::to_string(integer + operation.integer);
-      record[name] = {name, false, *result.value};
-      break;
-    case Append:
-      elements.emplace_back(operation.value);
-      keep_tail();
-      record[name] = {name, true, "", elements};
-      result.value = std::to_string(elements.size());
-      break;
-    case GetListTail:
-      keep_tail();
-      [[fallthrough]];
-    case Get:
-      result.elements = elements;
-      if (exists && !old_field.is_list) {
-        result.value = old_field.value;
-      }
-      break;
-    case GetPrefix:
-      for (const auto& [field_name, field] : record) {
-        if (field_name.starts_with(name)) {
-          result.fields.push_back(field);
-        }
-      }
-      break;
-    default:
-      break;
-  }
-  return true;
-}
-
-}  // namespace
 
 class MemoryTarget::MemoryBackend final : public Backend {
  public:
@@ -112,7 +48,8 @@ class MemoryTarget::MemoryBackend final : public Backend {
   }
 
   // Returns false if a condition fails.
-  bool apply_with_faults(const Operation& operation, Record& record, OperationResult& result) {
+  bool apply_with_faults(const Operation& operation, ReferenceRecord& record,
+                         OperationResult& result) {
     const OperationKind kind = operation.kind;
     if (inject_fault(Fault::CoinsNotDebited, kind == Increment && operation.integer < 0) ||
         inject_fault(Fault::ItemNotRemoved, kind == DeleteField) ||
@@ -138,11 +75,12 @@ class MemoryTarget::MemoryBackend final : public Backend {
                        const ReplyCallback& callback) {
     const std::lock_guard lock(target_.mutex_);
     Reply reply{.request_number = number};
-    std::map<std::string, Record> changed_records;
+    std::map<std::string, ReferenceRecord> changed_records;
     bool is_write = false;
     for (const Operation& operation : request.get_operations()) {
       const std::string key(operation.key);
-      Record& record = changed_records.try_emplace(key, target_.records[key]).first->second;
+      ReferenceRecord& record =
+          changed_records.try_emplace(key, target_.records[key]).first->second;
       is_write |= operation.is_mutation();
       if (!apply_with_faults(operation, record, reply.results.emplace_back())) {
         reply = {{ErrorCode::ConditionFailed}, number, {}, reply.results.size() - 1};

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "bench/backend.h"
+#include "tests/support/reference_record.h"
 
 namespace tandemkv::bench {
 
@@ -48,8 +49,7 @@ class MemoryTarget final : public Target {
     throttles.push_back(entries_per_second);
   }
 
-  using Record = std::map<std::string, Field, std::less<>>;
-  std::map<std::string, Record, std::less<>> records;
+  std::map<std::string, ReferenceRecord, std::less<>> records;
   std::vector<std::optional<std::uint64_t>> throttles;
   std::uint64_t injected_count = 0;
 

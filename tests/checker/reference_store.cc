@@ -6,67 +6,12 @@
 
 #include "checker/recorder.h"
 #include "common/keys.h"
+#include "tests/support/reference_record.h"
 
 namespace tandemkv::checker {
 namespace {
 
-using Record = std::map<std::string, Field, std::less<>>;
-using State = std::map<std::string, Record, std::less<>>;
-
-// Returns false if operation is a false condition.
-bool run_operation(const Operation& operation, Record& record, OperationResult& result) {
-  using enum OperationKind;
-  const std::string name(operation.field);
-  const bool exists = record.contains(name);
-  Field field = exists ? record[name] : Field{name};
-  const std::int64_t integer = parse_integer(field.value).value_or(0);
-  switch (operation.kind) {
-    case RequireExists:
-      return exists;
-    case RequireAbsent:
-      return !exists;
-    case RequireAtLeast:
-      return integer >= operation.integer;
-    case Set:
-      record[name] = {name, false, std::string(operation.value)};
-      break;
-    case Increment:
-      result.value = std::to_string(integer + operation.integer);
-      record[name] = {name, false, *result.value};
-      break;
-    case Append:
-      field.is_list = true;
-      field.elements.emplace_back(operation.value);
-      if (std::ssize(field.elements) > operation.integer) {
-        field.elements.erase(field.elements.begin());
-      }
-      result.value = std::to_string(field.elements.size());
-      record[name] = field;
-      break;
-    case DeleteField:
-      record.erase(name);
-      break;
-    case DeleteRecord:
-      record.clear();
-      break;
-    case Get:
-      result.value = exists ? std::optional(field.value) : std::nullopt;
-      break;
-    case GetListTail:
-      result.elements.assign(
-          field.elements.end() - std::min(operation.integer, std::ssize(field.elements)),
-          field.elements.end());
-      break;
-    case GetPrefix:
-      for (const auto& entry : record) {
-        result.fields.push_back(entry.second);
-      }
-      break;
-    default:
-      break;
-  }
-  return true;
-}
+using State = std::map<std::string, ReferenceRecord, std::less<>>;
 
 class ReferenceStore {
  public:
@@ -215,8 +160,8 @@ class ReferenceStore {
         index = std::max(index, session.pending_writes.rbegin()->first);
       }
       State& state = states.try_emplace(shard, shards_[shard].log[index]).first->second;
-      if (!run_operation(operation, state[std::string(operation.key)],
-                         reply.results.emplace_back())) {
+      if (!apply_operation(operation, state[std::string(operation.key)],
+                           reply.results.emplace_back())) {
         reply = {.status = {ErrorCode::ConditionFailed},
                  .failed_operation_index = reply.results.size() - 1};
         break;

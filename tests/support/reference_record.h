@@ -1,0 +1,81 @@
+#pragma once
+
+// A model of one record for the in-memory stores of tests. It shares no logic with the evaluator,
+// and ignores expiry, skip counts and type errors.
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/keys.h"
+#include "tandemkv/reply.h"
+#include "tandemkv/request.h"
+
+namespace tandemkv {
+
+using ReferenceRecord = std::map<std::string, Field, std::less<>>;
+
+// Returns false if operation is a condition that does not hold.
+inline bool apply_operation(const Operation& operation, ReferenceRecord& record,
+                            OperationResult& result) {
+  using enum OperationKind;
+  const std::string name(operation.field);
+  const bool exists = record.contains(name);
+  const Field old_field = exists ? record[name] : Field{};
+  const std::int64_t integer = parse_integer(old_field.value).value_or(0);
+  std::vector<std::string> elements = old_field.elements;
+  const auto keep_tail = [&] {
+    elements.erase(elements.begin(), elements.end() - std::min<std::int64_t>(operation.integer,
+                                                                             std::ssize(elements)));
+  };
+  switch (operation.kind) {
+    case RequireExists:
+    case RequireAbsent:
+      return exists == (operation.kind == RequireExists);
+    case RequireAtLeast:
+      return integer >= operation.integer;
+    case RequireAtMost:
+      return integer <= operation.integer;
+    case Set:
+      record[name] = {name, false, std::string(operation.value)};
+      break;
+    case DeleteField:
+      record.erase(name);
+      break;
+    case DeleteRecord:
+      record.clear();
+      break;
+    case Increment:
+      result.value = std::to_string(integer + operation.integer);
+      record[name] = {name, false, *result.value};
+      break;
+    case Append:
+      elements.emplace_back(operation.value);
+      keep_tail();
+      record[name] = {name, true, "", elements};
+      result.value = std::to_string(elements.size());
+      break;
+    case GetListTail:
+      keep_tail();
+      [[fallthrough]];
+    case Get:
+      result.elements = elements;
+      if (exists && !old_field.is_list) {
+        result.value = old_field.value;
+      }
+      break;
+    case GetPrefix:
+      for (const auto& [field_name, field] : record) {
+        if (field_name.starts_with(name)) {
+          result.fields.push_back(field);
+        }
+      }
+      break;
+    default:
+      break;
+  }
+  return true;
+}
+
+}  // namespace tandemkv
