@@ -20,6 +20,7 @@ constexpr std::size_t max_parallel_shards = 16;
 // A replica writes its dirty cells to the store before it holds the snapshot.
 constexpr Duration holder_timeout = 30s;
 constexpr Duration read_timeout = 15s;
+constexpr Duration failover_timeout = 10s;
 
 Position parse_position(const nlohmann::json& item) { return {item.at("term"), item.at("index")}; }
 
@@ -199,8 +200,8 @@ NodeId ClusterSnapshot::get_reader(ShardId shard) const {
 
 Status ClusterSnapshot::discard_holder(NodeId node, ShardId shard, const Status& error) {
   std::erase(nodes_, node);
-  refresh_holders();
-  if (shards_.at(shard).holders.empty()) {
+  // A follower may not have applied the marker yet, and may need a new leader for that.
+  if (wait_for_holders([&](ShardId other) { return other == shard ? 1 : 0; }, failover_timeout)) {
     return make_error(ErrorCode::Unavailable, "no replica holds the snapshot of shard {}: {}",
                       shard, error.message);
   }

@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "backup/cluster_snapshot.h"
 #include "common/config_file.h"
 #include "tests/backup/delaying_proxy.h"
 #include "tests/support/command_matchers.h"
@@ -174,6 +175,20 @@ TEST(BackupTest, RestoresEveryKindOfFieldWithOneNodeDown) {
   EXPECT_EQ(target.run_command({"scan", "li"}).output, "list\n");
   EXPECT_THAT(target.run_command({"scan", "l", "--limit", "1"}).output,
               testing::AnyOf("list\n", "large\n"));
+}
+
+TEST(BackupTest, WaitsForAFollowerIfTheOnlyHolderOfASnapshotFails) {
+  // With long ticks, followers apply the marker well after the leader.
+  TestCluster cluster({.shard_count = 1, .adjust_config = [](ClusterConfig& config) {
+                         config.settings.tick_interval = 200ms;
+                         config.settings.heartbeat_interval = 200ms;
+                         config.settings.failure_timeout = 1s;
+                       }});
+  AdminClient admin(cluster.get_config(), {});
+  ClusterSnapshot snapshot(admin);
+  ASSERT_EQ(snapshot.mark_shards({ShardId{0}}).message, "");
+  cluster.kill_node(snapshot.get_shards().at(ShardId{0}).leader);
+  EXPECT_EQ(snapshot.read_transactions(ShardId{0}).get_status().message, "");
 }
 
 TEST(BackupTest, RefusesToRestoreFromAPipe) {
