@@ -120,7 +120,7 @@ class AccessExtractor {
     // Without results, it is not known which operations a false condition skipped.
     is_opaque_ = !has_results && std::any_of(operations.begin(), operations.end(),
                                              [](const auto& item) { return item.skip_count != 0; });
-    const bool is_refused = state.fate == Fate::Refused;
+    const bool is_refused = state.final_status == FinalStatus::Refused;
     std::size_t skipped_end = 0;
     for (std::size_t index = 0; index < operations.size(); ++index) {
       const RecordedOperation& operation = operations[index];
@@ -229,7 +229,7 @@ class AccessExtractor {
 
   void observe_list(Index cell, const std::vector<std::string>& elements, bool is_whole_list) {
     observe_cell(cell, make_list_predicate(elements, is_whole_list));
-    if (model_.requests[request_].fate == Fate::Effective) {
+    if (model_.requests[request_].final_status == FinalStatus::Effective) {
       list_results_.push_back({request_, cell, &elements});
     }
   }

@@ -52,15 +52,16 @@ void measure_coverage(Model& model) {
   coverage.request_count = model.history.invocations.size();
   for (const RequestState& state : model.requests) {
     if (state.is_write && state.invocation != nullptr) {
-      coverage.lost_write_count += state.fate == Fate::Lost && state.is_answered() ? 1 : 0;
-      coverage.undecided_write_count += state.fate == Fate::Undecided ? 1 : 0;
+      coverage.lost_write_count +=
+          state.final_status == FinalStatus::Lost && state.is_answered() ? 1 : 0;
+      coverage.undecided_write_count += state.final_status == FinalStatus::Undecided ? 1 : 0;
     }
   }
   for (const Cell& cell : model.cells) {
     for (const Observation& observation : cell.observations) {
       if (observation.source != no_index) {
         ++coverage.exact_observation_count;
-      } else if (model.requests[observation.reader].fate == Fate::Effective) {
+      } else if (model.requests[observation.reader].final_status == FinalStatus::Effective) {
         ++coverage.ambiguous_observation_count;
       } else {
         ++coverage.unchecked_observation_count;

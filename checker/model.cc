@@ -37,23 +37,25 @@ Interval Model::get_recorded_interval(Index request) const {
 }
 
 void Model::confirm_request(Index request) {
-  if (request == no_index || requests[request].fate != Fate::Undecided) {
+  if (request == no_index || requests[request].final_status != FinalStatus::Undecided) {
     return;
   }
-  for (Index earlier = request; earlier != no_index && requests[earlier].fate == Fate::Undecided;
+  for (Index earlier = request;
+       earlier != no_index && requests[earlier].final_status == FinalStatus::Undecided;
        earlier = requests[earlier].previous) {
-    requests[earlier].fate = Fate::Effective;
+    requests[earlier].final_status = FinalStatus::Effective;
   }
   Index last_confirmed = request;
   for (Index later = request + 1; later < requests.size(); ++later) {
     RequestState& state = requests[later];
-    if (state.fate == Fate::Refused) {
+    if (state.final_status == FinalStatus::Refused) {
       continue;
     }
-    if (state.previous != last_confirmed || state.is_write || state.fate != Fate::Undecided) {
+    if (state.previous != last_confirmed || state.is_write ||
+        state.final_status != FinalStatus::Undecided) {
       break;
     }
-    state.fate = Fate::Effective;
+    state.final_status = FinalStatus::Effective;
     last_confirmed = later;
   }
 }

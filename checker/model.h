@@ -21,7 +21,7 @@ inline constexpr Index no_index = std::numeric_limits<Index>::max();
 // The pseudo-request that writes the initial version of every cell, before all time.
 inline constexpr Index initial_request = 0;
 
-enum class Fate : std::uint8_t {
+enum class FinalStatus : std::uint8_t {
   Effective,  // Part of the final history. For a causal read: it follows no lost write.
   Undecided,  // May become Effective, if an Effective request proves to depend on it.
   Lost,       // A lost write, or a request between a lost write and the rolled_back reply.
@@ -39,7 +39,7 @@ struct RequestState {
   const Invocation* invocation = nullptr;  // Null unless it is a recorded request.
   const Outcome* outcome = nullptr;        // The last one, or null.
   Interval interval;                       // Shrinks as orders become known.
-  Fate fate = Fate::Undecided;
+  FinalStatus final_status = FinalStatus::Undecided;
   bool is_write = false;
   bool is_linearizable = true;  // False for a causal read.
   bool is_single_shard = true;
@@ -99,7 +99,7 @@ struct Model {
   }
   // True if the version is certainly part of the final history.
   [[nodiscard]] bool is_effective(Index version) const {
-    return !versions[version].is_void && get_writer(version).fate == Fate::Effective;
+    return !versions[version].is_void && get_writer(version).final_status == FinalStatus::Effective;
   }
   // Returns the version of cell that request writes if it takes effect, or no_index.
   [[nodiscard]] Index find_version(Index request, Index cell) const;

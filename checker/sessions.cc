@@ -56,7 +56,7 @@ RequestState make_request(const HistoryHeader& header, const Invocation& invocat
   return state;
 }
 
-// Pairs the events of one session, and decides the fate of each of its requests.
+// Pairs the events of one session, and decides the final status of each of its requests.
 class SessionAnalyzer {
  public:
   explicit SessionAnalyzer(Model& model)
@@ -73,11 +73,11 @@ class SessionAnalyzer {
     }
     for (Index request = first_request; request < model_.requests.size(); ++request) {
       model_.requests[request].interval = model_.get_recorded_interval(request);
-      model_.requests[request].fate = Fate::Refused;
+      model_.requests[request].final_status = FinalStatus::Refused;
     }
     for (Index request = first_request; request < model_.requests.size(); ++request) {
       advance_to_request(request);
-      decide_fate(request);
+      decide_final_status(request);
     }
     if (!reported_losses_.empty()) {
       model_.confirm_request(last_answered_);
@@ -189,7 +189,7 @@ class SessionAnalyzer {
     }
   }
 
-  void decide_fate(Index request) {
+  void decide_final_status(Index request) {
     RequestState& state = model_.requests[request];
     const ErrorCode code = state.outcome ? state.outcome->code : ErrorCode::Indeterminate;
     const bool is_causal_write =
@@ -215,15 +215,16 @@ class SessionAnalyzer {
         model_.requests[last_resolved_].interval.latest < state.interval.earliest) {
       state.previous_resolved = last_resolved_;
     }
-    state.fate = current_losses_.empty() ? Fate::Undecided : Fate::Lost;
+    state.final_status = current_losses_.empty() ? FinalStatus::Undecided : FinalStatus::Lost;
     if (!state.is_answered()) {
       return;
     }
     if (!current_losses_.empty()) {
       check_request_after_loss(request);
     } else if (is_resolved || (state.is_linearizable && !is_causal_write) ||
-               (!state.is_write && (last_answered_ == no_index ||
-                                    model_.requests[last_answered_].fate != Fate::Undecided))) {
+               (!state.is_write &&
+                (last_answered_ == no_index ||
+                 model_.requests[last_answered_].final_status != FinalStatus::Undecided))) {
       model_.confirm_request(request);
     }
     (is_resolved ? last_resolved_ : last_answered_) = request;
@@ -255,7 +256,8 @@ class SessionAnalyzer {
                            {request});
     }
     current_losses_.clear();
-    while (last_answered_ != no_index && model_.requests[last_answered_].fate == Fate::Lost) {
+    while (last_answered_ != no_index &&
+           model_.requests[last_answered_].final_status == FinalStatus::Lost) {
       last_answered_ = model_.requests[last_answered_].previous;
     }
   }
@@ -336,7 +338,7 @@ void count_unanswered_requests(Model& model) {
 void analyze_sessions(Model& model) {
   model.requests.reserve(model.history.invocations.size() * 9 / 8 + 1);
   model.requests.push_back(
-      {.interval = {Timestamp::min(), Timestamp::min()}, .fate = Fate::Effective});
+      {.interval = {Timestamp::min(), Timestamp::min()}, .final_status = FinalStatus::Effective});
   const std::vector<Event> events = sort_events(model.history);
   for (auto begin = events.begin(); begin != events.end();) {
     const auto end = std::find_if(

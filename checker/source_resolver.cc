@@ -24,7 +24,7 @@ void SourceResolver::load_cell(Index cell) {
   for (const Index index : model_.cells[cell].versions) {
     const Version& version = model_.versions[index];
     if (version.is_void || version.writer == initial_request ||
-        model_.get_writer(index).fate == Fate::Lost) {
+        model_.get_writer(index).final_status == FinalStatus::Lost) {
       continue;
     }
     is_increasing_ &= version.is_increasing;
@@ -47,7 +47,7 @@ bool SourceResolver::resolve_observations(Index cell, bool searches_causal_past)
   bool is_loaded = false;
   bool has_new_source = false;
   for (Observation& observation : model_.cells[cell].observations) {
-    if (model_.requests[observation.reader].fate != Fate::Effective ||
+    if (model_.requests[observation.reader].final_status != FinalStatus::Effective ||
         (observation.source != no_index && observation.is_searched) ||
         !model_.has_violation_capacity()) {
       continue;
@@ -104,7 +104,8 @@ SourceResolver::Candidates SourceResolver::find_candidates(const Observation& ob
       !index_.visit_versions(predicate.get_exact_value(), window, [&](Index index) {
         const Version& version = model_.versions[index];
         if (version.is_void || version.writer == observation.reader ||
-            model_.get_writer(index).fate == Fate::Lost || !may_satisfy(index, predicate)) {
+            model_.get_writer(index).final_status == FinalStatus::Lost ||
+            !may_satisfy(index, predicate)) {
           return true;
         }
         // An Unknown version of a request may have changed nothing, so it proves no order.
@@ -229,12 +230,12 @@ void SourceResolver::compare_causal_past(Observation& observation) {
 void SourceResolver::report_stale_read(const Observation& observation, Index version,
                                        Index newer_version) {
   const RequestState& reader = model_.requests[observation.reader];
-  const bool is_causal = !reader.is_linearizable || reader.fate != Fate::Effective;
+  const bool is_causal = !reader.is_linearizable || reader.final_status != FinalStatus::Effective;
   const Index writer = model_.versions[version].writer;
   const Index newer_writer =
       newer_version == no_index ? no_index : model_.versions[newer_version].writer;
   std::vector<Index> involved_requests;
-  if (is_causal && reader.fate == Fate::Effective && newer_version != no_index) {
+  if (is_causal && reader.final_status == FinalStatus::Effective && newer_version != no_index) {
     involved_requests = causal_past_.get_path(newer_version);
   }
   involved_requests.insert(involved_requests.end(),
@@ -249,38 +250,39 @@ void SourceResolver::report_stale_read(const Observation& observation, Index ver
       std::move(involved_requests));
 }
 
-// Blames the matching version that began last before the reader ended.
+// Reports the matching version that began last before the reader ended.
 void SourceResolver::report_missing_source(const Observation& observation, Index newer_version) {
   const Timestamp read_time = model_.requests[observation.reader].interval.latest;
   const auto get_rank = [&](Index version) {
     const Timestamp earliest = model_.get_writer(version).interval.earliest;
     return std::pair(earliest <= read_time, earliest);
   };
-  Index blamed = no_index;
+  Index closest_version = no_index;
   for (const Index version : model_.cells[cell_].versions) {
     if (model_.versions[version].value.is_known() &&
         model_.versions[version].writer != observation.reader &&
         observation.predicate.may_accept(model_.versions[version].value) &&
-        (blamed == no_index || get_rank(version) > get_rank(blamed))) {
-      blamed = version;
+        (closest_version == no_index || get_rank(version) > get_rank(closest_version))) {
+      closest_version = version;
     }
   }
   auto kind = ViolationKind::WrongResult;
   std::string origin = "in a state that no single execution of each request produces";
-  const Index writer = blamed == no_index ? no_index : model_.versions[blamed].writer;
-  if (blamed != no_index) {
+  const Index writer =
+      closest_version == no_index ? no_index : model_.versions[closest_version].writer;
+  if (closest_version != no_index) {
     origin = "as written by " + model_.format_request_name(writer);
-    if (!get_rank(blamed).first) {
+    if (!get_rank(closest_version).first) {
       kind = ViolationKind::NotLinearizable;
       origin += ", which takes effect later";
-    } else if (model_.requests[writer].fate == Fate::Lost) {
+    } else if (model_.requests[writer].final_status == FinalStatus::Lost) {
       kind = ViolationKind::LostValueRead;
       origin += ", which was lost";
-    } else if (model_.versions[blamed].is_void) {
+    } else if (model_.versions[closest_version].is_void) {
       kind = ViolationKind::RefusedEffect;
       origin += ", whose reply says that this write did not take effect";
     } else {
-      report_stale_read(observation, blamed, newer_version);
+      report_stale_read(observation, closest_version, newer_version);
       return;
     }
   }
@@ -298,7 +300,7 @@ void SourceResolver::check_unconfirmed_observations(Index cell) {
     const RequestState& reader = model_.requests[observation.reader];
     const std::optional<Value> value = observation.predicate.get_exact_value();
     // A lost execution of an increment or append may have had another result than the recorded one.
-    if (reader.fate == Fate::Effective || !reader.is_answered() || !value ||
+    if (reader.final_status == FinalStatus::Effective || !reader.is_answered() || !value ||
         value->kind == Kind::Integer || observation.witness != no_index) {
       continue;
     }
@@ -307,8 +309,9 @@ void SourceResolver::check_unconfirmed_observations(Index cell) {
     }
     Index own_version = no_index;
     Index earlier = reader.previous;
-    for (std::size_t count = 0; count < max_search_length && own_version == no_index &&
-                                earlier != no_index && model_.requests[earlier].fate == reader.fate;
+    for (std::size_t count = 0;
+         count < max_search_length && own_version == no_index && earlier != no_index &&
+         model_.requests[earlier].final_status == reader.final_status;
          ++count, earlier = model_.requests[earlier].previous) {
       own_version = model_.find_version(earlier, cell);
     }

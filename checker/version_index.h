@@ -21,8 +21,9 @@ class VersionIndex {
   // Call again after intervals have changed.
   void load_cell(const Cell& cell);
 
-  // Visits the versions, of any fate, whose writer's interval overlaps window. With a value, it may
-  // skip versions that are known to differ. Returns false if the scan ended or reached its limit.
+  // Visits the versions, of any final status, whose writer's interval overlaps window. With a
+  // value, it may skip versions that are known to differ. Returns false if the scan ended or
+  // reached its limit.
   [[nodiscard]] bool visit_versions(const std::optional<Value>& value, Interval window,
                                     Visitor visitor) const;
   // Of the effective versions that are written before `time`, returns the one with the greatest

@@ -5,7 +5,7 @@
 One checker must judge a simulated history of about 500 requests a million times, and a real one of millions
 of requests once. It sees only the public API, and no result exposes a log position. Histories mix
 linearizable requests with stale causal reads, hold writes that were acknowledged and then lost, and
-hold writes whose fate nobody learned. A false alarm would make the million-seed run useless.
+hold writes whose final status nobody learned. A false alarm would make the million-seed run useless.
 
 ## Options
 
@@ -21,7 +21,7 @@ Only the last was built. The others were rejected by reasoning, without measurem
 
 ## Design
 
-1. `sessions.cc` gives each request a fate: effective, undecided, lost or refused. A flush, a strong reply or an
+1. `sessions.cc` gives each request a final status: effective, undecided, lost or refused. A flush, a strong reply or an
    observer confirms a write, and by P3 every earlier write of its session.
 2. `accesses.cc` runs each request symbolically. It yields versions of fields, and predicates on the
    versions that it observed. An increment observes its sum minus its amount. Two adjacent list elements say

@@ -20,7 +20,7 @@ namespace tandemkv::gateway {
 // Beyond this many unsent reply bytes, a connection is not read and starts no plan.
 inline constexpr std::size_t max_output_bytes = 64 * mebibyte;
 
-// What a gateway lends to its connections.
+// The objects of a gateway that its connections use.
 struct ConnectionServices {
   const Environment& environment;
   TcpStreams& streams;

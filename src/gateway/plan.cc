@@ -71,7 +71,7 @@ void Plan::write_failure(const Reply& reply, RespWriter& writer) const {
   } else {
     error = format_status(reply.status, has_mutation);
   }
-  if (is_transaction && (is_condition_failed || reply.status.code == ErrorCode::InvalidArgument)) {
+  if (is_multi_block && (is_condition_failed || reply.status.code == ErrorCode::InvalidArgument)) {
     error.insert(0, "EXECABORT Transaction discarded because of: ");
   }
   writer.write_error(error);
@@ -88,7 +88,7 @@ Plan combine_transaction(std::vector<Plan> plans) {
     return plan.is_causal() || plan.operation_count == 0;
   });
   Plan combined(is_causal ? Consistency::Causal : Consistency::Strong);
-  combined.is_transaction = true;
+  combined.is_multi_block = true;
   for (Plan& plan : plans) {
     combined.byte_count += plan.byte_count;
     if (plan.operation_count == 0) {

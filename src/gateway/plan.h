@@ -61,7 +61,7 @@ struct Plan {
   bool spans_shards = false;
   bool has_mutation = false;
   bool is_idempotent = true;
-  bool is_transaction = false;
+  bool is_multi_block = false;
   std::uint64_t fingerprint = 0;  // Hash of the command, unless is_idempotent.
   // Keys of the records that this plan creates for its idempotency keys.
   std::vector<std::string> idempotency_records;
