@@ -60,11 +60,14 @@ included. The history checker cannot see this, since it accepts an expiry at any
 What remains: if the client's clock is behind by some interval, a write within that interval after
 the deadline can still be replayed before the expiry. By its own clock it preceded the deadline.
 
+That breaks none of P1 to P5. The write follows a pending expiry, so it was not fast, and its first
+result reached nobody. Reads of the record wait for the expiry to commit, and causal writes behind it
+are lost with it. The surviving history is that of a leader with the client's clock, which no design
+without synchronized clocks excludes. A scenario test pins these waits. Using each witness's clock
+instead was rejected: a fast one would make replay skip a write that had completed.
+
 ## Limits that are by design
 
-- A new shard's replicas are excluded until they are verified, so they count against V2's budget. A
-  corrupt disk before the first election stalls the shard until an operator vouches (4 of the first
-  1,000 seeds). The fault budget now starts out used up.
 - A shard whose replica is moved before the shard exists can never be created, since a node that the
   map does not list takes no part (3 of 15,000 seeds). Letting it take part would let wiped former
   members create a second copy of a shard that has moved away. Seeds move only existing shards.

@@ -30,10 +30,6 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
     faults_.insert(faults_.end(), random_.draw_item({0, 0, 1, 1, 4}), fault);
   }
   faults_.push_back(&FaultInjector::fail_leader_with_backlog);
-  // V3: a replica of a new shard is excluded, like one whose disk was wiped.
-  for (const SimulatedNode& node : cluster_.get_nodes()) {
-    state_losses_[node.get_id()] = StateLoss::Detected;
-  }
   const auto branch_names = get_branch_names();
   for (int count = random_.draw_item({0, 2, 8}); count > 0; --count) {
     const char* const name = branch_names[random_.draw_index(branch_names.size())];

@@ -2,6 +2,7 @@
 
 #include "common/keys.h"
 #include "node/node.h"
+#include "replication/request_validation.h"
 
 namespace tandemkv {
 
@@ -132,7 +133,8 @@ bool Node::handle_client_frame(ConnectionId connection, Connection& state,
 void Node::handle_request(DecodedRequest& item) {
   const ConnectionId connection = item.connection;
   const ClientRequest& request = item.request;
-  const Status& status = item.status;
+  const Status status =
+      item.status.is_ok() ? check_request_counters(request, clock.get_wall_time_ms()) : item.status;
   std::swap(operations, item.operations);
   Replica* const replica = find_replica(request.shard);
   if (status.is_ok() && replica != nullptr) [[likely]] {
@@ -155,7 +157,7 @@ void Node::handle_request(DecodedRequest& item) {
     send_shard_info(connection, request.shard);
     reply.kind = ReplyKind::NotLeader;
   } else {
-    reply.kind = ReplyKind::Invalid;
+    reply.kind = status.code == ErrorCode::Overloaded ? ReplyKind::Overloaded : ReplyKind::Invalid;
     reply.term = request.term;
     reply.outcome = status.code;
     reply.result = status.message;

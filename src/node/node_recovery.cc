@@ -93,10 +93,9 @@ Status Node::recover_state() {
     for (Replica* replica : get_replicas()) {
       HardState hard_state = replica->state.get_hard_state();
       hard_state.is_excluded = true;
-      // A replica that has lost state must never help to create its shard again.
-      hard_state.term =
-          std::max({hard_state.term, Term{1},
-                    replica->state.log.get_position(replica->newest_cell_index).term});
+      hard_state.is_damaged = true;
+      hard_state.term = std::max(hard_state.term,
+                                 replica->state.log.get_position(replica->newest_cell_index).term);
       replica->state.set_hard_state(hard_state);
     }
   }

@@ -132,12 +132,13 @@ struct SnapshotReply {
 };
 
 enum class SignalKind : std::uint8_t {
-  AskTerm = 1,     // V3: from an empty replica that is ready to create the shard.
-  ReportTerm = 2,  // The answer. Term 0 means that the sender is empty too.
-  Campaign = 3,    // The leader has drained its log and hands over to the receiver.
-  Resign = 4,      // The sender no longer leads term.
-  Retire = 5,      // The committed view at (term, index) does not list the receiver.
-  Erase = 6,       // To itself, once its exclusion is durable.
+  AskTerm = 1,       // V3: from an empty replica that is ready to create the shard.
+  ReportTerm = 2,    // The answer. Term 0 means that the sender is empty too.
+  Campaign = 3,      // The leader has drained its log and hands over to the receiver.
+  Resign = 4,        // The sender no longer leads term.
+  Retire = 5,        // The committed view at (term, index) does not list the receiver.
+  Erase = 6,         // To itself, once its exclusion is durable.
+  ReportDamage = 7,  // ReportTerm from a replica whose HardState::is_damaged is set.
 };
 
 struct ShardSignal {
@@ -174,10 +175,11 @@ struct HardState {
   Epoch epoch = Epoch::None;
   bool is_excluded = true;                 // V3.
   BootId verified_boot_id = BootId::None;  // V1: verified while this is the current boot id.
+  bool is_damaged = false;  // V3: the exclusion is due to a corrupt or old disk, not an empty one.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.voted_node, self.voted_boot_id, self.epoch, self.is_excluded,
-          self.verified_boot_id);
+          self.verified_boot_id, self.is_damaged);
   }
 };
 

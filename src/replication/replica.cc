@@ -13,7 +13,11 @@
 namespace tandemkv {
 
 Replica::Replica(ReplicaHost& host, ShardId shard, const std::vector<NodeId>& initial_voters)
-    : state(host, shard, initial_voters), host_(host), shard_(shard), election_(host, *this) {}
+    : state(host, shard, initial_voters),
+      host_(host),
+      shard_(shard),
+      creation_(host, *this),
+      election_(host, *this) {}
 
 Replica::~Replica() = default;
 
@@ -25,6 +29,7 @@ void Replica::set_placement(std::vector<NodeId> placement) {
 void Replica::vouch_for_disk() {
   HardState hard_state = state.get_hard_state();
   hard_state.is_excluded = false;
+  hard_state.is_damaged = false;
   hard_state.verified_boot_id = host_.boot_id;
   state.set_hard_state(hard_state);
   election_.restart_timer();
@@ -239,14 +244,9 @@ void Replica::handle_message(NodeId sender, const ShardSignal& message) {
   const bool is_from_leader = message.term == get_term() && sender == leader_node_;
   switch (message.kind) {
     case SignalKind::AskTerm:
-      host_.send_to_peer(sender, ShardSignal{shard_, get_term(), SignalKind::ReportTerm});
-      break;
     case SignalKind::ReportTerm:
-      observe_term(message.term);
-      if (get_term() == Term::None && !absl::c_linear_search(empty_peers_, sender)) {
-        empty_peers_.push_back(sender);
-        create_shard_if_empty();
-      }
+    case SignalKind::ReportDamage:
+      creation_.handle_signal(sender, message);
       break;
     case SignalKind::Campaign:
       if (is_from_leader && election_.is_eligible()) {
@@ -288,18 +288,6 @@ void Replica::retire_replica(const ShardSignal& message) {
     // An interrupted snapshot may have left cells in the next generation.
     replace_state({{get_prefix_range(get_generation_prefix(shard_, state.get_generation() + 1))}},
                   {.control_state = ControlState().encode_state()});
-  }
-}
-
-void Replica::create_shard_if_empty() {
-  const View& view = state.get_last_view();
-  const auto is_empty = [&](const Member& member) {
-    return member.node == host_.node_id || absl::c_linear_search(empty_peers_, member.node);
-  };
-  if (get_term() == Term::None && state.get_trust() != Trust::Verified &&
-      view.has_voter(host_.node_id) &&
-      (absl::c_all_of(view.members, is_empty) || IS_MUTATED("V3_create_without_all"))) {
-    vouch_for_disk();
   }
 }
 
@@ -382,17 +370,13 @@ void Replica::run_timers() {
   } else if (get_term() != Term::None || state.get_trust() == Trust::Verified) {
     election_.run_timers();
   } else {
-    create_shard_if_empty();
-    for (const Member& member : state.get_last_view().members) {
-      if (member.node != host_.node_id && !absl::c_linear_search(empty_peers_, member.node)) {
-        host_.send_to_peer(member.node, ShardSignal{shard_, Term::None, SignalKind::AskTerm});
-      }
-    }
+    creation_.poll_founders();
   }
   if (announced_commit_index_ > state.get_commit_index() &&
       now - leader_contact_time_ >= host_.settings.tick_interval) {
     apply_announced_entries();  // The batch will not fill soon.
   }
+  creation_.notify_former_founder();
   if (now >= next_background_time_) {
     next_background_time_ = now + host_.add_jitter(host_.settings.witness_report_delay / 2);
     apply_announced_entries();

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "replication/creation.h"
 #include "replication/election.h"
 #include "replication/messages.h"
 #include "replication/replica_host.h"
@@ -84,7 +85,6 @@ class Replica {
   SlowReason record_request(const ClientRequest& request, std::string_view encoded_request);
   void forget_leader();
   void step_down();
-  void create_shard_if_empty();
   void report_stale_records();
   void retire_replica(const ShardSignal& message);
 
@@ -98,10 +98,10 @@ class Replica {
   std::unique_ptr<Leader> leader_;
   bool is_replacing_state_ = false;
   bool is_placed_ = false;
+  Creation creation_;
   Election election_;
   std::unique_ptr<SnapshotReceiver> snapshot_receiver_;
   std::vector<NodeId> placement_;
-  std::vector<NodeId> empty_peers_;  // V3: the voters that have reported term 0 during this boot.
   Instant next_background_time_;
 };
 

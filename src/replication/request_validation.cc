@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <algorithm>
+
 #include "common/check.h"
 #include "common/keys.h"
 #include "execution/footprint.h"
@@ -11,10 +13,12 @@ namespace tandemkv {
 namespace {
 
 constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
-// Epochs advance by one per election, so no real one comes near this and none can overflow.
-constexpr Epoch max_epoch{std::uint64_t{1} << 48};
-// An expired id raises the floor of all later ids (R7), which therefore needs room above it.
-constexpr std::uint64_t max_creation_time_us = std::uint64_t{1} << 62;
+// These are added to the wall time in ms, and no correct client reaches them: epochs advance by one
+// per election, and the second is 70,000 years.
+constexpr std::uint64_t epoch_allowance = std::uint64_t{1} << 32;
+constexpr std::uint64_t creation_time_allowance_ms = std::uint64_t{1} << 51;
+constexpr std::uint64_t max_clock_difference_ms = std::uint64_t{1} << 42;  // 139 years.
+constexpr std::uint64_t max_sequence = std::uint64_t{1} << 62;
 
 Status validate_operations(const ClientRequest& request, const ClusterConfig& config,
                            Operations operations) {
@@ -42,12 +46,8 @@ Status validate_request(const ClientRequest& request, const ClusterConfig& confi
                         std::vector<Operation>& operations) {
   using enum RequestKind;
   const RequestKind kind = request.kind;
-  if (kind < CausalRead || kind > DiscardResults || request.epoch > max_epoch) {
-    return make_error(invalid, "request kind={} or epoch={} is out of range", kind, request.epoch);
-  }
-  if (request.id.client.creation_time_us > max_creation_time_us) {
-    return make_error(invalid, "creation_time_us={} of the client id is out of range",
-                      request.id.client.creation_time_us);
+  if (kind < CausalRead || kind > DiscardResults) {
+    return make_error(invalid, "request kind={} is out of range", kind);
   }
   const auto is_data_shard = [&](ShardId shard) { return shard < config.get_metadata_shard(); };
   const auto has_decider = [&](const TransactionId& id) { return is_data_shard(id.decider); };
@@ -64,6 +64,32 @@ Status validate_request(const ClientRequest& request, const ClusterConfig& confi
   }
   Status status = decode_operations(request.operations, operations);
   return status.is_ok() ? validate_operations(request, config, operations) : status;
+}
+
+Status check_request_counters(const ClientRequest& request, std::int64_t wall_time_ms) {
+  std::uint64_t creation_time_us = request.id.client.creation_time_us;
+  std::uint64_t sequence = std::max(request.id.sequence, request.watermark);
+  // T4 sends these ids in requests. One that the decider refused would keep its lock for ever.
+  for (const TransactionId& transaction : request.transactions) {
+    creation_time_us = std::max(creation_time_us, transaction.request.client.creation_time_us);
+    sequence = std::max(sequence, transaction.request.sequence);
+  }
+  const auto now_ms = static_cast<std::uint64_t>(std::max<std::int64_t>(wall_time_ms, 0));
+  const auto refuse_value = [](std::string_view name, std::uint64_t value, std::uint64_t limit) {
+    return make_error(value - limit > max_clock_difference_ms ? invalid : ErrorCode::Overloaded,
+                      "{}={} exceeds the present limit of {}", name, value, limit);
+  };
+  if (const std::uint64_t limit = now_ms + epoch_allowance; to_integer(request.epoch) > limit) {
+    return refuse_value("epoch", to_integer(request.epoch), limit);
+  }
+  if (const std::uint64_t limit = now_ms + creation_time_allowance_ms;
+      creation_time_us / 1000 > limit) {
+    return refuse_value("a client id's creation_time_ms", creation_time_us / 1000, limit);
+  }
+  return sequence > max_sequence
+             ? make_error(invalid, "sequence or watermark={} exceeds max_sequence={}", sequence,
+                          max_sequence)
+             : Status{};
 }
 
 }  // namespace tandemkv

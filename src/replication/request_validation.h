@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <vector>
 
 #include "common/config.h"
@@ -17,5 +18,11 @@ inline bool has_operations(RequestKind kind) {
 // well-formed. It reads no state, so a leader and its witnesses agree.
 Status validate_request(const ClientRequest& request, const ClusterConfig& config,
                         std::vector<Operation>& operations);
+
+// A shard adopts the epochs and client ids of requests, and then needs room above them (E3, R7).
+// Under a fixed limit, one request at that limit would put every later request beyond it. So the
+// limits rise with wall_time_ms. Returns InvalidArgument for a value that no node accepts, and
+// Overloaded, which is no final verdict, for one that a node with another clock may accept.
+Status check_request_counters(const ClientRequest& request, std::int64_t wall_time_ms);
 
 }  // namespace tandemkv

@@ -103,15 +103,28 @@ TEST_F(BadInputTest, AppliesNoPartOfARequestWithAnInvalidOperation) {
             ReplyKind::Committed);
 }
 
-TEST_F(BadInputTest, RefusesAClientIdWhoseExpiryWouldExpireAllOthers) {
+TEST_F(BadInputTest, RefusesCountersThatLeaveNoRoomForOtherClients) {
   const std::string operations = Request().set_field("key", "field", "").get_encoded_operations();
-  RawConnection connection(cluster);
-  ClientRequest request = make_write(connection, operations);
-  request.id.client.creation_time_us = UINT64_MAX;
-  connection.send_message(request);
-  ClientReply reply;
-  ASSERT_TRUE(connection.receive_message(reply));
-  EXPECT_EQ(reply.kind, ReplyKind::Invalid);
+  const auto expect_refusal = [&](const char* name, const auto& change_request) {
+    RawConnection connection(cluster);
+    ClientRequest request = make_write(connection, operations);
+    change_request(request);
+    connection.send_message(request);
+    ClientReply reply;
+    ASSERT_TRUE(connection.receive_message(reply));
+    EXPECT_EQ(reply.kind, ReplyKind::Invalid) << name;
+    EXPECT_THAT(std::string(reply.result), HasSubstr(name));
+  };
+  for (const std::uint64_t value : {UINT64_MAX, std::uint64_t{1} << 62}) {
+    expect_refusal("epoch", [&](auto& request) { request.epoch = Epoch{value >> 14}; });
+    expect_refusal("client id", [&](auto& request) { request.id.client.creation_time_us = value; });
+    expect_refusal("client id", [&](auto& request) {
+      request.kind = RequestKind::Prepare;
+      request.transactions = {{.request = {{value, 1}, 1}}};
+    });
+  }
+  expect_refusal("sequence", [](auto& request) { request.id.sequence = UINT64_MAX; });
+  expect_refusal("watermark", [](auto& request) { request.watermark = UINT64_MAX; });
 }
 
 TEST_F(BadInputTest, SurvivesTruncatedAndRandomlyChangedRequests) {

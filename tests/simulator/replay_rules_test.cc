@@ -194,6 +194,31 @@ TEST_F(ReplayRuleScenario, KeepsWriteWhoseClientsClockIsPastDeadline) {
   EXPECT_EQ(read_value("owner"), "acknowledged");
 }
 
+// The write is then ordered before the expiry, which is sound only if nobody has seen the expiry.
+TEST_F(ReplayRuleScenario, HidesLostExpiryThatWriteOfSlowClientIsReplayedBefore) {
+  start_cluster();
+  const TestSession reader = open_session(false);
+  const TestSession session = open_session();
+  const TestSession strong_reader = open_session(false);
+  ASSERT_TRUE(execute_request(reader, make_set(Strong, "owner", "old").set_expiry(get_key(), 200ms))
+                  .is_ok());
+  session.client->get_process().set_wall_clock_offset(-1h);
+  run_for(250ms);
+  drop_appends();
+  const PendingReply reply = submit_request(session, make_claim("new"));
+  wait_for_witness_records(get_followers(), 1);
+  const PendingReply causal_read = submit_request(reader, make_get(Causal, "owner"));
+  const PendingReply strong_read = submit_request(strong_reader, make_get(Strong, "owner"));
+  run_for(20ms);
+  ASSERT_EQ(wait_for_leader().get_counters().expired_records, 1);
+  EXPECT_FALSE(reply->has_value() || causal_read->has_value() || strong_read->has_value());
+  fail_over_to(*get_followers().front(), {});
+
+  EXPECT_EQ(wait_for_reply(reply).status.code, ErrorCode::ConditionFailed);
+  EXPECT_EQ(wait_for_leader().get_counters().replayed_writes, 1);
+  EXPECT_EQ(read_value("owner"), "absent");
+}
+
 TEST_F(ReplayRuleScenario, PassesEpochOfReplayedRequestToItsReaders) {
   options_.shard_count = 2;
   options_.settings.confirm_epochs_ahead = false;

@@ -34,7 +34,7 @@ void ScenarioTest::TearDown() {
 }
 
 void ScenarioTest::start_cluster() {
-  cluster_ = std::make_unique<SimulatedCluster>(options_);
+  start_nodes();
   cluster_->check_convergence(20s);
 }
 

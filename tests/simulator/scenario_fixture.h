@@ -40,6 +40,8 @@ class ScenarioTest : public testing::Test {
 
   // Uses options_, and returns when all replicas are verified.
   void start_cluster();
+  // Like start_cluster, but returns before any time has passed.
+  void start_nodes() { cluster_ = std::make_unique<SimulatedCluster>(options_); }
   // Throws, which fails the test, if predicate is still false after timeout.
   void wait_until(std::string_view description, const std::function<bool()>& predicate,
                   Duration timeout = 20s);

@@ -58,7 +58,7 @@ std::string explain_outage(const ReplicaReport& newest, const std::vector<NodeId
   if (up_count <= voters.size() / 2) {
     reason = fmt::format("no majority, with {} of {} voters up", up_count, voters.size());
   } else if (newest.term == Term::None) {
-    reason = "not created yet, which needs every replica up";
+    reason = "not created yet, which needs every replica up and the metadata shard available";
   } else if (!quorum.has_quorum(voters.size())) {
     reason = "too few disks are known to be current; start another voter, or see `shard vouch`";
   } else if (newest.leader != NodeId::None) {

@@ -36,14 +36,17 @@ Instant MapController::run_pending_work() {
   if (has_request_ || !node_.is_ready() || node_.is_stopping) {
     return next_check_time_;
   }
-  const auto finish_request = [this](const Status&) { has_request_ = false; };
   if (!reports.empty()) {
     has_request_ = true;
-    store_.change_map(std::move(reports), 1, finish_request);
+    store_.change_map(std::move(reports), 1, [this](const Status&) { has_request_ = false; });
   } else if (now >= poll_time_ + get_poll_interval()) {
     has_request_ = true;
     poll_time_ = now;
-    store_.refresh_map(Consistency::Causal, finish_request);
+    store_.refresh_map(node_.is_map_confirmed ? Consistency::Causal : Consistency::Strong,
+                       [this](const Status& status) {
+                         has_request_ = false;
+                         node_.is_map_confirmed |= status.is_ok();
+                       });
   }
   return next_check_time_;
 }
@@ -58,7 +61,8 @@ Duration MapController::get_poll_interval() const {
   if (absl::c_any_of(node_.get_replicas(), is_outdated)) {
     return min_check_interval;
   }
-  return std::max<Duration>(map.moves.empty() ? idle_poll_interval : min_check_interval,
+  const bool is_idle = map.moves.empty() && node_.is_map_confirmed;
+  return std::max<Duration>(is_idle ? idle_poll_interval : min_check_interval,
                             poll_interval_per_node * std::ssize(map.nodes));
 }
 

@@ -12,7 +12,7 @@ namespace tandemkv {
 // also starts the next moves.
 class MapController {
  public:
-  explicit MapController(Node& node) : node_(node), store_(node) {}
+  explicit MapController(Node& node) : node_(node), store_(node) { node.is_map_confirmed = false; }
 
   // Returns the latest time for the next call.
   Instant run_pending_work();
