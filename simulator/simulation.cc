@@ -43,6 +43,7 @@ Settings draw_settings(Random& random) {
   settings.confirm_epochs_ahead = random.draw_boolean(0.5);
   vary_size(settings.follower_window_bytes, {1, 300, 4096});
   vary_size(settings.retained_log_bytes, {1, 1, 2048, 16384});
+  vary_size(settings.expiry_step_cells, {1, 3});
   vary_size(settings.snapshot_chunk_bytes, {1, 200, 2048});
   vary_size(settings.max_shard_pending_entries, {4, 16, 64});
   vary_size(settings.max_shard_pending_bytes, {1024, 32768});

@@ -17,6 +17,10 @@ inline constexpr std::size_t max_request_bytes = std::size_t{16} << 20;
 inline constexpr std::size_t max_reply_bytes = std::size_t{32} << 20;
 inline constexpr std::size_t max_operation_count = 4096;
 inline constexpr std::int64_t max_list_capacity = 65536;
+// Per request and shard: the fields that prefix operations visit, and the fields and list elements
+// of the records that it deletes and then uses again.
+inline constexpr std::size_t max_scanned_field_count = std::size_t{1} << 20;
+inline constexpr std::size_t max_deleted_cell_count = std::size_t{1} << 17;
 inline constexpr std::chrono::milliseconds max_request_timeout = std::chrono::hours(24);
 
 enum class Consistency : std::uint8_t { Causal = 0, Strong = 1 };

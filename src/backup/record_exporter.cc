@@ -43,7 +43,10 @@ void RecordExporter::export_record() {
     std::erase_if(cells_, [](const auto& cell) { return cell.second.empty(); });
   }
   const auto first_field = cells_.lower_bound(std::string_view(&field_cell_tag, 1));
-  if (first_field != cells_.end()) {
+  const auto deadline_cell = cells_.find(deadline_cell_name);
+  const std::optional<std::int64_t> deadline =
+      deadline_cell != cells_.end() ? parse_deadline(deadline_cell->second) : std::nullopt;
+  if (first_field != cells_.end() && deadline != removal_deadline) {
     handle_operation_({OperationKind::DeleteRecord, key_});
     std::for_each(first_field, cells_.end(), [&](const auto& cell) {
       const std::string_view field = std::string_view(cell.first).substr(1);
@@ -54,10 +57,8 @@ void RecordExporter::export_record() {
         handle_operation_({OperationKind::Set, key_, field, value});
       }
     });
-    if (const auto deadline = cells_.find(deadline_cell_name); deadline != cells_.end()) {
-      handle_operation_({.kind = OperationKind::ExpireAt,
-                         .key = key_,
-                         .integer = parse_deadline(deadline->second).value()});
+    if (deadline) {
+      handle_operation_({.kind = OperationKind::ExpireAt, .key = key_, .integer = *deadline});
     }
   }
   cells_.clear();

@@ -50,6 +50,7 @@ struct Settings {
   Duration witness_report_delay = std::chrono::milliseconds(500);
   Duration lock_timeout = std::chrono::milliseconds(500);
   Duration client_expiry = std::chrono::minutes(10);
+  std::size_t expiry_step_cells = 4096;
 
   // Repair and rebalancing.
   Duration repair_delay = std::chrono::minutes(15);  // 0: silent nodes are never replaced.

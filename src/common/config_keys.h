@@ -89,6 +89,8 @@ void visit_settings_keys(auto& settings, auto&& visit) {
         duration_range);
   visit("client_expiry", settings.client_expiry,
         "Idle time after which a shard discards a client's completion records.", duration_range);
+  visit("expiry_step_cells", settings.expiry_step_cells,
+        "Fields and list elements that one log entry removes from an expired record.");
 
   visit("repair_delay", settings.repair_delay,
         "Silence after which a node's replicas are rebuilt elsewhere. 0: never.",

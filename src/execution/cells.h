@@ -23,6 +23,10 @@ inline constexpr char field_cell_tag = 'f';
 inline constexpr char bytes_value_tag = 'b';
 inline constexpr char list_value_tag = 'l';
 
+// The deadline of a record that is being removed in steps. It has passed on every clock, and hides
+// the remaining cells until the last step deletes it.
+inline constexpr std::int64_t removal_deadline = 1;
+
 struct ListHeader {
   std::uint32_t capacity = 0;
   std::uint32_t length = 0;

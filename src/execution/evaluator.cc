@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/instrumentation.h"
 #include "execution/entry.h"
 
 namespace tandemkv {
@@ -22,11 +23,15 @@ ListHeader decode_header(std::string_view cell_value) {
 }  // namespace
 
 Evaluation Evaluator::evaluate_operations(Operations operations, std::span<Record* const> records,
-                                          PendingVersions& versions, ReadPoint point) {
+                                          PendingVersions& versions, ReadPoint point,
+                                          bool is_replay) {
   workspace_.begin_request(versions, point);
   result_.clear_contents();
   evaluation_ = {};
+  is_replay_ = is_replay;
   resized_bytes_ = 0;
+  scanned_field_count_ = 0;
+  deleted_cell_count_ = 0;
   for (const Record* record : records) {
     workspace_.read_cell(record->find_deadline());
   }
@@ -42,7 +47,7 @@ Evaluation Evaluator::evaluate_operations(Operations operations, std::span<Recor
     if (operation_index_ < skip_end) {
       add_item(ResultItemKind::Skipped);
     } else if (operation_->is_mutation()) {
-      run_mutation();
+      run_mutation(operations.subspan(operation_index_ + 1));
     } else if (!operation_->is_condition()) {
       run_read();
     } else if (!test_condition()) {
@@ -61,11 +66,45 @@ Evaluation Evaluator::evaluate_operations(Operations operations, std::span<Recor
   return evaluation_;
 }
 
-Evaluation Evaluator::evaluate_expiry(Record& record, PendingVersions& versions) {
+std::string_view Evaluator::evaluate_expiry(Record& record, PendingVersions& versions,
+                                            std::size_t max_cell_count, std::string& next_name) {
   workspace_.begin_request(versions, {});
   workspace_.skip_tentative_versions();
-  workspace_.delete_record(record);
-  return {.effects = workspace_.get_effects()};
+  next_name = workspace_.delete_cells(record, next_name, max_cell_count);
+  if (next_name.empty()) {
+    workspace_.delete_cell(record, deadline_cell_name);
+  } else if (!IS_MUTATED("expiry_step_keeps_deadline")) {
+    write_removal_deadline(record);
+  }
+  return workspace_.get_effects();
+}
+
+void Evaluator::write_removal_deadline(Record& record) {
+  workspace_.write_cell(record, deadline_cell_name, bytes_value_tag,
+                        std::to_string(removal_deadline));
+}
+
+// Expiry removes a record that is too large for one entry, before any later request uses it.
+void Evaluator::delete_record(Operations later_operations) {
+  const std::size_t room = max_deleted_cell_count - deleted_cell_count_;
+  if (const std::size_t count = workspace_.count_cells(*record_, room + 1); count <= room) {
+    deleted_cell_count_ += count;
+    workspace_.delete_record(*record_);
+    return;
+  }
+  deleted_cell_count_ = max_deleted_cell_count;
+  evaluation_.has_reached_size_limit = true;
+  if (std::none_of(later_operations.begin(), later_operations.end(),
+                   [&](const Operation& later) { return later.key == operation_->key; })) {
+    write_removal_deadline(*record_);
+  } else if (is_replay_) {
+    workspace_.delete_record(*record_);
+  } else {
+    fail_request(ErrorCode::InvalidArgument,
+                 fmt::format("deleting key {} exceeds the limit of {} fields and list elements "
+                             "for a request that uses it again; delete it in a request of its own",
+                             quote_bytes(operation_->key), max_deleted_cell_count));
+  }
 }
 
 std::string_view Evaluator::read_field() {
@@ -126,6 +165,15 @@ void Evaluator::visit_prefix(std::string_view prefix, const auto& visit_field) {
       return false;
     }
     const std::string_view value = workspace_.read_cell(&cell);
+    if (!value.empty() && ++scanned_field_count_ > max_scanned_field_count && !is_replay_) {
+      evaluation_.has_reached_size_limit = true;
+      fail_request(
+          ErrorCode::InvalidArgument,
+          fmt::format("prefix {} of key {} exceeds the limit of {} fields per request; "
+                      "use longer prefixes",
+                      quote_bytes(prefix), quote_bytes(operation_->key), max_scanned_field_count));
+      return false;
+    }
     return value.empty() || visit_field(field, value);
   });
 }
@@ -167,7 +215,7 @@ bool Evaluator::test_condition() {
   }
 }
 
-void Evaluator::run_mutation() {
+void Evaluator::run_mutation(Operations later_operations) {
   using enum OperationKind;
   const std::string_view field = operation_->field;
   switch (operation_->kind) {
@@ -198,7 +246,7 @@ void Evaluator::run_mutation() {
       trim_list();
       break;
     case DeleteRecord:
-      workspace_.delete_record(*record_);
+      delete_record(later_operations);
       break;
     case ExpireAt:
       write_deadline();

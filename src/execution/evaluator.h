@@ -22,21 +22,28 @@ struct Evaluation {
   // The last pending entry that writes a cell, lock or deadline on which the result depends, or 0.
   LogIndex last_write_index = 0;
   bool has_ineffective_mutation = false;  // The effects do not cover the write footprint.
+  // The outcome or the effects depend on the size of a record, which the footprint does not cover.
+  bool has_reached_size_limit = false;
 };
 
 // Computes the result and the effects of operations, and changes nothing. It reads no clock, so a
 // replay gives the same result.
 class Evaluator {
  public:
-  // records[i] is the complete record of operations[i].
+  // records[i] is the complete record of operations[i]. A replay fails at no limit on the size of
+  // records, since its first execution may have found them smaller (F2).
   Evaluation evaluate_operations(Operations operations, std::span<Record* const> records,
-                                 PendingVersions& versions, ReadPoint point);
-  Evaluation evaluate_expiry(Record& record, PendingVersions& versions);
+                                 PendingVersions& versions, ReadPoint point,
+                                 bool is_replay = false);
+  // Returns the effects of one step, which deletes up to max_cell_count cells from next_name on.
+  // next_name is empty before the first step and after the last.
+  std::string_view evaluate_expiry(Record& record, PendingVersions& versions,
+                                   std::size_t max_cell_count, std::string& next_name);
 
  private:
   // These act on operation_ and record_.
   bool test_condition();
-  void run_mutation();
+  void run_mutation(Operations later_operations);
   void run_read();
   void append_element();
   void trim_list();
@@ -45,6 +52,8 @@ class Evaluator {
   void delete_elements(std::string_view field);
   void delete_oldest_elements(const ListHeader& header, std::uint32_t element_count);
   void write_deadline();
+  void delete_record(Operations later_operations);
+  void write_removal_deadline(Record& record);
 
   std::string_view read_field();
   std::optional<std::int64_t> read_size();
@@ -70,7 +79,10 @@ class Evaluator {
   std::string name_;
   std::vector<std::string_view> elements_;
   Evaluation evaluation_;
+  bool is_replay_ = false;
   std::size_t resized_bytes_ = 0;
+  std::size_t scanned_field_count_ = 0;
+  std::size_t deleted_cell_count_ = 0;
   std::uint32_t operation_index_ = 0;
   const Operation* operation_ = nullptr;
   Record* record_ = nullptr;

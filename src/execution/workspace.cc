@@ -65,6 +65,39 @@ void Workspace::delete_cell(Record& record, std::string_view name) {
   end_effect(record, name, 0);
 }
 
+bool Workspace::needs_deletion(const Cell& cell) const {
+  return cell.get_name() != deadline_cell_name &&
+         (!cell.get_value().empty() || !peek_cell(&cell).empty() ||
+          versions_->get_last_write_index(cell) != 0);
+}
+
+std::size_t Workspace::count_cells(const Record& record, std::size_t max_count) const {
+  std::size_t count = 0;
+  if (!record_deletions_.contains(&record)) {
+    record.cells.visit_cells(
+        "", [&](const Cell& cell) { return !needs_deletion(cell) || ++count < max_count; });
+  }
+  return count;
+}
+
+std::string Workspace::delete_cells(Record& record, std::string_view first_name,
+                                    std::size_t max_count) {
+  std::string next_name;
+  // These cells exist, so no tentative version inserts one during the loop.
+  record.cells.visit_cells(first_name, [&](const Cell& cell) {
+    if (!needs_deletion(cell)) {
+      return true;
+    }
+    if (max_count-- == 0) {
+      next_name = cell.get_name();
+      return false;
+    }
+    delete_cell(record, cell.get_name());
+    return true;
+  });
+  return next_name;
+}
+
 void Workspace::delete_record(Record& record) {
   delete_cell(record, deadline_cell_name);
   if (const auto deletion = record_deletions_.find(&record); deletion != record_deletions_.end()) {
@@ -77,15 +110,7 @@ void Workspace::delete_record(Record& record) {
       }
     }
   } else {
-    // These cells exist, so no tentative version inserts one during the loop.
-    record.cells.visit_cells("", [&](const Cell& cell) {
-      if (cell.get_name() != deadline_cell_name &&
-          (!cell.get_value().empty() || !peek_cell(&cell).empty() ||
-           versions_->get_last_write_index(cell) != 0)) {
-        delete_cell(record, cell.get_name());
-      }
-      return true;
-    });
+    delete_cells(record, "", SIZE_MAX);
   }
   if (is_tentative_) {
     record_deletions_[&record] = tentative_writes_.size();

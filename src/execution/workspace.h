@@ -30,6 +30,11 @@ class Workspace {
   void delete_cell(Record& record, std::string_view name);
   // Deletes every cell that exists at any read point, the deadline included.
   void delete_record(Record& record);
+  // Deletes up to max_count of those cells, but not the deadline, from first_name on. Returns the
+  // name of the next one, or an empty string if none is left.
+  std::string delete_cells(Record& record, std::string_view first_name, std::size_t max_count);
+  // Returns the number of cells that delete_record would visit, or max_count if that is less.
+  [[nodiscard]] std::size_t count_cells(const Record& record, std::size_t max_count) const;
 
   [[nodiscard]] std::string_view get_effects() const { return effects_.get_view(); }
   // The last pending entry whose footprint writes a cell that was read, or 0.
@@ -43,6 +48,7 @@ class Workspace {
     VersionNumber previous = 0;
   };
 
+  [[nodiscard]] bool needs_deletion(const Cell& cell) const;
   void begin_effect(Record& record, std::string_view name, std::size_t value_size);
   void end_effect(Record& record, std::string_view name, std::size_t value_size);
 

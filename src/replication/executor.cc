@@ -86,8 +86,9 @@ void Executor::load_records(const std::vector<Record*>& records, RecordPins& pin
   finish_load();
 }
 
-Evaluation Executor::evaluate_operations(ReadPoint point) {
-  return host_.evaluator.evaluate_operations(host_.operations, host_.records, versions_, point);
+Evaluation Executor::evaluate_operations(ReadPoint point, bool is_replay) {
+  return host_.evaluator.evaluate_operations(host_.operations, host_.records, versions_, point,
+                                             is_replay);
 }
 
 std::string_view Executor::encode_detail(const auto& detail) {
@@ -104,7 +105,7 @@ Evaluation Executor::execute_write(const ClientRequest& request, bool is_replay)
        (is_prepare && write_intents_.blocks_prepare(host_.operations, host_.clock.get_time())));
   const Evaluation evaluation = has_lock_conflict ? Evaluation{.outcome = ErrorCode::Conflict,
                                                                .has_ineffective_mutation = true}
-                                                  : evaluate_operations();
+                                                  : evaluate_operations({}, is_replay);
   Entry entry{.id = request.id,
               .watermark = is_replay && !IS_MUTATED("F2_store_watermark") ? 0 : request.watermark,
               .outcome = evaluation.outcome,
@@ -149,6 +150,9 @@ bool Executor::is_overdue(const Record& record, ReadPoint point) const {
   if (!deadline) {
     return false;
   }
+  if (*deadline == removal_deadline) {
+    return true;  // At an earlier point, this holds even if the record has been locked since.
+  }
   const std::array deletion = {Operation{OperationKind::DeleteRecord, record.get_key()}};
   return *deadline <= host_.clock.get_wall_time_ms() &&
          (latest_.get_locks().find_conflict(deletion) == nullptr ||
@@ -162,11 +166,24 @@ bool Executor::follows_deadline(const ClientRequest& request) const {
   });
 }
 
-void Executor::expire_record(Record& record) {
+bool Executor::expire_record(Record& record) {
+  const auto item = unfinished_expiries_.try_emplace(std::string(record.get_key())).first;
+  ExpiryProgress& progress = item->second;
+  if (progress.step_index > state_.get_commit_index()) {
+    return false;
+  }
+  append_entry({.kind = EntryKind::ExpireRecord,
+                .effects = host_.evaluator.evaluate_expiry(
+                    record, versions_, host_.settings.expiry_step_cells, progress.next_name)});
+  if (!progress.next_name.empty()) {
+    COVER_BRANCH("record_expires_in_steps");
+    progress.step_index = state_.log.get_last_index();
+    return false;
+  }
   COVER_BRANCH("record_expired");
   ++host_.counters.expired_records;
-  append_entry({.kind = EntryKind::ExpireRecord,
-                .effects = host_.evaluator.evaluate_expiry(record, versions_).effects});
+  unfinished_expiries_.erase(item);
+  return true;
 }
 
 }  // namespace tandemkv

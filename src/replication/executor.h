@@ -2,8 +2,10 @@
 
 #include <cstddef>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -35,7 +37,7 @@ class Executor {
   void load_records(const std::vector<Record*>& records, RecordPins& pins,
                     std::function<void()> callback);
 
-  Evaluation evaluate_operations(ReadPoint point = {});
+  Evaluation evaluate_operations(ReadPoint point = {}, bool is_replay = false);
   // Appends a write or a prepare. Precondition: its id is new, and it conflicts with no lock unless
   // it is a prepare or a decider's part, which then fail with Conflict.
   Evaluation execute_write(const ClientRequest& request, bool is_replay);
@@ -44,13 +46,20 @@ class Executor {
   [[nodiscard]] bool is_overdue(const Record& record, ReadPoint point = {}) const;
   // True if one of host.records has a deadline at or before the time in request.
   [[nodiscard]] bool follows_deadline(const ClientRequest& request) const;
-  void expire_record(Record& record);
+  // Appends the next step of an overdue record's expiry, unless the previous step is pending.
+  // Returns true after the last step, which is the only one for a record of usual size.
+  [[nodiscard]] bool expire_record(Record& record);
   void append_entry(const Entry& entry);
 
   // Call before the log is trimmed.
   void release_entries(LogIndex old_commit_index);
 
  private:
+  struct ExpiryProgress {
+    std::string next_name;
+    LogIndex step_index = 0;
+  };
+
   void add_pending_entry(const Entry& entry, std::string_view stored_entry, LogIndex index);
   [[nodiscard]] std::optional<std::int64_t> get_deadline(const Record& record,
                                                          ReadPoint point) const;
@@ -62,6 +71,7 @@ class Executor {
   ControlState latest_;
   PendingVersions versions_;
   WriteIntents write_intents_;
+  std::map<std::string, ExpiryProgress> unfinished_expiries_;  // By key.
   std::size_t pending_bytes_ = 0;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };

@@ -118,11 +118,15 @@ void Maintenance::confirm_kept_results(LogIndex old_index) {
 // store's expiry index, quickly while it finds overdue records.
 void Maintenance::scan_deadlines() {
   if (!overdue_records_.empty()) {
-    for (Record* record : std::exchange(overdue_records_, {})) {
-      if (executor_.is_overdue(*record)) {
-        COVER_BRANCH("record_expired_in_background");
-        executor_.expire_record(*record);
+    std::erase_if(overdue_records_, [&](Record* record) {
+      if (!executor_.is_overdue(*record)) {
+        return true;
       }
+      COVER_BRANCH("record_expired_in_background");
+      return executor_.expire_record(*record);
+    });
+    if (!overdue_records_.empty()) {
+      return;
     }
     pins_.release_records();
   }

@@ -157,6 +157,7 @@ void RequestService::answer_strong_write(const Attempt& attempt, const Evaluatio
   } else if ((evaluation.last_write_index > commit_index &&
               !IS_MUTATED("S2_ignore_pending_write")) ||
              evaluation.outcome == ErrorCode::Conflict ||
+             (evaluation.has_reached_size_limit && !IS_MUTATED("S2_ignore_size_limit")) ||
              (follows_deadline && !IS_MUTATED("S2_ignore_deadline"))) {
     reason = SlowReason::PendingWrite;
   } else {

@@ -185,7 +185,10 @@ bool RequestService::open_records(Attempt& attempt) {
       if (!reserve_entry(attempt, Room::Control)) {
         return false;
       }
-      executor_.expire_record(*record);
+      if (!executor_.expire_record(*record)) {
+        await_commit(attempt, state_.log.get_last_index());
+        return false;
+      }
     }
   }
   return true;
