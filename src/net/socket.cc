@@ -1,10 +1,13 @@
 #include "net/socket.h"
 
+#include <fcntl.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstring>
@@ -22,6 +25,7 @@ constexpr int keepalive_idle_seconds = 30;
 constexpr int keepalive_interval_seconds = 5;
 // Bounds retransmission backoff: after a longer partition, a new connection replaces this one.
 constexpr int unacknowledged_timeout_ms = 10000;
+constexpr rlim_t preallocated_descriptor_count = 32768;  // The table takes 8 bytes for each.
 
 Result<Endpoint> look_up_endpoint(const std::string& address, int flags) {
   const Result<HostPort> parts = parse_address(address);
@@ -146,6 +150,10 @@ void raise_descriptor_limit() {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+  // Once a process has threads, each doubling of its descriptor table blocks for an RCU grace
+  // period. One high descriptor makes the kernel allocate the table now.
+  const auto last_descriptor = std::min(limit.rlim_cur, preallocated_descriptor_count) - 1;
+  const FileDescriptor duplicate(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_descriptor));
 }
 
 std::uint64_t get_descriptor_limit() {

@@ -38,7 +38,8 @@ int take_socket_error(const FileDescriptor& socket);
 // Returns IoError with "ACTION: " and the description of error_number.
 Status make_socket_error(std::string_view action, int error_number);
 
-// Raises the soft limit on open descriptors of this process to the hard limit.
+// Raises the soft limit on open descriptors of this process to the hard limit, and enlarges its
+// descriptor table. Call it before starting threads.
 void raise_descriptor_limit();
 std::uint64_t get_descriptor_limit();
 
