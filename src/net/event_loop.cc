@@ -55,7 +55,10 @@ void EventLoop::run_iteration(Duration timeout) {
   const bool is_notified = state_.exchange(State::Awake) == State::Notified;
   const Instant wait_start = time_;
   update_time();
-  polling_policy_.record_wait(time_ - wait_start);
+  // Work that is already due says nothing about how soon input arrives.
+  if (deadline > wait_start || event_count > 0) {
+    polling_policy_.record_wait(time_ - wait_start);
+  }
 
   dispatch_events(event_count);
   if (is_notified) {

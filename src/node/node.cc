@@ -19,6 +19,7 @@ Node::Node(ClusterConfig cluster_config, NodeId id, NodeEnvironment environment)
       request_batch_(config, replicas_, [this](DecodedRequest& item) { handle_request(item); }),
       links_(*this, placement_hash_,
              [this](NodeId node) {
+               active_time_ = get_time();
                for (Replica* replica : get_replicas()) {
                  replica->handle_peer_change(node);
                }
@@ -70,8 +71,7 @@ Instant Node::run_pending_work() {
   request_batch_.run_requests();
   group_commit.release_messages(
       [this](std::string_view payload) { handle_peer_frame(node_id, payload); });
-  const bool is_tick_due = now >= next_tick_time_;
-  next_tick_time_ = is_tick_due ? now + settings.tick_interval : next_tick_time_;
+  const bool is_tick_due = schedule_tick();
   if (is_ready()) {
     if (is_tick_due) {
       run_timers();
@@ -90,6 +90,23 @@ Instant Node::run_pending_work() {
   return has_more_work || group_commit.has_releasable_messages()
              ? now
              : std::min(wake_time, next_tick_time_);
+}
+
+// An idle node ticks only as often as its heartbeats must, since wake-ups are all that it costs.
+bool Node::schedule_tick() {
+  const Instant now = get_time();
+  const std::uint64_t activity_count = counters.keyed_requests + wal_.get_open_batch();
+  if (std::exchange(activity_count_, activity_count) != activity_count || is_stopping ||
+      snapshot_sender_count > 0 || waiting_bytes > 0) {
+    active_time_ = now;
+  }
+  const Duration idle_tick_interval = (settings.failure_timeout - settings.heartbeat_interval) / 4;
+  const Duration interval = now - active_time_ < settings.failure_timeout
+                                ? settings.tick_interval
+                                : std::max(settings.tick_interval, idle_tick_interval);
+  const bool is_due = now >= next_tick_time_;
+  next_tick_time_ = is_due ? now + interval : std::min(next_tick_time_, now + interval);
+  return is_due;
 }
 
 void Node::run_timers() {

@@ -91,6 +91,7 @@ class Node final : public TransportHandler, public ReplicaHost {
  private:
   struct Connection {
     bool has_hello = false;
+    bool has_lookup = false;
     Rights rights;
     NodeId peer = NodeId::None;  // Set on a replication link.
     NoticeList notices;
@@ -112,6 +113,8 @@ class Node final : public TransportHandler, public ReplicaHost {
   bool deliver_message(NodeId sender, std::string_view payload);
   void handle_request(DecodedRequest& item);
 
+  // Returns whether a tick is due now.
+  bool schedule_tick();
   void run_timers();
   void push_commit_notices();
   void spread_epoch();
@@ -129,6 +132,8 @@ class Node final : public TransportHandler, public ReplicaHost {
   std::deque<std::pair<Instant, ConnectionId>> notice_queue_;
   Epoch spread_epoch_ = Epoch::None;
   Instant next_tick_time_;
+  Instant active_time_;               // Of the last request, WAL write or change of a link.
+  std::uint64_t activity_count_ = 0;  // Of requests and WAL writes, at that time.
   Instant next_link_refresh_time_;
   Instant previous_work_time_;
 };

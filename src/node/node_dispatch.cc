@@ -115,6 +115,14 @@ bool Node::handle_client_frame(ConnectionId connection, Connection& state,
   if (ShardLookup lookup; type == ShardLookup::type && decode_frame(payload, lookup) &&
                           lookup.shard <= config.get_metadata_shard()) {
     send_shard_info(connection, lookup.shard);
+    // A new client would otherwise need one round trip for each shard that this node leads.
+    if (!std::exchange(state.has_lookup, true)) {
+      for (const Replica* replica : get_replicas()) {
+        if (replica->get_leader() != nullptr && replica->get_shard() != lookup.shard) {
+          send_shard_info(connection, replica->get_shard());
+        }
+      }
+    }
     return true;
   }
   if (AdminRequest request;
