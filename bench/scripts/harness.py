@@ -172,6 +172,13 @@ class LocalCluster:
     def get_process_id(self, node_id: int) -> int:
         return int((self.directory / f"node-{node_id}" / "pid").read_text())
 
+    def get_cpu_seconds(self) -> float:
+        """Returns the CPU time of the current threads of all nodes."""
+        return sum(
+            int(path.read_text().split()[0]) for node_id in range(1, self.options.nodes + 1)
+            for path in Path(f"/proc/{self.get_process_id(node_id)}").glob("task/*/schedstat")
+        ) / 1e9
+
     def send_signal(self, node_id: int, signal_number: int) -> None:
         os.kill(self.get_process_id(node_id), signal_number)
 

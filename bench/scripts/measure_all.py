@@ -59,6 +59,11 @@ class Section:
             harness.run_command([SCRIPT_DIRECTORY / "plot.py", path, path.with_name(f"{name}.png")])
 
 
+def choose_thread_option() -> str:
+    """For loads whose operations cost the generator more than its default thread count assumes."""
+    return f"--threads={max(len(os.sched_getaffinity(0)) * 3 // 8, 1)}"
+
+
 def format_ms(latency_us: float) -> str:
     return f"{latency_us / 1000:.{0 if latency_us >= 20_000 else 2}f}"
 
@@ -159,7 +164,7 @@ def measure_fast_path_2ms(section: Section) -> str:
 def measure_fan_in(section: Section) -> str:
     with section.start_cluster() as cluster:
         reports = [section.run_workload(cluster, "single_record", "--set=client_count=2000",
-                                        "--rate", rate, "--duration=4")
+                                        "--rate", rate, "--duration=4", choose_thread_option())
                    for rate in (50_000, 100_000, 200_000)]
     return "; ".join(f"{format_efficiency(report)} at {format_run(report)}" for report in reports)
 
@@ -170,7 +175,8 @@ def measure_auction(section: Section, name: str, *arguments: str) -> str:
     return (f"{format_rate(bids['completed_ops_per_second'])} bids {format_latency(bids)};"
             f" others' {format_phases(report, 'players', 'causal')};"
             f" {format_phases(report, 'players', 'strong')};"
-            f" failed {report['failed_operation_count']}")
+            f" failed {report['failed_operation_count']};"
+            f" generator p99 delay {format_ms(report['generator_delay_p99_us'])}")
 
 
 def measure_fast_path_return(section: Section) -> str:
@@ -302,7 +308,7 @@ def measure_overload(section: Section) -> str:
 
 def measure_connection_storm(section: Section) -> str:
     report = section.run_on_new_cluster(
-        "connection_storm", "--duration=6")
+        "connection_storm", "--duration=6", choose_thread_option())
     section.save_plot("connection-storm", report)
     first_buckets = get_buckets(report, 0, 1)
     share = get_completed_rate(first_buckets) / report["offered_ops_per_second"]
@@ -338,8 +344,12 @@ def measure_large_values(section: Section) -> str:
 def measure_idle(section: Section) -> str:
     results = []
     for size in ({"nodes": 5, "shards": 16}, LARGE_CLUSTER):
-        report = section.run_on_new_cluster("idle", "--duration=8", **size)
-        share = report["server_cpu_seconds"] / report["duration_seconds"] / size["nodes"]
+        with section.start_cluster(**size) as cluster:
+            section.run_workload(cluster, "single_record", "--duration=1", "--rate=10000")
+            time.sleep(2)
+            start_cpu_seconds = cluster.get_cpu_seconds()
+            time.sleep(5)
+            share = (cluster.get_cpu_seconds() - start_cpu_seconds) / 5 / size["nodes"]
         results.append(f"{size['shards']} shards: {share:.2%} of a core per node")
     return "; ".join(results)
 
@@ -428,7 +438,7 @@ DEFAULT_SECTIONS: dict[str, Callable[[Section], str]] = {
     "auction": lambda section: measure_auction(section, "hot_auction"),
     "auction_1000_bidders": lambda section: measure_auction(
         section, "hot_auction", "--set=groups.bidders.session_count=1000"),
-    "auction_escrow": lambda section: measure_auction(section, "hot_auction_escrow"),
+    "auction_escrow": lambda section: measure_auction(section, "hot_auction_escrow", "--threads=6"),
     "fast_path_return": measure_fast_path_return,
     "lag": lambda section: measure_lag(section, "replication-lag"),
     "lag_tenfold": lambda section: measure_lag(
