@@ -1,0 +1,73 @@
+# Design review
+
+A model-labelled review, by a model that did not write the code, starting at commit `7efb4ea`.
+
+It read the public headers, `src/` apart from the cell cache, the record store and the POSIX WAL
+driver, the checker, the examples, the Python package, and most of the benchmark and the simulator.
+Tests were sampled. Scripts compared includes with CMake links, and searched for names without a
+second use, settings and counters without a reader, tests without an assertion, repeated runs of six
+lines, and broken links.
+
+## Bugs
+
+Each has a test that failed before the fix, except those in the last row.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A client that timed out and resent a pipeline of 300 increments got 556 applied | A gateway connection with 256 queued commands is not read, so its close went unnoticed | A paused connection subscribes to `EPOLLRDHUP` |
+| A request with a timeout above 10 s, such as a batch of a restore, failed after waiting 10 s | The leader caps a wait. Its comment said that the client repeats the request, and the client did not | The client repeats it |
+| `SESSION IMPORT` accepted any epoch with a valid checksum | The checksum does not authenticate. Nodes refuse epochs above 2^48, and all connections of a gateway share one | Tokens above 2^40 are refused |
+| A backup failed with "no replica holds the snapshot" when one node died | Only the leader had applied the marker so far | The command waits up to 10 s for another replica |
+| `scan` listed expired records, so `restore` could call an empty cluster not empty | It ignored the deadline cell | It compares the deadline with its own clock |
+| `scan > /dev/full` and `status > /dev/full` exited with 0 | Only the data commands tested their output | One test for all commands |
+| `restore` from a named pipe hung | It reads the file twice | A pipe is refused |
+| `backup` replaced a file that appeared while it ran; with an empty path it failed only at the end | One test of the path, at the start | The path is tested again before the rename |
+| The checker accepted a sample of a shard that does not exist, which checks nothing | No validation | The header is refused |
+| `replace_file` did not sync its directory; `shard throttle 0 4294967296` meant 0; `--host '[::1]'` was refused; no critical alert fired with every node down | | Fixed. The second and third were tried at the command line. The sync and the alert rule are untested |
+
+The backup failure was not found by reading. It was 1 of 123 backups in a loop that killed a node of
+three about once a second. With the fix, 88 of 88 succeeded under sanitizers. Every restore kept the
+coin total and equal pairs of lists. Random commands through the gateway, with resets and node
+crashes, found nothing: 1.06 million, and 440,000 more under AddressSanitizer and
+UndefinedBehaviorSanitizer. Neither did 1,620 mutated histories crash the checker.
+
+A loss of causal writes after a gateway crash is still not reported by itself. `SESSION REQUIRE` now
+lets an application detect it; [gateway-reconnects.md](gateway-reconnects.md) has the options.
+
+## Structure
+
+Includes and CMake links run one way, and no file has more than 600 lines. Every setting is read.
+Two tests have no assertion in their body; both assert in their fixture.
+
+| Finding | Change |
+|---|---|
+| Two in-memory stores of tests evaluated operations separately | `tests/support/reference_record.h` |
+| The backup decoded effects itself, and the gateway converted the wall time itself | They call `visit_effects` and `Clock::get_wall_time_ms` |
+| Two copies of flush, sync and rename, and two of the brackets around an IPv6 host | `publish_file` and `format_address` |
+| The root `CMakeLists.txt` skipped directories that did not exist | Removed |
+| `Fate` and `blamed` in the checker; two meanings of `is_transaction` in the gateway | `FinalStatus`, `closest_version`, `is_multi_block` |
+| The wire format lacked `waits_for_lock`, the cap on a wait, and that a bare Flush has no reply | Added |
+| The history format allowed omitting an empty result `value` and `shard` 0, which changes their meaning | Corrected |
+
+## Found in code that was being rewritten
+
+These were not changed by the review, and hold for `7efb4ea`.
+
+- `Counters::waits` and `ProcessUsage::peak_resident_bytes` have no reader.
+- The server creates its data directory without syncing the parent, beside a function that does.
+  It also has its own copy of `make_random_seed`, and two functions build a view's list of voters.
+- `docs/architecture.md` omits `src/backup/`, and `docs/disk-format.md` the cluster map's record in the metadata shard.
+- In `docs/protocol.md`, F2 says that replay entries store the request's epoch, which a prepare does
+  not. R7 omits that the period is 32 times shorter above 200,000 clients.
+
+## Left as it is
+
+| Finding | Reason |
+|---|---|
+| `common/keys.h` also holds `parse_integer` and `quote_bytes`, and `common/files.cc` does I/O in a library marked `DETERMINISTIC` | A split changes an include in most files. No deterministic code calls the file functions |
+| `replication`, `client` and `node` include `net/transport.h` without linking `net` | It is an interface without code, which the simulator also implements |
+| The command line, `APPLY` and the history format each have a table of operation names | They are three syntaxes with different sets of operations |
+| The RESP parser and the history's JSON writer are written by hand | The parser returns views into its input. The writer's strings are percent-encoded bytes, and it runs inside the load generator |
+| The gateway bounds memory per connection (32 MiB of input, 64 MiB of output), but not in total | `--max-connections` is the only bound, as it is in Redis by default |
+| A backup stops using a node after one unanswered call | With one replica per shard, a stall then fails the backup, with an error |
+| A restore does not retry a refused batch | The client retries through failovers for 60 s, and `--overwrite` repeats a restore safely |
