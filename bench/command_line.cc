@@ -19,7 +19,8 @@ void add_load_options(CLI::App& app, BenchmarkOptions& options) {
   app.add_option("--rate-factor", options.overrides.rate_factor, "Multiplies the rate")
       ->check(CLI::Range(0.0, 1e6));
   app.add_option("--sessions", options.overrides.session_count, "Sessions, over all workers")
-      ->check(CLI::Range(2, 2'000'000'000));
+      ->check(CLI::Range(2, 2'000'000'000))
+      ->take_last();
   app.add_option("--set", options.overrides.assignments,
                  "Overrides a workload key: KEY=TOML_VALUE");
   app.add_option_function<double>(

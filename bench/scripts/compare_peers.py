@@ -9,6 +9,7 @@ rates. Other options are passed to the benchmark programs.
 import argparse
 import contextlib
 import json
+import math
 import statistics
 import sys
 import tempfile
@@ -23,6 +24,9 @@ START_RATES = {"tandemkv": 100_000, "valkey-durable": 25_000, "valkey-async": 25
 CLIENT_COUNTS = {"multiplexed": 1, "fan-in": 2000}
 # Valkey reaches a higher rate and efficiency with several connections (journal/benchmark.md).
 MIN_VALKEY_CLIENT_COUNT = 32
+MIN_RATE = 500
+MIN_COMPLETED_SHARE = 0.97
+BISECTION_COUNT = 2
 
 
 @dataclass
@@ -62,13 +66,35 @@ def get_client_count(system_name: str, shape_name: str) -> int:
 
 
 def search_best_rate(contender: Contender, options: argparse.Namespace) -> None:
-    def run_at_rate(rate: int) -> harness.Report:
-        contender.search_reports.append(contender.run_at_rate(rate, options.search_seconds))
-        return contender.search_reports[-1]
+    """Doubles the rate until it is not sustained, and then bisects."""
+    efficiencies: dict[int, float] = {}
 
-    reports = harness.search_sustained_rates(
-        run_at_rate, START_RATES[contender.system_name], options.max_p50_ms, options.max_rate)
-    contender.best_rate = max(reports, key=lambda rate: reports[rate]["ops_per_server_core_second"])
+    def is_sustained(rate: int) -> bool:
+        if rate > options.max_rate:
+            return False
+        report = contender.run_at_rate(rate, options.search_seconds)
+        contender.search_reports.append(report)
+        min_completed_rate = MIN_COMPLETED_SHARE * report["offered_ops_per_second"]
+        if (report["completed_ops_per_second"] >= min_completed_rate
+                and report["failed_operation_count"] == 0
+                and report["causal_p50_us"] <= 1000 * options.max_p50_ms):
+            efficiencies[rate] = report["ops_per_server_core_second"]
+        return rate in efficiencies
+
+    low_rate = START_RATES[contender.system_name]
+    high_rate = 0
+    while not is_sustained(low_rate):
+        low_rate, high_rate = low_rate // 2, low_rate
+        if low_rate < MIN_RATE:
+            raise RuntimeError(f"{contender.system_name} does not sustain rate={high_rate}")
+    while high_rate == 0 and is_sustained(2 * low_rate):
+        low_rate *= 2
+    high_rate = 2 * low_rate
+    for _ in range(BISECTION_COUNT):
+        middle_rate = round(math.sqrt(low_rate * high_rate))
+        low_rate, high_rate = (
+            (middle_rate, high_rate) if is_sustained(middle_rate) else (low_rate, middle_rate))
+    contender.best_rate = max(efficiencies, key=lambda rate: efficiencies[rate])
 
 
 def print_table(contenders: list[Contender]) -> None:

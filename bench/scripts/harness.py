@@ -4,7 +4,6 @@ import argparse
 import contextlib
 import io
 import json
-import math
 import os
 import signal
 import subprocess
@@ -18,10 +17,6 @@ from typing import IO, Any
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 WORKLOAD_DIRECTORY = REPOSITORY_DIRECTORY / "bench" / "workloads"
-
-MIN_RATE = 500
-MIN_COMPLETED_SHARE = 0.97
-BISECTION_COUNT = 2
 
 Report = dict[str, Any]
 # Functions that run when the benchmark starts a phase, by a prefix of the phase's name.
@@ -95,38 +90,6 @@ def run_benchmark(command: Sequence[object], actions: PhaseActions | None = None
     if report["violation_count"] > 0:
         raise RuntimeError(f"violation_count={report['violation_count']}: {report['violations']}")
     return report
-
-
-def search_sustained_rates(run_at_rate: Callable[[int], Report], start_rate: int, max_p50_ms: float,
-                           max_rate: float = math.inf) -> dict[int, Report]:
-    """Doubles the rate until it is not sustained, and then bisects. Returns the sustained runs."""
-    reports: dict[int, Report] = {}
-
-    def is_sustained(rate: int) -> bool:
-        if rate > max_rate:
-            return False
-        report = run_at_rate(rate)
-        min_completed_rate = MIN_COMPLETED_SHARE * report["offered_ops_per_second"]
-        if (report["completed_ops_per_second"] >= min_completed_rate
-                and report["failed_operation_count"] == 0
-                and report["causal_p50_us"] <= 1000 * max_p50_ms):
-            reports[rate] = report
-        return rate in reports
-
-    low_rate = start_rate
-    high_rate = 0
-    while not is_sustained(low_rate):
-        low_rate, high_rate = low_rate // 2, low_rate
-        if low_rate < MIN_RATE:
-            raise RuntimeError(f"rate={high_rate} is not sustained")
-    while high_rate == 0 and is_sustained(2 * low_rate):
-        low_rate *= 2
-    high_rate = 2 * low_rate
-    for _ in range(BISECTION_COUNT):
-        middle_rate = round(math.sqrt(low_rate * high_rate))
-        low_rate, high_rate = (
-            (middle_rate, high_rate) if is_sustained(middle_rate) else (low_rate, middle_rate))
-    return reports
 
 
 def format_summary(report: Report) -> str:

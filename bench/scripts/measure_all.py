@@ -283,7 +283,9 @@ def restrict_cores(cores: Sequence[int]) -> Iterator[None]:
 def measure_overload(section: Section) -> str:
     """The nodes share two cores, so that the generator can offer three times their capacity."""
     cores = sorted(os.sched_getaffinity(0))
-    arguments = ["--sessions=100000", f"--threads={min(len(cores) - 2, 8)}"]
+    if len(cores) < 4:
+        raise RuntimeError(f"this section needs 4 cores, but has {len(cores)}")
+    arguments = ["--sessions=100000", f"--threads={min(len(cores) - 2, 12)}"]
 
     def run_at_rate(name: str, rate: int, duration_seconds: int) -> Report:
         with restrict_cores(cores[:2]), section.start_cluster() as cluster:
@@ -291,10 +293,14 @@ def measure_overload(section: Section) -> str:
                 return section.run_workload(
                     cluster, name, *arguments, "--rate", rate, "--duration", duration_seconds)
 
-    rate, capacity_report = max(harness.search_sustained_rates(
-        lambda rate: run_at_rate("peak", rate, 3), start_rate=100_000, max_p50_ms=100).items())
-    capacity = capacity_report["completed_ops_per_second"]
-    report = run_at_rate("overload", rate // 2, 20)
+    # The highest completed rate counts even if it came with refusals or a long queue.
+    rate, capacity, offered_rate = 100_000, 0.0, 0.0
+    while capacity >= 0.9 * offered_rate:
+        rate = rate * 3 // 2
+        report = run_at_rate("peak", rate, 3)
+        capacity = max(capacity, report["completed_ops_per_second"])
+        offered_rate = report["offered_ops_per_second"]
+    report = run_at_rate("overload", round(rate * capacity / offered_rate / 2), 20)
     section.save_plot("overload", report)
     paths = report["phases"]["overload"]["players"]
     offered_rate = (paths["causal"]["count"] + paths["strong"]["count"]) / 5
