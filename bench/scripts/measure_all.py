@@ -325,8 +325,10 @@ def measure_connection_storm(section: Section) -> str:
 
 
 def measure_mass_expiry(section: Section) -> str:
+    """The background expiry finds only records that a checkpoint has stored."""
     report = section.run_on_new_cluster(
-        "mass_expiry", "--duration=14", "--set=records.token.ttl_ms=10000")
+        "mass_expiry", "--duration=14", "--set=records.token.ttl_ms=10000",
+        cluster_set=["settings.checkpoint_interval=4s", *section.options.cluster_set])
     section.save_plot("mass-expiry", report)
     p99s_us = [bucket["causal_p99_us"] for bucket in report["timeline"]]
     return (f"{format_run(report)}; causal p99 per 100 ms: median"

@@ -1,0 +1,61 @@
+# The fast path at 2 ms, idle nodes, overload and degraded clusters
+
+`bench/scripts/measure_all.py` has a section for each. These runs are on 8-core VMs, mostly at 40% of the
+workloads' rates. Their undisturbed causal p99 is 1 to 4 ms, so they cannot settle a limit of 1.5x or 2x
+on it. Their kernel packs threads on few cores: pinning each loop to a core and the generator to others
+lowered the causal p50 at 100,000 operations/s from 1.4 to 1.5 ms to 0.4 to 0.8 ms.
+
+## The fast path at 2 ms
+
+A polling relay delays all connections, and the measured round trip is 2.1 to 2.4 ms. At 5,000
+operations/s, the strong p50 against that without witnesses was:
+
+| Machine | Ratios | Strong p50, ms |
+|---|---|---|
+| 1 | 0.59, 0.58, 0.60 | 2.85 to 2.94 |
+| 2 | 0.58, 0.61, 0.59, 0.56 | 2.78 to 3.07 |
+| 3, with a noisy disk | 0.59, 0.59, 0.66, 0.55, 0.70; 0.65 at 500/s | 3.10 to 3.65 |
+
+One synchronous write takes 0.33 ms, but five at once on one disk take 0.55 ms each. A round trip of 2.17 ms
+and that sync allow 0.56. The remaining 0.2 ms is probably wake-ups. Writing the WAL on the loop's thread,
+an uncommitted experiment, saves two of those, but gave 2.81 to 3.10 ms on machine 2 and blocks the loop.
+The product is unchanged.
+
+## Idle nodes
+
+A node with 400 shards made 5,900 epoll calls per second. It runs timers in slices, and the polling policy
+took the zero waits between slices for frequent input. It now ignores them. A node that has had no request,
+WAL write, waiter or link change for `failure_timeout` also ticks every 100 ms in place of 20 ms. Both
+changes together, not measured apart, took a node from 1.66% of a core to 0.75% with 16 shards, and from
+3.33% to 1.14% with 400. The rest is 40 wake-ups per second, for heartbeats.
+
+## Overload at three times the capacity
+
+Five nodes share two cores. The first definition of capacity, the highest rate with a median of 20 ms, was
+too lenient: the overload completed 199% of it. With the highest completed rate (173,000 to 289,000):
+
+| Completed, of capacity | 93% | 120% | 126% | 146% | 126% |
+|---|---|---|---|---|---|
+| Normal after, s | **2.8** | 0.8 | 1.9 | 1.0 | 1.8 |
+
+Shares above 100% show that 3 s runs straight after a bulk load still underestimate the capacity.
+
+## Mass expiry stalls the loop
+
+With the default `checkpoint_interval`, a short run never stores its records, so the background expiry finds
+none, and the worst p99 of 100 ms was 8 to 25 ms. With an interval of 4 s it was 123 to 180 ms. Single
+iterations took up to 165 ms, in `memmove` and its page faults. With the same checkpoints and no expiry,
+none took over 15 ms. The caller of that copy was not identified, and **this is not fixed**.
+
+## Others
+
+| Case | Result |
+|---|---|
+| The fast path after an auction | Returns within 0.2 s, in three runs |
+| A follower that runs 10% of the time | No failure. Causal p99 before / during: 3.8 / 5.8, 2.0 / 1.5 and 3.3 / 4.0 ms |
+| 3 of 5 replicas | Strong p50 before / during: 1.22 / 0.97 and 1.70 / 0.95 ms. Strong p99 is 15 to 51 ms while the two return |
+| A node dies, at 45,000 operations/s | Sessions on one unaffected shard: p99 3.0 ms before and at most 2.4 ms later; in another run 7.7 and at most 11.9 ms |
+| Escrow auction at 12,000 bids/s | Others' causal p50 rose 1.4x with one generator thread and 1.1x with three. The nodes' profile is flat |
+
+The spike of 82 ms in earlier runs was the p99 of all sessions at the moment of the kill, a tenth of whose
+shards were down for up to 89 ms. Their second spike, 1.6 s later, was not reproduced at this lower rate.
