@@ -34,3 +34,25 @@ after it. The two were not measured apart.
 Lifting a throttle on 167,000 pending entries raised the causal p99 of sessions on *other* shards from
 9 to 160 ms (on a loaded machine). The window of 4 MiB let 30,000 entries commit, and be applied, in
 one step. With 512 KiB, on a quiet machine, their p99 is 2.7 ms during the 2 s of recovery.
+
+## Elections under overload
+
+On 1,000 machines, overloaded leaders lost their terms. The fault suite's `*_overload` scenarios reproduce
+that with 1,000 clients and one limited node. Each figure is the elections of one run.
+
+| Change, each on top of the last | CPU | Uplink | Downlink |
+|---|---|---|---|
+| None, 8 s | 8 | 8 | 8 (at 4 Mbit/s) |
+| Handlers get 10 ms per iteration, and a busy loop always reads its links | 0 | 8 | |
+| The round trip extends a link's timeout | 0 | 0 | 8 (at 4 Mbit/s) |
+| None, 15 s | 10 | 16 | 10 (at 12 Mbit/s) |
+| Both changes | 0 | 10 | 2 |
+| A leader with congested links refuses causal requests, and the extension is half as large again | | 0 | 0 |
+
+Links had waited their turn among all ready connections. On a full network queue, TCP backed off for
+seconds, so longer timeouts alone only postponed the election. Socket priority for links was not built:
+snapshots use them too, and would starve the replies to clients.
+
+The cost: an election had moved the load off the slow node. With 2.5% of a core, 34,213 requests now
+failed instead of 215, and as timeouts, since clients with few requests each do not detect the queue.
+A failure during congestion is detected up to 2.7 s later. Handing over leaderships was not tried.

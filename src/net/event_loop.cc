@@ -12,6 +12,8 @@ namespace tandemkv {
 namespace {
 
 constexpr Duration max_sleep = std::chrono::hours(1);
+// Keeps timers and output on schedule when input arrives faster than it is handled.
+constexpr Duration max_dispatch_duration = std::chrono::milliseconds(10);
 
 Instant read_monotonic_time() {
   return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
@@ -51,7 +53,11 @@ void EventLoop::run_iteration(Duration timeout) {
   for (const IoHook* hook : io_hooks_) {
     deadline = std::min(deadline, hook->get_deadline());
   }
-  const int event_count = wait_for_events(deadline);
+  const bool has_old_events = !unhandled_events_.empty();
+  if (!has_old_events) {
+    unhandled_events_ = std::span(events_).first(wait_for_events(deadline));
+  }
+  const std::size_t event_count = unhandled_events_.size();
   const bool is_notified = state_.exchange(State::Awake) == State::Notified;
   const Instant wait_start = time_;
   update_time();
@@ -60,7 +66,8 @@ void EventLoop::run_iteration(Duration timeout) {
     polling_policy_.record_wait(time_ - wait_start);
   }
 
-  dispatch_events(event_count);
+  dispatch_events();
+  is_backlogged_ = has_old_events || event_count == events_.size() || !unhandled_events_.empty();
   if (is_notified) {
     run_tasks();
   }
@@ -152,13 +159,18 @@ int EventLoop::collect_events(Duration timeout) {
   return std::max(event_count, 0);
 }
 
-void EventLoop::dispatch_events(int event_count) {
-  for (int index = 0; index < event_count; ++index) {
-    const epoll_event event = events_[index];
+void EventLoop::dispatch_events() {
+  const Instant deadline = time_ + max_dispatch_duration;
+  while (!unhandled_events_.empty()) {
+    const epoll_event event = unhandled_events_.front();
+    unhandled_events_ = unhandled_events_.subspan(1);
     const int descriptor = static_cast<int>(event.data.u64);
     const Subscription subscription = subscriptions_[descriptor];
     if (subscription.handler != nullptr && subscription.generation == event.data.u64 >> 32) {
       subscription.handler->handle_events(descriptor, event.events);
+    }
+    if (!unhandled_events_.empty() && read_monotonic_time() >= deadline) {
+      return;
     }
   }
 }

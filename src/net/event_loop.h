@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <functional>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "common/types.h"
@@ -17,6 +18,7 @@ namespace tandemkv {
 
 // A single-threaded epoll loop. One iteration waits for an event, updates the cached time, and runs
 // descriptor handlers, posted tasks and work hooks, in that order, and then sends output.
+// Descriptor handlers get a bounded time; the events that remain are those of the next iteration.
 // Only post_task, wake_up and request_stop are thread-safe.
 class EventLoop final : public Clock {
  public:
@@ -46,6 +48,9 @@ class EventLoop final : public Clock {
   [[nodiscard]] Duration get_wall_time() const override { return wall_time_; }
   // Refreshes the cached times, for a caller that uses the clock between iterations.
   void update_time();
+
+  // True if this iteration has not handled every descriptor that was ready when it began.
+  [[nodiscard]] bool is_backlogged() const { return is_backlogged_; }
 
   // hook runs in every iteration and returns the latest time for the next one, or Instant::max().
   // Not callable from a hook.
@@ -82,7 +87,7 @@ class EventLoop final : public Clock {
 
   int wait_for_events(Instant deadline);
   int collect_events(Duration timeout);
-  void dispatch_events(int event_count);
+  void dispatch_events();
   void run_tasks();
 
   PollingPolicy polling_policy_;
@@ -92,6 +97,8 @@ class EventLoop final : public Clock {
   Duration wall_time_{};
   Instant hook_deadline_;
   std::array<epoll_event, 256> events_;
+  std::span<const epoll_event> unhandled_events_;  // A part of events_.
+  bool is_backlogged_ = false;
   std::vector<Subscription> subscriptions_;  // Indexed by descriptor.
   std::vector<std::function<Instant()>> work_hooks_;
   std::vector<IoHook*> io_hooks_;

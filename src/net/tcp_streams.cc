@@ -124,6 +124,12 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     }
   }
 
+  void prioritize_input(ConnectionId id) {
+    std::erase_if(priority_connections_,
+                  [&](ConnectionId other) { return find_connection(other) == nullptr; });
+    priority_connections_.push_back(id);
+  }
+
   [[nodiscard]] bool has_tls() const { return security_.tls_context != nullptr; }
 
  private:
@@ -311,6 +317,9 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   }
 
   void run_deferred_work() override {
+    if (loop_.is_backlogged()) {
+      read_priority_connections();
+    }
     expire_setups();
     continue_one_handshake();
     for (const ConnectionId id : std::exchange(resumed_connections_, {})) {
@@ -324,6 +333,16 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       if (Connection* connection = find_slot(id)) {
         connection->handler->handle_close(id, reason);
         close_connection(id);
+      }
+    }
+  }
+
+  void read_priority_connections() {
+    for (const ConnectionId id : std::vector(priority_connections_)) {
+      Connection* connection = find_connection(id);
+      if (connection != nullptr && connection->phase == Phase::Open && connection->is_readable() &&
+          !connection->has_deferred_input) {
+        receive_input(*connection);
       }
     }
   }
@@ -396,6 +415,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   std::vector<Connection*> connections_by_descriptor_;
   std::vector<ConnectionId> dirty_connections_;
   std::vector<ConnectionId> resumed_connections_;
+  std::vector<ConnectionId> priority_connections_;
   std::vector<ConnectionId> waiting_handshakes_;  // Inbound, paused, and with input.
   std::vector<std::pair<ConnectionId, Status>> failures_;
   std::deque<std::pair<ConnectionId, Instant>> setup_deadlines_;  // In ascending order.
@@ -463,6 +483,10 @@ void TcpStreams::set_read_limit(ConnectionId connection, std::size_t max_read_by
   if (auto* state = implementation_->find_connection(connection)) {
     state->max_read_bytes = max_read_bytes;
   }
+}
+
+void TcpStreams::prioritize_input(ConnectionId connection) {
+  implementation_->prioritize_input(connection);
 }
 
 void TcpStreams::set_output_limit(ConnectionId connection, std::size_t max_output_bytes) {

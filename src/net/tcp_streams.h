@@ -63,6 +63,8 @@ class TcpStreams {
   void set_output_limit(ConnectionId connection, std::size_t max_output_bytes);
   // Replaces the default of 256 KiB that the connection is read in one iteration.
   void set_read_limit(ConnectionId connection, std::size_t max_read_bytes);
+  // The connection is read in every iteration, however many others have input.
+  void prioritize_input(ConnectionId connection);
   // While paused, the connection is not read and handle_input is not called. If the other side
   // closes meanwhile, handle_close is called and the unread input is discarded.
   void set_input_paused(ConnectionId connection, bool is_paused);

@@ -42,8 +42,11 @@ void TcpTransport::set_frame_limit(ConnectionId connection, std::size_t max_payl
     framing.max_payload_bytes = max_payload_bytes;
     // Under overload each connection is read to its limit in every iteration. Links between nodes
     // must then carry all that the clients add, or the backlog grows (journal/overload.md).
-    streams_.set_read_limit(connection,
-                            max_payload_bytes >= max_node_frame_bytes ? mebibyte : 16 * kibibyte);
+    const bool is_link = max_payload_bytes >= max_node_frame_bytes;
+    streams_.set_read_limit(connection, is_link ? mebibyte : 16 * kibibyte);
+    if (is_link) {
+      streams_.prioritize_input(connection);
+    }
   }
 }
 

@@ -145,7 +145,10 @@ void Node::handle_request(DecodedRequest& item) {
       item.status.is_ok() ? check_request_counters(request, clock.get_wall_time_ms()) : item.status;
   std::swap(operations, item.operations);
   Replica* const replica = find_replica(request.shard);
-  if (status.is_ok() && replica != nullptr) [[likely]] {
+  // Causal requests make most of the traffic, and no witness holds them.
+  const bool is_shed = links_.is_congested() && request.kind <= RequestKind::CausalWrite &&
+                       status.is_ok() && replica != nullptr && replica->get_leader() != nullptr;
+  if (status.is_ok() && replica != nullptr && !is_shed) [[likely]] {
     if (request.kind <= RequestKind::StrongWrite && request.shard != config.get_metadata_shard() &&
         ++counters.keyed_requests % Counters::key_sample_period == 0) {
       KeySample& sample =
@@ -161,6 +164,10 @@ void Node::handle_request(DecodedRequest& item) {
   if (request.kind == RequestKind::Witness || request.kind == RequestKind::Probe) {
     reply.kind =
         request.kind == RequestKind::Witness ? ReplyKind::Rejected : ReplyKind::ProbeAnswer;
+  } else if (is_shed) {
+    ++counters.overloaded_replies;
+    reply.kind = ReplyKind::Overloaded;
+    reply.term = request.term;
   } else if (status.is_ok()) {
     send_shard_info(connection, request.shard);
     reply.kind = ReplyKind::NotLeader;

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace tandemkv {
@@ -41,7 +42,8 @@ const PeerState& PeerLinks::get_peer(NodeId node) {
 
 bool PeerLinks::is_heard(const Link& link) const {
   return link.inbound != ConnectionId::None &&
-         host_.get_time() - link.contact_time < host_.settings.failure_timeout;
+         host_.get_time() - link.contact_time <
+             host_.settings.failure_timeout + link.state.timeout_extension;
 }
 
 bool PeerLinks::is_recent(Instant time) const {
@@ -71,9 +73,12 @@ void PeerLinks::close_outbound(Link& link) {
 
 void PeerLinks::send_heartbeat(Link& link) {
   link.has_confirmed_hearing = is_heard(link);
-  host_.transport.send_message(link.state.connection,
-                               Heartbeat{link.has_confirmed_hearing, is_recent(link.needed_time),
-                                         host_.is_stopping, host_.highest_epoch});
+  const Duration now = host_.get_time().time_since_epoch();
+  host_.transport.send_message(
+      link.state.connection,
+      Heartbeat{link.has_confirmed_hearing, is_recent(link.needed_time), host_.is_stopping,
+                host_.highest_epoch, now.count(),
+                link.has_confirmed_hearing ? (now + link.clock_offset).count() : 0});
 }
 
 void PeerLinks::send_heartbeats() {
@@ -99,6 +104,7 @@ ConnectionId PeerLinks::accept_connection(ConnectionId connection, const Hello& 
   const ConnectionId previous = link.inbound;
   handle_inbound_close(hello.sender);
   link.inbound = connection;
+  link.min_round_trip = Duration::max();
   link.state.boot_id = hello.boot_id;
   link.requested_time = host_.get_time();
   if (link.state.connection == ConnectionId::None) {
@@ -117,8 +123,25 @@ void PeerLinks::handle_inbound_close(NodeId node) {
 
 void PeerLinks::note_contact(NodeId node) { get_link(node).contact_time = host_.get_time(); }
 
+// A full queue drops packets, and TCP takes several round trips through it to recover
+// (journal/overload.md). Only the last round trip counts, so a pause leaves no extension behind.
+void PeerLinks::measure_round_trip(Link& link, const Heartbeat& heartbeat) {
+  const Duration now = host_.get_time().time_since_epoch();
+  link.clock_offset = Duration(heartbeat.send_time_us) - now;
+  link.queueing_delay = {};
+  if (heartbeat.hears_receiver && !IS_MUTATED("link_ignore_round_trip")) {
+    const Duration round_trip = std::max(now - Duration(heartbeat.echo_time_us), Duration(0));
+    link.min_round_trip = std::min(link.min_round_trip, round_trip);
+    link.queueing_delay = round_trip - link.min_round_trip;
+  }
+  link.state.timeout_extension =
+      std::clamp(12 * (link.queueing_delay - host_.settings.tick_interval), Duration(0),
+                 host_.get_shard_timeout());
+}
+
 void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
   Link& link = get_link(node);
+  measure_round_trip(link, heartbeat);
   link.is_heard_by_peer = heartbeat.hears_receiver;
   link.state.is_stopping = heartbeat.is_stopping;
   link.requested_time = heartbeat.needs_link ? host_.get_time() : link.requested_time;
@@ -136,6 +159,8 @@ void PeerLinks::run_timers() {
     next_heartbeat_time_ =
         now + host_.settings.heartbeat_interval - host_.settings.tick_interval / 2;
   }
+  std::size_t alive_count = 0;
+  std::size_t congested_count = 0;
   for (auto& [node, link] : links_) {
     const bool is_needed = is_recent(link.needed_time) || is_recent(link.requested_time);
     // After a partition, a new connection recovers sooner than TCP's retransmission backoff.
@@ -151,7 +176,12 @@ void PeerLinks::run_timers() {
       send_heartbeat(link);
     }
     update_liveness(node, link);
+    if (link.state.is_alive) {
+      ++alive_count;
+      congested_count += link.queueing_delay > host_.settings.failure_timeout / 3 ? 1 : 0;
+    }
   }
+  is_congested_ = 2 * congested_count > alive_count;
 }
 
 void PeerLinks::report_error(ConnectionId connection, std::string_view message) {

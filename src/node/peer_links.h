@@ -31,6 +31,8 @@ class PeerLinks final : public TransportHandler {
   void handle_heartbeat(NodeId node, const Heartbeat& heartbeat);
   void run_timers();
   void send_heartbeats();
+  // True if frames wait long in queues on most live links, which points to this node's own network.
+  [[nodiscard]] bool is_congested() const { return is_congested_; }
 
   void handle_open(ConnectionId /*connection*/) override {}
   void handle_frame(ConnectionId connection, std::string_view payload) override;
@@ -42,6 +44,9 @@ class PeerLinks final : public TransportHandler {
     ConnectionId inbound = ConnectionId::None;
     bool is_heard_by_peer = false;
     bool has_confirmed_hearing = false;  // The last heartbeat said that this node hears the peer.
+    Duration clock_offset{};             // The last heartbeat's send time minus its arrival time.
+    Duration min_round_trip = Duration::max();  // Of the inbound connection.
+    Duration queueing_delay{};                  // The last round trip minus that.
     Instant contact_time;
     Instant connect_time;
     Instant needed_time;     // By this node.
@@ -53,6 +58,7 @@ class PeerLinks final : public TransportHandler {
   void connect_link(NodeId node, Link& link);
   void close_outbound(Link& link);
   void send_heartbeat(Link& link);
+  void measure_round_trip(Link& link, const Heartbeat& heartbeat);
   void update_liveness(NodeId node, Link& link);
   void report_error(ConnectionId connection, std::string_view message);
   [[nodiscard]] bool is_heard(const Link& link) const;
@@ -65,6 +71,7 @@ class PeerLinks final : public TransportHandler {
   std::map<NodeId, Link> links_;
   PeerState own_state_;
   Instant next_heartbeat_time_;
+  bool is_congested_ = false;
 };
 
 }  // namespace tandemkv

@@ -19,10 +19,14 @@ struct Heartbeat {
   bool hears_receiver = false;  // Frames of the receiver reach the sender.
   bool needs_link = false;
   bool is_stopping = false;
-  Epoch epoch = Epoch::None;  // The highest that the sender has seen in any shard.
+  Epoch epoch = Epoch::None;      // The highest that the sender has seen in any shard.
+  std::int64_t send_time_us = 0;  // On the sender's monotonic clock.
+  // The receiver's last send_time_us plus the time since it arrived. 0 unless hears_receiver.
+  std::int64_t echo_time_us = 0;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.hears_receiver, self.needs_link, self.is_stopping, self.epoch);
+    visit(self.hears_receiver, self.needs_link, self.is_stopping, self.epoch, self.send_time_us,
+          self.echo_time_us);
   }
 };
 

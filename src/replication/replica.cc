@@ -361,8 +361,9 @@ void Replica::run_timers() {
       forget_leader();
     }
   } else if (leader_node_ != NodeId::None) {
-    if (!host_.get_peer(leader_node_).is_alive ||
-        now - leader_contact_time_ > host_.get_shard_timeout()) {
+    if (const PeerState& peer = host_.get_peer(leader_node_);
+        !peer.is_alive ||
+        now - leader_contact_time_ > host_.get_shard_timeout() + peer.timeout_extension) {
       forget_leader();
     }
   } else if (is_dormant()) {

@@ -29,7 +29,8 @@ struct PeerState {
   BootId boot_id = BootId::None;                 // Of the last Hello.
   bool is_alive = false;                         // Frames pass in both directions.
   bool is_stopping = false;
-  Instant change_time;  // When is_alive last changed, or the link was first needed.
+  Instant change_time;           // When is_alive last changed, or the link was first needed.
+  Duration timeout_extension{};  // Added to the timeouts for silence while the link is congested.
 };
 
 // What the replicas of one node share, and what they need from that node.

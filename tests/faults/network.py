@@ -1,10 +1,11 @@
 """Connects the nodes of a test cluster through loopback, or a router that drops packets."""
 
+import contextlib
 import os
 import socket
 import subprocess
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 CLIENTS = 0  # Stands for all clients where a node id is expected.
 ISOLATION_VARIABLE = "TANDEMKV_FAULTS_ISOLATED"
@@ -30,8 +31,10 @@ class LoopbackNetwork:
     """Free loopback ports. It needs no privilege, and has no faults."""
 
     def __init__(self, node_ids: Iterable[int]) -> None:
-        listeners = {node_id: socket.create_server(("127.0.0.1", 0)) for node_id in node_ids}
-        self.addresses = {node_id: f"127.0.0.1:{listener.getsockname()[1]}"
+        # On a host address of its own, no concurrent test takes a port before its node starts.
+        host = socket.inet_ntoa((127 << 24 | 1 << 23 | os.getpid()).to_bytes(4, "big"))
+        listeners = {node_id: socket.create_server((host, 0)) for node_id in node_ids}
+        self.addresses = {node_id: f"{host}:{listener.getsockname()[1]}"
                           for node_id, listener in listeners.items()}
         for listener in listeners.values():
             listener.close()
@@ -96,6 +99,17 @@ class RoutedNetwork:
         """Queues the packets to node_id for up to 300 ms, until heal_links."""
         run_command(f"tc qdisc replace dev node{node_id} root tbf rate {kilobits_per_second}kbit"
                     " burst 64kb latency 300ms")
+
+    @contextlib.contextmanager
+    def limit_uplink(self, node_id: int, kilobits_per_second: int) -> Iterator[None]:
+        """Gives node_id a slow interface with a queue of 1,000 packets."""
+        command = f"tc -netns node{node_id} qdisc"
+        run_command(f"ip -netns node{node_id} link set uplink gso_max_segs 1")
+        run_command(f"{command} add dev uplink root handle 1: tbf rate {kilobits_per_second}kbit"
+                    " burst 16kb limit 1")
+        run_command(f"{command} add dev uplink parent 1:1 pfifo limit 1000")
+        yield
+        run_command(f"{command} delete dev uplink root")
 
     def heal_links(self) -> None:
         run_command("nft flush ruleset")

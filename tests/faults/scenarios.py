@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import shutil
 import signal
 import subprocess
@@ -12,6 +13,7 @@ from pathlib import Path
 
 from cluster import NODE_IDS, SHARD_COUNT, SPARE_NODE_IDS, Json, require_condition, wait_until
 from interface_load import InterfaceLoad
+from load import Load
 from network import CLIENTS
 from run import Run
 
@@ -198,15 +200,56 @@ def require_no_miss(report: Json) -> None:
                       f"errors={report['errors']}")
 
 
-def run_steady(run: Run) -> None:
-    def sum_terms() -> int:
-        return sum(shard["term"] for shard in run.cluster.get_shards())
+def sum_terms(run: Run) -> int:
+    status = json.loads(run.cluster.get_output("status", "--json"))
+    return sum(shard["term"] for shard in [*status["shards"], status["metadata_shard"]])
 
+
+def run_steady(run: Run) -> None:
     run.start_cluster()
     run.start_load()
-    first_term_sum = sum_terms()
+    first_term_sum = sum_terms(run)
     require_no_miss(run.finish_load())
-    run.figures["election_count"] = sum_terms() - first_term_sum
+    run.figures["election_count"] = sum_terms(run) - first_term_sum
+
+
+def limit_cpu(run: Run, load: Load) -> None:
+    """Lets node 1 run for 1 ms in every 40, as a CPU quota would."""
+    process = run.cluster.processes[1]
+    while load.get_remaining_seconds() > 0:
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(0.039)
+        process.send_signal(signal.SIGCONT)
+        time.sleep(0.001)
+
+
+def limit_uplink(run: Run, load: Load) -> None:
+    with run.get_routed_network().limit_uplink(1, kilobits_per_second=4000):
+        time.sleep(max(0, load.get_remaining_seconds()))
+
+
+def limit_downlink(run: Run, load: Load) -> None:
+    run.get_routed_network().limit_bandwidth(1, kilobits_per_second=12000)
+    time.sleep(max(0, load.get_remaining_seconds()))
+    run.get_routed_network().heal_links()
+
+
+def make_overload(limit_node: Callable[[Run, Load], None]) -> Callable[[Run], None]:
+    """Node 1 gets more requests than it can serve, from many clients."""
+    def run_overload(run: Run) -> None:
+        run.start_cluster()
+        load = run.start_load(assignments=("client_count=1000", "groups.players.rate=10000",
+                                           "groups.players.session_count=100000"))
+        first_term_sum = sum_terms(run)
+        limit_node(run, load)
+        report = run.finish_load()
+        run.figures["errors"] = {name: error["count"] for name, error in report["errors"].items()}
+        require_condition(report["errors"].keys() & {"overloaded", "indeterminate"},
+                          "node 1 was not overloaded")
+        election_count = sum_terms(run) - first_term_sum
+        require_condition(election_count == 0 and report["lost_causal_write_count"] == 0,
+                          f"election_count={election_count} with {run.figures}")
+    return run_overload
 
 
 def run_uncontended(run: Run) -> None:
@@ -408,6 +451,9 @@ SCENARIOS = {
     "node_replacement": Scenario(run_node_replacement, SMALL_CAPACITIES),
     "three_of_five": Scenario(run_three_of_five),
     "two_of_five": Scenario(run_two_of_five),
+    "cpu_overload": Scenario(make_overload(limit_cpu)),
+    "uplink_overload": Scenario(make_overload(limit_uplink), needs_namespaces=True),
+    "downlink_overload": Scenario(make_overload(limit_downlink), needs_namespaces=True),
     "leader_crash": Scenario(run_leader_crash),
     "crash_failover": Scenario(make_failover_trials(is_silent=False), QUICK_LEADER_RETURN),
     "silent_failover": Scenario(make_failover_trials(is_silent=True), QUICK_LEADER_RETURN),

@@ -1,6 +1,7 @@
 #include <sys/resource.h>
 
 #include <random>
+#include <thread>
 
 #include "net/certificate_authority.h"
 #include "net/socket.h"
@@ -55,6 +56,32 @@ TEST_P(TcpTransportTest, EchoesFramesOfAllSizesInOrder) {
       run_until(pair.loop, [&] { return pair.client_handler.frames.size() == expected.size(); }));
   EXPECT_TRUE(pair.client_handler.frames == expected);
   EXPECT_EQ(pair.client.get_queued_bytes(connection), 0);
+}
+
+TEST_P(TcpTransportTest, EndsLongIterationAndReadsLinkBeforeWaitingClients) {
+  constexpr std::size_t client_count = 20;
+  std::vector<ConnectionId> connections;
+  while (connections.size() <= client_count) {
+    connections.push_back(pair.open_connection());
+    ASSERT_TRUE(run_until(pair.loop, [&] {
+      return pair.server_handler.opened.size() == connections.size() &&
+             pair.client_handler.opened.size() == connections.size();
+    }));
+  }
+  pair.server.set_frame_limit(pair.server_handler.opened.back(), max_node_frame_bytes);
+  pair.server_handler.on_frame = [](ConnectionId, std::string_view) {
+    std::this_thread::sleep_for(11ms);
+  };
+  const std::vector<std::string>& frames = pair.server_handler.frames;
+  for (std::size_t index = 0; index < client_count; ++index) {
+    send_payload(pair.client, connections[index], "request");
+  }
+  ASSERT_TRUE(run_until(pair.loop, [&] { return !frames.empty(); }));
+  EXPECT_EQ(frames.size(), 1);
+  send_payload(pair.client, connections.back(), "heartbeat");
+
+  ASSERT_TRUE(run_until(pair.loop, [&] { return frames.size() == client_count + 1; }));
+  EXPECT_EQ(frames.back(), "request");
 }
 
 TEST_P(TcpTransportTest, ReassemblesInterleavedFramesThatArriveByteByByte) {

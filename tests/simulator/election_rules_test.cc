@@ -197,6 +197,34 @@ TEST_F(ElectionRuleScenario, ElectsLearnerWhoseLogBlocksEveryVoter) {
   EXPECT_GT(learner.get_counters().won_elections, 0);
 }
 
+TEST_F(ElectionRuleScenario, KeepsLeaderOnCongestedLinksAndReplacesItOnIdleOnes) {
+  start_cluster();
+  const TestSession session = open_session();
+  SimulatedNode& leader = wait_for_leader();
+  const Term term = leader.get_state(first_shard).get_hard_state().term;
+  for (const SimulatedNode* follower : get_followers()) {
+    get_network().delay_route(leader.get_host(), follower->get_host(), 200ms);
+  }
+  run_for(1s);
+  const Request write = make_set(Consistency::Causal, "position", "1").set_timeout(200ms);
+  EXPECT_EQ(execute_request(session, write).status.code, ErrorCode::Overloaded);
+  // As during the retransmission of a lost packet.
+  const FilterId stall = get_network().add_filter([&](const Envelope& envelope) {
+    return envelope.source == &leader.get_host() ? FilterAction::Stall : FilterAction::Deliver;
+  });
+  run_for(1s);
+  get_network().remove_filter(stall);
+  get_network().restore_routes();
+  run_for(1s);
+  EXPECT_EQ(leader.get_state(first_shard).get_hard_state().term, term);
+  EXPECT_TRUE(execute_request(session, write).is_ok());
+
+  leader.get_process().set_paused(true);
+  wait_until(
+      "another leader serves", [&] { return cluster_->find_leader(first_shard) != &leader; },
+      options_.settings.failure_timeout + 100ms);
+}
+
 TEST_F(ElectionRuleScenario, KeepsLogOfLeaderThatResignedWithUnflushedEntry) {
   options_.replica_count = 3;
   options_.settings.batch_window = 1s;
