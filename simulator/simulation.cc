@@ -52,6 +52,7 @@ Settings draw_settings(Random& random) {
   vary_size(settings.max_waiting_bytes, {2048, 65536});
   vary_size(settings.max_shard_witness_records, {1, 2, 8});
   vary_size(settings.cache_bytes, {1024, 4096, 32768});
+  settings.large_value_bytes = random.draw_item<std::size_t>({1, 1, 8, 4096});
   vary_size(settings.checkpoint_wal_bytes, {8192, 32768});
   vary_size(settings.checkpoint_batch_bytes, {1, 512});
   // A checkpoint reserves a buffer of this size.

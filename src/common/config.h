@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -27,6 +28,8 @@ struct NodeConfig {
 
 // Capacities and timeouts of a node. Byte limits are per node unless the name says otherwise.
 struct Settings {
+  std::size_t memory_bytes = 4096 * mebibyte;  // Some defaults below are shares of it.
+
   // Replication.
   Duration batch_window = std::chrono::milliseconds(5);
   Duration tick_interval = std::chrono::milliseconds(20);
@@ -36,16 +39,16 @@ struct Settings {
   Duration commit_notice_delay = std::chrono::milliseconds(200);  // 0: clients pull notices.
   bool confirm_epochs_ahead = true;
   std::size_t follower_window_bytes = 512 * kibibyte;  // Per shard and follower.
-  std::size_t retained_log_bytes = 256 * mebibyte;     // Committed entries kept for slow followers.
+  std::size_t retained_log_bytes = memory_bytes / 16;  // Committed entries kept for slow followers.
   std::size_t snapshot_chunk_bytes = 512 * kibibyte;
   std::size_t snapshot_bytes_per_second = 200 * mebibyte;
 
   // Admission.
   std::size_t max_shard_pending_entries = 200000;
   std::size_t max_shard_pending_bytes = 64 * mebibyte;
-  std::size_t max_pending_bytes = 256 * mebibyte;
+  std::size_t max_pending_bytes = memory_bytes / 16;
   std::size_t max_shard_waiting_requests = 65536;
-  std::size_t max_waiting_bytes = 128 * mebibyte;
+  std::size_t max_waiting_bytes = memory_bytes / 32;
   std::size_t max_shard_witness_records = 4096;
   Duration witness_report_delay = std::chrono::milliseconds(500);
   Duration lock_timeout = std::chrono::milliseconds(500);
@@ -57,10 +60,11 @@ struct Settings {
   std::size_t max_moves_per_node = 4;
 
   // Storage.
-  std::size_t cache_bytes = 2048 * mebibyte;
+  std::size_t cache_bytes = memory_bytes / 8 * 3 - 64 * mebibyte;
+  std::size_t large_value_bytes = 4 * kibibyte;
   std::size_t checkpoint_wal_bytes = 1024 * mebibyte;
   Duration checkpoint_interval = std::chrono::seconds(120);
-  std::size_t checkpoint_batch_bytes = 32 * mebibyte;
+  std::size_t checkpoint_batch_bytes = std::min(memory_bytes / 128, 32 * mebibyte);
   std::size_t wal_segment_bytes = 32 * mebibyte;
 
   // Event loop.

@@ -188,6 +188,27 @@ Status read_nodes(const toml::node& nodes, ClusterConfig& config) {
   return {};
 }
 
+// Settings that have their default follow a change of memory_bytes, unless table names them.
+Status read_settings(const toml::table& table, Settings& settings) {
+  const auto read_keys = [&] {
+    return read_table(table, "settings.",
+                      [&](const auto& visit) { visit_settings_keys(settings, visit); });
+  };
+  const Settings old_defaults{.memory_bytes = settings.memory_bytes};
+  if (Status status = read_keys(); !status.is_ok()) {
+    return status;
+  }
+  const Settings new_defaults{.memory_bytes = settings.memory_bytes};
+  for (const auto field :
+       {&Settings::retained_log_bytes, &Settings::max_pending_bytes, &Settings::max_waiting_bytes,
+        &Settings::cache_bytes, &Settings::checkpoint_batch_bytes}) {
+    if (settings.*field == old_defaults.*field) {
+      settings.*field = new_defaults.*field;
+    }
+  }
+  return read_keys();
+}
+
 // Overwrites the fields of config that text mentions.
 Status read_document(std::string_view text, ClusterConfig& config) {
   toml::table document;
@@ -200,9 +221,7 @@ Status read_document(std::string_view text, ClusterConfig& config) {
   if (const toml::node* settings = document.get("settings")) {
     Status status = !settings->is_table()
                         ? make_key_error("", "settings", "expected a [settings] table")
-                        : read_table(*settings->as_table(), "settings.", [&](const auto& visit) {
-                            visit_settings_keys(config.settings, visit);
-                          });
+                        : read_settings(*settings->as_table(), config.settings);
     if (!status.is_ok()) {
       return status;
     }
@@ -264,6 +283,16 @@ Status validate_constraints(const ClusterConfig& config) {
       return make_key_error("", "strong_only_fields",
                             quote_bytes(pattern) + " is empty or has '*' before its end");
     }
+  }
+  const Settings& settings = config.settings;
+  if (const std::size_t byte_count = settings.cache_bytes + settings.retained_log_bytes +
+                                     settings.max_pending_bytes + settings.max_waiting_bytes;
+      byte_count > settings.memory_bytes / 8 * 5) {
+    return make_key_error(
+        "settings.", "memory_bytes",
+        fmt::format("expected at least {} MiB, which is 1.6 times the sum of cache_bytes, "
+                    "retained_log_bytes, max_pending_bytes and max_waiting_bytes",
+                    byte_count / 5 * 8 / mebibyte + 1));
   }
   if (config.settings.failure_timeout <= config.settings.heartbeat_interval) {
     return make_key_error("settings.", "failure_timeout", "must exceed heartbeat_interval");
@@ -339,7 +368,8 @@ std::string format_config(const ClusterConfig& config) {
   text += "\n[settings]\n";
   keys.clear();
   std::vector<FormattedKey> defaults;
-  const Settings default_settings;
+  Settings default_settings{.memory_bytes = config.settings.memory_bytes};
+  default_settings.memory_bytes = Settings().memory_bytes;
   visit_settings_keys(config.settings, make_key_formatter(keys));
   visit_settings_keys(default_settings, make_key_formatter(defaults));
   for (std::size_t index = 0; index < keys.size(); ++index) {

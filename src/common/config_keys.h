@@ -45,6 +45,10 @@ void visit_node_keys(auto& node, auto&& visit) {
 }
 
 void visit_settings_keys(auto& settings, auto&& visit) {
+  visit("memory_bytes", settings.memory_bytes,
+        "Resident memory of a node. The defaults of its caches and queues are shares of it.",
+        ValueRange{.min = 512 * mebibyte});
+
   visit("batch_window", settings.batch_window,
         "Longest wait of a causal write before it is written and replicated.",
         duration_or_zero_range);
@@ -98,6 +102,8 @@ void visit_settings_keys(auto& settings, auto&& visit) {
   visit("max_moves_per_node", settings.max_moves_per_node, "Concurrent replica moves per node.");
 
   visit("cache_bytes", settings.cache_bytes, "Memory of a node's record cache.");
+  visit("large_value_bytes", settings.large_value_bytes,
+        "Size above which a stored value stays in the cache only if it is read repeatedly.");
   visit("checkpoint_wal_bytes", settings.checkpoint_wal_bytes,
         "WAL size at which a checkpoint starts.");
   visit("checkpoint_interval", settings.checkpoint_interval, "Longest time between checkpoints.",

@@ -19,8 +19,6 @@
 
 namespace tandemkv {
 
-inline constexpr char field_cell_tag = 'f';
-inline constexpr char bytes_value_tag = 'b';
 inline constexpr char list_value_tag = 'l';
 
 // The deadline of a record that is being removed in steps. It has passed on every clock, and hides

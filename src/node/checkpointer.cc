@@ -36,8 +36,10 @@ bool Checkpointer::is_ahead_of_schedule() const {
     return static_cast<double>(part) / static_cast<double>(whole);
   };
   const double elapsed_share = std::max(
-      get_ratio(wal_.get_live_bytes() - start_wal_bytes_, settings.checkpoint_wal_bytes),
-      get_ratio((host_.get_time() - start_time_).count(), settings.checkpoint_interval.count()));
+      {get_ratio(wal_.get_live_bytes() - start_wal_bytes_, settings.checkpoint_wal_bytes),
+       get_ratio(2 * (host_.cache_account.replay_bytes - start_replay_bytes_),
+                 settings.cache_bytes),
+       get_ratio((host_.get_time() - start_time_).count(), settings.checkpoint_interval.count())});
   return !is_urgent_ && !host_.is_cache_exhausted && !is_cache_full() &&
          current_replica_ == nullptr && !remaining_replicas_.empty() &&
          1 - get_ratio(remaining_replicas_.size(), replicas_.get_replicas().size()) >
@@ -55,7 +57,7 @@ bool Checkpointer::is_due() const {
     return replica->has_stale_generation;
   };
   return (wal_.get_live_bytes() >= wal_byte_limit_ && wal_.get_durable_batch() > last_wal_batch_) ||
-         is_cache_full() ||
+         is_cache_full() || std::cmp_greater(cache.replay_bytes, settings.cache_bytes / 2) ||
          (idle_time >= settings.checkpoint_interval &&
           (cache.dirty_bytes > 0 ||
            absl::c_any_of(replicas_.get_replicas(), has_stale_generation)));
@@ -67,9 +69,11 @@ bool Checkpointer::run_slice(std::size_t record_count) {
   }
   const CacheAccount& cache = host_.cache_account;
   const Settings& settings = host_.settings;
+  // Recovery cannot evict, so what it would replay has to fit in the cache too.
+  const std::size_t max_bytes = settings.cache_bytes + settings.checkpoint_batch_bytes;
   host_.is_cache_exhausted =
       phase_ != Phase::Idle &&
-      (cache.dirty_bytes > settings.cache_bytes + settings.checkpoint_batch_bytes ||
+      (cache.dirty_bytes > max_bytes || std::cmp_greater(cache.replay_bytes, max_bytes) ||
        wal_.get_live_bytes() > 4 * (settings.checkpoint_wal_bytes + settings.max_pending_bytes));
   const auto can_write = [&] {
     return phase_ == Phase::WritingCells &&
@@ -91,6 +95,7 @@ void Checkpointer::start_checkpoint() {
   is_requested_ = false;
   start_time_ = host_.get_time();
   start_wal_bytes_ = wal_.get_live_bytes();
+  start_replay_bytes_ = host_.cache_account.replay_bytes;
   metadata_.wal_cursor = wal_.start_checkpoint();
   // The cursor becomes valid with the open batch, which is written only if it is not empty.
   host_.group_commit.append_record(WalCheckpoint{});
@@ -173,6 +178,7 @@ void Checkpointer::commit_checkpoint() {
       capture.replica->checkpoint_index = capture.metadata.position.index;
     }
     wal_.release_segments(metadata_.wal_cursor);
+    host_.cache_account.replay_bytes -= start_replay_bytes_;
     ++host_.counters.checkpoints;
     phase_ = Phase::Idle;
     is_requested_ = is_urgent_ = false;  // Whoever still needs one asks again.

@@ -53,6 +53,7 @@ class Checkpointer {
   Instant start_time_;
   Instant end_time_;
   std::uint64_t start_wal_bytes_ = 0;
+  std::int64_t start_replay_bytes_ = 0;
   std::size_t wal_byte_limit_ = 0;
   std::vector<Replica*> remaining_replicas_;
   Replica* current_replica_ = nullptr;

@@ -55,6 +55,7 @@ bool ReplicaSet::run_timers() {
     --timer_count_;
     timer_cursor_ = (timer_cursor_ + 1) % replicas_.size();
     replicas_[timer_cursor_]->run_timers();
+    replicas_[timer_cursor_]->state.get_cache().truncate_new_values();
   }
   return timer_count_ > 0;
 }
@@ -110,6 +111,7 @@ void ReplicaSet::trim_logs() {
   }
 }
 
+// A follower reads no cell, so leaders lose records only after a round in which no follower did.
 bool ReplicaSet::evict_records(std::size_t record_count) {
   constexpr std::size_t records_per_visit = 16;
   const auto is_over_limit = [&] {
@@ -118,7 +120,16 @@ bool ReplicaSet::evict_records(std::size_t record_count) {
   bool has_progress = false;
   for (std::size_t count = 0; count < record_count && is_over_limit(); count += records_per_visit) {
     eviction_cursor_ = (eviction_cursor_ + 1) % replicas_.size();
-    has_progress |= replicas_[eviction_cursor_]->state.get_cache().evict_records(records_per_visit);
+    if (eviction_cursor_ == 0) {
+      are_leaders_spared_ = std::exchange(has_follower_progress_, false);
+    }
+    const Replica& replica = *replicas_[eviction_cursor_];
+    CellCache& cache = replica.state.get_cache();
+    if (replica.get_leader() != nullptr) {
+      has_progress |= are_leaders_spared_ || cache.evict_records(records_per_visit);
+    } else if (!cache.is_nearly_all_dirty() && cache.evict_records(records_per_visit)) {
+      has_progress = has_follower_progress_ = true;
+    }
   }
   return has_progress && is_over_limit();
 }

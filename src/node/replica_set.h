@@ -52,6 +52,8 @@ class ReplicaSet {
   std::vector<Replica*> flushing_replicas_;
   Instant batch_deadline_ = Instant::max();
   std::size_t eviction_cursor_ = 0;
+  bool has_follower_progress_ = false;  // In this round of the eviction cursor.
+  bool are_leaders_spared_ = false;
   std::size_t timer_cursor_ = 0;
   std::size_t timer_count_ = 0;  // Replicas whose timers have yet to run in this tick.
 };

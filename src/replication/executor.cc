@@ -7,6 +7,29 @@
 #include "execution/cells.h"
 
 namespace tandemkv {
+namespace {
+
+// Notes that operation reads a large value of record, and returns false if that is truncated.
+bool access_large_values(Record& record, const Operation& operation) {
+  if (operation.kind == OperationKind::Set || operation.kind == OperationKind::DeleteField) {
+    return true;
+  }
+  std::string name;
+  bool is_large = false;
+  bool is_truncated = false;
+  record.cells.visit_cells(make_field_cell_name(name, operation.field), [&](const Cell& cell) {
+    const bool is_read = operation.kind == OperationKind::GetPrefix
+                             ? cell.get_name().starts_with(name)
+                             : cell.get_name() == name;
+    is_large |= is_read && cell.is_large;
+    is_truncated = is_read && cell.is_truncated;
+    return is_read && !is_truncated;
+  });
+  record.large_read_count += is_large && record.large_read_count < UINT8_MAX ? 1 : 0;
+  return !is_truncated || IS_MUTATED("cache_read_truncated_value");
+}
+
+}  // namespace
 
 Executor::Executor(ReplicaHost& host, Replica& replica)
     : host_(host),
@@ -59,6 +82,9 @@ bool Executor::find_records() {
       record = &state_.get_cache().get_record(operation.key);
       is_complete = is_complete && record->is_complete;
     }
+    if (record->has_large_value) [[unlikely]] {
+      is_complete &= access_large_values(*record, operation);
+    }
     host_.records.push_back(record);
   }
   return is_complete;
@@ -78,9 +104,9 @@ void Executor::load_records(const std::vector<Record*>& records, RecordPins& pin
   };
   for (Record* record : records) {
     pins.pin_record(*record);
-    if (!record->is_complete) {
+    if (!record->has_all_values()) {
       ++progress->remaining_count;
-      state_.get_cache().load_record(*record, finish_load);
+      state_.get_cache().load_record(*record, host_.get_time(), finish_load);
     }
   }
   finish_load();

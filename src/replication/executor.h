@@ -30,10 +30,10 @@ class Executor {
   [[nodiscard]] std::size_t get_pending_bytes() const { return pending_bytes_; }
   WriteIntents& get_write_intents() { return write_intents_; }
 
-  // Fills host.records. Returns true if all of them are complete.
+  // Fills host.records. Returns true if they are complete and have the values that are read.
   bool find_records();
-  // Pins records, loads those that are not complete, and then calls callback. It may call it at
-  // once. It never does once the executor is destroyed.
+  // Pins records, loads those that lack a value, and then calls callback. It may call it at once.
+  // It never does once the executor is destroyed.
   void load_records(const std::vector<Record*>& records, RecordPins& pins,
                     std::function<void()> callback);
 

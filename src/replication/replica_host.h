@@ -45,7 +45,9 @@ class ReplicaHost {
         transport(node_transport),
         store(record_store),
         group_commit(wal, node_transport),
-        random(seed) {}
+        random(seed) {
+    cache_account.large_value_bytes = settings.large_value_bytes;
+  }
   virtual ~ReplicaHost() = default;
 
   // Opens a link if there is none. For this node itself the connection is own_connection.

@@ -13,6 +13,14 @@ namespace {
 // Beyond this many writes that wait for room in the backlog, the next is refused at once.
 constexpr std::size_t max_room_waiters = 1024;
 
+// Without this limit, loads beyond the store's capacity would queue until each finished after its
+// request had timed out.
+bool is_store_overloaded(const ReplicaHost& host, const ClientRequest& request) {
+  const std::deque<Instant>& start_times = host.cache_account.load_start_times;
+  return !start_times.empty() &&
+         host.get_time() - start_times.front() > std::chrono::milliseconds(request.timeout_ms) / 4;
+}
+
 }  // namespace
 
 RequestService::RequestService(ReplicaHost& host, Replica& replica, Leader& leader,
@@ -172,7 +180,10 @@ bool RequestService::reserve_entry(Attempt& attempt, Room room) {
 bool RequestService::open_records(Attempt& attempt) {
   if (!executor_.find_records()) {
     COVER_BRANCH("request_waits_for_load");
-    if (Waiter* waiter = suspend_attempt(attempt)) {
+    if (attempt.waiter == nullptr && is_store_overloaded(host_, attempt.request)) {
+      COVER_BRANCH("B2_load_queue_slow");
+      send_reply(attempt, {.kind = ReplyKind::Overloaded});
+    } else if (Waiter* waiter = suspend_attempt(attempt)) {
       executor_.load_records(host_.records, waiter->pins, [this, id = waiter->id] {
         queues_.ready_queue.push_back(id);
         run_ready_waiters();

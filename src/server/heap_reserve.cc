@@ -15,7 +15,9 @@ namespace {
 constexpr std::size_t min_used_bytes = 64 * mebibyte;
 // mimalloc takes regions in segments of this size, and at most 64 regions.
 constexpr std::size_t segment_bytes = 32 * mebibyte;
-constexpr std::size_t max_region_count = 48;
+// Each of a node's 15 or so threads may take a segment, which a smaller node cannot afford.
+constexpr std::size_t min_memory_bytes = 3072 * mebibyte;
+constexpr std::size_t max_reserve_bytes = 128 * 1024 * mebibyte;
 
 // The allocator never returns such a region to the kernel. After a failure it maps memory itself.
 void add_region([[maybe_unused]] std::size_t byte_count) {
@@ -40,15 +42,18 @@ void add_region([[maybe_unused]] std::size_t byte_count) {
 }  // namespace
 
 HeapReserve::HeapReserve(EventLoop& loop, const Settings& settings)
-    : max_bytes_((settings.cache_bytes + settings.retained_log_bytes) / 4 * 5),
-      region_bytes_((max_bytes_ / max_region_count / segment_bytes + 1) * segment_bytes),
+    : max_bytes_(settings.memory_bytes < min_memory_bytes
+                     ? 0
+                     : std::min((settings.cache_bytes + settings.retained_log_bytes) / 4 * 5,
+                                max_reserve_bytes)),
       worker_(loop, "heap-reserve", 1) {}
 
 void HeapReserve::follow_usage(std::size_t used_bytes) {
   const std::size_t target_bytes = std::min(used_bytes / 2 * 3, max_bytes_);
-  for (; used_bytes >= min_used_bytes && reserved_bytes_ + region_bytes_ <= target_bytes;
-       reserved_bytes_ += region_bytes_) {
-    worker_.submit_job([byte_count = region_bytes_] { add_region(byte_count); }, [] {});
+  const std::size_t region_bytes = (reserved_bytes_ / 8 / segment_bytes + 1) * segment_bytes;
+  if (used_bytes >= min_used_bytes && reserved_bytes_ + region_bytes <= target_bytes) {
+    reserved_bytes_ += region_bytes;
+    worker_.submit_job([region_bytes] { add_region(region_bytes); }, [] {});
   }
 }
 

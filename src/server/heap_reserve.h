@@ -20,7 +20,6 @@ class HeapReserve {
 
  private:
   const std::size_t max_bytes_;
-  const std::size_t region_bytes_;
   std::size_t reserved_bytes_ = 0;
   WorkerPool worker_;
 };

@@ -55,7 +55,11 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   auto store = open_rocksdb_store(
       {.directory = options.data_directory / "store",
        .can_set_aside_corrupt_store = config.replica_count > 1,
-       .shard_count = std::size_t{config.shard_count} * config.replica_count / config.nodes.size()},
+       .shard_count = std::size_t{config.shard_count} * config.replica_count / config.nodes.size(),
+       .block_cache_bytes = config.settings.memory_bytes / 32,
+       // The allocator keeps up to 32 MiB for each thread.
+       .load_thread_count =
+           std::min<std::size_t>(config.settings.memory_bytes / (256 * mebibyte), 8)},
       loop);
   if (!store.is_ok()) {
     return store.get_status();

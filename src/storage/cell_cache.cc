@@ -15,6 +15,11 @@ namespace {
 
 // The table slot, the list slots and allocator rounding.
 constexpr std::size_t record_overhead_bytes = 64;
+constexpr std::size_t eviction_prefetch_distance = 8;
+
+std::size_t get_empty_record_bytes(const Record& record) {
+  return sizeof(Record) + record_overhead_bytes + record.get_key().size();
+}
 
 }  // namespace
 
@@ -38,7 +43,7 @@ Record& CellCache::get_record(std::string_view key) {
   }
   Record& record = table_.add_record(key, hash);
   record.is_complete = is_fully_cached_;
-  change_memory_bytes(record, 0, sizeof(Record) + record_overhead_bytes + key.size());
+  change_memory_bytes(record, 0, get_empty_record_bytes(record));
   clock_queue_.push_back(&record);
   return record;
 }
@@ -56,15 +61,27 @@ Cell& CellCache::get_cell(Record& record, std::string_view name) {
 void CellCache::write_cell(Record& record, std::string_view name, std::string_view value) {
   Cell& cell = get_cell(record, name);
   change_memory_bytes(record, cell.get_value().size(), value.size());
+  account_.replay_bytes -= cell.is_dirty ? static_cast<std::int64_t>(cell.get_memory_bytes()) : 0;
   cell.set_value(value);
+  account_.replay_bytes += static_cast<std::int64_t>(cell.get_memory_bytes());
   cell.is_written = true;
   cell.is_dirty = true;
+  classify_value(record, cell);
+}
+
+void CellCache::classify_value(Record& record, Cell& cell) const {
+  cell.is_truncated = false;
+  cell.is_large = cell.get_value().size() > account_.large_value_bytes &&
+                  cell.get_name().starts_with(field_cell_tag) &&
+                  cell.get_value().starts_with(bytes_value_tag);
+  record.has_large_value |= cell.is_large;
 }
 
 void CellCache::mark_dirty(Record& record) {
   if (!record.is_dirty) {
     record.is_dirty = true;
     dirty_records_.push_back(&record);
+    account_.replay_bytes += static_cast<std::int64_t>(get_empty_record_bytes(record));
     dirty_bytes_ += record.memory_bytes;
     account_.dirty_bytes += record.memory_bytes;
   }
@@ -81,25 +98,29 @@ void CellCache::change_memory_bytes(Record& record, std::size_t old_bytes, std::
   }
 }
 
-void CellCache::load_record(Record& record, std::function<void()> callback) {
+void CellCache::load_record(Record& record, Instant now, std::function<void()> callback) {
   (*load_callbacks_)[&record].push_back(std::move(callback));
   if (std::exchange(record.is_loading, true)) {
     return;
   }
   ++account_.load_count;
+  account_.load_start_times.push_back(now);
   std::string prefix;
   append_record_prefix(prefix, generation_prefix_, record.get_key());
-  store_.load_record(std::move(prefix), [this, &record, alive = std::weak_ptr(load_callbacks_)](
-                                            const ScanResult& result) {
-    if (alive.expired()) {
-      return;
-    }
-    merge_stored_cells(record, result.pairs.get_view());
-    const auto callbacks = load_callbacks_->extract(&record);
-    for (const auto& waiting_callback : callbacks.mapped()) {
-      waiting_callback();
-    }
-  });
+  store_.load_record(std::move(prefix),
+                     [this, &record, &account = account_,
+                      alive = std::weak_ptr(load_callbacks_)](const ScanResult& result) {
+                       account.load_start_times.pop_front();
+                       if (alive.expired()) {
+                         return;
+                       }
+                       merge_stored_cells(record, result.pairs.get_view());
+                       queue_truncation(record);
+                       const auto callbacks = load_callbacks_->extract(&record);
+                       for (const auto& waiting_callback : callbacks.mapped()) {
+                         waiting_callback();
+                       }
+                     });
 }
 
 // The record has been cached since the read began, so it holds every cell written since then.
@@ -110,16 +131,28 @@ void CellCache::merge_stored_cells(Record& record, std::string_view pairs) {
     StorePair pair;
     decoder(pair);
     prefix_size = prefix_size != 0 ? prefix_size : get_record_prefix_size(pair.key);
-    const auto [cell, is_new] = record.cells.insert_cell(pair.key.substr(prefix_size), pair.value);
+    const std::string_view name = pair.key.substr(prefix_size);
+    // A complete record has forgotten its deleted cells, which the store may still have.
+    if (record.is_complete && !IS_MUTATED("cache_reload_deleted_cells")) {
+      const Cell* const cell = record.cells.find_cell(name);
+      if (cell == nullptr || !cell->is_truncated) {
+        continue;
+      }
+      COVER_BRANCH("cache_value_reloaded");
+    }
+    const auto [cell, is_new] = record.cells.insert_cell(name, pair.value);
     if (is_new) {
       added_bytes += cell.get_memory_bytes();
+      classify_value(record, cell);
     } else if (!cell.is_written) {
-      COVER_BRANCH("cache_load_under_pending_version");
+      COVER_BRANCH("cache_load_into_existing_cell");
+      added_bytes += pair.value.size() - cell.get_value().size();
       cell.set_value(pair.value);
-      added_bytes += pair.value.size();
+      classify_value(record, cell);
     }
   }
   record.is_complete = true;
+  record.has_truncated_value = false;
   record.is_loading = false;
   change_memory_bytes(record, 0, added_bytes);
 }
@@ -189,22 +222,67 @@ void CellCache::write_back_record(Record& record, ByteBuffer& pairs) {
     }
     return !is_unused;
   });
+  queue_truncation(record);
+}
+
+void CellCache::queue_truncation(Record& record) {
+  if (record.has_large_value) {
+    ++record.pin_count;
+    truncation_queue_.push_back(&record);
+  }
+}
+
+// True if the store has every clean cell, and no request counts on finding one in memory.
+bool CellCache::can_shrink(const Record& record) const {
+  return !record.is_loading && record.pin_count == 0 &&
+         (record.store_batch <= account_.durable_store_batch ||
+          IS_MUTATED("cache_shrink_before_durable"));
+}
+
+void CellCache::truncate_new_values() {
+  for (; !truncation_queue_.empty() &&
+         truncation_queue_.front()->store_batch <= account_.durable_store_batch;
+       truncation_queue_.pop_front()) {
+    Record& record = *truncation_queue_.front();
+    --record.pin_count;
+    if (record.large_read_count <= 1 && can_shrink(record)) {
+      truncate_values(record);
+    }
+  }
+}
+
+void CellCache::truncate_values(Record& record) {
+  record.cells.update_cells([&](Cell& cell) {
+    if (cell.is_large && !cell.is_dirty && !cell.is_truncated) {
+      COVER_BRANCH("cache_value_truncated");
+      change_memory_bytes(record, cell.get_value().size(), 1);
+      cell.set_value({&bytes_value_tag, 1});
+      cell.is_written = false;
+      cell.is_truncated = true;
+      record.has_truncated_value = true;
+    }
+    return true;
+  });
 }
 
 bool CellCache::evict_records(std::size_t max_record_count) {
   bool has_progress = false;
   for (std::size_t count = std::min(max_record_count, clock_queue_.size()); count > 0; --count) {
+    prefetch_line(clock_queue_[std::min(eviction_prefetch_distance, clock_queue_.size() - 1)]);
     Record& record = *clock_queue_.front();
     clock_queue_.pop_front();
-    const bool is_evictable = !record.is_dirty && !record.is_loading && record.pin_count == 0 &&
-                              record.newest_version < first_live_version &&
-                              record.store_batch <= account_.durable_store_batch;
+    const bool is_evictable =
+        !record.is_dirty && record.newest_version < first_live_version && can_shrink(record);
     has_progress |= is_evictable;
-    if (!is_evictable || std::exchange(record.is_referenced, false)) {
-      clock_queue_.push_back(&record);
-    } else {
+    if (is_evictable && !std::exchange(record.is_referenced, false)) {
       erase_record(record);
+      continue;
     }
+    if (record.has_large_value && std::exchange(record.large_read_count, 0) == 0 &&
+        can_shrink(record)) {
+      truncate_values(record);
+    }
+    clock_queue_.push_back(&record);
   }
   return has_progress;
 }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/byte_buffer.h"
+#include "common/types.h"
 #include "storage/record.h"
 #include "storage/record_store.h"
 #include "storage/record_table.h"
@@ -20,14 +21,20 @@ namespace tandemkv {
 
 // What the caches of one node share.
 struct CacheAccount {
+  // A longer value stays in memory only while it is dirty or is read repeatedly.
+  std::size_t large_value_bytes = SIZE_MAX;
   std::size_t total_bytes = 0;
   std::size_t dirty_bytes = 0;  // Of dirty records, which cannot be evicted.
+  // The memory that replaying the WAL from the last checkpoint would take, approximately.
+  std::int64_t replay_bytes = 0;
+  // When the outstanding loads began, the oldest first. The store runs them about in that order.
+  std::deque<Instant> load_start_times;
   std::uint64_t load_count = 0;
   std::uint64_t eviction_count = 0;
   std::uint64_t written_cell_count = 0;
-  // Write-back batches are numbered from 1. Records in a batch that is not durable stay cached.
-  std::uint64_t open_store_batch = 1;
-  std::uint64_t durable_store_batch = 0;
+  // Records in a batch that is not durable stay cached.
+  StoreBatchNumber open_store_batch = 1;
+  StoreBatchNumber durable_store_batch = 0;
 };
 
 // The write-back cache of one generation of one shard. It holds committed values only. References
@@ -46,9 +53,9 @@ class CellCache {
   Cell& get_cell(Record& record, std::string_view name);
   void write_cell(Record& record, std::string_view name, std::string_view value);
 
-  // Makes record complete and then calls callback, unless the cache is destroyed first.
-  // Precondition: !record.is_complete.
-  void load_record(Record& record, std::function<void()> callback);
+  // Gives record all of its values and then calls callback, unless the cache is destroyed first.
+  // Precondition: !record.has_all_values().
+  void load_record(Record& record, Instant now, std::function<void()> callback);
 
   // Selects the records that are dirty now for write_back_records.
   void begin_write_back();
@@ -58,6 +65,9 @@ class CellCache {
 
   // Advances the clock hand by up to max_record_count. Returns false if no record could be aged.
   bool evict_records(std::size_t max_record_count);
+  // Truncates the large values that were loaded or written back and have been read at most once.
+  void truncate_new_values();
+  [[nodiscard]] bool is_nearly_all_dirty() const { return dirty_bytes_ >= total_bytes_ / 8 * 7; }
 
   [[nodiscard]] const std::string& get_generation_prefix() const { return generation_prefix_; }
 
@@ -69,6 +79,10 @@ class CellCache {
  private:
   void mark_dirty(Record& record);
   void change_memory_bytes(Record& record, std::size_t old_bytes, std::size_t new_bytes);
+  void classify_value(Record& record, Cell& cell) const;
+  void queue_truncation(Record& record);
+  [[nodiscard]] bool can_shrink(const Record& record) const;
+  void truncate_values(Record& record);
   void merge_stored_cells(Record& record, std::string_view pairs);
   void prefetch_dirty_records() const;
   void write_back_record(Record& record, ByteBuffer& pairs);
@@ -82,7 +96,8 @@ class CellCache {
   RecordTable table_;
   std::deque<Record*> clock_queue_;
   std::deque<Record*> dirty_records_;
-  std::size_t selected_count_ = 0;  // A prefix of dirty_records_.
+  std::deque<Record*> truncation_queue_;  // Each holds a pin.
+  std::size_t selected_count_ = 0;        // A prefix of dirty_records_.
   std::size_t total_bytes_ = 0;
   std::size_t dirty_bytes_ = 0;
   std::string store_key_;

@@ -17,9 +17,13 @@ namespace tandemkv {
 // The cell that holds a record's expiry deadline. It sorts before every other cell name.
 inline constexpr std::string_view deadline_cell_name = "d";
 inline constexpr char element_cell_tag = 'e';
+inline constexpr char field_cell_tag = 'f';
+inline constexpr char bytes_value_tag = 'b';
 
 // Identifies a pending version (execution/pending_versions.h). Numbers increase per shard.
 using VersionNumber = std::uint64_t;
+// Numbers the write-back batches of one process, from 1.
+using StoreBatchNumber = std::uint32_t;
 
 // The first 16 bytes of a name, big-endian and padded with zeros. Prefixes sort like names.
 struct NamePrefix {
@@ -93,6 +97,8 @@ class Cell {
  public:
   bool is_written : 1 = false;  // The value came from the log, so it overrides the store's.
   bool is_dirty : 1 = false;
+  bool is_large : 1 = false;      // A field whose bytes the cache may leave to the store.
+  bool is_truncated : 1 = false;  // It has done so, and the value is only its tag.
 
  private:
   std::uint8_t capacity_units_ = 0;  // Of bytes_, if it is small; otherwise 0.
@@ -177,15 +183,21 @@ class alignas(64) Record {
     return is_found ? cell : nullptr;
   }
 
+  [[nodiscard]] bool has_all_values() const { return is_complete && !has_truncated_value; }
+
   CellList cells;
   bool is_complete = false;  // cells includes every cell of the store.
   bool is_dirty = false;     // The record is in the cache's dirty list.
   bool is_referenced = false;
   bool is_loading = false;
+  // Each is true if some cell has the corresponding flag, and may stay true afterwards.
+  bool has_large_value = false;
+  bool has_truncated_value = false;
+  std::uint8_t large_read_count = 0;  // Since the clock hand last passed. Saturates.
   std::uint32_t pin_count = 0;
+  StoreBatchNumber store_batch = 0;  // The batch that holds the cells that were last written back.
   std::size_t memory_bytes = 0;
   VersionNumber newest_version = 0;
-  std::uint64_t store_batch = 0;  // The batch that holds the cells that were last written back.
 
  private:
   absl::FixedArray<char, 48> key_;  // A usual key fills the rest of the record's two cache lines.

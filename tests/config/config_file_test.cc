@@ -21,14 +21,14 @@ ClusterConfig make_config() { return *parse_config("replica_count = 1\n" + one_n
 TEST(ConfigFileTest, ReadsUnitsAndAFileWithByteOrderMarkAndCrlf) {
   const std::string text =
       "\xef\xbb\xbfreplica_count = 1\nstrong_only_fields = ['coins', 'item:*']\n[settings]\n"
-      "batch_window = '1.5ms'\ncache_bytes = '3 GiB'\nmax_pending_bytes = 1000\nrepair_delay = "
+      "batch_window = '1.5ms'\ncache_bytes = '2 GiB'\nmax_pending_bytes = 1000\nrepair_delay = "
       "0\n" +
       one_node;
   const Result<ClusterConfig> config = parse_config(absl::StrReplaceAll(text, {{"\n", "\r\n"}}));
   ASSERT_EQ(config.get_status().message, "");
   EXPECT_THAT(config->strong_only_fields, testing::ElementsAre("coins", "item:*"));
   EXPECT_EQ(config->settings.batch_window, 1500us);
-  EXPECT_EQ(config->settings.cache_bytes, 3072 * mebibyte);
+  EXPECT_EQ(config->settings.cache_bytes, 2048 * mebibyte);
   EXPECT_EQ(config->settings.max_pending_bytes, 1000);
   EXPECT_EQ(config->settings.repair_delay, 0s);
   EXPECT_EQ(config->nodes.at(0).address, "127.0.0.1:7400");

@@ -8,6 +8,10 @@
 
 namespace tandemkv {
 
+// A file is deleted in steps of this size. A file system that discards freed blocks otherwise holds
+// up every sync, for 30 to 120 ms per GiB (journal/disk-stalls.md).
+inline constexpr std::size_t max_freed_bytes = std::size_t{4} << 20;
+
 // Logs message and exits with status 1 at once, so that nothing more is acknowledged. Thread-safe.
 [[noreturn]] void exit_on_storage_error(std::string_view message);
 

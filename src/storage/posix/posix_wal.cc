@@ -80,6 +80,18 @@ class SegmentFile {
     check_call(errno == 0, "cannot allocate", path_);
   }
 
+  void remove_gradually() const {
+    std::error_code error;
+    std::uintmax_t byte_count = file_size(path_, error);
+    check_call(!error && unlink(path_.c_str()) == 0, "cannot remove", path_);
+    while (byte_count > max_freed_bytes) {
+      byte_count -= max_freed_bytes;
+      check_call(ftruncate(file_.get_number(), static_cast<off_t>(byte_count)) == 0,
+                 "cannot truncate", path_);
+      sync_contents();
+    }
+  }
+
   void sync_contents() const {
     check_call(fdatasync(file_.get_number()) == 0, "cannot sync", path_);
   }
@@ -153,8 +165,7 @@ class PosixWalDisk final : public WalDisk {
   }
 
   void remove_segment(SegmentNumber segment) override {
-    const std::filesystem::path path = get_path(segment);
-    check_call(unlink(path.c_str()) == 0, "cannot remove", path);
+    SegmentFile(get_path(segment), O_WRONLY).remove_gradually();
   }
 
   void sync_directory() override {

@@ -3,7 +3,9 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
+#include <rocksdb/rate_limiter.h>
 #include <rocksdb/slice_transform.h>
+#include <rocksdb/sst_file_manager.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
@@ -25,6 +27,8 @@ namespace fs = std::filesystem;
 // Present in a store in which a running process found corruption. Contains the reason.
 constexpr const char* corruption_file_name = "CORRUPT";
 
+constexpr std::int64_t deleted_bytes_per_second = 512 * mebibyte;
+
 // Makes the Bloom filters answer whether a file has any cell of a record.
 class RecordPrefixExtractor final : public rocksdb::SliceTransform {
  public:
@@ -34,6 +38,48 @@ class RecordPrefixExtractor final : public rocksdb::SliceTransform {
   }
   [[nodiscard]] bool InDomain(const rocksdb::Slice& key) const override {
     return get_record_prefix_size(key.ToStringView()) > 0;
+  }
+};
+
+const std::string first_key_property = "tandemkv.first_key";
+const std::string last_key_property = "tandemkv.last_key";
+
+// Notes the first and last key of each table file without a range deletion, for may_overlap.
+class KeyRangeCollector final : public rocksdb::TablePropertiesCollector {
+ public:
+  [[nodiscard]] const char* Name() const override { return "tandemkv.KeyRange.1"; }
+  rocksdb::Status AddUserKey(const rocksdb::Slice& key, const rocksdb::Slice& /*value*/,
+                             rocksdb::EntryType type, rocksdb::SequenceNumber /*sequence*/,
+                             std::uint64_t /*file_size*/) override {
+    has_range_deletion_ |= type == rocksdb::kEntryRangeDeletion;
+    last_key_ = key.ToStringView();
+    if (first_key_.empty()) {
+      first_key_ = last_key_;
+    }
+    return {};
+  }
+  rocksdb::Status Finish(rocksdb::UserCollectedProperties* properties) override {
+    if (!has_range_deletion_) {
+      properties->emplace(first_key_property, first_key_);
+      properties->emplace(last_key_property, last_key_);
+    }
+    return {};
+  }
+  [[nodiscard]] rocksdb::UserCollectedProperties GetReadableProperties() const override {
+    return {};
+  }
+
+ private:
+  std::string first_key_;
+  std::string last_key_;
+  bool has_range_deletion_ = false;
+};
+
+class KeyRangeCollectorFactory final : public rocksdb::TablePropertiesCollectorFactory {
+ public:
+  [[nodiscard]] const char* Name() const override { return "tandemkv.KeyRange.1"; }
+  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context /*context*/) override {
+    return new KeyRangeCollector;
   }
 };
 
@@ -65,7 +111,9 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.whole_key_filtering = false;
   // Partitioned indexes and filters are paged through the cache, which then bounds all three.
-  table.block_cache = rocksdb::NewLRUCache(store_options.block_cache_bytes, /*num_shard_bits=*/2);
+  table.block_cache =
+      rocksdb::NewLRUCache(store_options.block_cache_bytes, /*num_shard_bits=*/2,
+                           /*strict_capacity_limit=*/false, /*high_pri_pool_ratio=*/0.9);
   table.cache_index_and_filter_blocks = true;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
@@ -74,6 +122,7 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.prefix_extractor = std::make_shared<RecordPrefixExtractor>();
+  options.table_properties_collector_factories = {std::make_shared<KeyRangeCollectorFactory>()};
   options.listeners.push_back(std::make_shared<BackgroundListener>(store_options.directory));
   options.compression = rocksdb::kNoCompression;
   options.bottommost_compression = rocksdb::kLZ4Compression;
@@ -84,8 +133,22 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   options.compaction_options_universal.max_size_amplification_percent = 50;
   // These three count sorted runs. Each batch is one, but with many shards most do not overlap.
   // More runs save compactions and make every cold load slower.
-  const int run_count =
-      static_cast<int>(std::min<std::size_t>(12 + store_options.shard_count / 4, 96));
+  int run_count = 12 + 4 * static_cast<int>(std::min<std::size_t>(store_options.shard_count, 20));
+  if (getenv("X_RUNS")) run_count = atoi(getenv("X_RUNS"));
+  options.use_direct_io_for_flush_and_compaction = !getenv("X_NODIRECT");
+  options.compaction_readahead_size = mebibyte;
+  options.use_direct_reads = getenv("X_DREAD");
+  if (!getenv("X_NORATE"))
+    options.rate_limiter.reset(
+        rocksdb::NewGenericRateLimiter(min_compaction_bytes_per_second, /*refill_period_us=*/2000));
+  options.target_file_size_base = 256 * mebibyte;
+  if (getenv("X_BLOB")) {
+    options.enable_blob_files = true;
+    options.min_blob_size = 4096;
+    options.enable_blob_garbage_collection = true;
+    options.blob_garbage_collection_age_cutoff = 0.1;
+  }
+  if (getenv("X_NOLZ")) options.bottommost_compression = rocksdb::kNoCompression;
   options.level0_file_num_compaction_trigger = run_count;
   options.level0_slowdown_writes_trigger = 3 * run_count;
   options.level0_stop_writes_trigger = 4 * run_count;
@@ -93,7 +156,12 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   options.max_background_jobs = 3;
   options.bytes_per_sync = mebibyte;  // Avoids bursts of writeback that delay WAL commits.
   options.avoid_unnecessary_blocking_io = true;  // A load never deletes obsolete files.
-  options.max_open_files = 512;
+  options.max_open_files = -1;                   // Spares a load one cache lookup per file.
+  if (!getenv("X_NOTRASH"))
+    options.sst_file_manager.reset(rocksdb::NewSstFileManager(
+        options.env, /*info_log=*/nullptr, /*trash_dir=*/"", deleted_bytes_per_second,
+        /*delete_existing_trash=*/true, /*status=*/nullptr, /*max_trash_db_ratio=*/2,
+        max_freed_bytes));
   options.max_file_opening_threads = 4;
   options.skip_stats_update_on_db_open = true;
   options.allow_fallocate = false;
@@ -184,6 +252,13 @@ Result<RocksdbDatabase> open_database(const RocksdbStoreOptions& options) {
   } catch (const fs::filesystem_error& error) {
     return make_error(ErrorCode::IoError, "cannot open the record store: {}", error.what());
   }
+}
+
+bool may_overlap(const rocksdb::TableProperties& table, const KeyRange& range) {
+  const rocksdb::UserCollectedProperties& properties = table.user_collected_properties;
+  const auto first_key = properties.find(first_key_property);
+  return first_key == properties.end() ||
+         (first_key->second < range.end && properties.at(last_key_property) >= range.begin);
 }
 
 void check_store_status(const rocksdb::Status& status, const fs::path& directory) {

@@ -12,6 +12,8 @@
 
 namespace tandemkv {
 
+inline constexpr std::int64_t min_compaction_bytes_per_second = 32 * mebibyte;
+
 struct RocksdbDatabase {
   std::filesystem::path directory;
   FileDescriptor lock;
@@ -21,6 +23,9 @@ struct RocksdbDatabase {
 
 // Opens or creates the database, and sets a corrupt one aside if options allow it.
 Result<RocksdbDatabase> open_database(const RocksdbStoreOptions& options);
+
+// Returns false only if the table file affects no key of range.
+bool may_overlap(const rocksdb::TableProperties& table, const KeyRange& range);
 
 // Exits the process unless status is ok. Corruption is first recorded in directory for the next
 // open_database. Thread-safe.

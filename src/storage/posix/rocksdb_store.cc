@@ -1,11 +1,13 @@
 #include "storage/posix/rocksdb_store.h"
 
 #include <rocksdb/db.h>
+#include <rocksdb/rate_limiter.h>
 #include <rocksdb/snapshot.h>
 #include <rocksdb/sst_file_writer.h>
 
 #include <atomic>
 #include <chrono>
+#include <cmath>
 #include <limits>
 #include <thread>
 #include <utility>
@@ -19,8 +21,6 @@
 namespace tandemkv {
 namespace {
 
-// A cold load blocks its thread, so this is the read queue depth at the disk.
-constexpr std::size_t max_load_thread_count = 8;
 constexpr std::size_t scan_readahead_bytes = 256 * kibibyte;
 constexpr auto write_stall_poll_interval = std::chrono::milliseconds(10);
 
@@ -46,11 +46,11 @@ void submit_query(WorkerPool& pool, auto compute_value, std::function<void(Value
 
 class RocksdbStore final : public RecordStore {
  public:
-  RocksdbStore(RocksdbDatabase database, EventLoop& loop)
+  RocksdbStore(RocksdbDatabase database, std::size_t load_thread_count, EventLoop& loop)
       : database_(std::make_shared<RocksdbDatabase>(std::move(database))),
         handle_(*database_->handle),
         has_lost_contents_(database_->has_set_aside_predecessor && is_empty()),
-        load_workers_(loop, "store-load", max_load_thread_count),
+        load_workers_(loop, "store-load", load_thread_count),
         scan_worker_(loop, "store-scan", 1, background_nice_value),
         write_worker_(loop, "store-write", 1, background_nice_value) {}
   ~RocksdbStore() override { is_closing_ = true; }
@@ -125,6 +125,11 @@ class RocksdbStore final : public RecordStore {
                                       std::size_t max_bytes) const {
     const rocksdb::Slice end(range.end);
     options.iterate_upper_bound = &end;
+    // An iterator would otherwise seek in every file of level 0, whatever its keys.
+    if (!getenv("X_NOFILTER"))
+      options.table_filter = [&](const rocksdb::TableProperties& table) {
+        return may_overlap(table, range);
+      };
     const std::unique_ptr<rocksdb::Iterator> iterator(handle_.NewIterator(options));
     ScanResult result;
     for (iterator->Seek(range.begin); iterator->Valid(); iterator->Next()) {
@@ -163,13 +168,17 @@ class RocksdbStore final : public RecordStore {
     std::error_code ignored_error;
     std::filesystem::remove(path, ignored_error);
     const rocksdb::Options options = get_ingestion_options();
-    rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, nullptr,
+    rocksdb::EnvOptions file_options(options);
+    file_options.use_direct_writes = options.use_direct_io_for_flush_and_compaction;
+    rocksdb::SstFileWriter writer(file_options, options, nullptr,
                                   /*invalidate_page_cache=*/false);
     check_status(writer.Open(path));
     for (const auto& [key, value] : pairs) {
       check_status(value.empty() ? writer.Delete(key) : writer.Put(key, value));
     }
     check_status(writer.Finish());
+    if (options.rate_limiter)
+      options.rate_limiter->SetBytesPerSecond(update_compaction_rate(writer.FileSize()));
     wait_for_compaction();
     // While a snapshot exists, the file goes to level 0 with a new sequence number. Otherwise
     // RocksDB 7.8 reuses that of a lower level, which an older version of a key may also have.
@@ -181,6 +190,19 @@ class RocksdbStore final : public RecordStore {
     // The inputs of a compaction that ended during the ingestion would remain until the next one.
     check_status(handle_.DisableFileDeletions());
     check_status(handle_.EnableFileDeletions(/*force=*/false));
+  }
+
+  // A compaction at full speed delays cold loads and the WAL's syncs. Returns a rate in bytes per
+  // second that is about twice what the recent ingestions need.
+  std::int64_t update_compaction_rate(std::uint64_t ingested_bytes) {
+    constexpr double window_seconds = 30;
+    constexpr double compacted_bytes_per_ingested_byte = 8;
+    const auto now = std::chrono::steady_clock::now();
+    const std::chrono::duration<double> age = now - std::exchange(last_ingestion_time_, now);
+    ingestion_rate_ = ingestion_rate_ * std::exp(-age.count() / window_seconds) +
+                      static_cast<double>(ingested_bytes) / window_seconds;
+    return min_compaction_bytes_per_second +
+           std::llround(compacted_bytes_per_ingested_byte * ingestion_rate_);
   }
 
   [[nodiscard]] rocksdb::Options get_ingestion_options() const {
@@ -204,6 +226,9 @@ class RocksdbStore final : public RecordStore {
   rocksdb::DB& handle_;
   bool has_lost_contents_;
   std::atomic<bool> is_closing_ = false;
+  // Only the write worker uses these two.
+  std::chrono::steady_clock::time_point last_ingestion_time_;
+  double ingestion_rate_ = 0;  // Bytes per second, as an exponential moving average.
   // Last, so that the jobs end before the other members are destroyed.
   WorkerPool load_workers_;
   WorkerPool scan_worker_;
@@ -218,7 +243,7 @@ Result<std::unique_ptr<RecordStore>> open_rocksdb_store(const RocksdbStoreOption
   if (!database.is_ok()) {
     return database.get_status();
   }
-  return {std::make_unique<RocksdbStore>(std::move(*database), loop)};
+  return {std::make_unique<RocksdbStore>(std::move(*database), options.load_thread_count, loop)};
 }
 
 }  // namespace tandemkv
