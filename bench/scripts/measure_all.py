@@ -376,7 +376,7 @@ def run_peak(section: Section, rate: int, duration_seconds: float) -> Report:
     return section.run_on_new_cluster(
         "peak", "--rate", rate, "--duration", duration_seconds,
         "--threads=10", **LARGE_CLUSTER,
-        cluster_set=["settings.cache_bytes=8GiB", *section.options.cluster_set])
+        cluster_set=["settings.memory_bytes=11GiB", *section.options.cluster_set])
 
 
 def measure_sweep(section: Section) -> str:

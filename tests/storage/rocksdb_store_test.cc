@@ -136,7 +136,7 @@ TEST_F(RocksdbStoreTest, LaterBatchesReclaimSpaceOfDeletedRange) {
   reopen_store();
   const fs::path table = find_file(".sst");
   write_pairs({}, {get_prefix_range(prefix_)});
-  for (int batch = 0; batch < 12; ++batch) {
+  for (int batch = 0; batch < 16; ++batch) {  // The sorted-run limit of one shard.
     write_pairs({{"key", make_random_bytes(random_, 10 * kibibyte)}});
   }
   wait_until([&] { return !exists(table); });

@@ -1,9 +1,9 @@
 #include "storage/posix/rocksdb_database.h"
 
+#include <fcntl.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
-#include <rocksdb/rate_limiter.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/sst_file_manager.h>
 #include <rocksdb/table.h>
@@ -100,6 +100,12 @@ class BackgroundListener final : public rocksdb::EventListener {
 };
 
 // journal/record-store.md has the measurements behind these values.
+// False for tmpfs before Linux 6.6.
+bool supports_direct_io(const fs::path& directory) {
+  return FileDescriptor(open(directory.c_str(), O_TMPFILE | O_WRONLY | O_DIRECT | O_CLOEXEC, 0))
+      .is_open();
+}
+
 rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options) {
   rocksdb::BlockBasedTableOptions table;
   table.format_version = 5;
@@ -133,35 +139,24 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   options.compaction_options_universal.max_size_amplification_percent = 50;
   // These three count sorted runs. Each batch is one, but with many shards most do not overlap.
   // More runs save compactions and make every cold load slower.
-  int run_count = 12 + 4 * static_cast<int>(std::min<std::size_t>(store_options.shard_count, 20));
-  if (getenv("X_RUNS")) run_count = atoi(getenv("X_RUNS"));
-  options.use_direct_io_for_flush_and_compaction = !getenv("X_NODIRECT");
-  options.compaction_readahead_size = mebibyte;
-  options.use_direct_reads = getenv("X_DREAD");
-  if (!getenv("X_NORATE"))
-    options.rate_limiter.reset(
-        rocksdb::NewGenericRateLimiter(min_compaction_bytes_per_second, /*refill_period_us=*/2000));
-  options.target_file_size_base = 256 * mebibyte;
-  if (getenv("X_BLOB")) {
-    options.enable_blob_files = true;
-    options.min_blob_size = 4096;
-    options.enable_blob_garbage_collection = true;
-    options.blob_garbage_collection_age_cutoff = 0.1;
-  }
-  if (getenv("X_NOLZ")) options.bottommost_compression = rocksdb::kNoCompression;
+  const int run_count =
+      12 + 4 * static_cast<int>(std::min<std::size_t>(store_options.shard_count, 20));
   options.level0_file_num_compaction_trigger = run_count;
   options.level0_slowdown_writes_trigger = 3 * run_count;
   options.level0_stop_writes_trigger = 4 * run_count;
+  options.target_file_size_base = 256 * mebibyte;
+  // Leaves the page cache to the loads.
+  options.use_direct_io_for_flush_and_compaction = supports_direct_io(store_options.directory);
+  options.compaction_readahead_size = mebibyte;
   // One flush and two compactions, so that a full compaction does not block the small ones.
   options.max_background_jobs = 3;
   options.bytes_per_sync = mebibyte;  // Avoids bursts of writeback that delay WAL commits.
   options.avoid_unnecessary_blocking_io = true;  // A load never deletes obsolete files.
   options.max_open_files = -1;                   // Spares a load one cache lookup per file.
-  if (!getenv("X_NOTRASH"))
-    options.sst_file_manager.reset(rocksdb::NewSstFileManager(
-        options.env, /*info_log=*/nullptr, /*trash_dir=*/"", deleted_bytes_per_second,
-        /*delete_existing_trash=*/true, /*status=*/nullptr, /*max_trash_db_ratio=*/2,
-        max_freed_bytes));
+  options.sst_file_manager.reset(rocksdb::NewSstFileManager(
+      options.env, /*info_log=*/nullptr, /*trash_dir=*/"", deleted_bytes_per_second,
+      /*delete_existing_trash=*/true, /*status=*/nullptr, /*max_trash_db_ratio=*/2,
+      max_freed_bytes));
   options.max_file_opening_threads = 4;
   options.skip_stats_update_on_db_open = true;
   options.allow_fallocate = false;

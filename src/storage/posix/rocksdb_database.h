@@ -12,8 +12,6 @@
 
 namespace tandemkv {
 
-inline constexpr std::int64_t min_compaction_bytes_per_second = 32 * mebibyte;
-
 struct RocksdbDatabase {
   std::filesystem::path directory;
   FileDescriptor lock;

@@ -1,13 +1,11 @@
 #include "storage/posix/rocksdb_store.h"
 
 #include <rocksdb/db.h>
-#include <rocksdb/rate_limiter.h>
 #include <rocksdb/snapshot.h>
 #include <rocksdb/sst_file_writer.h>
 
 #include <atomic>
 #include <chrono>
-#include <cmath>
 #include <limits>
 #include <thread>
 #include <utility>
@@ -126,10 +124,9 @@ class RocksdbStore final : public RecordStore {
     const rocksdb::Slice end(range.end);
     options.iterate_upper_bound = &end;
     // An iterator would otherwise seek in every file of level 0, whatever its keys.
-    if (!getenv("X_NOFILTER"))
-      options.table_filter = [&](const rocksdb::TableProperties& table) {
-        return may_overlap(table, range);
-      };
+    options.table_filter = [&](const rocksdb::TableProperties& table) {
+      return may_overlap(table, range);
+    };
     const std::unique_ptr<rocksdb::Iterator> iterator(handle_.NewIterator(options));
     ScanResult result;
     for (iterator->Seek(range.begin); iterator->Valid(); iterator->Next()) {
@@ -177,8 +174,6 @@ class RocksdbStore final : public RecordStore {
       check_status(value.empty() ? writer.Delete(key) : writer.Put(key, value));
     }
     check_status(writer.Finish());
-    if (options.rate_limiter)
-      options.rate_limiter->SetBytesPerSecond(update_compaction_rate(writer.FileSize()));
     wait_for_compaction();
     // While a snapshot exists, the file goes to level 0 with a new sequence number. Otherwise
     // RocksDB 7.8 reuses that of a lower level, which an older version of a key may also have.
@@ -190,19 +185,6 @@ class RocksdbStore final : public RecordStore {
     // The inputs of a compaction that ended during the ingestion would remain until the next one.
     check_status(handle_.DisableFileDeletions());
     check_status(handle_.EnableFileDeletions(/*force=*/false));
-  }
-
-  // A compaction at full speed delays cold loads and the WAL's syncs. Returns a rate in bytes per
-  // second that is about twice what the recent ingestions need.
-  std::int64_t update_compaction_rate(std::uint64_t ingested_bytes) {
-    constexpr double window_seconds = 30;
-    constexpr double compacted_bytes_per_ingested_byte = 8;
-    const auto now = std::chrono::steady_clock::now();
-    const std::chrono::duration<double> age = now - std::exchange(last_ingestion_time_, now);
-    ingestion_rate_ = ingestion_rate_ * std::exp(-age.count() / window_seconds) +
-                      static_cast<double>(ingested_bytes) / window_seconds;
-    return min_compaction_bytes_per_second +
-           std::llround(compacted_bytes_per_ingested_byte * ingestion_rate_);
   }
 
   [[nodiscard]] rocksdb::Options get_ingestion_options() const {
@@ -226,9 +208,6 @@ class RocksdbStore final : public RecordStore {
   rocksdb::DB& handle_;
   bool has_lost_contents_;
   std::atomic<bool> is_closing_ = false;
-  // Only the write worker uses these two.
-  std::chrono::steady_clock::time_point last_ingestion_time_;
-  double ingestion_rate_ = 0;  // Bytes per second, as an exponential moving average.
   // Last, so that the jobs end before the other members are destroyed.
   WorkerPool load_workers_;
   WorkerPool scan_worker_;

@@ -1,0 +1,46 @@
+# Bounding a node's memory, and surviving an active set larger than the cache
+
+## Problem
+
+Two faults showed with data beyond memory. A node whose active records outgrew `cache_bytes` timed out
+44% of its requests for as long as the load lasted. And no setting bounded the process: nodes with a cache
+of 256 MiB were killed at 768 MiB in a bulk load, and again in the recovery after it.
+
+## The collapse
+
+Two things fed each other. A player's record is mostly one save of 30 KB that is read once, at login, but
+the cache kept or evicted whole records, so it held 30 times fewer players than it could. Each miss then
+queued a load, and once the queue was longer than the timeout, every load finished after its request had
+failed.
+
+| Change | Reason |
+|---|---|
+| A clean value above `large_value_bytes` is cut to its tag unless it is read repeatedly, and is loaded again by a read | A write to such a field needs only its type |
+| A request that needs a load is refused while the oldest load is older than a quarter of its timeout | The loads that are admitted then finish in time |
+| Followers' records are evicted before leaders' | A follower never reads a cell |
+
+One replica in a cgroup of 768 MiB, 100,000 accounts, 30,000 operations/s with five times the usual saves,
+150 s, both builds side by side. The changes were not measured apart.
+
+| | Failed operations | Cores |
+|---|---|---|
+| Before | 873,936 | 3.3 |
+| After, with `memory_bytes = "640MiB"` | 0 | 1.4 |
+
+Truncation has three ways to give a wrong answer: reading the tag as the value, truncating before the
+store has the value, and a reload that brings back a cell that was deleted since the last checkpoint. Each
+is a mutation that the simulator catches; it draws `large_value_bytes` as low as 1.
+
+## The bound
+
+One setting, `memory_bytes`, now derives the defaults of every cache and queue. Two users of memory had
+no setting at all:
+
+- **Recovery** cannot evict, since replayed cells are dirty. The cache now counts what a replay would
+  take, starts a checkpoint at half of `cache_bytes`, and stops taking entries at all of it.
+- **The allocator.** mimalloc 2.0.9 keeps about 31 MiB resident for each thread that has allocated, which
+  was 250 MiB for eight load threads. `mi_collect` and reads that bypass the block cache changed nothing.
+  Decommitting at once saved 100 MiB. The number of load threads now follows `memory_bytes`.
+
+A hard limit in the allocator was not built. A failed allocation in the middle of applying an entry has no
+better outcome than the kernel's kill.
