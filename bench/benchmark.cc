@@ -14,6 +14,7 @@
 #include "bench/run_monitor.h"
 #include "common/files.h"
 #include "common/keys.h"
+#include "net/core_affinity.h"
 
 namespace tandemkv::bench {
 namespace {
@@ -270,6 +271,11 @@ class Worker {
       return monitor_run(workload_, target_, options_.worker_index == 0, window_start);
     });
     RunResult result = merge_threads([&](Partition, std::size_t thread_index) {
+      if (const Status status =
+              options_.first_core ? pin_thread(*options_.first_core + thread_index) : Status();
+          !status.is_ok()) {
+        throw std::runtime_error(status.message);
+      }
       const std::unique_ptr<LoadGenerator> generator = std::move(generators[thread_index]);
       return generator->run_workload(window_start);
     });

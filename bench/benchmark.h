@@ -19,6 +19,7 @@ struct BenchmarkOptions {
   WorkloadOverrides overrides;
   std::uint64_t seed = 1;
   std::optional<std::uint64_t> thread_count;
+  std::optional<unsigned> first_core;
   std::int64_t spin_us = 100;
   bool skips_witnesses = false;
   bool measures_idle_round_trip = false;

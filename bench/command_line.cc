@@ -35,6 +35,8 @@ void add_load_options(CLI::App& app, BenchmarkOptions& options) {
                  "Default: one per 100,000 actions/s, or per 25,000 with many clients")
       ->check(CLI::Range(1, 1024))
       ->take_last();
+  app.add_option("--first-core", options.first_core,
+                 "Pins the generator threads to consecutive cores from this one");
   app.add_option("--spin-us", options.spin_us, "Polls without sleeping this long before an arrival")
       ->check(CLI::Range(0, 1'000'000'000))
       ->capture_default_str();

@@ -22,6 +22,7 @@ struct ClusterArguments {
   std::optional<std::uint32_t> shard_count;
   std::optional<std::uint32_t> replica_count;
   std::optional<std::uint32_t> base_port;
+  std::optional<unsigned> first_loop_core;
   std::vector<std::string> assignments;
   bool use_tls = false;
 };
@@ -98,19 +99,20 @@ Status prepare_config_file(const ClusterArguments& arguments) {
   return status.is_ok() ? write_config(path, config) : status;
 }
 
-Result<LocalCluster> open_local_cluster(const std::filesystem::path& directory) {
+Result<LocalCluster> open_local_cluster(const ClusterArguments& arguments) {
+  const std::filesystem::path& directory = arguments.directory;
   const Result<ClusterConfig> config = load_config(LocalCluster::get_config_path(directory));
   if (!config.is_ok()) {
     return config.get_status();
   }
   return LocalCluster(directory, *config,
-                      {std::filesystem::read_symlink("/proc/self/exe"), "server"});
+                      {std::filesystem::read_symlink("/proc/self/exe"), "server"},
+                      arguments.first_loop_core);
 }
 
 Status start_cluster(const ClusterArguments& arguments) {
   Status status = prepare_config_file(arguments);
-  const Result<LocalCluster> cluster =
-      status.is_ok() ? open_local_cluster(arguments.directory) : status;
+  const Result<LocalCluster> cluster = status.is_ok() ? open_local_cluster(arguments) : status;
   if (!cluster.is_ok()) {
     return cluster.get_status();
   }
@@ -129,7 +131,7 @@ Status start_cluster(const ClusterArguments& arguments) {
 }
 
 Status stop_cluster(const ClusterArguments& arguments) {
-  const Result<LocalCluster> cluster = open_local_cluster(arguments.directory);
+  const Result<LocalCluster> cluster = open_local_cluster(arguments);
   return cluster.is_ok() ? cluster->stop_nodes(cluster->get_node_ids(), SIGTERM)
                          : cluster.get_status();
 }
@@ -155,8 +157,10 @@ void add_local_cluster_commands(CLI::App& program) {
       ->check(CLI::Range(1, 65535));
   start
       ->add_option("--set", arguments->assignments,
-                   "Configuration value, such as settings.cache_bytes=256MiB (repeatable)")
+                   "Configuration value, such as settings.memory_bytes=1GiB (repeatable)")
       ->type_name("KEY=VALUE");
+  start->add_option("--first-loop-core", arguments->first_loop_core,
+                    "Pin the event loops to consecutive cores from this one");
   start->add_flag("--tls", arguments->use_tls, "Create DIR/credentials and require them");
   set_action(*start, [arguments] { return start_cluster(*arguments); });
   set_action(*stop, [arguments] { return stop_cluster(*arguments); });

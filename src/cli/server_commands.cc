@@ -32,6 +32,8 @@ void add_server_command(CLI::App& program) {
       ->add_option("--listen-address", server.listen_address,
                    "Address to bind (default: the node's address in the configuration)")
       ->type_name("HOST:PORT");
+  command->add_option("--loop-core", server.loop_core, "Pin the event loop to this core")
+      ->type_name("N");
   set_action(*command, [arguments] {
     const Result<ClusterConfig> config = load_config(arguments->connection.config_path);
     arguments->server.credentials_directory = arguments->connection.credentials_directory;

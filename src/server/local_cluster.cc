@@ -70,10 +70,12 @@ std::vector<std::string> find_key_per_shard(const Client& client) {
 }  // namespace
 
 LocalCluster::LocalCluster(const std::filesystem::path& directory, ClusterConfig config,
-                           std::vector<std::string> server_command)
+                           std::vector<std::string> server_command,
+                           std::optional<unsigned> first_loop_core)
     : directory_(std::filesystem::absolute(directory)),
       config_(std::move(config)),
-      server_command_(std::move(server_command)) {}
+      server_command_(std::move(server_command)),
+      first_loop_core_(first_loop_core) {}
 
 std::filesystem::path LocalCluster::get_node_directory(NodeId node) const {
   return directory_ / fmt::format("node-{}", node);
@@ -98,6 +100,9 @@ Result<pid_t> LocalCluster::spawn_node(NodeId node) const {
   arguments.insert(arguments.end(),
                    {"--config", get_config_path(directory_), "--node-id", fmt::format("{}", node),
                     "--data-directory", node_directory / "data"});
+  if (first_loop_core_) {
+    arguments.push_back(fmt::format("--loop-core={}", *first_loop_core_ + to_integer(node) - 1));
+  }
   std::vector<char*> pointers(arguments.size() + 1);
   std::transform(arguments.begin(), arguments.end(), pointers.begin(),
                  [](std::string& argument) { return argument.data(); });

@@ -19,8 +19,10 @@ namespace tandemkv {
 class LocalCluster {
  public:
   // server_command is the path of the tandemkv program, "server", and any further options.
+  // With first_loop_core, the event loops are pinned to consecutive cores, by node id.
   LocalCluster(const std::filesystem::path& directory, ClusterConfig config,
-               std::vector<std::string> server_command);
+               std::vector<std::string> server_command,
+               std::optional<unsigned> first_loop_core = {});
 
   static std::filesystem::path get_config_path(const std::filesystem::path& directory) {
     return directory / "cluster.toml";
@@ -46,6 +48,7 @@ class LocalCluster {
   std::filesystem::path directory_;
   ClusterConfig config_;
   std::vector<std::string> server_command_;
+  std::optional<unsigned> first_loop_core_;
 };
 
 // Returns a configuration with one loopback node per port, numbered from 1. Its name is random, so

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "common/check.h"
+#include "net/core_affinity.h"
 #include "net/event_loop.h"
 #include "net/listener.h"
 #include "net/signal_watcher.h"
@@ -124,6 +125,10 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
     return listener.get_status();
   }
 
+  if (Status status = options.loop_core ? pin_thread(*options.loop_core) : Status();
+      !status.is_ok()) {
+    return status;
+  }
   EventLoop loop(config.settings.poll_duration);
   SignalWatcher signals(loop);
   TcpTransport transport(loop, *security);

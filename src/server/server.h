@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "common/config.h"
@@ -14,6 +15,9 @@ struct ServerOptions {
   std::filesystem::path runtime_directory;      // V4. Empty: a directory in /dev/shm.
   std::filesystem::path credentials_directory;  // Empty: the peer credential of the configuration.
   std::string listen_address;                   // Empty: the node's address in the configuration.
+  // Pinning the event loop shortens the causal tail severalfold (journal/core-pinning.md). It is
+  // off by default, since it does harm unless no other busy thread uses that core.
+  std::optional<unsigned> loop_core;
 };
 
 // Runs one node until SIGTERM or SIGINT. Call before the process starts any thread.

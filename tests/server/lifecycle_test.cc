@@ -64,6 +64,30 @@ TEST_F(ClusterCommandTest, RestartsOnlyTheNodeThatIsNotRunning) {
   EXPECT_EQ(find_lock_holder(root / "node-2/data"), read_pid("node-2"));
 }
 
+TEST_F(ClusterCommandTest, PinsOnlyTheEventLoop) {
+  const int core = ::sched_getcpu();
+  ASSERT_EQ(run_cluster_command("start", {"--nodes", "1", "--base-port", port, "--first-loop-core",
+                                          std::to_string(core)})
+                .error_output,
+            "");
+  const pid_t process = read_pid("node-1");
+  cpu_set_t inherited_cores;
+  ::sched_getaffinity(0, sizeof inherited_cores, &inherited_cores);
+  for (const auto& task :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process))) {
+    const pid_t thread = std::stoi(task.path().filename());
+    cpu_set_t cores;
+    ASSERT_EQ(::sched_getaffinity(thread, sizeof cores, &cores), 0);
+    EXPECT_TRUE(CPU_ISSET(core, &cores));
+    EXPECT_EQ(CPU_COUNT(&cores), thread == process ? 1 : CPU_COUNT(&inherited_cores));
+  }
+}
+
+TEST_F(ClusterCommandTest, RefusesALoopCoreThatDoesNotExist) {
+  EXPECT_THAT(create_cluster({"--first-loop-core", "5000"}).error_output,
+              HasSubstr("core 5000 is not available"));
+}
+
 TEST_F(ClusterCommandTest, StopsAPausedNodeAndIgnoresAStalePidFile) {
   ASSERT_EQ(create_cluster().error_output, "");
   ASSERT_EQ(::kill(read_pid("node-1"), SIGSTOP), 0);
