@@ -147,7 +147,7 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   options.target_file_size_base = 256 * mebibyte;
   // Leaves the page cache to the loads.
   options.use_direct_io_for_flush_and_compaction = supports_direct_io(store_options.directory);
-  options.compaction_readahead_size = mebibyte;
+  options.compaction_readahead_size = store_options.compaction_readahead_bytes;
   // One flush and two compactions, so that a full compaction does not block the small ones.
   options.max_background_jobs = 3;
   options.bytes_per_sync = mebibyte;  // Avoids bursts of writeback that delay WAL commits.
