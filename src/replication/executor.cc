@@ -10,7 +10,8 @@ namespace tandemkv {
 namespace {
 
 // Notes that operation reads a large value of record, and returns false if that is truncated.
-bool access_large_values(Record& record, const Operation& operation) {
+// Once the request has visited max_scanned_field_count cells, every value counts as read.
+bool access_large_values(Record& record, const Operation& operation, std::size_t& visited_count) {
   if (operation.kind == OperationKind::Set || operation.kind == OperationKind::DeleteField) {
     return true;
   }
@@ -23,8 +24,9 @@ bool access_large_values(Record& record, const Operation& operation) {
                              : cell.get_name() == name;
     is_large |= is_read && cell.is_large;
     is_truncated = is_read && cell.is_truncated;
-    return is_read && !is_truncated;
+    return is_read && !is_truncated && ++visited_count < max_scanned_field_count;
   });
+  is_truncated |= visited_count >= max_scanned_field_count && record.has_truncated_value;
   record.large_read_count += is_large && record.large_read_count < UINT8_MAX ? 1 : 0;
   return !is_truncated || IS_MUTATED("cache_read_truncated_value");
 }
@@ -77,13 +79,14 @@ bool Executor::find_records() {
   host_.records.clear();
   bool is_complete = true;
   Record* record = nullptr;
+  std::size_t visited_count = 0;
   for (const Operation& operation : host_.operations) {
     if (record == nullptr || record->get_key() != operation.key) {
       record = &state_.get_cache().get_record(operation.key);
       is_complete = is_complete && record->is_complete;
     }
     if (record->has_large_value) [[unlikely]] {
-      is_complete &= access_large_values(*record, operation);
+      is_complete &= access_large_values(*record, operation, visited_count);
     }
     host_.records.push_back(record);
   }
