@@ -7,6 +7,12 @@
 #include <utility>
 
 namespace tandemkv {
+namespace {
+
+// A delay that lasts this long although requests are refused is the latency of a new route.
+constexpr Duration max_congestion_duration = std::chrono::seconds(30);
+
+}  // namespace
 
 PeerLinks::PeerLinks(ReplicaHost& host, std::uint64_t placement_hash,
                      std::function<void(NodeId)> handle_change)
@@ -38,6 +44,10 @@ const PeerState& PeerLinks::get_peer(NodeId node) {
   Link& link = get_link(node);
   link.needed_time = host_.get_time();
   return link.state;
+}
+
+bool PeerLinks::is_link_congested(const Link& link) const {
+  return link.queueing_delay > host_.settings.failure_timeout / 3;
 }
 
 bool PeerLinks::is_heard(const Link& link) const {
@@ -133,6 +143,11 @@ void PeerLinks::measure_round_trip(Link& link, const Heartbeat& heartbeat) {
     const Duration round_trip = std::max(now - Duration(heartbeat.echo_time_us), Duration(0));
     link.min_round_trip = std::min(link.min_round_trip, round_trip);
     link.queueing_delay = round_trip - link.min_round_trip;
+    if (!is_link_congested(link)) {
+      link.uncongested_time = host_.get_time();
+    } else if (host_.get_time() - link.uncongested_time > max_congestion_duration) {
+      link.min_round_trip = round_trip;
+    }
   }
   link.state.timeout_extension =
       std::clamp(12 * (link.queueing_delay - host_.settings.tick_interval), Duration(0),
@@ -178,7 +193,7 @@ void PeerLinks::run_timers() {
     update_liveness(node, link);
     if (link.state.is_alive) {
       ++alive_count;
-      congested_count += link.queueing_delay > host_.settings.failure_timeout / 3 ? 1 : 0;
+      congested_count += is_link_congested(link) ? 1 : 0;
     }
   }
   is_congested_ = 2 * congested_count > alive_count;

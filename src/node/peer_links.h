@@ -47,6 +47,7 @@ class PeerLinks final : public TransportHandler {
     Duration clock_offset{};             // The last heartbeat's send time minus its arrival time.
     Duration min_round_trip = Duration::max();  // Of the inbound connection.
     Duration queueing_delay{};                  // The last round trip minus that.
+    Instant uncongested_time;                   // When that delay was last low.
     Instant contact_time;
     Instant connect_time;
     Instant needed_time;     // By this node.
@@ -61,6 +62,7 @@ class PeerLinks final : public TransportHandler {
   void measure_round_trip(Link& link, const Heartbeat& heartbeat);
   void update_liveness(NodeId node, Link& link);
   void report_error(ConnectionId connection, std::string_view message);
+  [[nodiscard]] bool is_link_congested(const Link& link) const;
   [[nodiscard]] bool is_heard(const Link& link) const;
   [[nodiscard]] bool is_recent(Instant time) const;
 

@@ -225,6 +225,19 @@ TEST_F(ElectionRuleScenario, KeepsLeaderOnCongestedLinksAndReplacesItOnIdleOnes)
       options_.settings.failure_timeout + 100ms);
 }
 
+TEST_F(ElectionRuleScenario, ServesCausalRequestsAfterLastingIncreaseOfLatency) {
+  start_cluster();
+  const TestSession session = open_session();
+  for (const SimulatedNode* follower : get_followers()) {
+    get_network().delay_route(wait_for_leader().get_host(), follower->get_host(), 200ms);
+  }
+  const Request read = make_get(Consistency::Causal, "position");
+  run_for(29s);
+  EXPECT_EQ(execute_request(session, read).status.code, ErrorCode::Overloaded);
+  run_for(2s);
+  EXPECT_EQ(execute_request(session, read).status.code, ErrorCode::Ok);
+}
+
 TEST_F(ElectionRuleScenario, KeepsLogOfLeaderThatResignedWithUnflushedEntry) {
   options_.replica_count = 3;
   options_.settings.batch_window = 1s;
