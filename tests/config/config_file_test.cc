@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
+#include <regex>
+
 #include "common/config_keys.h"
 #include "common/files.h"
 #include "tests/support/temporary_directory.h"
@@ -79,6 +81,7 @@ TEST(ConfigFileTest, ErrorsNameTheKeyAndTheReason) {
       {"settings.batch_window = 'inf'", "settings.batch_window: expected a duration"},
       {"settings.cache_bytes = '1GB'", "settings.cache_bytes: expected a byte count"},
       {"settings.cache_bytes = '99999999999TiB'", "settings.cache_bytes: expected a byte count"},
+      {"settings.memory_bytes = '511MiB'", "settings.memory_bytes: expected a byte count"},
       {"settings.failure_timeout = '1ms'", "failure_timeout: must exceed heartbeat_interval"},
       {"nodes = [1]", "nodes: expected one [[nodes]] table per node"},
       {one_node, "nodes: replica_count=5 needs as many founder nodes, but found 1"},
@@ -106,6 +109,47 @@ TEST(ConfigFileTest, AppliesAssignmentsWithOrWithoutQuotes) {
   EXPECT_THAT(config.strong_only_fields, testing::ElementsAre("coins"));
   EXPECT_EQ(config.shard_count, 7);
   EXPECT_THAT(apply_config_assignment(config, "shard_count").message, HasSubstr("KEY=VALUE"));
+}
+
+TEST(ConfigFileTest, DefaultsFollowMemoryBytesUnlessTheyAreSet) {
+  const Result<ClusterConfig> config = parse_config(
+      "replica_count = 1\n[settings]\nmemory_bytes = '8GiB'\nmax_pending_bytes = '256MiB'\n" +
+      one_node);
+  ASSERT_EQ(config.get_status().message, "");
+  EXPECT_EQ(config->settings.cache_bytes, 3008 * mebibyte);
+  EXPECT_EQ(config->settings.retained_log_bytes, 512 * mebibyte);
+  EXPECT_EQ(config->settings.max_waiting_bytes, 256 * mebibyte);
+  EXPECT_EQ(config->settings.checkpoint_batch_bytes, 32 * mebibyte);
+  // The value that was set equals the default for the default memory_bytes.
+  EXPECT_EQ(config->settings.max_pending_bytes, Settings().max_pending_bytes);
+  EXPECT_EQ(parse_config(format_config(*config))->settings.max_pending_bytes, 256 * mebibyte);
+}
+
+TEST(ConfigFileTest, AssignmentOfMemoryBytesKeepsEarlierAssignments) {
+  ClusterConfig config = make_config();
+  for (const char* assignment : {"settings.cache_bytes=100MiB", "settings.memory_bytes=512MiB"}) {
+    EXPECT_EQ(apply_config_assignment(config, assignment).message, "");
+  }
+  const Result<ClusterConfig> loaded = parse_config(format_config(config));
+  ASSERT_EQ(loaded.get_status().message, "");
+  EXPECT_EQ(loaded->settings.memory_bytes, 512 * mebibyte);
+  EXPECT_EQ(loaded->settings.cache_bytes, 100 * mebibyte);
+  EXPECT_EQ(loaded->settings.max_waiting_bytes, 16 * mebibyte);
+  EXPECT_EQ(loaded->settings.checkpoint_batch_bytes, 4 * mebibyte);
+}
+
+// The other three shares grow with memory_bytes.
+TEST(ConfigFileTest, AcceptsTheMemoryBytesThatItsErrorAsksFor) {
+  const std::string text = "replica_count = 1\n" + one_node + "[settings]\ncache_bytes = '8GiB'\n";
+  const std::string message = parse_config(text).get_status().message;
+  std::smatch match;
+  ASSERT_TRUE(std::regex_search(message, match, std::regex("memory_bytes: .* (\\d+) MiB")))
+      << message;
+  const auto parse_with_memory = [&](int mebibyte_count) {
+    return parse_config(fmt::format("{}memory_bytes = '{}MiB'", text, mebibyte_count));
+  };
+  EXPECT_EQ(parse_with_memory(std::stoi(match[1])).get_status().message, "");
+  EXPECT_FALSE(parse_with_memory(std::stoi(match[1]) - 2).is_ok());
 }
 
 TEST(ConfigFileTest, DoesNotWriteAnInvalidConfiguration) {
