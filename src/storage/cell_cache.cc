@@ -227,6 +227,7 @@ void CellCache::write_back_record(Record& record, ByteBuffer& pairs) {
 
 void CellCache::queue_truncation(Record& record) {
   if (record.has_large_value) {
+    record.has_truncatable_value = true;
     ++record.pin_count;
     truncation_queue_.push_back(&record);
   }
@@ -252,6 +253,10 @@ void CellCache::truncate_new_values() {
 }
 
 void CellCache::truncate_values(Record& record) {
+  // The clock hand would otherwise visit every cell of a record each time that it passes.
+  if (!std::exchange(record.has_truncatable_value, false)) {
+    return;
+  }
   record.cells.update_cells([&](Cell& cell) {
     if (cell.is_large && !cell.is_dirty && !cell.is_truncated) {
       COVER_BRANCH("cache_value_truncated");

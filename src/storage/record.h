@@ -193,7 +193,8 @@ class alignas(64) Record {
   // Each is true if some cell has the corresponding flag, and may stay true afterwards.
   bool has_large_value = false;
   bool has_truncated_value = false;
-  std::uint8_t large_read_count = 0;  // Since the clock hand last passed. Saturates.
+  bool has_truncatable_value = false;  // A large value was loaded or written back, and is whole.
+  std::uint8_t large_read_count = 0;   // Since the clock hand last passed. Saturates.
   std::uint32_t pin_count = 0;
   StoreBatchNumber store_batch = 0;  // The batch that holds the cells that were last written back.
   std::size_t memory_bytes = 0;
