@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "storage/posix/rocksdb_database.h"
 #include "tests/storage/exit_support.h"
 #include "tests/storage/store_support.h"
 
@@ -141,6 +142,55 @@ TEST_F(RocksdbStoreTest, LaterBatchesReclaimSpaceOfDeletedRange) {
   }
   wait_until([&] { return !exists(table); });
   EXPECT_TRUE(load_pairs(prefix_).empty());
+}
+
+TEST_F(RocksdbStoreTest, KeyRangeFilterSkipsOnlyDisjointTablesWithoutRangeDeletion) {
+  reopen_store();
+  write_pairs({{"k", "1"}, {"m", ""}});
+  write_pairs({}, {{"n", "q"}});
+  store.reset();
+  const Result<RocksdbDatabase> database = open_database(options);
+  rocksdb::TablePropertiesCollection tables;
+  ASSERT_TRUE(database->handle->GetPropertiesOfAllTables(&tables).ok());
+  const auto count_tables = [&](const KeyRange& range) {
+    return std::count_if(tables.begin(), tables.end(),
+                         [&](const auto& table) { return may_overlap(*table.second, range); });
+  };
+
+  EXPECT_EQ(count_tables(get_all_keys()), 3);
+  EXPECT_EQ(count_tables({"a", "k"}), 1);
+  EXPECT_EQ(count_tables({"a", "k0"}), 2);
+  EXPECT_EQ(count_tables({"m", "n"}), 2);  // The last key of that table is a deletion.
+  EXPECT_EQ(count_tables({"m0", "n"}), 1);
+  EXPECT_EQ(count_tables({"o", "p"}), 1);
+}
+
+// Each batch holds one shard, so a read skips most tables, before and after compactions.
+TEST_F(RocksdbStoreTest, KeyRangeFilterHidesNoWriteAndNoRangeDeletion) {
+  reopen_store();
+  std::map<std::string, std::string> model;
+  const auto expect_range = [&](const Pairs& pairs, const KeyRange& range) {
+    EXPECT_EQ(pairs, Pairs(model.lower_bound(range.begin), model.lower_bound(range.end)));
+  };
+  const auto draw_shard = [&] { return static_cast<ShardId>(random_() % 6); };
+  for (int step = 0; step < 120 && !HasFailure(); ++step) {
+    SCOPED_TRACE("step=" + std::to_string(step));
+    if (const KeyRange range = get_prefix_range(get_generation_prefix(draw_shard(), 1));
+        random_() % 5 == 0) {
+      model.erase(model.lower_bound(range.begin), model.lower_bound(range.end));
+      write_pairs({}, {range});
+    }
+    const std::string key = make_record_prefix(std::to_string(random_() % 3), draw_shard());
+    write_pairs({{key, model[key] = std::to_string(step)}});
+    for (ShardId shard{}; shard < ShardId{6}; shard = get_successor(shard)) {
+      const KeyRange range = get_key_prefix_range(get_generation_prefix(shard, 1), "1");
+      expect_range(scan_pairs(range, kibibyte), range);
+      for (const char* record_key : {"0", "1", "2"}) {
+        const std::string prefix = make_record_prefix(record_key, shard);
+        expect_range(load_pairs(prefix), get_prefix_range(prefix));
+      }
+    }
+  }
 }
 
 }  // namespace
