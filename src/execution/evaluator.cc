@@ -13,6 +13,8 @@ namespace {
 
 // Bounds one log entry. Only a change of a list's capacity writes much more than the request holds.
 constexpr std::size_t max_resized_list_bytes = max_reply_bytes;
+// Deleted fields stay in the cache until a checkpoint, and prefix operations pass over them.
+constexpr std::size_t max_absent_field_count = 8 * max_scanned_field_count;
 
 bool is_list(std::string_view cell_value) { return cell_value.starts_with(list_value_tag); }
 
@@ -31,6 +33,7 @@ Evaluation Evaluator::evaluate_operations(Operations operations, std::span<Recor
   is_replay_ = is_replay;
   resized_bytes_ = 0;
   scanned_field_count_ = 0;
+  absent_field_count_ = 0;
   deleted_cell_count_ = 0;
   for (const Record* record : records) {
     workspace_.read_cell(record->find_deadline());
@@ -158,6 +161,15 @@ std::string_view Evaluator::peek_element(std::string_view field, std::uint32_t s
 }
 
 void Evaluator::visit_prefix(std::string_view prefix, const auto& visit_field) {
+  // Tested between operations, so that a single one never fails because of deleted fields.
+  if (absent_field_count_ > max_absent_field_count && !is_replay_) {
+    evaluation_.has_reached_size_limit = true;
+    fail_request(ErrorCode::InvalidArgument,
+                 fmt::format("the request exceeds the limit of {} recently deleted fields that "
+                             "its prefix operations visit; split it",
+                             max_absent_field_count));
+    return;
+  }
   // Field cells sort last.
   record_->cells.visit_cells(make_field_cell_name(name_, prefix), [&](const Cell& cell) {
     const std::string_view field = cell.get_name().substr(1);
@@ -165,6 +177,7 @@ void Evaluator::visit_prefix(std::string_view prefix, const auto& visit_field) {
       return false;
     }
     const std::string_view value = workspace_.read_cell(&cell);
+    absent_field_count_ += value.empty() ? 1 : 0;
     if (!value.empty() && ++scanned_field_count_ > max_scanned_field_count && !is_replay_) {
       evaluation_.has_reached_size_limit = true;
       fail_request(

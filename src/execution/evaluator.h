@@ -82,6 +82,7 @@ class Evaluator {
   bool is_replay_ = false;
   std::size_t resized_bytes_ = 0;
   std::size_t scanned_field_count_ = 0;
+  std::size_t absent_field_count_ = 0;
   std::size_t deleted_cell_count_ = 0;
   std::uint32_t operation_index_ = 0;
   const Operation* operation_ = nullptr;

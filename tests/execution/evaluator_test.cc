@@ -101,6 +101,23 @@ TEST_F(EvaluatorTest, NamesTheFieldOfATypeErrorOrOverflow) {
   EXPECT_EQ(read_field("large"), std::to_string(INT64_MAX));
 }
 
+TEST_F(EvaluatorTest, LimitsTheDeletedFieldsThatOneRequestVisits) {
+  Request writes;
+  Request counts;
+  for (std::size_t index = 0; index < max_operation_count; ++index) {
+    writes.set_field("key", std::to_string(index), "value");
+    counts.count_prefix("key", "");
+  }
+  run_request(writes);
+  run_request(Request().delete_record("key"));
+  commit_entries(2);
+  EXPECT_THAT(run_request(counts).status.message,
+              testing::ContainsRegex("operation 2049: .* 8388608 recently deleted fields"));
+
+  write_back_and_evict();
+  EXPECT_TRUE(run_request(counts).is_ok());
+}
+
 TEST_F(EvaluatorTest, ReadsTheVersionOfEachReadPoint) {
   for (const char* value : {"1", "2", "3"}) {
     run_request(Request().set_field("key", "field", value));
