@@ -4,7 +4,6 @@
 #include <span>
 
 #include "common/instrumentation.h"
-#include "storage/prefetcher.h"
 
 namespace tandemkv {
 
@@ -105,15 +104,6 @@ void ControlState::expire_clients(LogIndex index) {
 bool ControlState::has_idle_client(LogIndex index) const {
   return std::any_of(clients_.begin(), clients_.end(),
                      [&](const auto& client) { return client.second.last_index <= index; });
-}
-
-void ControlState::prefetch_completions(const ClientId& id) const {
-  const auto found = clients_.find(id);
-  if (found != clients_.end() && !found->second.completions.empty()) {
-    const ClientState& client = found->second;
-    prefetch_bytes(&client.completions[client.first_live], 2 * sizeof(Completion));
-    prefetch_bytes(&client.completions.back(), 2 * sizeof(Completion));
-  }
 }
 
 RequestLookup ControlState::find_request(const RequestId& id) const {

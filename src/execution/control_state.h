@@ -66,8 +66,6 @@ class ControlState {
     clients_.prefetch(id);
     asm volatile("");  // As in prefetch_line.
   }
-  // The second step, once prefetch_client has had time.
-  void prefetch_completions(const ClientId& id) const;
   [[nodiscard]] RequestLookup find_request(const RequestId& id) const;
   // True if some client has no entry after index.
   [[nodiscard]] bool has_idle_client(LogIndex index) const;

@@ -48,17 +48,15 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
   return true;
 }
 
-void RequestBatch::add_prefetch_targets(DecodedRequest& item) {
-  item.control_state = nullptr;
+void RequestBatch::add_prefetch_targets(const DecodedRequest& item) {
   Replica* const replica = replicas_.find_replica(item.request.shard);
   if (!item.status.is_ok() || !has_operations(item.request.kind) || replica == nullptr) {
     return;
   }
   Leader* const leader = replica->get_leader();
   if (item.request.id.sequence != 0) {
-    item.control_state =
-        leader != nullptr ? &leader->get_executor().get_latest() : &replica->state.get_committed();
-    item.control_state->prefetch_client(item.request.id.client);
+    (leader != nullptr ? leader->get_executor().get_latest() : replica->state.get_committed())
+        .prefetch_client(item.request.id.client);
   }
   if (leader == nullptr) {
     return;
@@ -70,11 +68,6 @@ void RequestBatch::add_prefetch_targets(DecodedRequest& item) {
 }
 
 void RequestBatch::run_requests() {
-  for (const DecodedRequest& item : std::span(requests_.data(), request_count_)) {
-    if (item.control_state != nullptr) {
-      item.control_state->prefetch_completions(item.request.id.client);
-    }
-  }
   prefetcher_.prefetch_targets();
   for (DecodedRequest& item : std::span(requests_.data(), std::exchange(request_count_, 0))) {
     handler_(item);

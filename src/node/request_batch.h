@@ -18,9 +18,8 @@ struct DecodedRequest {
   ConnectionId connection = ConnectionId::None;
   ClientRequest request;
   std::string_view encoded_request;
-  Status status;                                // Of its validation.
-  const ControlState* control_state = nullptr;  // For a prefetch before the batch runs.
-  std::vector<Operation> operations;            // If it is valid and of a kind that has any.
+  Status status;                      // Of its validation.
+  std::vector<Operation> operations;  // If it is valid and of a kind that has any.
 };
 
 // Collects the client requests of one loop iteration, over all connections, and prefetches their
@@ -36,7 +35,7 @@ class RequestBatch {
   void run_requests();
 
  private:
-  void add_prefetch_targets(DecodedRequest& item);
+  void add_prefetch_targets(const DecodedRequest& item);
 
   const ClusterConfig& config_;
   const ReplicaSet& replicas_;

@@ -109,9 +109,6 @@ void ShardState::decode_entries(LogIndex last_index) {
       host_.prefetcher.add_target(cache_->get_table(), effect.key, effect.cell_name);
     });
   }
-  for (const Entry& entry : host_.entries) {
-    committed_.prefetch_completions(entry.id.client);
-  }
   host_.prefetcher.prefetch_targets();
 }
 
