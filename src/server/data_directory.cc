@@ -8,22 +8,12 @@
 #include "common/check.h"
 #include "common/files.h"
 #include "common/keys.h"
+#include "storage/posix/file_operations.h"
 
 namespace tandemkv {
 namespace {
 
 constexpr std::string_view lock_file_name = "lock";
-
-// Only the owner can enter a directory that this creates.
-Status create_private_directory(const std::filesystem::path& directory) {
-  std::error_code error;
-  if (std::filesystem::create_directories(directory, error)) {
-    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
-  }
-  return error ? make_error(ErrorCode::IoError, "cannot create {}: {}", directory.native(),
-                            error.message())
-               : Status();
-}
 
 }  // namespace
 
@@ -63,7 +53,6 @@ Result<std::filesystem::path> prepare_marker_path(std::filesystem::path runtime_
                                                   std::string_view identity) {
   if (runtime_directory.empty()) {
     runtime_directory = fmt::format("/dev/shm/tandemkv-{}", ::geteuid());
-    ::mkdir(runtime_directory.c_str(), 0700);  // Private from its first moment.
   }
   if (Status status = create_private_directory(runtime_directory); !status.is_ok()) {
     return status;

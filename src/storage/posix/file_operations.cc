@@ -13,23 +13,6 @@
 #include "common/files.h"
 
 namespace tandemkv {
-namespace {
-
-// Precondition: directory is absolute.
-Status create_directory_durably(const std::filesystem::path& directory) {
-  if (access(directory.c_str(), F_OK) == 0) {
-    return {};
-  }
-  if (Status status = create_directory_durably(directory.parent_path()); !status.is_ok()) {
-    return status;
-  }
-  if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-    return make_file_error("cannot create directory", directory);
-  }
-  return sync_directory_entries(directory.parent_path());
-}
-
-}  // namespace
 
 void exit_on_storage_error(std::string_view message) {
   spdlog::critical("stopping after a storage error: {}", message);
@@ -44,8 +27,23 @@ Status sync_directory_entries(const std::filesystem::path& directory) {
              : make_file_error("cannot sync", directory);
 }
 
+Status create_private_directory(const std::filesystem::path& directory) {
+  if (access(directory.c_str(), F_OK) == 0) {
+    return {};
+  }
+  const std::filesystem::path parent = directory.parent_path();
+  if (Status status = parent.empty() ? Status{} : create_private_directory(parent);
+      !status.is_ok()) {
+    return status;
+  }
+  if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    return make_file_error("cannot create", directory);
+  }
+  return sync_directory_entries(parent.empty() ? "." : parent);
+}
+
 Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
-  if (Status status = create_directory_durably(absolute(directory)); !status.is_ok()) {
+  if (Status status = create_private_directory(directory); !status.is_ok()) {
     return status;
   }
   FileDescriptor file(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

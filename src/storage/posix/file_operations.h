@@ -18,6 +18,9 @@ inline constexpr std::size_t max_freed_bytes = std::size_t{4} << 20;
 // Makes the entries of directory durable.
 Status sync_directory_entries(const std::filesystem::path& directory);
 
+// Creates directory and its parents durably if they are missing. Only the owner can enter them.
+Status create_private_directory(const std::filesystem::path& directory);
+
 // Creates directory durably if it is missing, and locks it until the result is closed.
 Result<FileDescriptor> lock_directory(const std::filesystem::path& directory);
 
