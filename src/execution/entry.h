@@ -101,6 +101,15 @@ struct View {
     const Member* member = find_member(node);
     return member != nullptr && member->is_voter;
   }
+  [[nodiscard]] std::vector<NodeId> get_voters() const {
+    std::vector<NodeId> voters;
+    for (const Member& member : members) {
+      if (member.is_voter) {
+        voters.push_back(member.node);
+      }
+    }
+    return voters;
+  }
   [[nodiscard]] std::size_t get_voter_count() const {
     return static_cast<std::size_t>(std::count_if(
         members.begin(), members.end(), [](const Member& member) { return member.is_voter; }));

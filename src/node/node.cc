@@ -189,12 +189,7 @@ void Node::send_shard_info(ConnectionId connection, ShardId shard) {
     info.view = view.position;
     info.client_floor = replica->state.get_committed().get_client_floor();
     if (view.position.is_set()) {
-      voters.clear();
-      for (const Member& member : view.members) {
-        if (member.is_voter) {
-          voters.push_back(member.node);
-        }
-      }
+      voters = view.get_voters();
     }
   }
   for (const NodeId voter : voters) {

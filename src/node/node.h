@@ -41,6 +41,7 @@ struct NodeEnvironment {
 class Node final : public TransportHandler, public ReplicaHost {
  public:
   // Recovers from the store and the WAL. Fails if they belong to another node, cluster or format.
+  // Precondition: config lists id.
   static Result<std::unique_ptr<Node>> open_node(ClusterConfig config, NodeId id,
                                                  NodeEnvironment environment);
 

@@ -1,6 +1,5 @@
 // The part of Node that rebuilds its state from the store and the WAL.
 
-#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
 #include "common/keys.h"
@@ -42,9 +41,6 @@ Status check_metadata(std::string_view bytes, NodeMetadata& expected) {
 
 Result<std::unique_ptr<Node>> Node::open_node(ClusterConfig config, NodeId id,
                                               NodeEnvironment environment) {
-  if (absl::c_none_of(config.nodes, [&](const NodeConfig& node) { return node.id == id; })) {
-    return make_error(ErrorCode::InvalidArgument, "the configuration has no node with id={}", id);
-  }
   std::unique_ptr<Node> node(new Node(std::move(config), id, environment));
   if (Status status = node->recover_state(); !status.is_ok()) {
     return status;

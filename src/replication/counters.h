@@ -42,7 +42,6 @@ struct Counters {
   std::uint64_t strong_writes = 0;
   std::uint64_t prepares = 0;
   std::uint64_t flushes = 0;  // Barriers (R4) and explicit flushes.
-  std::uint64_t waits = 0;    // Requests that waited before they executed.
   std::uint64_t overloaded_replies = 0;
   std::uint64_t rolled_back_replies = 0;
   std::uint64_t lost_causal_writes = 0;  // Truncated from this node's logs.

@@ -5,9 +5,6 @@
 namespace tandemkv {
 namespace {
 
-// A client repeats a request whose own timeout is longer.
-constexpr std::chrono::milliseconds max_wait_time = std::chrono::seconds(10);
-
 std::size_t get_memory_bytes(const Waiter& waiter) {
   return 2 * sizeof(Waiter) + waiter.encoded_request.size();
 }
@@ -34,10 +31,8 @@ Waiter* WaitQueues::add_waiter(ConnectionId connection, const ClientRequest& req
   waiter.encoded_request = encoded_request;
   waiter.arrival_time = host_.get_time();
   host_.waiting_bytes += get_memory_bytes(waiter);
-  ++host_.counters.waits;
-  deadlines_.emplace(
-      waiter.arrival_time + std::min(std::chrono::milliseconds(request.timeout_ms), max_wait_time),
-      waiter.id);
+  const std::chrono::milliseconds timeout(std::min(request.timeout_ms, max_leader_wait_ms));
+  deadlines_.emplace(waiter.arrival_time + timeout, waiter.id);
   return &waiter;
 }
 

@@ -37,7 +37,6 @@ ProcessUsage ProcessMonitor::get_usage() const {
   return {.process_id = ::getpid(),
           .cpu_seconds = get_seconds(usage.ru_utime) + get_seconds(usage.ru_stime),
           .resident_bytes = resident_pages * ::getpagesize(),
-          .peak_resident_bytes = usage.ru_maxrss * kibibyte,
           .wal_sync_latency = wal_sync_latency_,
           .pending_entry_count = build_node_report(node_, /*is_summary=*/true).pending_entry_count};
 }

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <random>
 
+#include "client/runtime/client_runtime.h"
 #include "common/check.h"
 #include "net/core_affinity.h"
 #include "net/event_loop.h"
@@ -67,11 +67,6 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
     return store.get_status();
   }
   return Storage{std::move(*lock), std::move(*wal), std::move(*store)};
-}
-
-std::uint64_t draw_random_seed() {
-  std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>()(device);
 }
 
 HttpEndpoint::Page make_health_page(const Node& node) {
@@ -140,7 +135,7 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   loop.update_time();
   const Result<std::unique_ptr<Node>> node =
       Node::open_node(config, options.node_id,
-                      {loop, transport, *storage->wal, *storage->store, draw_random_seed()});
+                      {loop, transport, *storage->wal, *storage->store, make_random_seed()});
   if (!node.is_ok()) {
     return node.get_status();
   }

@@ -16,7 +16,7 @@
 
 namespace tandemkv {
 
-// Returns a seed for ClientCore from the system's entropy.
+// Returns a seed for ClientCore or Node from the system's entropy.
 std::uint64_t make_random_seed();
 
 // The event loop and the configuration that a client shares with its siblings.

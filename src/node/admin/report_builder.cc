@@ -47,11 +47,7 @@ ReplicaReport build_replica_report(const Node& node, const Replica& replica) {
                        .commit_index = state.get_commit_index(),
                        .last_index = state.log.get_last_index(),
                        .view_index = state.get_last_view().position.index};
-  for (const Member& member : state.get_last_view().members) {
-    if (member.is_voter) {
-      report.voters.push_back(member.node);
-    }
-  }
+  report.voters = state.get_last_view().get_voters();
   if (Leader* leader = replica.get_leader()) {
     report.is_serving = leader->is_serving();
     report.waiting_request_count = leader->get_service().get_waiting_count();
