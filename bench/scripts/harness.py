@@ -32,6 +32,10 @@ def add_cluster_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--tls", action="store_true")
     parser.add_argument(
+        "--pin-cores", action="store_true",
+        help="pins the event loops and then the generator threads to the first cores, and confines"
+        " the nodes' other threads to the last three eighths")
+    parser.add_argument(
         "--cluster-set", action="append", default=[], metavar="KEY=VALUE",
         help="passed to `tandemkv cluster start --set`")
 
@@ -56,6 +60,17 @@ def run_command(command: Sequence[object], accepted_statuses: Sequence[int] = (0
         raise RuntimeError(
             f"{' '.join(arguments)} exited with status {result.returncode}:\n{result.stderr}")
     return result.stdout
+
+
+@contextlib.contextmanager
+def restrict_cores(cores: Sequence[int]) -> Iterator[None]:
+    """Processes that start within the context run only on cores."""
+    previous_cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, previous_cores)
 
 
 def run_phases(command: Sequence[object], actions: PhaseActions, output: IO[str] | None,
@@ -112,17 +127,22 @@ class LocalCluster:
 
     def start_nodes(self) -> None:
         """Starts the nodes that are not running, and waits until every shard serves."""
-        self.run_tandemkv(
-            "cluster", "start", "--data-directory", self.directory, "--nodes", self.options.nodes,
-            "--shards", self.options.shards, "--base-port", self.options.base_port,
-            *(["--tls"] if self.options.tls else []),
-            *(f"--set={assignment}" for assignment in self.options.cluster_set))
+        options = self.options
+        cores = sorted(os.sched_getaffinity(0))
+        with restrict_cores(cores[len(cores) * 5 // 8:] if options.pin_cores else cores):
+            self.run_tandemkv(
+                "cluster", "start", "--data-directory", self.directory, "--nodes", options.nodes,
+                "--shards", options.shards, "--base-port", options.base_port,
+                *(["--tls"] if options.tls else []),
+                *(["--first-loop-core=0"] if options.pin_cores else []),
+                *(f"--set={assignment}" for assignment in options.cluster_set))
 
     def get_config_path(self) -> Path:
         return self.directory / "cluster.toml"
 
     def get_benchmark_command(self) -> list[object]:
-        return [self.options.bin_directory / "tandemkv-bench", "--config", self.get_config_path()]
+        return [self.options.bin_directory / "tandemkv-bench", "--config", self.get_config_path(),
+                *([f"--first-core={self.options.nodes}"] if self.options.pin_cores else [])]
 
     def get_shard_statuses(self) -> list[Report]:
         return list(json.loads(self.run_tandemkv(

@@ -12,7 +12,7 @@ import os
 import signal
 import statistics
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -269,17 +269,6 @@ def measure_three_of_five(section: Section) -> str:
             cluster, "degraded", actions={"onset": kill_two_nodes, "after": cluster.start_nodes}))
 
 
-@contextlib.contextmanager
-def restrict_cores(cores: Sequence[int]) -> Iterator[None]:
-    """Processes that start within the context run only on cores."""
-    previous_cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, cores)
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, previous_cores)
-
-
 def measure_overload(section: Section) -> str:
     """The nodes share two cores, so that the generator can offer three times their capacity."""
     cores = sorted(os.sched_getaffinity(0))
@@ -288,8 +277,8 @@ def measure_overload(section: Section) -> str:
     arguments = ["--sessions=100000", f"--threads={min(len(cores) - 2, 12)}"]
 
     def run_at_rate(name: str, rate: int, duration_seconds: int) -> Report:
-        with restrict_cores(cores[:2]), section.start_cluster() as cluster:
-            with restrict_cores(cores[2:]):
+        with harness.restrict_cores(cores[:2]), section.start_cluster(pin_cores=False) as cluster:
+            with harness.restrict_cores(cores[2:]):
                 return section.run_workload(
                     cluster, name, *arguments, "--rate", rate, "--duration", duration_seconds)
 
