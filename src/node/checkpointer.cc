@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "replication/leader.h"
 #include "storage/store_keys.h"
 
 namespace tandemkv {
@@ -120,8 +121,7 @@ void Checkpointer::write_cells(std::size_t record_count) {
     remaining_replicas_.pop_back();
     capture_replica(*current_replica_);
   }
-  if (current_replica_ != nullptr &&
-      current_replica_->state.get_cache().write_back_records(pairs_, record_count)) {
+  if (current_replica_ != nullptr && write_back_records(*current_replica_, record_count)) {
     current_replica_ = nullptr;
   }
   if (current_replica_ == nullptr && remaining_replicas_.empty()) {
@@ -136,6 +136,16 @@ void Checkpointer::write_cells(std::size_t record_count) {
   }
 }
 
+// Returns true when no selected record of replica is left.
+bool Checkpointer::write_back_records(Replica& replica, std::size_t record_count) {
+  const std::size_t offset = pairs_.get_size();
+  const bool is_complete = replica.state.get_cache().write_back_records(pairs_, record_count);
+  if (Leader* leader = replica.get_leader()) {
+    leader->handle_written_cells(pairs_.get_view().substr(offset));
+  }
+  return is_complete;
+}
+
 void Checkpointer::submit_cells() {
   COVER_BRANCH("checkpoint_cells_submitted");
   host_.store.write_batch(
@@ -146,9 +156,8 @@ void Checkpointer::submit_cells() {
 }
 
 void Checkpointer::write_back_replica(Replica& replica) {
-  CellCache& cache = replica.state.get_cache();
-  cache.begin_write_back();
-  while (!cache.write_back_records(pairs_, SIZE_MAX)) {
+  replica.state.get_cache().begin_write_back();
+  while (!write_back_records(replica, SIZE_MAX)) {
   }
   submit_cells();
 }

@@ -40,6 +40,7 @@ class Checkpointer {
   void start_checkpoint();
   void write_cells(std::size_t record_count);
   void capture_replica(Replica& replica);
+  bool write_back_records(Replica& replica, std::size_t record_count);
   void submit_cells();
   void commit_checkpoint();
 

@@ -115,6 +115,12 @@ void FollowerLink::handle_snapshot_reply(const SnapshotReply& reply) {
   }
 }
 
+void FollowerLink::handle_written_cells(std::string_view pairs) {
+  if (snapshot_sender_) {
+    snapshot_sender_->handle_written_cells(pairs);
+  }
+}
+
 void FollowerLink::handle_peer_change() {
   snapshot_sender_.reset();
   needs_snapshot_ = false;

@@ -21,6 +21,7 @@ class FollowerLink {
   void send_commit_index(Append& header);
   void handle_reply(const AppendReply& reply);
   void handle_snapshot_reply(const SnapshotReply& reply);
+  void handle_written_cells(std::string_view pairs);
   void handle_peer_change();
   // Returns true if the follower is due for contact, since a message may have been lost.
   bool run_timers(Epoch proposed_epoch);

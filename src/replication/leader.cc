@@ -193,6 +193,12 @@ void Leader::handle_snapshot_reply(NodeId sender, const SnapshotReply& reply) {
   }
 }
 
+void Leader::handle_written_cells(std::string_view pairs) {
+  for (FollowerLink& link : links_) {
+    link.handle_written_cells(pairs);
+  }
+}
+
 void Leader::handle_peer_change(NodeId node) {
   if (FollowerLink* link = find_link(node)) {
     link->handle_peer_change();

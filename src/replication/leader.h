@@ -30,6 +30,8 @@ class Leader {
   void flush_log();
   void handle_append_reply(NodeId sender, const AppendReply& reply);
   void handle_snapshot_reply(NodeId sender, const SnapshotReply& reply);
+  // Passes cells that a checkpoint writes to the snapshot transfers in progress.
+  void handle_written_cells(std::string_view pairs);
   void handle_peer_change(NodeId node);
   // node knows no leader. A member is contacted, and any other is told to retire.
   void contact_node(NodeId node);

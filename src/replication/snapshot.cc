@@ -28,54 +28,112 @@ void copy_pairs(std::string_view pairs, std::size_t removed_size, std::string_vi
 }  // namespace
 
 SnapshotSender::SnapshotSender(ReplicaHost& host, Replica& replica, NodeId receiver)
-    : host_(host), replica_(replica), receiver_(receiver), transfer_id_(++host.last_transfer_id) {
+    : host_(host),
+      replica_(replica),
+      receiver_(receiver),
+      transfer_id_(++host.last_transfer_id),
+      next_key_(replica.state.get_cache().get_generation_prefix()) {
   COVER_BRANCH("snapshot_started");
   spdlog::info("node {} sends a snapshot of shard {} to node {}", host.node_id, replica.get_shard(),
                receiver);
   ++host_.snapshot_sender_count;
-  const std::string key = get_shard_metadata_key(replica.get_shard());
-  host_.store.scan_range({key, key + '\0'}, 1, nullptr,
-                         [this, lifetime = std::weak_ptr(lifetime_)](const ScanResult& result) {
-                           if (!lifetime.expired()) {
-                             metadata_ = decode_trusted<StorePair>(result.pairs.get_view()).value;
-                             snapshot_index_ =
-                                 decode_trusted<ShardMetadata>(metadata_).position.index;
-                             next_key_ = replica_.state.get_cache().get_generation_prefix();
-                             read_next_chunk();
-                           }
-                         });
+  read_next_chunk();
 }
 
 SnapshotSender::~SnapshotSender() { --host_.snapshot_sender_count; }
 
-void SnapshotSender::read_next_chunk() {
-  if (!next_key_ || chunks_.size() > max_window_size) {
+void SnapshotSender::handle_written_cells(std::string_view pairs) {
+  if (pairs.empty() || has_failed_ || !metadata_.empty() ||
+      IS_MUTATED("V6_snapshot_omits_updates")) {
     return;
   }
+  COVER_BRANCH("snapshot_update_queued");
+  const Settings& settings = host_.settings;
+  // A checkpoint never waits for the receiver.
+  has_failed_ = update_bytes_ > settings.retained_log_bytes / 2 + settings.snapshot_chunk_bytes;
+  if (updates_.empty() || updates_.back().get_size() >= settings.snapshot_chunk_bytes / 2) {
+    updates_.emplace_back();
+  }
+  update_bytes_ -= updates_.back().get_size();
+  copy_pairs(pairs, generation_prefix_bytes, {}, updates_.back());
+  update_bytes_ += updates_.back().get_size();
+}
+
+// A read must not return a cell that is older than an update that precedes it in chunks_. So
+// updates wait for the read in progress, and a read waits until the store has all updates.
+void SnapshotSender::read_next_chunk() {
+  if (is_reading_ || has_last_chunk_ || has_failed_) {
+    return;
+  }
+  for (; !updates_.empty() && chunks_.size() <= max_window_size; updates_.pop_front()) {
+    update_bytes_ -= updates_.front().get_size();
+    chunks_.push_back(std::move(updates_.front()));
+  }
+  if (chunks_.size() > max_window_size) {
+    return;
+  }
+  const CacheAccount& account = host_.cache_account;
+  const StoreBatchNumber last_batch = replica_.state.get_cache().get_last_store_batch();
+  if (!metadata_.empty()) {
+    chunks_.emplace_back();
+    has_last_chunk_ = true;
+  } else if (!next_key_) {
+    read_metadata();
+  } else if (last_batch <= account.durable_store_batch ||
+             IS_MUTATED("V6_snapshot_reads_before_durable")) {
+    read_cells();
+  } else if (last_batch == account.open_store_batch) {
+    host_.request_checkpoint();  // A paced checkpoint would keep the batch open.
+  }
+}
+
+void SnapshotSender::read_cells() {
   KeyRange range = get_prefix_range(replica_.state.get_cache().get_generation_prefix());
   range.begin = *std::exchange(next_key_, std::nullopt);
+  is_reading_ = true;
   host_.store.scan_range(std::move(range), host_.settings.snapshot_chunk_bytes, nullptr,
                          [this, lifetime = std::weak_ptr(lifetime_)](ScanResult result) {
                            if (lifetime.expired()) {
                              return;
                            }
+                           is_reading_ = false;
                            copy_pairs(result.pairs.get_view(), generation_prefix_bytes, {},
                                       chunks_.emplace_back());
-                           has_read_last_chunk_ = result.next_key.empty();
-                           if (!has_read_last_chunk_) {
+                           if (!result.next_key.empty()) {
                              next_key_ = std::move(result.next_key);
                            }
                            send_chunks();
                          });
 }
 
+// run_timers requests a checkpoint if the log has passed the last one.
+void SnapshotSender::read_metadata() {
+  if (replica_.checkpoint_index < replica_.state.log.get_base_index()) {
+    return;
+  }
+  const std::string key = get_shard_metadata_key(replica_.get_shard());
+  is_reading_ = true;
+  host_.store.scan_range({key, key + '\0'}, 1, nullptr,
+                         [this, lifetime = std::weak_ptr(lifetime_)](const ScanResult& result) {
+                           if (lifetime.expired()) {
+                             return;
+                           }
+                           is_reading_ = false;
+                           metadata_ = decode_trusted<StorePair>(result.pairs.get_view()).value;
+                           snapshot_index_ =
+                               decode_trusted<ShardMetadata>(metadata_).position.index;
+                           send_chunks();
+                         });
+}
+
 void SnapshotSender::send_chunks() {
+  read_next_chunk();
   const Instant now = host_.get_time();
   // The allowance of one tick may be spent at once, since only a tick resumes a paced transfer.
   while (sent_chunk_count_ < std::min(window_size_, chunks_.size()) &&
          host_.next_snapshot_time <= now + host_.settings.tick_interval) {
     const std::string_view pairs = chunks_[sent_chunk_count_++].get_view();
-    const bool is_last = has_read_last_chunk_ && sent_chunk_count_ == chunks_.size();
+    const bool is_last = has_last_chunk_ && sent_chunk_count_ == chunks_.size();
     host_.counters.sent_snapshot_bytes += pairs.size();
     host_.next_snapshot_time =
         std::max(host_.next_snapshot_time, now) +
@@ -94,7 +152,7 @@ void SnapshotSender::handle_reply(const SnapshotReply& reply) {
   if (reply.transfer_id != transfer_id_ || chunks_.empty()) {
     return;
   }
-  is_refused_ = is_refused_ || reply.sequence == 0;
+  has_failed_ = has_failed_ || reply.sequence == 0;
   for (; acknowledged_sequence_ < reply.sequence && !chunks_.empty(); ++acknowledged_sequence_) {
     chunks_.pop_front();
     sent_chunk_count_ -= std::min<std::size_t>(sent_chunk_count_, 1);
@@ -105,19 +163,26 @@ void SnapshotSender::handle_reply(const SnapshotReply& reply) {
 }
 
 LogIndex SnapshotSender::get_delivered_index() const {
-  return has_read_last_chunk_ && chunks_.empty() ? snapshot_index_ : 0;
+  return has_last_chunk_ && chunks_.empty() ? snapshot_index_ : 0;
 }
 
 bool SnapshotSender::run_timers() {
   const Duration silence = host_.get_time() - send_time_;
-  if (is_refused_ ||
-      (!metadata_.empty() && replica_.state.log.get_base_index() > snapshot_index_)) {
+  const Log& log = replica_.state.log;
+  if (has_failed_ || (!metadata_.empty() && log.get_base_index() > snapshot_index_)) {
     COVER_BRANCH("snapshot_abandoned");
     return false;
   }
   if (get_delivered_index() != 0) {
     // The receiver answers no Append until it has installed the snapshot.
     return silence < host_.get_shard_timeout();
+  }
+  // Frequent checkpoints keep updates_ short, and leave the receiver time to install the last one.
+  if (metadata_.empty() &&
+      (replica_.checkpoint_index < log.get_base_index() ||
+       log.get_byte_count(replica_.checkpoint_index, replica_.state.get_commit_index()) >
+           host_.settings.retained_log_bytes / 4)) {
+    host_.request_checkpoint();
   }
   if (sent_chunk_count_ > 0 && silence >= host_.settings.failure_timeout) {
     // The receiver discards the chunks that follow a lost one.

@@ -196,7 +196,7 @@ void CellCache::prefetch_dirty_records() const {
 
 void CellCache::write_back_record(Record& record, ByteBuffer& pairs) {
   record.is_dirty = false;
-  record.store_batch = account_.open_store_batch;
+  record.store_batch = last_store_batch_ = account_.open_store_batch;
   dirty_bytes_ -= record.memory_bytes;
   account_.dirty_bytes -= record.memory_bytes;
   store_key_.clear();

@@ -71,6 +71,9 @@ class CellCache {
 
   [[nodiscard]] const std::string& get_generation_prefix() const { return generation_prefix_; }
 
+  // The last batch to which write_back_records has added a record.
+  [[nodiscard]] StoreBatchNumber get_last_store_batch() const { return last_store_batch_; }
+
   [[nodiscard]] const RecordTable& get_table() const { return table_; }
 
   // Versions below this number are committed or discarded.
@@ -100,6 +103,7 @@ class CellCache {
   std::size_t selected_count_ = 0;        // A prefix of dirty_records_.
   std::size_t total_bytes_ = 0;
   std::size_t dirty_bytes_ = 0;
+  StoreBatchNumber last_store_batch_ = 0;
   std::string store_key_;
   // Store callbacks hold weak references, which expire with the cache.
   using LoadCallbacks = absl::flat_hash_map<Record*, std::vector<std::function<void()>>>;

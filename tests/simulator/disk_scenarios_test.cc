@@ -121,6 +121,34 @@ TEST_F(DiskScenario, SendsSeveralSnapshotChunksPerRoundTripAndResendsLostOnes) {
   cluster_->check_convergence(20s);
 }
 
+TEST_F(DiskScenario, CompletesSnapshotTransferThatOutlastsRetainedLog) {
+  constexpr int field_count = 100;
+  options_.replica_count = 3;
+  options_.settings.retained_log_bytes = 8 * kibibyte;
+  options_.settings.snapshot_chunk_bytes = 2 * kibibyte;
+  options_.settings.snapshot_bytes_per_second = 10 * kibibyte;
+  start_cluster();
+  SimulatedNode& follower = *get_followers().front();
+  follower.stop_process(Failure::ProcessCrash);
+  const TestSession session = open_session();
+  const auto write_field = [&](int index, std::size_t size) {
+    const Request request = make_set(Strong, std::to_string(index % field_count),
+                                     std::string(size, 'x') + std::to_string(index));
+    ASSERT_TRUE(execute_request(session, request).is_ok());
+  };
+  for (int index = 0; index < field_count; ++index) {
+    write_field(index, 1000);
+  }
+  follower.start_process();
+  // The transfer takes about 10 s, and the log retains the writes of under 4 s.
+  for (int index = 0; index < 300; ++index) {
+    write_field(index % 2 == 0 ? 0 : index % 20, 200 + index % 7);
+    run_for(100ms);
+  }
+
+  EXPECT_GT(follower.get_counters().installed_snapshots, 0);
+}
+
 TEST_F(DiskScenario, DeletesReplacedGenerationWithoutCheckpoint) {
   use_tiny_storage();
   start_cluster();
