@@ -19,6 +19,8 @@
 namespace tandemkv {
 namespace {
 
+// A cold load blocks its thread, so this is the read queue depth at the disk.
+constexpr std::size_t load_thread_count = 8;
 constexpr std::size_t scan_readahead_bytes = 256 * kibibyte;
 constexpr auto write_stall_poll_interval = std::chrono::milliseconds(10);
 
@@ -44,7 +46,7 @@ void submit_query(WorkerPool& pool, auto compute_value, std::function<void(Value
 
 class RocksdbStore final : public RecordStore {
  public:
-  RocksdbStore(RocksdbDatabase database, std::size_t load_thread_count, EventLoop& loop)
+  RocksdbStore(RocksdbDatabase database, EventLoop& loop)
       : database_(std::make_shared<RocksdbDatabase>(std::move(database))),
         handle_(*database_->handle),
         has_lost_contents_(database_->has_set_aside_predecessor && is_empty()),
@@ -222,7 +224,7 @@ Result<std::unique_ptr<RecordStore>> open_rocksdb_store(const RocksdbStoreOption
   if (!database.is_ok()) {
     return database.get_status();
   }
-  return {std::make_unique<RocksdbStore>(std::move(*database), options.load_thread_count, loop)};
+  return {std::make_unique<RocksdbStore>(std::move(*database), loop)};
 }
 
 }  // namespace tandemkv

@@ -23,8 +23,6 @@ struct RocksdbStoreOptions {
   std::size_t block_cache_bytes = 64 * mebibyte;
   // Allocated for each sorted run that a compaction reads. A bulk load leaves up to 368 of them.
   std::size_t compaction_readahead_bytes = mebibyte;
-  // A cold load blocks its thread, so this is the read queue depth at the disk.
-  std::size_t load_thread_count = 8;
 };
 
 // A later I/O error or corruption is logged and exits the process with status 1.
