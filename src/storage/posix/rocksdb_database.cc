@@ -148,6 +148,8 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   // Leaves the page cache to the loads.
   options.use_direct_io_for_flush_and_compaction = supports_direct_io(store_options.directory);
   options.compaction_readahead_size = store_options.compaction_readahead_bytes;
+  // A WAL write queues behind one such write per thread (journal/disk-stalls.md).
+  options.writable_file_max_buffer_size = 256 * kibibyte;
   // One flush and two compactions, so that a full compaction does not block the small ones.
   options.max_background_jobs = 3;
   options.bytes_per_sync = mebibyte;  // Avoids bursts of writeback that delay WAL commits.
