@@ -39,7 +39,7 @@ SegmentPool::SegmentPool(WalDisk& disk, std::size_t max_segment_bytes,
 WalPosition SegmentPool::append_segment(SegmentNumber min_segment) {
   const SegmentNumber segment = std::max(next_segment_, min_segment + 1);
   next_segment_ = segment + 1;
-  disk_.create_segment(segment, min_segment_bytes_);
+  disk_.create_segment(segment, min_segment_bytes_, /*is_urgent=*/false);
   disk_.sync_directory();
   segments_[segment] = min_segment_bytes_;
   spare_bytes_ += min_segment_bytes_;
@@ -140,9 +140,11 @@ void SegmentPool::start_creation(std::uint64_t blocked_bytes) {
       std::clamp(get_demand_bytes() + blocked_bytes, min_segment_bytes_, max_segment_bytes_),
       disk_));
   const SegmentNumber segment = next_segment_++;
+  // Filling doubles the WAL's bytes, which a saturated disk cannot afford (journal/disk-stalls.md).
+  const bool is_urgent = blocked_bytes > 0 || spare_bytes_ < get_min_spare_bytes() / 4 * 3;
   start_job(
-      [&disk = disk_, segment, byte_count] {
-        disk.create_segment(segment, byte_count);
+      [&disk = disk_, segment, byte_count, is_urgent] {
+        disk.create_segment(segment, byte_count, is_urgent);
         disk.sync_directory();
       },
       {{segment, byte_count}});

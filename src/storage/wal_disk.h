@@ -36,8 +36,9 @@ class WalDisk {
   // Durable on return. The address and the size of blocks are aligned.
   virtual void write_blocks(WalPosition position, std::string_view blocks) = 0;
 
-  // Each is atomic, and durable after sync_directory. A created segment is filled with zeros.
-  virtual void create_segment(SegmentNumber segment, std::uint32_t byte_count) = 0;
+  // Each is atomic, and durable after sync_directory. A created segment reads as zeros. An urgent
+  // creation is quick, but may make the first write of each block slower.
+  virtual void create_segment(SegmentNumber segment, std::uint32_t byte_count, bool is_urgent) = 0;
   virtual void rename_segment(SegmentNumber old_number, SegmentNumber new_number) = 0;
   virtual void remove_segment(SegmentNumber segment) = 0;
   virtual void sync_directory() = 0;

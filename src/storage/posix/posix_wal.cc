@@ -147,12 +147,12 @@ class PosixWalDisk final : public WalDisk {
   }
 
   // Written blocks, unlike merely allocated ones, need no metadata commit when overwritten.
-  void create_segment(SegmentNumber segment, std::uint32_t byte_count) override {
+  void create_segment(SegmentNumber segment, std::uint32_t byte_count, bool is_urgent) override {
     const std::filesystem::path temporary_path = directory_ / "segment.tmp";
     const SegmentFile file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
     file.allocate_space(byte_count);
     const auto zeros = std::make_unique<FillChunk>();
-    for (std::size_t offset = 0; offset < byte_count; offset += fill_chunk_bytes) {
+    for (std::size_t offset = 0; !is_urgent && offset < byte_count; offset += fill_chunk_bytes) {
       file.write_bytes(offset,
                        {zeros->bytes.data(), std::min(fill_chunk_bytes, byte_count - offset)});
     }
