@@ -29,22 +29,23 @@ bool Checkpointer::is_cache_full() const {
          cache.dirty_bytes > host_.settings.cache_bytes / 2;
 }
 
-// Unless someone waits for it, a checkpoint spreads its shards over half the time to the next one.
-// A burst of table files would delay the WAL's syncs, which flush the whole disk.
+// Unless someone waits for it, a checkpoint spreads its shards over most of the WAL that is written
+// until the next one. A burst of table files would delay the WAL's syncs, which flush the whole
+// disk.
 bool Checkpointer::is_ahead_of_schedule() const {
   const Settings& settings = host_.settings;
   const auto get_ratio = [](auto part, auto whole) {
     return static_cast<double>(part) / static_cast<double>(whole);
   };
-  const double elapsed_share = std::max(
-      {get_ratio(wal_.get_live_bytes() - start_wal_bytes_, settings.checkpoint_wal_bytes),
-       get_ratio(2 * (host_.cache_account.replay_bytes - start_replay_bytes_),
-                 settings.cache_bytes),
-       get_ratio((host_.get_time() - start_time_).count(), settings.checkpoint_interval.count())});
+  const double scheduled_share = std::max(
+      {1.125 * get_ratio(wal_.get_live_bytes() - start_wal_bytes_, settings.checkpoint_wal_bytes),
+       4 * get_ratio(host_.cache_account.replay_bytes - start_replay_bytes_, settings.cache_bytes),
+       2 * get_ratio((host_.get_time() - start_time_).count(),
+                     settings.checkpoint_interval.count())});
   return !is_urgent_ && !host_.is_cache_exhausted && !is_cache_full() &&
          current_replica_ == nullptr && !remaining_replicas_.empty() &&
          1 - get_ratio(remaining_replicas_.size(), replicas_.get_replicas().size()) >
-             2 * elapsed_share;
+             scheduled_share;
 }
 
 bool Checkpointer::is_due() const {
