@@ -49,16 +49,14 @@ Two tests have no assertion in their body; both assert in their fixture.
 | The wire format lacked `waits_for_lock`, the cap on a wait, and that a bare Flush has no reply | Added |
 | The history format allowed omitting an empty result `value` and `shard` 0, which changes their meaning | Corrected |
 
-## Found in code that was being rewritten
+## Fixed after the rewrite
 
-These were not changed by the review, and hold for `7efb4ea`.
-
-- `Counters::waits` and `ProcessUsage::peak_resident_bytes` have no reader.
-- The server creates its data directory without syncing the parent, beside a function that does.
-  It also has its own copy of `make_random_seed`, and two functions build a view's list of voters.
-- `docs/architecture.md` omits `src/backup/`, and `docs/disk-format.md` the cluster map's record in the metadata shard.
-- In `docs/protocol.md`, F2 says that replay entries store the request's epoch, which a prepare does
-  not. R7 omits that the period is 32 times shorter above 200,000 clients.
+| Finding | Change |
+|---|---|
+| `Counters::waits` and `ProcessUsage::peak_resident_bytes` had no reader | Removed |
+| The server created its data directory without syncing the parent | It shares `create_private_directory` with the WAL and the store. The sync is untested |
+| Two copies each of `make_random_seed`, of a view's list of voters, of the longest wait and of the test of the node id | One each |
+| The manual lacked `src/backup/`, the map's record, the directory locks, the memory behavior, load admission and the new RocksDB options. F2, R7, the heartbeat's signed fields and the limit on a client id were inexact | Corrected |
 
 ## Left as it is
 
@@ -71,3 +69,47 @@ These were not changed by the review, and hold for `7efb4ea`.
 | The gateway bounds memory per connection (32 MiB of input, 64 MiB of output), but not in total | `--max-connections` is the only bound, as it is in Redis by default |
 | A backup stops using a node after one unanswered call | With one replica per shard, a stall then fails the backup, with an error |
 | A restore does not retry a refused batch | The client retries through failovers for 60 s, and `--overwrite` repeats a restore safely |
+
+## Second review: storage and the late commits
+
+Also model-labelled, by a model that did not write the code, starting at `1ae1b51`. It read all of
+`src/storage/`, every reader of a cell value (evaluator, pending versions, replay, expiry, transactions,
+snapshots, backup), and the source changes of `f36b623`, `8429240`, `783bbf7` and `a58233f` to `2545ff8`.
+It compared the protocol, disk format and wire format pages with the code.
+
+It found no wrong answer, no data loss and no leak of a pin or counter. It found these, and reproduced
+each before the fix:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| One request of 4,096 prefix reads, on a record of 409,600 fields and one large value, stalled three nodes in turn: five elections until its timeout of 30 s | The search for truncated values ran before the limit on scanned fields | It stops at that limit and reloads. The request is refused in 0.13 s |
+| The same with 4,096 counts after that record was deleted: three elections | Deleted cells stay cached until a checkpoint, and did not count | A limit of their own, tested between operations. Refused in 0.14 s |
+| In the simulator, a leader whose links became 200 ms slower still refused every causal request after 31 s, without load | The lowest round trip of a connection never aged | A delay that lasts 30 s becomes the new minimum. A shorter period would let real congestion raise it too; none was tried |
+| 128 steps of the clock hand, an iteration's most, took 13 ms on one record of 100,000 fields | Each step searched all cells for values to truncate | One search per load or write-back: 2 µs |
+| With `cache_bytes = "8GiB"`, the error named a `memory_bytes` that was refused again | The other shares grow with it | It iterates to a sufficient value |
+
+The eviction fix has no test, since only its time differs. Two observations, from reading only, are
+left: a read that waits for a reload counts twice, so its value stays until the clock hand passes; and
+`replay_bytes` misses a cell that is overwritten between the start of a checkpoint and its write-back,
+so a replay can take up to about twice the estimate.
+
+| Check | Result |
+|---|---|
+| Five processes with `large_value_bytes = 2`, a checkpoint every 300 ms, a leader kill, and caches of 2 and 16 MiB | The history and the audit passed. The smaller cache refused 464 operations |
+| `strace` of an ingestion with direct I/O | The file is synced before it is ingested |
+| 10,000 simulator seeds | Passed |
+| clang-tidy on the 94 files changed since `7efb4ea`; `.ci/run lint`; a search for repeated lines and unused names | No finding beyond tables and boilerplate |
+
+### The manual, from a clean clone
+
+`make demo` took 6.5 minutes on six cores and passed. The samples of the README, the examples and these
+pages ran: cli, client-api, gateway, operations, backup, monitoring, security, benchmark, workloads,
+history-format and testing. The rate sweep ran at lower rates.
+
+| Finding | Change |
+|---|---|
+| The gateway sample's first commands ran before the gateway listened | It waits a second |
+| Debian's `pip` refuses to install outside a virtual environment | The page says so |
+| A command in `docs/performance.md` set `cache_bytes` above what the default `memory_bytes` permits | Reported to its author |
+
+Not run: the systemd installation, `measure_all.py` and the comparison with Valkey and etcd.
