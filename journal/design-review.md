@@ -97,12 +97,15 @@ so a replay can take up to about twice the estimate.
 |---|---|
 | Five processes with `large_value_bytes = 2`, a checkpoint every 300 ms, a leader kill, and caches of 2 and 16 MiB | The history and the audit passed. The smaller cache refused 464 operations |
 | `strace` of an ingestion with direct I/O | The file is synced before it is ingested |
-| 10,000 simulator seeds | Passed |
-| clang-tidy on the 94 files changed since `7efb4ea`; `.ci/run lint`; a search for repeated lines and unused names | No finding beyond tables and boilerplate |
+| 10,000 simulator seeds, at `461b034` | Passed |
+| `make faults` on six cores, at `42e5bdc` | 18 of 19 passed. In `two_of_five` the paused nodes got SIGHUP when the shell that had started the suite in the background ended, as a paused `sleep` does too. In the foreground it passed |
+| `make test`, the mutation check and 10 s of each fuzzer, at `c4c81d6` | 504 tests passed, 90 of 90 mutations were caught, no crash |
+| clang-tidy on every `.cc` file changed from `7efb4ea` to `c4c81d6`; `.ci/run lint`; a search for repeated lines and unused names | No finding beyond tables and boilerplate |
 
 ### The manual, from a clean clone
 
-`make demo` took 6.5 minutes on six cores and passed. The samples of the README, the examples and these
+`make demo` took 6.5 minutes on six cores and passed, as did `make package` and an installation
+into a prefix. The samples of the README, the examples and these
 pages ran: cli, client-api, gateway, operations, backup, monitoring, security, benchmark, workloads,
 history-format and testing. The rate sweep ran at lower rates.
 
@@ -112,4 +115,4 @@ history-format and testing. The rate sweep ran at lower rates.
 | Debian's `pip` refuses to install outside a virtual environment | The page says so |
 | A command in `docs/performance.md` set `cache_bytes` above what the default `memory_bytes` permits | Reported to its author |
 
-Not run: the systemd installation, `measure_all.py` and the comparison with Valkey and etcd.
+Not run: the systemd installation, the sanitizer stages of `.ci/run`, `measure_all.py` and the comparison with Valkey and etcd.
