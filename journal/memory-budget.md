@@ -44,3 +44,31 @@ no setting at all:
 
 A hard limit in the allocator was not built. A failed allocation in the middle of applying an entry has no
 better outcome than the kernel's kill.
+
+## The budget under a bulk load
+
+A bulk load of 8.5 GB on five replicas took a node with a budget of 640 MiB to 696 MiB, although its cache, log
+and block cache were 235 MiB. A compaction holds a read buffer of 1 MiB for each sorted run, and batches of 5 MiB
+leave up to 304 runs. One replica per machine, one run each, on machines of unequal speed:
+
+| Read buffer | Allocator | Highest resident MiB | Load time |
+|---|---|---|---|
+| 1 MiB | Default | 621 | 69 s |
+| 256 KiB | Default | 459 | 51 s |
+| 128 KiB | Default | 424 | 71 s |
+| 1 MiB | Decommits at once | 538 | 86 s |
+| 128 KiB | Decommits at once | 361 | 59 s |
+
+The buffer is now 1/4096 of `memory_bytes` (`bd6e8e2`). The allocator is unchanged.
+
+## Two load threads were too few
+
+One replica under 30,000 operations/s and 1,000 logins/s kept its memory for 30 minutes at `bd6e8e2`, but
+refused 233,846 requests (0.4%), more in each of the last minutes. Its active records outgrew the cache, and
+2,700 misses/s saturated its two load threads.
+
+The 31 MiB per thread above did not hold in this test. A bulk load peaked at 435 to 450 MiB with four threads
+and 445 to 447 MiB with eight, against 436 MiB with two. In 24 s at 3,000 logins/s, each of five machines ran 2, 4
+and 8 threads: the peaks were 303 to 368, 326 to 380 and 330 to 363 MiB, and only one run refused requests,
+28,085 with two threads. Its latencies were lost, since the generator was older than the server and failed
+on its usage report. Every node now has eight threads (`6949e4a`).

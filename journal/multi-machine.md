@@ -83,3 +83,44 @@ a run continue without a few workers.
 
 Seeds 1 to 1,000,000 at commit `e58a286` took 87 s on 400 cores. None had a safety violation. Seed 952649
 stalled: shard 0 stayed without a leader in term 6 after the faults ended, with two of five voters reporting no view.
+
+## A rebuild that never ended
+
+With `memory_bytes = "640MiB"`, an empty replica of 7.5 GB under 5,000 operations/s restarted its transfer
+every 60 s, five times, until the load ended. A transfer needed the log from the checkpoint at its start, and
+40 MiB of retained log lasted a minute, where the transfer takes two. The earlier run had a retained log that
+was large enough; its one restart after 13 s probably had this cause. In a bulk load of one shard, two followers
+got 316 transfers and 12 GB in 170 s, and none completed.
+
+| Option | Verdict |
+|---|---|
+| Let the log borrow half of the cache during a transfer | Not built: it only moves the limit, and adds to the peak memory |
+| Forward the log as cells before it is trimmed | Not built: a prepare's effects apply only with its decision |
+| Forward the cells that checkpoints write, and read the metadata last | `42e5bdc`. One transfer of 121 s, with equal state hashes |
+
+The receiver and the wire format are unchanged. Forwarded cells wait in a queue of at most half of
+`retained_log_bytes`; beyond that the transfer is abandoned, since a checkpoint must not wait for a slow
+follower. The sender asks for a checkpoint after each quarter of the retained log, which keeps the queue short. A
+scan must not overwrite a forwarded cell with an older value, so it waits until the store has that cell.
+The simulator catches the omission of the cells at seed 8, and of the wait at seed 1362. After a bulk load of 16
+shards, the cluster was healthy in 39 and 52 s; before, in 71 s, which included a restart.
+
+The rate still misses 100 MB/s: 65 MB/s between machines and 83 MB/s over loopback, where `9710594` reached
+128 MB/s on other machines. The cause was not profiled. Two concurrent transfers moved 125 MB/s, so
+one transfer's serial reads, or the receiver's batches of 2.5 MiB, are the first suspects.
+
+## 25 and 200 machines again
+
+At `6949e4a`, 200 machines took eight times the middle rate, with 11% failures, no election and no lost
+causal write. The guess was that twice the middle rate is near saturation, as its p50 of 16 ms had suggested.
+But queues make batches: 25 machines completed eight times the middle rate with no failure.
+
+- The middle rate on 200 machines had a causal p50 of 3.8 to 4.0 ms, against 2.6 ms at `9710594`, and 5% less
+  throughput per core (11% at 25). The commits ran on different machines, so a regression is neither shown nor excluded.
+- Refusals now appear before saturation. A rehearsal on 25 machines refused 1,143 causal requests in one of two
+  runs at twice the middle rate, and none at eight times. The auction on 200 machines had 1.1% of its bids refused,
+  where the older commit answered all. Which limit refused them was not recorded.
+- Measured one generator at a time, the idle round trip on 200 machines is 1.60 ms, not 2.21 ms. It differs by
+  a factor of 2.5 between generators, so a ratio to it is rough.
+- The first auction and lag runs on 200 machines were lost: their start time was 22 s ahead, and distributing
+  it and loading took longer. The other workers then waited for the late ones at a barrier.
