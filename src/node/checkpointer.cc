@@ -11,9 +11,6 @@ namespace tandemkv {
 namespace {
 
 constexpr std::uint64_t max_unwritten_batches = 2;
-// A WAL batch of this size has waited for a slow write.
-constexpr std::size_t late_wal_batch_bytes = mebibyte;
-constexpr Duration deferral_duration = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -40,11 +37,8 @@ bool Checkpointer::is_ahead_of_schedule() const {
   const auto get_ratio = [](auto part, auto whole) {
     return static_cast<double>(part) / static_cast<double>(whole);
   };
-  // On a saturated disk the WAL goes first, until it has grown by one more checkpoint_wal_bytes.
-  const double deferred_share = host_.get_time() < deferral_end_time_ ? 1 : 0;
   const double scheduled_share = std::max(
-      {1.125 * get_ratio(wal_.get_live_bytes() - start_wal_bytes_, settings.checkpoint_wal_bytes) -
-           deferred_share,
+      {1.125 * get_ratio(wal_.get_live_bytes() - start_wal_bytes_, settings.checkpoint_wal_bytes),
        4 * get_ratio(host_.cache_account.replay_bytes - start_replay_bytes_, settings.cache_bytes),
        2 * get_ratio((host_.get_time() - start_time_).count(),
                      settings.checkpoint_interval.count())});
@@ -77,9 +71,6 @@ bool Checkpointer::run_slice(std::size_t record_count) {
   }
   const CacheAccount& cache = host_.cache_account;
   const Settings& settings = host_.settings;
-  if (wal_.get_open_buffer().get_size() > late_wal_batch_bytes) {
-    deferral_end_time_ = host_.get_time() + deferral_duration;
-  }
   // Recovery cannot evict, so what it would replay has to fit in the cache too.
   const std::size_t max_bytes = settings.cache_bytes + settings.checkpoint_batch_bytes;
   host_.is_cache_exhausted =

@@ -53,7 +53,6 @@ class Checkpointer {
   bool is_urgent_ = false;
   Instant start_time_;
   Instant end_time_;
-  Instant deferral_end_time_;
   std::uint64_t start_wal_bytes_ = 0;
   std::int64_t start_replay_bytes_ = 0;
   std::size_t wal_byte_limit_ = 0;
