@@ -87,7 +87,7 @@ stalled: shard 0 stayed without a leader in term 6 after the faults ended, with 
 ## A rebuild that never ended
 
 With `memory_bytes = "640MiB"`, an empty replica of 7.5 GB under 5,000 operations/s restarted its transfer
-every 60 s, five times, until the load ended. A transfer needed the log from the checkpoint at its start, and
+every 60 s, four times, until the load ended. A transfer needed the log from the checkpoint at its start, and
 40 MiB of retained log lasted a minute, where the transfer takes two. The earlier run had a retained log that
 was large enough; its one restart after 13 s probably had this cause. In a bulk load of one shard, two followers
 got 316 transfers and 12 GB in 170 s, and none completed.
