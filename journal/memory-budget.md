@@ -72,3 +72,8 @@ and 445 to 447 MiB with eight, against 436 MiB with two. In 24 s at 3,000 logins
 and 8 threads: the peaks were 303 to 368, 326 to 380 and 330 to 363 MiB, and only one run refused requests,
 28,085 with two threads. Its latencies were lost, since the generator was older than the server and failed
 on its usage report. Every node now has eight threads (`6949e4a`).
+
+The same 30 minutes with eight threads, on another machine, had 8,069 refusals, and a causal p99 with logins of
+5.5 ms instead of 291 ms. The misses still rose throughout. The threads do cost memory when records are large:
+the audit after the run peaked at 641 MiB, against 594 MiB with two threads. Nothing limits the bytes of the
+loads and replies in progress, which is the likely cause. It is not fixed.
