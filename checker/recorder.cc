@@ -36,7 +36,7 @@ void HistoryRecorder::record_invocation(Timestamp time, SessionKey session,
       std::none_of(operations.begin(), operations.end(), [&](const Operation& operation) {
         return history_.header.is_sampled(operation.key);
       })) {
-    omitted_requests_.emplace(session, request_number);
+    omitted_requests_[{session, request_number}] = {time, request.get_consistency()};
     return;
   }
   Invocation invocation{time, session, request_number, request.get_consistency()};
@@ -55,10 +55,7 @@ void HistoryRecorder::record_flush(Timestamp time, SessionKey session,
 }
 
 void HistoryRecorder::record_completion(Timestamp time, SessionKey session, const Reply& reply) {
-  const bool is_omitted = omitted_requests_.erase({session, reply.request_number}) != 0;
-  if (!is_omitted || reply.status.code == ErrorCode::RolledBack) {
-    record_reply(OutcomeKind::Completion, time, session, reply);
-  }
+  record_reply(OutcomeKind::Completion, time, session, reply);
 }
 
 void HistoryRecorder::record_resolution(Timestamp time, SessionKey session, const Reply& reply) {
@@ -75,11 +72,37 @@ void HistoryRecorder::record_reply(OutcomeKind kind, Timestamp time, SessionKey 
       .session = session,
       .request_number = reply.request_number,
       .lost_writes = reply.lost_writes};
+  if (record_omitted_outcome(outcome)) {
+    return;
+  }
   outcome.results.reserve(reply.results.size());
   for (const OperationResult& result : reply.results) {
     outcome.results.push_back(abbreviate_result(result));
   }
   history_.outcomes.push_back(std::move(outcome));
+}
+
+bool HistoryRecorder::record_omitted_outcome(const Outcome& outcome) {
+  const auto item = omitted_requests_.find({outcome.session, outcome.request_number});
+  if (item == omitted_requests_.end()) {
+    return false;
+  }
+  const bool is_resolution = outcome.kind == OutcomeKind::Resolution;
+  if (outcome.code == ErrorCode::RolledBack) {
+    history_.outcomes.push_back(outcome);
+  } else if ((outcome.code == ErrorCode::Ok || outcome.code == ErrorCode::ConditionFailed) &&
+             (is_resolution || item->second.consistency == Consistency::Strong)) {
+    // P3: a committed answer confirms the session's earlier writes, as a flush does.
+    record_flush(item->second.time, outcome.session, outcome.request_number);
+    history_.outcomes.push_back({.kind = outcome.kind,
+                                 .time = outcome.time,
+                                 .session = outcome.session,
+                                 .request_number = outcome.request_number});
+  }
+  if (is_resolution || outcome.code != ErrorCode::Indeterminate) {
+    omitted_requests_.erase(item);
+  }
+  return true;
 }
 
 void HistoryRecorder::record_lost_writes(Timestamp time, SessionKey session,

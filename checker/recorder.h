@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
-#include <set>
 #include <utility>
 #include <vector>
 
@@ -37,11 +37,18 @@ class HistoryRecorder {
   History take_history();
 
  private:
+  struct OmittedRequest {
+    Timestamp time;
+    Consistency consistency;
+  };
+
   void record_reply(OutcomeKind kind, Timestamp time, SessionKey session, const Reply& reply);
+  // Returns false unless the request of outcome is in omitted_requests_.
+  bool record_omitted_outcome(const Outcome& outcome);
 
   History history_;
   // Unanswered requests that touch no sampled shard.
-  std::set<std::pair<SessionKey, RequestNumber>> omitted_requests_;
+  std::map<std::pair<SessionKey, RequestNumber>, OmittedRequest> omitted_requests_;
 };
 
 }  // namespace tandemkv::checker

@@ -1,3 +1,5 @@
+#include <array>
+
 #include "tests/checker/history_fixture.h"
 
 namespace tandemkv::checker {
@@ -160,6 +162,30 @@ TEST_F(SessionTest, RejectsEffectOfIndeterminateWriteAfterLostWrite) {
   add_request(1, make_strong().set_field("y", "g", "a"), make_failure(ErrorCode::Indeterminate));
   add_rollback({2});
   expect_violation_from(LostValueRead, 2, make_strong().get_field("y", "g"), make_value("a"));
+}
+
+TEST_F(SessionTest, ConfirmsWriteByCommittedAnswerOfUnsampledShard) {
+  recorder_ = HistoryRecorder({.shard_count = 2, .sampled_shards = {0}});
+  std::array<std::string, 2> keys;
+  for (std::string key = "k"; keys[0].empty() || keys[1].empty(); key += 'k') {
+    keys[recorder_.get_history().header.is_sampled(key) ? 0 : 1] = key;
+  }
+  const auto count_undecided_writes = [&] {
+    return check_history(recorder_.get_history()).coverage.undecided_write_count;
+  };
+  add_request(1, make_causal().set_field(keys[0], "f", "a"));
+  add_request(1, make_causal().get_field(keys[1], "f"));
+  add_request(1, make_strong().get_field(keys[1], "f"), make_failure(ErrorCode::Unavailable));
+  EXPECT_EQ(count_undecided_writes(), 1U);
+  add_request(1, make_strong().get_field(keys[1], "f"));
+  EXPECT_EQ(count_undecided_writes(), 0U);
+  add_request(1, make_causal().set_field(keys[0], "f", "b"));
+  add_request(1, make_causal().set_field(keys[1], "f", "c"),
+              make_failure(ErrorCode::Indeterminate));
+  EXPECT_EQ(count_undecided_writes(), 1U);
+  recorder_.record_resolution(advance_time(), {1, 1}, {.request_number = 6});
+  EXPECT_EQ(count_undecided_writes(), 0U);
+  expect_violation_from(NotLinearizable, 2, make_strong().get_field(keys[0], "f"), make_value("a"));
 }
 
 TEST_F(SessionTest, CountsWhatItCannotCheck) {
