@@ -5,6 +5,7 @@ import shlex
 import subprocess
 import sys
 import tempfile
+import tomllib
 from pathlib import Path
 
 from cluster import ScenarioError
@@ -23,6 +24,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--trials", type=int, default=20, help="failovers per failover scenario")
     parser.add_argument("--rate", type=int, default=5000, help="operations per second")
     parser.add_argument("--sessions", type=int, default=2000)
+    parser.add_argument("--peak-rate", type=int, default=0,
+                        help="operations per second of the main job, which runs beside the "
+                        "recorded load and is audited")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
+                        type=tomllib.loads, help="overrides a cluster setting, in TOML")
     parser.add_argument("--keep", action="store_true", help="keep the files of passed scenarios")
     arguments = parser.parse_args()
     for name in arguments.scenarios:
@@ -55,7 +61,9 @@ def run_suite() -> int:
         enter_private_namespaces()
     options = Options(arguments.bin_directory.resolve(),
                       Path(tempfile.mkdtemp(prefix="tandemkv-faults-")), arguments.seed,
-                      arguments.duration, arguments.trials, arguments.rate, arguments.sessions)
+                      arguments.duration, arguments.trials, arguments.rate, arguments.sessions,
+                      arguments.peak_rate,
+                      {key: value for table in arguments.set for key, value in table.items()})
     results = [run_scenario(name, options, arguments.keep) for name in names]
     if any(options.output_directory.iterdir()):
         print(f"Files are in {options.output_directory}")

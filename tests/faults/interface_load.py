@@ -14,8 +14,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from cluster import SHARD_COUNT, Cluster, Json, ScenarioError, start_process, wait_until
+from cluster import (SHARD_COUNT, Cluster, Json, ScenarioError, require_condition, start_process,
+                     wait_until)
 from load import check_history
+from model_load import ModelSession, run_require_session
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 sys.path += [str(ROOT_DIRECTORY / "tests/gateway"), str(ROOT_DIRECTORY / "clients/python")]
@@ -24,6 +26,7 @@ from resp_connection import Error, RespConnection  # noqa: E402
 
 KEYS = [f"interface:{index}" for index in range(12)]
 SESSION_COUNT = 12  # Of each interface.
+MODEL_SESSION_COUNT = 6
 LIST_CAPACITY = 20
 PYTHON_CLIENT, GATEWAY_CLIENT = 1, 2
 GATEWAY_STATUSES = {"TRYAGAIN": "unavailable", "INDETERMINATE": "indeterminate",
@@ -83,6 +86,7 @@ class InterfaceLoad:
         self.seed = seed
         self.is_running = True
         self.events: list[Json] = []
+        self.model_counts: Counter[str] = Counter()
 
     def record_event(self, event_type: str, client: int, session: int, **members: Any) -> None:
         self.events.append({"type": event_type, "time": time.monotonic_ns(), "client": client,
@@ -174,6 +178,24 @@ class InterfaceLoad:
                 process.kill()
 
     @contextlib.contextmanager
+    def run_model_sessions(self, port: int) -> Iterator[None]:
+        models: dict[int, ModelSession] = {}
+        with self.package.Client(
+                self.cluster.config_path,
+                on_resolved=lambda session, outcome: models[session].resolutions.put(outcome)
+                ) as client, ThreadPoolExecutor(MODEL_SESSION_COUNT + 1) as pool:
+            futures = [pool.submit(run_require_session, lambda: RespConnection(port), self.seed,
+                                   lambda: self.is_running)]
+            for _ in range(MODEL_SESSION_COUNT):
+                session = client.open_session()
+                models[session.id] = ModelSession(self.package, session, self.seed)
+                futures.append(pool.submit(models[session.id].run_session, lambda: self.is_running))
+            yield
+            self.model_counts = sum((future.result() for future in futures), Counter())
+        require_condition(self.model_counts.keys() >= {"read", "write", "expiry", "require_block"},
+                          f"model_counts={self.model_counts} lacks a kind of request")
+
+    @contextlib.contextmanager
     def run_sessions(self) -> Iterator[None]:
         with self.start_gateway() as port, self.package.Client(
                 self.cluster.config_path,
@@ -181,7 +203,7 @@ class InterfaceLoad:
                     "lost_writes", PYTHON_CLIENT, session, lost=lost),
                 on_resolved=lambda session, outcome: self.record_python_outcome(
                     "resolve", session, outcome)) as client, \
-                ThreadPoolExecutor(2 * SESSION_COUNT) as pool:
+                ThreadPoolExecutor(2 * SESSION_COUNT) as pool, self.run_model_sessions(port):
             futures = []
             for session in range(1, SESSION_COUNT + 1):
                 futures += [pool.submit(self.run_python_session, client.open_session()),
@@ -205,4 +227,5 @@ class InterfaceLoad:
             for event in self.events if event["type"] == "complete")
         return {"interface_exact_observation_count": counts["exact_observation_count"]} | {
             f"{client}_{status}_count": count for (client, status), count in sorted(
-                statuses.items())}
+                statuses.items())} | {
+            f"model_{name}_count": count for name, count in sorted(self.model_counts.items())}

@@ -22,12 +22,12 @@ def check_history(cluster: Cluster, path: Path) -> dict[str, int]:
 
 class Load:
     def __init__(self, cluster: Cluster, workload: Path, duration_seconds: float,
-                 arguments: list[str]) -> None:
+                 arguments: list[str], name: str = "bench") -> None:
         self.cluster = cluster
         self.duration_seconds = duration_seconds
-        self.history_path = cluster.directory / "history.jsonl"
-        self.report_path = cluster.directory / "bench.json"
-        self.log_path = cluster.directory / "bench.log"
+        self.history_path = cluster.directory / f"{name}_history.jsonl"
+        self.report_path = cluster.directory / f"{name}.json"
+        self.log_path = cluster.directory / f"{name}.log"
         self.majority_losses: list[tuple[int, int]] = []  # In ns of the monotonic clock.
         with self.report_path.open("w") as report, self.log_path.open("w") as log:
             self.process = start_process([
@@ -67,6 +67,16 @@ class Load:
                 print(json.dumps({"type": "majority_loss", "time": start_time,
                                   "end_time": end_time}), file=history)
         return check_history(self.cluster, self.history_path)
+
+    def check_results(self) -> tuple[Json, dict[str, int]]:
+        """Requires a passed history check and audit. Returns the report and the check's counts."""
+        report = self.wait_for_report()
+        counts = self.check_history()
+        require_condition(report["violation_count"] == 0 and report["audit_scope"] == "full",
+                          f"audit_scope={report['audit_scope']} violations={report['violations']}")
+        require_condition(counts["unanswered_request_count"] == 0, f"missing replies: {counts}")
+        require_condition(counts["undecided_write_count"] == 0, f"unresolved writes: {counts}")
+        return report, counts
 
     def get_strong_latencies(self, start_time: int, end_time: int) -> list[float]:
         """Returns the seconds until each strong request invoked in the interval had its reply."""

@@ -24,6 +24,11 @@ QUICK_LEADER_RETURN = {"leader_return_delay": "500ms"}
 SMALL_CAPACITIES = QUICK_LEADER_RETURN | {
     "wal_segment_bytes": "1MiB", "checkpoint_wal_bytes": "4MiB", "retained_log_bytes": "1MiB",
     "cache_bytes": "16MiB"}
+# Most values are truncated, records are evicted and expire in several steps, and a snapshot
+# transfer spans several checkpoints.
+STORAGE_CHURN = SMALL_CAPACITIES | {
+    "large_value_bytes": 16, "cache_bytes": "4MiB", "checkpoint_interval": "300ms",
+    "expiry_step_cells": 64, "snapshot_chunk_bytes": "16KiB", "snapshot_bytes_per_second": "8MiB"}
 
 
 def repeat_faults(run: Run, faults: Sequence[Callable[[Run], None]]) -> None:
@@ -184,13 +189,14 @@ def make_fault_loop(faults: Sequence[Callable[[Run], None]]) -> Callable[[Run], 
     return run_fault_loop
 
 
-def run_client_interfaces(run: Run) -> None:
-    run.start_cluster()
-    interface_load = InterfaceLoad(run.cluster, run.options.seed)
-    faults = PROCESS_FAULTS + TOTAL_FAULTS + NETWORK_FAULTS
-    with interface_load.run_sessions():
-        repeat_faults(run, run.random.sample(faults, len(faults)))
-    run.figures |= interface_load.check_events()
+def make_interface_loop(faults: Sequence[Callable[[Run], None]]) -> Callable[[Run], None]:
+    def run_interface_loop(run: Run) -> None:
+        run.start_cluster()
+        interface_load = InterfaceLoad(run.cluster, run.options.seed)
+        with interface_load.run_sessions():
+            repeat_faults(run, run.random.sample(faults, len(faults)))
+        run.figures |= interface_load.check_events()
+    return run_interface_loop
 
 
 def require_no_miss(report: Json) -> None:
@@ -445,7 +451,14 @@ SCENARIOS = {
     "mixed_faults": Scenario(
         make_fault_loop(PROCESS_FAULTS + DISK_FAULTS + TOTAL_FAULTS + NETWORK_FAULTS),
         SMALL_CAPACITIES, True),
-    "client_interfaces": Scenario(run_client_interfaces, SMALL_CAPACITIES, True),
+    "client_interfaces": Scenario(
+        make_interface_loop(PROCESS_FAULTS + TOTAL_FAULTS + NETWORK_FAULTS),
+        SMALL_CAPACITIES, True),
+    "storage_churn": Scenario(
+        make_interface_loop(PROCESS_FAULTS + DISK_FAULTS + TOTAL_FAULTS), STORAGE_CHURN),
+    "all_faults": Scenario(
+        make_interface_loop(PROCESS_FAULTS + DISK_FAULTS + TOTAL_FAULTS + NETWORK_FAULTS),
+        QUICK_LEADER_RETURN, True),
     "full_disk": Scenario(run_full_disk, SMALL_CAPACITIES, True),
     "planned_restart": Scenario(run_planned_restart, QUICK_LEADER_RETURN),
     "node_replacement": Scenario(run_node_replacement, SMALL_CAPACITIES),
