@@ -65,6 +65,9 @@ TEST_F(ClusterCommandTest, RestartsOnlyTheNodeThatIsNotRunning) {
 }
 
 TEST_F(ClusterCommandTest, PinsOnlyTheEventLoop) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer replaces the default attributes of new threads";
+#endif
   const int core = ::sched_getcpu();
   ASSERT_EQ(run_cluster_command("start", {"--nodes", "1", "--base-port", port, "--first-loop-core",
                                           std::to_string(core)})
