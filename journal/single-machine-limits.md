@@ -43,9 +43,29 @@ so the kernel's share on this machine is near 18 µs, wake-ups included. The 5% 
 30,000 sustained and 39,000 saturated. Twice Valkey's durable 24,600 is beyond that limit over TCP;
 tcp-or-udp.md has the alternative.
 
-## Not tried
+## A second look
 
-- A WAL that does not zero-fill new segments under heavy load. Until the first checkpoint recycles
-  them, the fill doubles the WAL's bytes, and all of the runs above include that phase.
-- Large values outside the sorted files, and a RocksDB without assertions.
-- Followers that drop large cells from their cache after write-back.
+The loops are always busy at these rates, since spare time becomes smaller batches. At 600,000 operations/s the
+machine sent 1.45 million TCP segments per second, and half of a loop's time was in the kernel. That half shrinks
+under load. The other half does not: 7 to 8 µs of user time per operation with 400 shards, not the 5 above.
+Its profile is flat and made of cache misses: 12% of a loop in the cell prefetcher, 10% in the allocator, 8% in
+completion records, and no other function above 3%.
+
+| Attempt | Result |
+|---|---|
+| Prefetch a client's completion records in a second step (added in `fcd67d2`, removed in `f58998d`) | User time 7.04 and 7.22 µs per operation, against 6.95 and 7.02. The misses only moved |
+| Huge pages for the whole heap, not only the reserve | 8.46 and 8.14 µs, against 8.33 and 8.19 |
+| Five nodes in place of ten, for fewer WAL writers | Saturated at 450,000 operations/s |
+| Pinning | See core-pinning.md |
+| Less disk traffic beside the WAL | See disk-stalls.md |
+
+The disk is the harder limit. The workload's values are 126 B per operation on average, so five WALs take about
+750 MB/s at 900,000 operations/s, and checkpoints about as much again. The disk sustains 370 to 470 MB/s in its
+slow periods. The saves of 5 minutes at that rate, 60 GB, would not fit on it beside the rest either.
+
+The strong limit fails for a third reason. Ten WALs take turns on one device, so a sync takes about 1 ms
+where an idle one takes 0.13 ms. A purchase waits for the sync in progress and then for its own, on four of five
+nodes. Trades and contested claims are 30% of strong requests and need two such rounds, so they set the p99 at
+about four syncs, where the target allows two.
+
+Not tried: a RocksDB without assertions, and one WAL shared by the nodes of a machine.

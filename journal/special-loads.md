@@ -45,7 +45,10 @@ Shares above 100% show that 3 s runs straight after a bulk load still underestim
 With the default `checkpoint_interval`, a short run never stores its records, so the background expiry finds
 none, and the worst p99 of 100 ms was 8 to 25 ms. With an interval of 4 s it was 123 to 180 ms. Single
 iterations took up to 165 ms, in `memmove` and its page faults. With the same checkpoints and no expiry,
-none took over 15 ms. The caller of that copy was not identified, and **this is not fixed**.
+none took over 15 ms. The caller of that copy was not identified, and no change aimed at it.
+
+On the 32-core machine, at `f58998d`, it did not recur in three runs: the worst p99 of 100 ms was 6.7 to 8.2 ms.
+The longest iteration was 6 ms in the run that excluded the bulk load, and 26 ms, with page faults, in those that included it.
 
 ## Others
 
