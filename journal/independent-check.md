@@ -15,7 +15,7 @@ workload. Timings come from 5 shared cores with data in memory, so they are roug
 | P5: no strong answer without a majority | `two_of_five` |
 | A causal read returns a lost value only after a lost write of its own session | Every history. **Violated by the gateway**, see below |
 | At most once; no effect after any error but `indeterminate` | Every history |
-| Strong writes survive a power loss of all machines | Simulator only. Real processes keep the page cache |
+| Strong writes survive a power loss of all machines | Simulator only, until the third check |
 | An empty or old disk catches up before it counts | `disk_faults`, `node_replacement`, simulator |
 | A planned restart fails and loses nothing | `planned_restart` |
 | Gateway: a connection is a session; `ROLLEDBACK N` names the last N causal writes | `client_interfaces` |
@@ -70,13 +70,12 @@ scenarios use the C++ client.
    client.** Found by reading. Times above 2^62 are refused. A client that deliberately sends an id or
    an epoch just at its limit can still block a shard; clients with credentials are trusted.
 
-## Left open
+## Left open, and fixed since
 
-- One request can occupy a node for longer than `failure_timeout`. Deleting 3 million fields took 2 s
-  and caused an election; 100 counts of 300,000 fields took 0.3 s. No limit on fields is enforced.
-- Removed founders that all restart with empty disks create their shard again. With their original
-  configuration they cannot tell this from a first start. Asking the other configured nodes fails for
-  that case, and makes every creation wait for every node. A full fix is an explicit creation command.
+- One request could occupy a node for longer than `failure_timeout`. Deleting 3 million fields took 2 s
+  and caused an election. Since 8429240, large records are removed in steps and scans have a field limit.
+- Removed founders that all restarted with empty disks created their shard again. Since f36b623, only
+  the case under Limits in [guarantees.md](../docs/guarantees.md) remains.
 
 ## Design review
 
@@ -112,5 +111,95 @@ Two remarks:
 - Trust is not always sent after a sync: pre-votes, probe answers and witness rejections carry the
   value in memory. That is safe, since none of them promises durable state, while votes, append replies
   and witness acceptances wait for the sync.
-- No test calls `get_durable_trust`, and the fault injector depends on it. If it never returned
-  `Verified`, the random simulation would inject no disk damage.
+- No test called `get_durable_trust`, on which the fault injector depends. A disk scenario now does.
+
+## Third check, on commit c38c0eb
+
+Model-labelled, by a third reviewer that wrote none of the system. No run showed a wrong answer, a lost
+strong write or an unreported loss, and no server or client code changed. That code is the same from
+7fcfb88 to c38c0eb. Two delays on separate machines are unexplained; see Open questions.
+
+### Claims
+
+| Source | Claim | Check |
+|---|---|---|
+| P1, P4 | Strong operations are linearizable, and survive any minority | Every history |
+| P2, P3 | Session order; only a reported suffix is lost, and never reappears | Every history, and the model sessions |
+| P5 | No strong answer without a majority | `two_of_five`; three-way partitions in run 3 |
+| README | Strong writes survive a power loss of every machine | 15 such losses under load, in runs 1 and 3 to 5 |
+| README | Trades are atomic across shards | Histories; the audit of coins and items |
+| guarantees | At most once; `on_resolved` gives the true outcome | Histories; the model follows each resolution |
+| architecture | A truncated or evicted value reads as written, and a deleted one stays deleted | Model sessions, `storage_churn`, run 3 |
+| protocol, Time | A record that expires in steps is seen whole or not at all | Model sessions, with 2,500 fields in steps of 16 or 64 |
+| B1, B2 | A request that admission or a congested link refuses has no effect | Overload scenarios; cold caches after each total power loss; run 3 |
+| V1 to V4 | An empty or old disk catches up before it counts | `disk_faults`, `storage_churn`, runs 2, 4 and 5 |
+| V3 | Creation survives a crash | Three total power losses during the creation in run 2 |
+| V6 | A snapshot may outlast the retained log | `storage_churn`, runs 2 and 5, and equal state hashes |
+| disk-format | The WAL recovers from segments that are only allocated | Runs 3 and 5 aim at it. Such segments were not counted |
+| gateway | `ROLLEDBACK N`; a block with `SESSION REQUIRE` follows no unreported loss, and fails on another connection | Gateway sessions |
+| operations | A planned restart loses nothing; nodes can be replaced; an overloaded node keeps its leaderships; a full disk stops only its node | Their scenarios, and run 4 |
+
+Not checked: backups, TLS, session tokens, `APPLY ID`, `RESENT`, a gateway crash, removed founders,
+deletions beyond 131,072 fields, the figures, and the simulator.
+
+### New workloads
+
+- `--peak-rate` runs `peak.toml` with 2 million sessions beside a scenario. All of it is audited, and one
+  shard's history is checked. The recorded C++, Python and gateway sessions are checked in full.
+- Model sessions own 60 records each, with values of 8 B to 20 KB, and compare every read with a model.
+- `storage_churn` failed, as it should, with each of four defects compiled into the server:
+  `cache_reload_deleted_cells` (by the model), `cache_shrink_before_durable` (by the checker),
+  `cache_read_truncated_value` and `V6_snapshot_omits_updates` (by an invariant of the server).
+
+### One machine
+
+Up to four scenarios shared 32 cores, some with data in memory. All passed, apart from the findings.
+
+| Seed | Scenarios | Main job: completed of 300,000/s |
+|---|---|---|
+| 47101, 47102 | 13 existing scenarios, on 7fcfb88 | |
+| 47103, 47105, 47106, 47111 to 47113, 47116 | `storage_churn`, 220 faults | |
+| 47111 to 47113 | `client_interfaces` with a 4 MiB cache and `large_value_bytes` of 16, 125 faults | |
+| 47104, 47107, 47114 | `all_faults`, with 9, 1 and 12 faults. A rebuild took most of the first two | 187,000, 233,000, 211,000 |
+| 47108, 47109 | `client_interfaces`, 17 and 14 faults; data in memory, and on one disk | 190,000, 81,000 |
+| 47110 | `node_replacement` | 297,000 |
+| 47115, 47116 | The other 6 scenarios, `two_of_five` and `leader_crash` | |
+
+### Separate machines
+
+Five VMs of 6 cores ran two nodes each, with 16 shards; two further VMs ran the clients. Every run had
+the main job and all three interfaces. Its histories, audits and models passed, and the replicas' hashes
+agreed. A power loss drops unsynced buffered writes. It keeps direct writes and tears no block, so torn
+WAL writes remain the simulator's. `checkpoint_wal_bytes` was at most 256 MiB, for disks of 8 GiB.
+
+| Run | Seeds | Faults | Main job, operations/s | Longest outage |
+|---|---|---|---|---|
+| 1 | 47201, 47202 | 2 total and 2 single power losses, 2 partitions, a pause | 228,000 of 300,000 | 8.8 s |
+| 2 | 47203, 47204 | A machine is destroyed and replaced; it and then another lose power during the rebuild; a total loss after the load. 32 MiB of retained log | 280,000 of 300,000 | 4.5 s |
+| 3 | 47205 to 47207 | 11 total and 3 single power losses, 6 partitions, a link of 20 Mbit/s. 48 MiB of cache, 2 MiB segments, checkpoints every 500 ms | 73,000 of 80,000 | 5.8 s |
+| 4 | 47208, 47209 | A wiped machine, rebuilt in about 20 s; a total power loss | 257,000 of 300,000 | 8.9 s |
+| 5 | 47210, 47211 | A wiped machine, rebuilt in about 27 s with 32 MiB of retained log; a total power loss after 10 s of disks at 60 MiB/s | 240,000 of 300,000 | 23.5 s |
+
+After the load of run 4, a compaction filled two disks, and their four nodes stopped with that error.
+The hashes were compared once they had more space. In that run, cold caches held throughput at 212,000/s
+25 s after the total power loss.
+
+### Findings
+
+Both are in the test tools. Seed 47104 failed three times on them, and passed after the last fix.
+
+1. **A sampled history left writes undecided**, and so unchecked: 647 of them. The recorder dropped
+   strong requests to other shards, although their answers confirm the session's earlier writes.
+   Recording those as flushes left one, which a resolved request had confirmed. Both kinds are now recorded.
+2. **The new gateway sessions closed unnamed connections**, so the gateway reported their writes to the
+   recorded sessions, as documented. They now have names.
+
+### Open questions
+
+- In run 5, two of 16 shards had a leader that could not commit for about 15 s, with all nodes up. They
+  recovered about when the load ended. One needed a snapshot for a follower, and the other did not. A guess,
+  not tested: the slow disks had left a long uncommitted log, which moves at `follower_window_bytes`
+  per round trip. If so, only the load's effect on round trips matters; starvation is not excluded.
+- In run 2, two transfers from the busiest node took about 45 s, and one shard's rebuild ended only after the
+  load. A transfer's last step needs a checkpoint that the retained log still covers, which 32 MiB may
+  not allow on a saturated node. The same setting without further faults, in run 5, did not show it.
