@@ -158,7 +158,7 @@ Up to four scenarios shared 32 cores, some with data in memory. All passed, apar
 | Seed | Scenarios | Main job: completed of 300,000/s |
 |---|---|---|
 | 47101, 47102 | 13 existing scenarios, on 7fcfb88 | |
-| 47103, 47105, 47106, 47111 to 47113, 47116 | `storage_churn`, 220 faults | |
+| 47103, 47105, 47106, 47111 to 47113, 47116 | `storage_churn`, 230 faults | |
 | 47111 to 47113 | `client_interfaces` with a 4 MiB cache and `large_value_bytes` of 16, 125 faults | |
 | 47104, 47107, 47114 | `all_faults`, with 9, 1 and 12 faults. A rebuild took most of the first two | 187,000, 233,000, 211,000 |
 | 47108, 47109 | `client_interfaces`, 17 and 14 faults; data in memory, and on one disk | 190,000, 81,000 |
@@ -199,7 +199,7 @@ Both are in the test tools. Seed 47104 failed three times on them, and passed af
 - In run 5, two of 16 shards had a leader that could not commit for about 15 s, with all nodes up. They
   recovered about when the load ended. One needed a snapshot for a follower, and the other did not. A guess,
   not tested: the slow disks had left a long uncommitted log, which moves at `follower_window_bytes`
-  per round trip. If so, only the load's effect on round trips matters; starvation is not excluded.
+  per round trip. Starvation by the traffic of other shards is not excluded.
 - In run 2, two transfers from the busiest node took about 45 s, and one shard's rebuild ended only after the
   load. A transfer's last step needs a checkpoint that the retained log still covers, which 32 MiB may
   not allow on a saturated node. The same setting without further faults, in run 5, did not show it.
