@@ -108,3 +108,9 @@ took that as the end of its state loss and wiped another, and the first crashed 
 durable. Three voters were then excluded, which V2 does not survive. Votes and acknowledgements carry the trust
 only after a sync, so no promise was at risk, but `status` showed the same early value to an
 operator who replaces disks one after another. Both now use the trust that a crash would leave.
+
+## A million seeds after the storage and creation changes
+
+At `d1a6fac`, seed 70367592 crashed the simulator, once in 967,607 seeds. A founder that had left the metadata
+shard chose itself as the founder to notify, and passed its own pseudo-connection to the transport. The TCP
+transport ignores an unknown connection, so no server would have crashed. The node now skips itself, and the seed is a test.

@@ -82,11 +82,11 @@ void Creation::notify_former_founder() {
   const auto is_member = [&](const Member& founder) {
     return replica_.state.get_last_view().find_member(founder.node) != nullptr;
   };
-  if (replica_.get_shard() == host_.config.get_metadata_shard() &&
+  const NodeId receiver = founders[to_integer(host_.node_id) % founders.size()].node;
+  if (replica_.get_shard() == host_.config.get_metadata_shard() && receiver != host_.node_id &&
       absl::c_none_of(founders, is_member) && !IS_MUTATED("V3_notify_no_founder")) {
     host_.send_to_peer(
-        founders[to_integer(host_.node_id) % founders.size()].node,
-        ShardSignal{replica_.get_shard(), replica_.get_term(), SignalKind::ReportTerm});
+        receiver, ShardSignal{replica_.get_shard(), replica_.get_term(), SignalKind::ReportTerm});
   }
 }
 

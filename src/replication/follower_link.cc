@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/leader.h"
+
 namespace tandemkv {
 namespace {
 
@@ -43,9 +45,13 @@ void FollowerLink::send_entries(Append& header, LogIndex last_index, bool needs_
   }
   needs_contact = std::exchange(has_new_probe_, false) || needs_contact;
   const PeerState& peer = host_->get_peer(node);
+  // The shard is unavailable until a new leader has replicated its whole log.
+  const Leader* const leader = replica_->get_leader();
+  const std::size_t window_bytes =
+      std::max(host_->settings.follower_window_bytes,
+               leader != nullptr && leader->is_serving() ? 0 : max_queued_bytes);
   while (next_index_ <= last_index && !is_probing_ && peer.is_alive &&
-         log.get_byte_count(window_start_, next_index_ - 1) <
-             host_->settings.follower_window_bytes &&
+         log.get_byte_count(window_start_, next_index_ - 1) < window_bytes &&
          host_->transport.get_queued_bytes(peer.connection) < max_queued_bytes) {
     LogIndex run_end = 0;
     header.needs_reply = true;

@@ -259,6 +259,34 @@ TEST_F(ElectionRuleScenario, KeepsLogOfLeaderThatResignedWithUnflushedEntry) {
   EXPECT_EQ(read_value("owner"), "committed");
 }
 
+TEST_F(ElectionRuleScenario, ReplicatesUncommittedLogOfNewLeaderInFewRoundTrips) {
+  constexpr int window_count = 64;
+  constexpr Duration round_trip = 100ms;
+  options_.replica_count = 3;
+  options_.settings.follower_window_bytes = kibibyte;
+  start_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  const auto followers = get_followers();
+  const TestSession session = open_session();
+  restrict_elections(&leader);
+  const FilterId append_filter = drop_appends();
+  const std::string value(16 * kibibyte, 'v');  // Too large to share a message.
+  for (int index = 0; index < window_count; ++index) {
+    ASSERT_TRUE(execute_request(session, make_set(Consistency::Causal, "save", value)).is_ok());
+  }
+  run_for(50ms);
+  leader.stop_process(Failure::ProcessCrash);
+  get_network().remove_filter(append_filter);
+  for (const SimulatedNode* follower : followers) {
+    get_network().delay_route(follower->get_host(), leader.get_host(), round_trip);
+  }
+  leader.start_process();
+  wait_until("the leader is elected again", [&] { return leader.is_leader(first_shard); });
+
+  EXPECT_TRUE(cluster_->wait_until([&] { return cluster_->find_leader(first_shard) != nullptr; },
+                                   window_count / 8 * round_trip));
+}
+
 // The parameters are the longest WAL write in ms, and the number of nodes that crash.
 class SlowDiskScenario : public ScenarioTest,
                          public testing::WithParamInterface<std::tuple<int, int>> {};
