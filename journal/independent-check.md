@@ -117,7 +117,7 @@ Two remarks:
 
 Model-labelled, by a third reviewer that wrote none of the system. No run showed a wrong answer, a lost
 strong write or an unreported loss, and no server or client code changed. That code is the same from
-7fcfb88 to c38c0eb. Two delays on separate machines are unexplained; see Open questions.
+7fcfb88 to c38c0eb. Two delays on separate machines were unexplained; the fourth check returns to them.
 
 ### Claims
 
@@ -194,7 +194,7 @@ Both are in the test tools. Seed 47104 failed three times on them, and passed af
 2. **The new gateway sessions closed unnamed connections**, so the gateway reported their writes to the
    recorded sessions, as documented. They now have names.
 
-### Open questions
+### Unexplained delays
 
 - In run 5, two of 16 shards had a leader that could not commit for about 15 s, with all nodes up. They
   recovered about when the load ended. One needed a snapshot for a follower, and the other did not. A guess,
@@ -203,3 +203,92 @@ Both are in the test tools. Seed 47104 failed three times on them, and passed af
 - In run 2, two transfers from the busiest node took about 45 s, and one shard's rebuild ended only after the
   load. A transfer's last step needs a checkpoint that the retained log still covers, which 32 MiB may
   not allow on a saturated node. The same setting without further faults, in run 5, did not show it.
+
+## Fourth check, on commit 9a465c6
+
+Model-labelled, by a fourth model that wrote none of the system. No run showed a wrong answer, a lost
+strong write or an unreported loss. **The commit stall after a total power loss remains**, also with the
+default `retained_log_bytes`; see Findings.
+
+### Claims
+
+| Source | Claim | Check |
+|---|---|---|
+| P1, P4 | Strong operations are linearizable, and survive a minority's crash and a total power loss | Every history; a total power loss in each of runs 1 to 4 |
+| P2, P3 | Session order; only a reported suffix is lost, and never reappears | Every history, and the model sessions |
+| P5 | No strong answer without a majority | `two_of_five` |
+| README | Trades are atomic across shards; a request takes effect at most once | Histories and audits |
+| V1 to V3, V6 | An empty or old disk catches up before it counts | Runs 1 and 2, `storage_churn`, equal state hashes |
+| B3 | A new leader's larger window shortens its failover | Runs 1 to 3. It does not end the stall |
+| client-api | A token continues a session's order in another client | Token sessions |
+| gateway | `APPLY ID` runs once, on every gateway and through a gateway's crash | Order sessions |
+| security | The same holds with TLS on every connection | Run 4 |
+| operations | A planned restart fails and loses nothing | `planned_restart` |
+| backup | A backup is one instant with every acknowledged write, and survives a node's failure | Backups under faults |
+
+By reading, 9a465c6 touches no promise. The window changes only how many entries are in flight, not what
+a quorum must acknowledge, and a connection's queue keeps its limit. The omitted notice went to a node
+that already has a replica of the metadata shard.
+
+### Separate machines
+
+The machines, the 16 shards and the limits of a power loss are those of the third check, with
+`checkpoint_wal_bytes` of 256 MiB. The main job offered 300,000 operations/s for 80 or 85 s, which took
+about 75% to 90% of the cores of the servers and of its generator; no higher rate was tried. Beside it ran:
+
+- A new C++ workload of 2,000 operations/s on 24 clients, with eight times the weight of trades, strong
+  writes of 12 to 20 KB around the fast path's limit, and both consistencies in turn on one field.
+- The Python, gateway and model sessions of `client_interfaces`.
+- Token sessions, which carry causal writes to two records from Python to a gateway and on to a second
+  client. All 2,486 completed rounds read the expected values.
+- An order session, which sends each `APPLY ID` on three records to two gateways at once. Each of 1,193
+  orders was applied once, through 72 kills of a gateway right after a send.
+
+Each run ran once. Its three histories, both audits and the models passed, and the replicas' hashes agreed.
+The C++ histories had every write decided. Those of Python and the gateway left 14 to 25 undecided, in no run
+more than the gateway's `INDETERMINATE` answers, which have no later resolution.
+
+| Run | Seeds | Faults | Completed/s | Longest outage |
+|---|---|---|---|---|
+| 1 | 58301, 58302 | As run 5 of the third check: a wiped machine, rebuilt in about 25 s with 32 MiB of retained log; a total power loss after 10 s of disks at 60 MiB/s | 215,000 | 33.7 s, beyond the end of the load |
+| 2 | 58301, 58302 | A control: the same with the default of 256 MiB. Rebuilt in about 17 s | 256,000 | 8.2 s |
+| 3 | 58303, 58304 | 256 MiB; a total power loss after 20 s with two machines' disks at 30 MiB/s | 238,000 | 25.0 s, which ended under load |
+| 4 | 58305, 58306 | TLS; 1 total and 3 single power losses, 4 partitions (two-way, one-way, three-way, from the clients too), 3 pauses | 234,000 | 7.5 s |
+
+### One machine
+
+Not yet run: the named scenarios and the backups.
+
+### Findings
+
+1. **After a total power loss, a shard with two followers behind the retained log waits for a snapshot.**
+   All five disks are then unverified, so the view entry needs four replicas (V2), where three had committed
+   before. The third check's guess, a long uncommitted log, does not explain these runs, and 9a465c6 does not
+   affect snapshots. In runs 1 to 3, all nodes listened 5 to 6 s after the power loss.
+
+   | Followers that were sent a snapshot | Run 1: shards, outage | Run 2 | Run 3 |
+   |---|---|---|---|
+   | None | 2, 17.8 and 18.5 s | 16, 5.9 to 8.2 s | 5, 5.1 to 7.1 s |
+   | One | 5, 6.3 to 7.0 s | | 2, 5.6 and 6.8 s |
+   | Two or more | 9, 16.6 to 33.7 s | | 9, 9.0 to 25.0 s |
+
+   The logs show two things that prolong the wait:
+
+   - Transfers that an unavailable shard needs have no priority. A node sends two at a time, and may spend both
+     on one shard that needs only one. Shards that already serve send theirs to the same receivers meanwhile.
+   - A transfer starts again when a link goes down or the leader changes. After the restart, run 1 logged a link
+     down 136 times and began 46 transfers for 24 replicas; run 3 had 39, and 28 for 20; run 2 had 12 and none.
+
+   It costs time and breaks no promise. It is not fixed.
+2. **`status` reported serving nodes as down** when it ran on the main job's busy generator machine:
+   in 30 s of run 2 with all nodes up, 5 of 38 calls lacked replies within their 1 s, while at least 285,000
+   operations/s completed. That machine's saturated network is the likely cause, which was not tested.
+
+## Open questions
+
+- Two shards of the fourth check's run 1 stalled for 11 s under a leader whose two transfers went to other shards.
+  They served under the next leader with no snapshot. Perhaps only that leader's retained log covered
+  their followers. `status` shows no follower's position until a leader serves, so this was not confirmed.
+- Why links go down between running nodes during these transfers was not measured, nor what limits a transfer: in
+  run 3, two from one node took about 18 s without a restart.
+- The 45 s transfers of the third check's run 2 were not repeated. Its wiped machine also lost power during the rebuild.
