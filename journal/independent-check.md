@@ -257,7 +257,27 @@ more than the gateway's `INDETERMINATE` answers, which have no later resolution.
 
 ### One machine
 
-Not yet run: the named scenarios and the backups.
+The scenarios ran one at a time on 32 cores, with all data on one disk. Each ran once, and all passed.
+
+| Seed | Scenario | Faults | Longest outage | Figures |
+|---|---|---|---|---|
+| 58411 | `all_faults` | 15 | 10.6 s | Main job: 216,000 of 300,000/s |
+| 58412, 58415 | `client_interfaces` | 2, 2 | 5.1 and 4.5 s | 101,000 and 110,000 of 300,000/s |
+| 58416 | The same with 1 GiB of cache, 256 MiB of retained log and of WAL, and 32 MiB segments | 25 | 12.0 s | 77,000 of 300,000/s |
+| 58413 | `storage_churn` | 29 | 475 ms | |
+| 58414 | `total_crash`, `crash_failover` | 42, 20 | 173 and 22 ms | |
+| 58414 | `two_of_five` | 2 | 3.1 s | 855 strong requests refused, the slowest after 2,000 ms |
+| 58414 | `planned_restart` | 5 | 11 ms | No failed request and no lost write |
+
+With its small capacities, `client_interfaces` tests little beside the main job. In seed 58415, the cluster was not
+healthy from an isolation of 0.8 s until after the load, and the next fault waited for that. The run began 207 snapshot transfers.
+
+Five backups with TLS ran under 100,000 operations/s (seed 58420), each with a node killed before it ended. All completed,
+and were restored into 3 nodes with 5 shards. Each passed the audit of coins and items, and held a prefix of one
+session's causal writes to eight records, including all that were confirmed before the backup.
+
+Not checked: `RESENT`, the C API other than through Python, `node_replacement`, `full_disk`, `leader_crash`,
+`silent_failover`, the overload scenarios, certificate renewal, removed founders, the figures, and the simulator.
 
 ### Findings
 
