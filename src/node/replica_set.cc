@@ -16,8 +16,7 @@ int get_retention_priority(const Replica& replica) {
   if (leader == nullptr) {
     return 0;
   }
-  const auto is_sending = [](const FollowerLink& link) { return link.is_sending_snapshot(); };
-  return absl::c_any_of(leader->get_links(), is_sending) ? 2 : 1;
+  return leader->is_sending_snapshot() ? 2 : 1;
 }
 
 }  // namespace

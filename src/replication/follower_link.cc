@@ -11,6 +11,8 @@ namespace {
 // Bounds the time that heartbeats and other shards wait behind entries on one connection.
 constexpr std::size_t max_queued_bytes = 4 * mebibyte;
 constexpr std::size_t max_snapshot_senders = 2;
+// The limit for the first transfer of a shard that is unavailable without it.
+constexpr std::size_t max_urgent_snapshot_senders = 8;
 
 }  // namespace
 
@@ -89,8 +91,7 @@ void FollowerLink::handle_reply(const AppendReply& reply) {
   match_index = std::max(match_index, reply.index);
   if (is_probing_ && reply.index + 1 >= next_index_) {
     is_probing_ = false;
-    needs_snapshot_ = false;
-    snapshot_sender_.reset();
+    end_snapshot();
   }
   next_index_ = std::max(next_index_, match_index + 1);
   window_start_ = match_index;
@@ -128,24 +129,41 @@ void FollowerLink::handle_written_cells(std::string_view pairs) {
 }
 
 void FollowerLink::handle_peer_change() {
-  snapshot_sender_.reset();
-  needs_snapshot_ = false;
+  // A transfer continues after a short interruption, from the last acknowledged chunk.
+  if (!snapshot_sender_ || host_->get_peer(node).boot_id != boot_id_) {
+    end_snapshot();
+  }
   is_probing_ = true;
   reply_time_ = host_->get_time();
 }
 
+// Another transfer starts if the next probe fails.
+void FollowerLink::end_snapshot() {
+  snapshot_sender_.reset();
+  needs_snapshot_ = false;
+}
+
+bool FollowerLink::can_start_snapshot() const {
+  const Leader& leader = *replica_->get_leader();
+  const bool is_urgent = !leader.is_serving() && !leader.is_sending_snapshot();
+  return host_->snapshot_sender_count <
+         (is_urgent ? max_urgent_snapshot_senders : max_snapshot_senders);
+}
+
 bool FollowerLink::run_timers(Epoch proposed_epoch) {
-  if (!host_->get_peer(node).is_alive) {
+  if (const PeerState& peer = host_->get_peer(node); !peer.is_alive) {
+    if (host_->get_time() - peer.change_time > host_->get_shard_timeout()) {
+      end_snapshot();
+    }
     return false;
   }
   if (snapshot_sender_ && !snapshot_sender_->run_timers()) {
-    snapshot_sender_.reset();
-    needs_snapshot_ = false;  // Until the next probe fails.
+    end_snapshot();
   }
   if (needs_snapshot_ && !snapshot_sender_) {
     if (replica_->checkpoint_index < replica_->state.log.get_base_index()) {
       host_->request_checkpoint();
-    } else if (host_->snapshot_sender_count < max_snapshot_senders) {
+    } else if (can_start_snapshot()) {
       snapshot_sender_ = std::make_unique<SnapshotSender>(*host_, *replica_, node);
     }
   }

@@ -44,6 +44,8 @@ class FollowerLink {
  private:
   void send_header(Append& header, bool needs_reply);
   void handle_mismatch(const AppendReply& reply);
+  void end_snapshot();
+  [[nodiscard]] bool can_start_snapshot() const;
 
   // Pointers, so that links can move within a vector.
   ReplicaHost* host_;

@@ -58,6 +58,10 @@ FollowerLink* Leader::find_link(NodeId node) {
   return link == links_.end() ? nullptr : &*link;
 }
 
+bool Leader::is_sending_snapshot() const {
+  return std::ranges::any_of(links_, &FollowerLink::is_sending_snapshot);
+}
+
 Append Leader::make_header() const {
   return {.shard = replica_.get_shard(),
           .term = term_,

@@ -61,6 +61,7 @@ class Leader {
   [[nodiscard]] RequestService& get_service() { return service_; }
   [[nodiscard]] Executor& get_executor() { return executor_; }
   [[nodiscard]] const std::vector<FollowerLink>& get_links() const { return links_; }
+  [[nodiscard]] bool is_sending_snapshot() const;
   // The log is committed, and no member can take over.
   [[nodiscard]] bool is_drained_without_successor() const;
 

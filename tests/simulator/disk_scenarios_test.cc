@@ -121,6 +121,56 @@ TEST_F(DiskScenario, SendsSeveralSnapshotChunksPerRoundTripAndResendsLostOnes) {
   cluster_->check_convergence(20s);
 }
 
+TEST_F(DiskScenario, ContinuesSnapshotTransferAfterShortPartition) {
+  use_tiny_storage();
+  start_cluster();
+  const SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& follower = *get_followers().front();
+  const auto transfer_count = count_messages<SnapshotChunk>(
+      [last_id = std::make_shared<std::uint64_t>(0)](const Envelope&, const SnapshotChunk& chunk) {
+        return chunk.shard == first_shard &&
+               std::exchange(*last_id, chunk.transfer_id) != chunk.transfer_id;
+      });
+  start_snapshot_transfer(follower, "value");
+  get_network().block_both_routes(leader.get_host(), follower.get_host());
+  run_for(4 * options_.settings.failure_timeout);
+  ASSERT_EQ(follower.get_counters().installed_snapshots, 0);
+  get_network().restore_routes();
+  cluster_->check_convergence(20s);
+
+  EXPECT_EQ(*transfer_count, 1);
+}
+
+TEST_F(DiskScenario, SendsSnapshotOfUnavailableShardWhileOtherTransfersRun) {
+  use_tiny_storage();
+  options_.shard_count = 3;
+  start_cluster();
+  const SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& outdated_follower = *get_followers().front();
+  SimulatedNode& current_follower = *get_followers().back();
+  outdated_follower.stop_process(Failure::ProcessCrash);
+  for (std::uint32_t shard = 0; shard < options_.shard_count; ++shard) {
+    write_value("owner", "committed", ShardId{shard});
+  }
+  // One node becomes the leader of all shards, but cannot commit in the first.
+  restrict_elections(&leader);
+  current_follower.stop_process(Failure::ProcessCrash);
+  run_for(1s);
+  drop_appends(first_shard, {&current_follower});
+  const FilterId probe_filter = drop_appends(first_shard, {&outdated_follower});
+  filter_messages<SnapshotChunk>(
+      FilterAction::Drop,
+      [](const Envelope&, const SnapshotChunk& chunk) { return chunk.shard != first_shard; });
+  current_follower.start_process();
+  outdated_follower.start_process();
+  run_for(3s);
+  ASSERT_EQ(cluster_->find_leader(first_shard), nullptr);
+  get_network().remove_filter(probe_filter);
+
+  EXPECT_TRUE(
+      cluster_->wait_until([&] { return cluster_->find_leader(first_shard) != nullptr; }, 1s));
+}
+
 TEST_F(DiskScenario, CompletesSnapshotTransferThatOutlastsRetainedLog) {
   constexpr int field_count = 100;
   options_.replica_count = 3;
