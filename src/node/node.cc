@@ -65,9 +65,23 @@ bool Node::is_shutdown_complete() const {
   });
 }
 
+// Resuming a full wait queue in one iteration would delay heartbeats beyond failure_timeout.
+void Node::renew_waiter_budget() {
+  if (std::exchange(waiter_budget, settings.max_shard_waiting_requests / 16 + 1) > 0) {
+    return;
+  }
+  for (const Replica* replica : get_replicas()) {
+    if (Leader* leader = replica->get_leader()) {
+      COVER_BRANCH("B2_waiter_budget_exhausted");
+      leader->get_service().run_ready_waiters();
+    }
+  }
+}
+
 Instant Node::run_pending_work() {
   const Instant now = get_time();
   Instant wake_time = Instant::max();
+  renew_waiter_budget();
   request_batch_.run_requests();
   group_commit.release_messages(
       [this](std::string_view payload) { handle_peer_frame(node_id, payload); });
@@ -87,7 +101,7 @@ Instant Node::run_pending_work() {
   bool has_more_work = checkpointer_->run_slice(record_count);
   has_more_work |= replicas_.evict_records(4 * record_count);
   group_commit.start_write();
-  return has_more_work || group_commit.has_releasable_messages()
+  return has_more_work || waiter_budget == 0 || group_commit.has_releasable_messages()
              ? now
              : std::min(wake_time, next_tick_time_);
 }

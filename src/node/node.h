@@ -117,6 +117,7 @@ class Node final : public TransportHandler, public ReplicaHost {
   // Returns whether a tick is due now.
   bool schedule_tick();
   void run_timers();
+  void renew_waiter_budget();
   void push_commit_notices();
   void spread_epoch();
 

@@ -102,6 +102,7 @@ class ReplicaHost {
   std::size_t log_bytes = 0;
   std::size_t pending_bytes = 0;  // Of uncommitted entries in the shards that this node leads.
   std::size_t waiting_bytes = 0;
+  std::size_t waiter_budget = 0;  // Waiting requests that may still resume in this loop iteration.
   std::size_t snapshot_sender_count = 0;
   std::uint64_t last_transfer_id = 0;
   Instant next_snapshot_time;  // Paces the chunks of all transfers.

@@ -101,7 +101,7 @@ void RequestService::resume_waiter(Waiter& waiter) {
 }
 
 void RequestService::run_ready_waiters() {
-  for (;;) {
+  while (host_.waiter_budget > 0) {
     Waiter* waiter = queues_.pop_waiter(queues_.ready_queue);
     if (waiter == nullptr && !queues_.room_queue.empty() && has_room(Room::Causal)) {
       waiter = queues_.pop_waiter(queues_.room_queue);
@@ -109,6 +109,7 @@ void RequestService::run_ready_waiters() {
     if (waiter == nullptr) {
       return;
     }
+    --host_.waiter_budget;
     resume_waiter(*waiter);
   }
 }
@@ -277,8 +278,10 @@ void RequestService::handle_commit() {
 }
 
 void RequestService::admit_requests() {
-  queues_.wake_admission_queue();
-  run_ready_waiters();
+  if (leader_.is_serving()) {
+    queues_.wake_admission_queue();
+    run_ready_waiters();
+  }
 }
 
 void RequestService::run_timers() {

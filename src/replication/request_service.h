@@ -31,6 +31,8 @@ class RequestService {
   void handle_commit();
   // Call when the leader starts to serve, confirms an epoch or ends a pause.
   void admit_requests();
+  // Stops when ReplicaHost::waiter_budget is 0.
+  void run_ready_waiters();
   void run_timers();
   void interrupt_requests();
 
@@ -59,7 +61,6 @@ class RequestService {
 
   void run_attempt(Attempt& attempt);
   void resume_waiter(Waiter& waiter);
-  void run_ready_waiters();
   // Returns the waiter, which the caller puts in a queue, or null after an Overloaded reply.
   Waiter* suspend_attempt(Attempt& attempt);
   void await_admission(Attempt& attempt);

@@ -287,6 +287,37 @@ TEST_F(ElectionRuleScenario, ReplicatesUncommittedLogOfNewLeaderInFewRoundTrips)
                                    window_count / 8 * round_trip));
 }
 
+TEST_F(ElectionRuleScenario, ResumesWaitingRequestsOfNewLeaderInSeveralIterations) {
+  constexpr std::size_t request_count = 60;
+  options_.settings.max_shard_waiting_requests = 64;
+  start_cluster();
+  const SimulatedNode& successor = *get_followers().front();
+  std::vector<TestSession> sessions(request_count);
+  std::ranges::generate(sessions, [&] { return open_session(); });
+  restrict_elections(&successor);
+  const FilterId append_filter = drop_appends();
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+  wait_until("the successor is elected", [&] { return successor.is_leader(first_shard); });
+  std::vector<PendingReply> replies(request_count);
+  std::ranges::transform(sessions, replies.begin(), [&](const TestSession& session) {
+    return submit_request(session, make_set(Consistency::Causal, "position", "3,4"));
+  });
+  run_for(300ms);
+  get_network().remove_filter(append_filter);
+  std::uint64_t write_count = 0;
+  std::uint64_t max_iteration_write_count = 0;
+  wait_until("all writes have run", [&] {
+    const auto previous_count = std::exchange(write_count, successor.get_counters().causal_writes);
+    max_iteration_write_count = std::max(max_iteration_write_count, write_count - previous_count);
+    return write_count == request_count;
+  });
+
+  EXPECT_LT(max_iteration_write_count, request_count / 4);
+  for (const PendingReply& reply : replies) {
+    EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  }
+}
+
 // The parameters are the longest WAL write in ms, and the number of nodes that crash.
 class SlowDiskScenario : public ScenarioTest,
                          public testing::WithParamInterface<std::tuple<int, int>> {};
