@@ -9,7 +9,7 @@
 namespace tandemkv {
 
 // Covers the store's values and the WAL's records.
-inline constexpr std::uint32_t data_format_version = 1;
+inline constexpr std::uint32_t data_format_version = 2;
 
 // The value of node_metadata_key. Writing it completes a checkpoint.
 struct NodeMetadata {

@@ -171,9 +171,14 @@ void Election::send_vote(NodeId candidate, Position view) {
 
 void Election::handle_request(NodeId sender, const VoteRequest& request) {
   const ShardState& state = replica_.state;
+  // V5. To a candidate that has missed its removal, an erased replica would be one more lost disk.
+  const Position removal_view =
+      IS_MUTATED("V5_removed_replica_votes") ? Position{} : state.get_hard_state().removal_view;
+  const Position required_entry = state.get_trust() == Trust::Excluded
+                                      ? removal_view
+                                      : state.log.get_position(state.log.get_last_index());
   const bool is_log_current =
-      state.get_trust() == Trust::Excluded || IS_MUTATED("raft_vote_for_any_log") ||
-      request.last_entry >= state.log.get_position(state.log.get_last_index());
+      request.last_entry >= required_entry || IS_MUTATED("raft_vote_for_any_log");
   if (request.is_pre_vote) {
     handle_pre_vote(sender, request, is_log_current);
     return;

@@ -180,10 +180,12 @@ struct HardState {
   bool is_excluded = true;                 // V3.
   BootId verified_boot_id = BootId::None;  // V1: verified while this is the current boot id.
   bool is_damaged = false;  // V3: the exclusion is due to a corrupt or old disk, not an empty one.
+  Position
+      removal_view;  // V5: the committed view because of which the replica last erased its log.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.voted_node, self.voted_boot_id, self.epoch, self.is_excluded,
-          self.verified_boot_id, self.is_damaged);
+          self.verified_boot_id, self.is_damaged, self.removal_view);
   }
 };
 

@@ -275,6 +275,8 @@ void Replica::retire_replica(const ShardSignal& message) {
   if (message.kind == SignalKind::Retire) {
     hard_state.is_excluded = true;
     hard_state.verified_boot_id = BootId::None;
+    hard_state.removal_view =
+        std::max(hard_state.removal_view, Position{message.term, message.index});
     state.set_hard_state(hard_state);
     election_.stop_campaign();
     host_.send_after_sync(host_.node_id,

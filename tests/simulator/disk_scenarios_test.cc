@@ -91,6 +91,34 @@ TEST_F(DiskScenario, ConvergesAfterPowerLossAtEachStepOfCheckpoint) {
   EXPECT_GT(step, 2);
 }
 
+TEST_F(DiskScenario, ElectsNoOutdatedReplicaWithOldDiskAndRemovedReplica) {
+  options_.replica_count = 3;
+  options_.spare_node_count = 1;
+  start_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& outdated_node = *get_followers().front();
+  SimulatedNode& removed_node = *get_followers().back();
+  SimulatedNode& new_node = cluster_->get_node(NodeId{4});
+  const auto old_disk = leader.get_storage().copy_disk();
+  outdated_node.stop_process(Failure::PowerLoss);
+  replace_node(removed_node, new_node);
+  wait_until("the removed replica is erased",
+             [&] { return removed_node.find_replica(first_shard)->is_dormant(); });
+  ASSERT_TRUE(execute_request(open_session(), make_set(Strong, "owner", "committed")).is_ok());
+  for (SimulatedNode* node : {&leader, &removed_node, &new_node}) {
+    node->stop_process(Failure::PowerLoss);
+  }
+  leader.get_storage().restore_disk(*old_disk);
+  for (SimulatedNode* node : {&leader, &removed_node, &outdated_node}) {
+    node->start_process();
+  }
+  run_for(10s);
+  EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
+
+  new_node.start_process();
+  EXPECT_EQ(read_value("owner"), "committed");
+}
+
 TEST_F(DiskScenario, ConvergesAfterLeaderDiesDuringSnapshotTransfer) {
   use_tiny_storage();
   start_cluster();
