@@ -109,6 +109,22 @@ The rate still misses 100 MB/s: 65 MB/s between machines and 83 MB/s over loopba
 128 MB/s on other machines. The cause was not profiled. Two concurrent transfers moved 125 MB/s, so
 one transfer's serial reads, or the receiver's batches of 2.5 MiB, are the first suspects.
 
+It was profiled later on the 32-core machine (`9a465c6`): three nodes on one disk, 7.5 GB, 5,000 operations/s. A whole rebuild
+took 52 s with the defaults (143 MB/s) and 76 s with 640 MiB (98 MB/s). One run each of the first 10 s:
+
+| Settings | Growth of the store, MB/s | CPU of the sender's scan thread |
+|---|---|---|
+| Defaults | 137 | 47% |
+| Defaults, `snapshot_bytes_per_second` of 800 MiB | 203 | 88% |
+| 640 MiB | 174 | 54% |
+| 640 MiB, chunks of 2 MiB | 162 | 40% |
+| 640 MiB, `checkpoint_batch_bytes` of 16 MiB in place of 5 | 244 | 89% |
+
+The growth includes compaction output, so it only ranks the settings. Larger chunks gain nothing, so the round trip is not the
+limit. With little memory it is the receiver, which writes and syncs one table file of 2.5 MiB at a time. Beyond that it is
+the throttle, and then the one scan thread. The defaults stay: the batch size is part of the memory budget, and the throttle
+protects the foreground. Between the test machines, the link of 84 MB/s rules out the target.
+
 ## 25 and 200 machines again
 
 At `6949e4a`, 200 machines took eight times the middle rate, with 11% failures, no election and no lost

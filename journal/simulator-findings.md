@@ -114,3 +114,29 @@ operator who replaces disks one after another. Both now use the trust that a cra
 At `d1a6fac`, seed 70367592 crashed the simulator, once in 967,607 seeds. A founder that had left the metadata
 shard chose itself as the founder to notify, and passed its own pseudo-connection to the transport. The TCP
 transport ignores an unknown connection, so no server would have crashed. The node now skips itself, and the seed is a test.
+A million seeds then passed at `9a465c6`.
+
+## A hole in V5: the vote of a removed replica
+
+At `eb30e28`, one of 961,338 new seeds (80011333) elected a leader without 84 committed entries. The hole had been
+in the protocol from the start, and about four million earlier seeds had missed it.
+
+1. A shard has the voters 1, 2 and 3. Node 3 is down while node 4 replaces node 1, which erases its replica.
+2. All lose power, and node 2 returns on a copy of its disk from before the move. That is one disk fault, within V2.
+3. Nodes 2 and 3 both hold the old view. Node 1 is excluded, so it votes without comparing logs, and completes V2's
+   third kind of quorum: all voters, with a minority excluded.
+
+V2's budget counted disk faults. In the old view, the planned erasure was a second loss of state.
+
+| Option | Verdict |
+|---|---|
+| A replica that its map does not place never votes | Not built. A wiped voter that is being drained, or one with an outdated map, may be needed for the only quorum |
+| The erased replica keeps its last log position | Not built. That entry may be uncommitted, and a replica that cannot stand itself could then block every candidate |
+| It keeps the position of the committed view that told it to retire | Chosen. Every legitimate leader has that entry, so the rule denies no needed vote |
+
+The position is a new field of the hard state, which made the data format version 2. The larger record changes
+the seed's run, so the test is a scenario, which fails with the mutation `V5_removed_replica_votes`. A node that
+later loses its disk loses the position too; guarantees.md states that limit.
+
+To look for related holes, a temporary fault mix had many more moves, power losses and disk faults. 200,000 seeds
+passed, but so did 80,000 with the mutation, so that search was no sharper than the usual one.
