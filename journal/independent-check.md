@@ -1,32 +1,24 @@
-#Independent check
+# Independent check
 
-Model - labelled : a reviewer that wrote none of the system read the replication, execution,
-    node and client code against the protocol,
-    and recorded histories under faults with new seeds and one new workload.Timings come
-            from 5 shared cores with data in memory,
-    so they are rough.
+Model-labelled: a reviewer that wrote none of the system read the replication, execution, node and
+client code against the protocol, and recorded histories under faults with new seeds and one new
+workload. Timings come from 5 shared cores with data in memory, so they are rough.
 
-        ##Promises and how each was checked
+## Promises and how each was checked
 
-        | Promise | Check | | -- - | -- - | | P1 : acknowledged strong writes survive a minority;
-strong operations are linearizable,
-    transactions strictly serializable | Every history | |
-        P2 : a session sees its own operations and their causal past | Every history | |
-             P3 : only a reported suffix of causal writes is lost,
-    and never reappears | Every history;
-`leader_crash` lost and reported 7,
-    392 | | P4 : no strong read returns a value that is later lost | Every history | |
-                 P5
-    : no strong answer without a majority | `two_of_five` |
-      | A causal read returns a lost value only after a lost write of its own session |
-      Every history.**Violated by the gateway **,
-    see below | | At most once;
-no effect after any error but `indeterminate` | Every history | |
-    Strong writes survive a power loss of all machines | Simulator only,
-    until the third check | | An empty or old disk catches up before it counts | `disk_faults`, `node_replacement`,
-    simulator | | A planned restart fails and loses nothing | `planned_restart` | |
-        Gateway : a connection is a session;
-`ROLLEDBACK N` names the last N causal writes | `client_interfaces` |
+| Promise | Check |
+|---|---|
+| P1: acknowledged strong writes survive a minority; strong operations are linearizable, transactions strictly serializable | Every history |
+| P2: a session sees its own operations and their causal past | Every history |
+| P3: only a reported suffix of causal writes is lost, and never reappears | Every history; `leader_crash` lost and reported 7,392 |
+| P4: no strong read returns a value that is later lost | Every history |
+| P5: no strong answer without a majority | `two_of_five` |
+| A causal read returns a lost value only after a lost write of its own session | Every history. **Violated by the gateway**, see below |
+| At most once; no effect after any error but `indeterminate` | Every history |
+| Strong writes survive a power loss of all machines | Simulator only, until the third check |
+| An empty or old disk catches up before it counts | `disk_faults`, `node_replacement`, simulator |
+| A planned restart fails and loses nothing | `planned_restart` |
+| Gateway: a connection is a session; `ROLLEDBACK N` names the last N causal writes | `client_interfaces` |
 | Service returns after faults | The liveness checks of every run. **Violated three ways**, see below |
 
 Not checked again: backups, TLS, session tokens through Python or the gateway, and gateway reconnects.
@@ -47,23 +39,17 @@ scenarios use the C++ client.
 | 9104 to 9106 | `client_interfaces`, after all fixes | Passed |
 | 9,000,000 + 15,000 | Simulator | One failure: finding 3 |
 | 9,100,000 + 4,000 | Simulator, temporarily with WAL writes of up to 3 s on most nodes at once | Passed |
-| 9,200,000 + 8,000 | Simulator, after the fixes to the core;
-the mutation check caught 74 of 74 | Passed |
+| 9,200,000 + 8,000 | Simulator, after the fixes to the core; the mutation check caught 74 of 74 | Passed |
 
-    ##Findings
+## Findings
 
-        1. *
-        *A pipelined causal read saw another
-            session's pending write.** The gateway merged a read and a following write into one
-                write request,
-    which executes on the latest state.A failover then lost the value that was read.The reviewer had
-        read the merge code and missed it;
-only the third recorded history showed it.Leading causal reads now run alone.2. *
-        *Elections did not finish on slow disks.**A pre -
-    vote needs no WAL write,
-    so each one began a new term before the previous votes were durable.With writes of up to 1 or
-        3 s,
-    16 of 16 trials had no leader after 12 such writes; with 0.3 s, 3 of 8. A replica now supports no later election until
+1. **A pipelined causal read saw another session's pending write.** The gateway merged a read and a
+   following write into one write request, which executes on the latest state. A failover then lost
+   the value that was read. The reviewer had read the merge code and missed it; only the third
+   recorded history showed it. Leading causal reads now run alone.
+2. **Elections did not finish on slow disks.** A pre-vote needs no WAL write, so each one began a new
+   term before the previous votes were durable. With writes of up to 1 or 3 s, 16 of 16 trials had no
+   leader after 12 such writes; with 0.3 s, 3 of 8. A replica now supports no later election until
    its term or vote is durable and three times that duration has passed, and a slow candidate reports
    its term early. In 600 trials a leader served after a median of 2.6 times the longest write, and at
    worst 4.0. The two parts were not measured separately. A longer fixed backoff was not tried: it
@@ -72,21 +58,17 @@ only the third recorded history showed it.Leading causal reads now run alone.2. 
    the WAL's growth, and a node with too much WAL takes no entries. It now finishes at once.
 4. **Concurrent large transactions stopped a shard.** A conflict test compared all pairs of
    operations, once per shared key. Three transactions of 2,000 keys on 2 shards left a shard without
-   a leader for over 24 s. Each lock is now tested once, by sorting;
-they take 8 to 37 ms.5. * *Inserting a field moved the whole record.**2, 000 inserts before 300,
-    000 fields took 1.7 to 4.3 s.With chunks of at most 1, 024 cells they take 10 to 12 ms,
-    and13 to 27 ms before 3 million.A small record is still one array;
-the pointer to further chunks
-        cost 8 of the 56 inline key bytes.The effect on peak throughput was not measured.6. *
-    *Each deletion of a record in one request repeated all its fields in the entry.*
-        *Skipping fields that were already deleted bounded the entry,
-    but 100 deletions of 300,
-    000 fields still timed out after 8 s.Visiting only the request's later writes takes 200 ms. 7. *
-        *A client id with the highest creation time would,
-    once expired,
-    have expired every later client.**Found by reading.Times above 2 ^
-            62 are refused.A client that deliberately sends an id or
-        an epoch just at its limit can still block a shard; clients with credentials are trusted.
+   a leader for over 24 s. Each lock is now tested once, by sorting; they take 8 to 37 ms.
+5. **Inserting a field moved the whole record.** 2,000 inserts before 300,000 fields took 1.7 to 4.3 s.
+   With chunks of at most 1,024 cells they take 10 to 12 ms, and 13 to 27 ms before 3 million. A small
+   record is still one array; the pointer to further chunks cost 8 of the 56 inline key bytes. The
+   effect on peak throughput was not measured.
+6. **Each deletion of a record in one request repeated all its fields in the entry.** Skipping fields
+   that were already deleted bounded the entry, but 100 deletions of 300,000 fields still timed out
+   after 8 s. Visiting only the request's later writes takes 200 ms.
+7. **A client id with the highest creation time would, once expired, have expired every later
+   client.** Found by reading. Times above 2^62 are refused. A client that deliberately sends an id or
+   an epoch just at its limit can still block a shard; clients with credentials are trusted.
 
 ## Left open, and fixed since
 
@@ -108,14 +90,10 @@ on 4 cores of a busy machine, at 5,000 operations/s unless stated. Each ran once
 | Seed | Scenario | Figures |
 |---|---|---|
 | 31601 | `crash_failover`, `silent_failover` | Worst of 20 trials: 212 ms and 490 ms |
-| 31601 | `uncontended` at 1,000/s, `planned_restart` | No failed request;
-98.4 % on the fast path in the first | | 31602 | `mixed_faults`, `client_interfaces`, `three_of_five` |
-                                                                                              24 and
-                                                                                          21 faults;
-no failed request in the third | | 31602 | `leader_crash` | 7,
-    965 causal writes lost and reported | | 31603 | `disk_faults`, `total_crash`, `node_replacement` |
-                                                                                          10 and
-                                                                                      30 faults; no failed request in the third |
+| 31601 | `uncontended` at 1,000/s, `planned_restart` | No failed request; 98.4% on the fast path in the first |
+| 31602 | `mixed_faults`, `client_interfaces`, `three_of_five` | 24 and 21 faults; no failed request in the third |
+| 31602 | `leader_crash` | 7,965 causal writes lost and reported |
+| 31603 | `disk_faults`, `total_crash`, `node_replacement` | 10 and 30 faults; no failed request in the third |
 | 31603 | `two_of_five` | 827 strong requests refused, the slowest after 2,000 ms |
 | 31604 | `client_interfaces`, `network_faults`, `full_disk` | 16 and 19 faults, unavailable for up to 3.05 s |
 | 31605 | `mixed_faults` at 10,000/s, `process_faults` | 39 and 20 faults, unavailable for up to 3.03 s and 519 ms |
@@ -139,113 +117,68 @@ Two remarks:
 
 Model-labelled, by a third reviewer that wrote none of the system. No run showed a wrong answer, a lost
 strong write or an unreported loss, and no server or client code changed. That code is the same from
-7fcfb88 to c38c0eb. Two delays on separate machines were unexplained;
-the fourth check returns to them.
+7fcfb88 to c38c0eb. Two delays on separate machines were unexplained; the fourth check returns to them.
 
-    ## #Claims
+### Claims
 
-    | Source | Claim | Check | | -- - | -- - | -- - | | P1,
-    P4 | Strong operations are linearizable, and survive any minority | Every history | | P2,
-    P3 | Session order;
-only a reported suffix is lost, and never reappears | Every history,
-    and the model sessions | | P5 | No strong answer without a majority | `two_of_five`;
-three - way partitions in run 3 | | README | Strong writes survive a power loss of every machine |
-    15 such losses under load,
-    in runs 1 and 3 to 5 | | README | Trades are atomic across shards | Histories;
-the audit of coins and items | | guarantees | At most once;
-`on_resolved` gives the true outcome | Histories;
-the model follows each resolution | | architecture | A truncated or evicted value reads as written,
-    and a deleted one stays deleted | Model sessions, `storage_churn`, run 3 | | protocol,
-    Time | A record that expires in steps is seen whole or not at all | Model sessions, with 2,
-    500 fields in steps of 16 or 64 | | B1,
-    B2 | A request that admission or a congested link refuses has no effect | Overload scenarios;
-cold caches after each total power loss;
-run 3 | | V1 to V4 | An empty or old disk catches up before it counts | `disk_faults`, `storage_churn`,
-    runs 2,
-    4 and 5 | | V3 | Creation survives a crash |
-              Three total power losses during the creation in run 2 | | V6 |
-              A snapshot may outlast the retained log | `storage_churn`,
-    runs 2 and 5,
-    and equal state hashes | | disk - format |
-            The WAL recovers from segments that are only allocated | Runs 3 and
-        5 aim at it.Such segments were not counted | | gateway | `ROLLEDBACK N`;
-a block with `SESSION REQUIRE` follows no unreported loss, and fails on another connection |
-                                                               Gateway sessions | | operations |
-                                                               A planned restart loses nothing;
-nodes can be replaced;
-an overloaded node keeps its leaderships;
-a full disk stops only its node | Their scenarios,
-    and run 4 |
+| Source | Claim | Check |
+|---|---|---|
+| P1, P4 | Strong operations are linearizable, and survive any minority | Every history |
+| P2, P3 | Session order; only a reported suffix is lost, and never reappears | Every history, and the model sessions |
+| P5 | No strong answer without a majority | `two_of_five`; three-way partitions in run 3 |
+| README | Strong writes survive a power loss of every machine | 15 such losses under load, in runs 1 and 3 to 5 |
+| README | Trades are atomic across shards | Histories; the audit of coins and items |
+| guarantees | At most once; `on_resolved` gives the true outcome | Histories; the model follows each resolution |
+| architecture | A truncated or evicted value reads as written, and a deleted one stays deleted | Model sessions, `storage_churn`, run 3 |
+| protocol, Time | A record that expires in steps is seen whole or not at all | Model sessions, with 2,500 fields in steps of 16 or 64 |
+| B1, B2 | A request that admission or a congested link refuses has no effect | Overload scenarios; cold caches after each total power loss; run 3 |
+| V1 to V4 | An empty or old disk catches up before it counts | `disk_faults`, `storage_churn`, runs 2, 4 and 5 |
+| V3 | Creation survives a crash | Three total power losses during the creation in run 2 |
+| V6 | A snapshot may outlast the retained log | `storage_churn`, runs 2 and 5, and equal state hashes |
+| disk-format | The WAL recovers from segments that are only allocated | Runs 3 and 5 aim at it. Such segments were not counted |
+| gateway | `ROLLEDBACK N`; a block with `SESSION REQUIRE` follows no unreported loss, and fails on another connection | Gateway sessions |
+| operations | A planned restart loses nothing; nodes can be replaced; an overloaded node keeps its leaderships; a full disk stops only its node | Their scenarios, and run 4 |
 
-        Not checked : backups,
-    TLS, session tokens, `APPLY ID`, `RESENT`, a gateway crash, removed founders,
-    deletions beyond 131, 072 fields, the figures,
-    and the simulator.
+Not checked: backups, TLS, session tokens, `APPLY ID`, `RESENT`, a gateway crash, removed founders,
+deletions beyond 131,072 fields, the figures, and the simulator.
 
-        ## #New workloads
+### New workloads
 
-        - `--peak -
-        rate` runs `peak.toml` with 2 million sessions beside a scenario.All of it is audited,
-    and one shard's history is checked. The recorded C++, Python and gateway sessions are checked in full. -
-        Model sessions own 60 records each,
-    with values of 8 B to 20 KB, and compare every read with a model.- `storage_churn` failed,
-    as it should, with each of four defects compiled into the server :
+- `--peak-rate` runs `peak.toml` with 2 million sessions beside a scenario. All of it is audited, and one
+  shard's history is checked. The recorded C++, Python and gateway sessions are checked in full.
+- Model sessions own 60 records each, with values of 8 B to 20 KB, and compare every read with a model.
+- `storage_churn` failed, as it should, with each of four defects compiled into the server:
   `cache_reload_deleted_cells` (by the model), `cache_shrink_before_durable` (by the checker),
-  `cache_read_truncated_value` and `V6_snapshot_omits_updates` (by an invariant of the server)
-                      .
+  `cache_read_truncated_value` and `V6_snapshot_omits_updates` (by an invariant of the server).
 
-                  ## #One machine
+### One machine
 
-                  Up to four scenarios shared 32 cores,
-    some with data in memory.All passed,
-    apart from the findings.
+Up to four scenarios shared 32 cores, some with data in memory. All passed, apart from the findings.
 
-        | Seed | Scenarios | Main job : completed of 300,
-    000 / s | | -- - | -- - | -- - | | 47101,
-    47102 | 13 existing scenarios,
-    on 7fcfb88 | | | 47103,
-    47105,
-    47106,
-    47111 to 47113,
-    47116 | `storage_churn`,
-    230 faults | | | 47111 to 47113 | `client_interfaces` with a
-        4 MiB cache and `large_value_bytes` of 16,
-    125 faults | | | 47104,
-    47107,
-    47114 | `all_faults`,
-    with 9,
-    1 and 12 faults.A rebuild took most of the first two | 187,
-    000,
-    233,
-    000,
-    211,
-    000 | | 47108,
-    47109 | `client_interfaces`,
-    17 and 14 faults;
-data in memory, and on one disk | 190, 000, 81, 000 | | 47110 | `node_replacement` | 297,
-    000 | | 47115, 47116 | The other 6 scenarios, `two_of_five` and `leader_crash` | |
+| Seed | Scenarios | Main job: completed of 300,000/s |
+|---|---|---|
+| 47101, 47102 | 13 existing scenarios, on 7fcfb88 | |
+| 47103, 47105, 47106, 47111 to 47113, 47116 | `storage_churn`, 230 faults | |
+| 47111 to 47113 | `client_interfaces` with a 4 MiB cache and `large_value_bytes` of 16, 125 faults | |
+| 47104, 47107, 47114 | `all_faults`, with 9, 1 and 12 faults. A rebuild took most of the first two | 187,000, 233,000, 211,000 |
+| 47108, 47109 | `client_interfaces`, 17 and 14 faults; data in memory, and on one disk | 190,000, 81,000 |
+| 47110 | `node_replacement` | 297,000 |
+| 47115, 47116 | The other 6 scenarios, `two_of_five` and `leader_crash` | |
 
-                                                      ## #Separate machines
+### Separate machines
 
-                                                          Five VMs of 6 cores ran two nodes each,
-    with 16 shards;
-two further VMs ran the clients.Every run had the main job and all three interfaces.Its histories,
-    audits and models passed,
-    and the replicas' hashes agreed.A power loss drops unsynced buffered writes.It keeps direct
-            writes and tears no block,
-    so torn WAL writes remain the simulator's. `checkpoint_wal_bytes` was at most 256 MiB, for disks of 8 GiB.
+Five VMs of 6 cores ran two nodes each, with 16 shards; two further VMs ran the clients. Every run had
+the main job and all three interfaces. Its histories, audits and models passed, and the replicas' hashes
+agreed. A power loss drops unsynced buffered writes. It keeps direct writes and tears no block, so torn
+WAL writes remain the simulator's. `checkpoint_wal_bytes` was at most 256 MiB, for disks of 8 GiB.
 
-        | Run | Seeds | Faults | Main job,
-    operations / s | Longest outage | | -- - | -- - | -- - | -- - | -- - | | 1 | 47201,
-    47202 | 2 total and 2 single power losses, 2 partitions, a pause | 228, 000 of 300,
-    000 | 8.8 s | | 2 | 47203, 47204 | A machine is destroyed and replaced;
-it and then another lose power during the rebuild;
-a total loss after the load.32 MiB of retained log | 280, 000 of 300,
-    000 | 4.5 s | | 3 | 47205 to 47207 | 11 total and 3 single power losses, 6 partitions,
-    a link of 20 Mbit / s.48 MiB of cache, 2 MiB segments, checkpoints every 500 ms | 73, 000 of 80,
-    000 | 5.8 s | | 4 | 47208, 47209 | A wiped machine, rebuilt in about 20 s;
-a total power loss | 257, 000 of 300, 000 | 8.9 s | | 5 | 47210, 47211 | A wiped machine,
-    rebuilt in about 27 s with 32 MiB of retained log; a total power loss after 10 s of disks at 60 MiB/s | 240,000 of 300,000 | 23.5 s |
+| Run | Seeds | Faults | Main job, operations/s | Longest outage |
+|---|---|---|---|---|
+| 1 | 47201, 47202 | 2 total and 2 single power losses, 2 partitions, a pause | 228,000 of 300,000 | 8.8 s |
+| 2 | 47203, 47204 | A machine is destroyed and replaced; it and then another lose power during the rebuild; a total loss after the load. 32 MiB of retained log | 280,000 of 300,000 | 4.5 s |
+| 3 | 47205 to 47207 | 11 total and 3 single power losses, 6 partitions, a link of 20 Mbit/s. 48 MiB of cache, 2 MiB segments, checkpoints every 500 ms | 73,000 of 80,000 | 5.8 s |
+| 4 | 47208, 47209 | A wiped machine, rebuilt in about 20 s; a total power loss | 257,000 of 300,000 | 8.9 s |
+| 5 | 47210, 47211 | A wiped machine, rebuilt in about 27 s with 32 MiB of retained log; a total power loss after 10 s of disks at 60 MiB/s | 240,000 of 300,000 | 23.5 s |
 
 After the load of run 4, a compaction filled two disks, and their four nodes stopped with that error.
 The hashes were compared once they had more space. In that run, cold caches held throughput at 212,000/s
@@ -275,20 +208,16 @@ Both are in the test tools. Seed 47104 failed three times on them, and passed af
 
 Model-labelled, by a fourth model that wrote none of the system. No run showed a wrong answer, a lost
 strong write or an unreported loss. **The commit stall after a total power loss remains**, also with the
-default `retained_log_bytes`;
-see Findings.
+default `retained_log_bytes`; see Findings.
 
-    ## #Claims
+### Claims
 
-    | Source | Claim | Check | | -- - | -- - | -- - | | P1,
-    P4 | Strong operations are linearizable,
-    and survive a
-            minority's crash and a total power loss | Every history; a total power loss in each of runs 1 to 4 | |
-        P2,
-    P3 | Session order;
-only a reported suffix is lost, and never reappears | Every history,
-    and the model sessions | | P5 | No strong answer without a majority | `two_of_five` | | README |
-        Trades are atomic across shards; a request takes effect at most once | Histories and audits |
+| Source | Claim | Check |
+|---|---|---|
+| P1, P4 | Strong operations are linearizable, and survive a minority's crash and a total power loss | Every history; a total power loss in each of runs 1 to 4 |
+| P2, P3 | Session order; only a reported suffix is lost, and never reappears | Every history, and the model sessions |
+| P5 | No strong answer without a majority | `two_of_five` |
+| README | Trades are atomic across shards; a request takes effect at most once | Histories and audits |
 | V1 to V3, V6 | An empty or old disk catches up before it counts | Runs 1 and 2, `storage_churn`, equal state hashes |
 | B3 | A new leader's larger window shortens its failover | Runs 1 to 3. It does not end the stall |
 | client-api | A token continues a session's order in another client | Token sessions |
@@ -305,41 +234,26 @@ that already has a replica of the metadata shard.
 
 The machines, the 16 shards and the limits of a power loss are those of the third check, with
 `checkpoint_wal_bytes` of 256 MiB. The main job offered 300,000 operations/s for 80 or 85 s, which took
-about 75% to 90% of the cores of the servers and of its generator;
-no higher rate was tried.Beside it ran :
+about 75% to 90% of the cores of the servers and of its generator; no higher rate was tried. Beside it ran:
 
-    -A new C++ workload of 2,
-    000 operations / s on 24 clients, with eight times the weight of trades,
-    strong writes of 12 to 20 KB around the fast
-            path's limit, and both consistencies in turn on one field. -
-        The Python,
-    gateway and model sessions of `client_interfaces`.- Token sessions,
-    which carry causal writes to two records from Python to a gateway and on to a second
-        client.All 2,
-    486 completed rounds read the expected values.- An order session,
-    which sends each `APPLY ID` on three records to two gateways at once.Each of 1,
-    193 orders was applied once,
-    through 72 kills of a gateway right after a
-        send.
+- A new C++ workload of 2,000 operations/s on 24 clients, with eight times the weight of trades, strong
+  writes of 12 to 20 KB around the fast path's limit, and both consistencies in turn on one field.
+- The Python, gateway and model sessions of `client_interfaces`.
+- Token sessions, which carry causal writes to two records from Python to a gateway and on to a second
+  client. All 2,486 completed rounds read the expected values.
+- An order session, which sends each `APPLY ID` on three records to two gateways at once. Each of 1,193
+  orders was applied once, through 72 kills of a gateway right after a send.
 
-    Each run ran once.Its three histories,
-    both audits and the models passed,
-    and the replicas' hashes agreed. The C++ histories had every write decided.Those of
-            Python and the gateway left 14 to 25 undecided,
-    in no run more than the gateway's `INDETERMINATE` answers, which have no later resolution.
+Each run ran once. Its three histories, both audits and the models passed, and the replicas' hashes agreed.
+The C++ histories had every write decided. Those of Python and the gateway left 14 to 25 undecided, in no run
+more than the gateway's `INDETERMINATE` answers, which have no later resolution.
 
-        | Run | Seeds | Faults | Completed / s | Longest outage | | -- - | -- - | -- - | -- - |
-        -- - | | 1 | 58301,
-    58302 | As run 5 of the third check : a wiped machine,
-    rebuilt in about 25 s with 32 MiB of retained log;
-a total power loss after 10 s of disks at 60 MiB / s | 215, 000 | 33.7 s,
-    beyond the end of the load | | 2 | 58301,
-    58302 | A control : the same with the default of 256 MiB.Rebuilt in about 17 s | 256,
-    000 | 8.2 s | | 3 | 58303, 58304 | 256 MiB;
-a total power loss after 20 s with two
-        machines' disks at 30 MiB/s | 238,000 | 25.0 s, which ended under load | |
-    4 | 58305,
-    58306 | TLS; 1 total and 3 single power losses, 4 partitions (two-way, one-way, three-way, from the clients too), 3 pauses | 234,000 | 7.5 s |
+| Run | Seeds | Faults | Completed/s | Longest outage |
+|---|---|---|---|---|
+| 1 | 58301, 58302 | As run 5 of the third check: a wiped machine, rebuilt in about 25 s with 32 MiB of retained log; a total power loss after 10 s of disks at 60 MiB/s | 215,000 | 33.7 s, beyond the end of the load |
+| 2 | 58301, 58302 | A control: the same with the default of 256 MiB. Rebuilt in about 17 s | 256,000 | 8.2 s |
+| 3 | 58303, 58304 | 256 MiB; a total power loss after 20 s with two machines' disks at 30 MiB/s | 238,000 | 25.0 s, which ended under load |
+| 4 | 58305, 58306 | TLS; 1 total and 3 single power losses, 4 partitions (two-way, one-way, three-way, from the clients too), 3 pauses | 234,000 | 7.5 s |
 
 ### One machine
 
@@ -383,26 +297,66 @@ Not checked: `RESENT`, the C API other than through Python, `node_replacement`, 
    - Transfers that an unavailable shard needs have no priority. A node sends two at a time, and may spend both
      on one shard that needs only one. Shards that already serve send theirs to the same receivers meanwhile.
    - A transfer starts again when a link goes down or the leader changes. After the restart, run 1 logged a link
-     down 136 times and began 46 transfers for 24 replicas; run 3 had 39, and 28 for 20;
-run 2 had 12 and
-    none.
+     down 136 times and began 46 transfers for 24 replicas; run 3 had 39, and 28 for 20; run 2 had 12 and none.
 
-        It costs time and breaks no promise.It is not fixed.2. *
-        *`status` reported serving nodes as down *
-        *when it ran on the main job's busy generator machine: in 30 s of run 2 with all nodes up,
-    5 of 38 calls lacked replies within their 1 s, while at least 285,
-    000 operations / s completed.That machine's saturated network is the likely cause, which was not tested.
+   It costs time and breaks no promise. 187360e and eb30e28 address the sender's order and the restarts after a
+   link failure. The fifth check found few restarts, but no shorter outage.
+2. **`status` reported serving nodes as down** when it ran on the main job's busy generator machine:
+   in 30 s of run 2 with all nodes up, 5 of 38 calls lacked replies within their 1 s, while at least 285,000
+   operations/s completed. That machine's saturated network is the likely cause, which was not tested.
 
-                     ##Open questions
+## Fifth check, on commit b67c143
 
-        -
-        Two shards of the fourth
-            check's run 1 stalled for 11 s under a leader whose two transfers went to other shards. They
-                served under the next leader with no
-                    snapshot.Perhaps only that
-                        leader's retained log covered their followers. `status` shows no
-                            follower's position until a leader serves, so this was not confirmed. -
-        Why links go down between running nodes during these transfers was not measured,
-    nor what limits a transfer
-    : in run 3,
-      two from one node took about 18 s without a restart.- The 45 s transfers of the third check's run 2 were not repeated. Its wiped machine also lost power during the rebuild.
+Model-labelled, by a fifth model that wrote none of the system. No run under load showed a wrong answer, a lost
+strong write or an unreported loss. **A total power loss with two lagging machines still cost 30 and 34 s.**
+
+### Separate machines
+
+The servers, settings, main job and Python and gateway sessions are those of the fourth check, on other VMs.
+A new C++ workload, 2,000 operations/s on 16 clients, overwrites and reads one field several times in a session, and
+builds causal chains across shards with a strong write in the middle. Runs 1 and 4 repeat the fourth check's run 3,
+and run 2 its run 1. Those schedules were reconstructed from its logs; here the disk limits end at the power loss.
+
+Each run ran once. Its three histories, both audits and the models passed, and the replicas' hashes agreed.
+All 1,437 completed token rounds read the expected values, and each of 966 orders was applied once, through 63 gateway
+kills. The C++ histories had every write decided. The others left 12 to 29 undecided, in no run more than the
+gateway's `INDETERMINATE` answers.
+
+| Run | Seeds | Faults | Completed/s | Longest outage | Transfers, replicas | Link failures |
+|---|---|---|---|---|---|---|
+| 1 | 69501, 69502 | A total power loss after 20 s with two machines' disks at 30 MiB/s | 250,000 | 30.2 s (25.0) | 17, 17 (28, 20) | 8 (39) |
+| 4 | 69510, 69511 | The same | 241,000 | 34.0 s | 21, 18 | 15 |
+| 2 | 69503, 69504 | 32 MiB of retained log; a wiped machine, rebuilt in about 10 s; a total power loss after 10 s of disks at 60 MiB/s | 267,000 | 8.5 s (33.7) | 5, 4 (46, 24) | 6 (136) |
+| 3 | 69505, 69506 | TLS; 1 total and 3 single power losses, one with a wipe; 5 partitions; 3 pauses | 236,000 | 7.4 s | 17, 17 | |
+
+The fourth check's figures are in parentheses. The counts start at the restart, except in run 3. There, two partitions
+and a pause of 1 to 1.5 s hit the wiped machine during its rebuild, and no transfer started again. Run 2 says little
+about the fixes: no shard had two followers that were sent a snapshot, where nine had before.
+
+### Findings
+
+1. **An unavailable shard's one urgent transfer can go to the busier of its two receivers.** Two followers were sent
+   a snapshot in 5 shards of run 1 and 7 of run 4. Seven of those served after 10 to 14 s, and five after 21 to 34 s.
+   The mean outage of a shard was 11.5 and 14.0 s, against 13.6 s in the fourth check. The logs show three delays:
+
+   - The last node listened 7 and 9 s after the power loss.
+   - The leader of the slowest shards began their first transfers 6.4 and 8.4 s after its election, in run 4 four within
+     1 ms. A transfer waits for a checkpoint of the whole node if the last one precedes the retained log.
+     That would explain it, but checkpoints are not logged.
+   - The first link that needs a snapshot takes the urgent transfer, whatever its receiver's load. In run 1, the slowest
+     shard then waited 18 s. Its receiver was sent five more snapshots, all of shards that served within 2 s of that start or
+     before, while no transfer to the other follower began for 22 s. In run 4, two shards waited 19 and 20 s for
+     the same node. A third, which was sent to both followers at the same instant, served after 7 s.
+
+   It costs time and breaks no promise.
+
+## Open questions
+
+- What limits a transfer was not measured. Some took 18 s or more without a restart, in the fourth check and in the fifth.
+- Whether a checkpoint delays a new leader's first transfer (the fifth check's first finding).
+- Links still go down between running nodes after a total power loss, though less often.
+  [recovery-after-power-loss.md](recovery-after-power-loss.md) found one cause; the rest was not profiled.
+- Two shards of the fourth check's run 1 stalled for 11 s under a leader whose two transfers went to other shards,
+  and served under the next leader with no snapshot. Perhaps only that leader's retained log covered
+  their followers. That was not confirmed.
+- The 45 s transfers of the third check's run 2 were not repeated. Its wiped machine also lost power during the rebuild.
