@@ -309,6 +309,32 @@ Not checked: `RESENT`, the C API other than through Python, `node_replacement`, 
 
 Model-labelled, by a fifth model that wrote none of the system. No run under load showed a wrong answer, a lost
 strong write or an unreported loss. **A total power loss with two lagging machines still cost 30 and 34 s.**
+**Two simulator scenarios lose an acknowledged strong write within P1's limit as guarantees.md words it.** See Findings.
+
+### Claims
+
+| Source | Claim | Check |
+|---|---|---|
+| P1, P4 | Strong operations are linearizable, and survive a minority's crash and a total power loss | Every history; a total power loss in each of runs 1 to 4 |
+| P2, P3 | Session order; only a reported suffix is lost, and never reappears | Every history, and the model sessions |
+| P5 | No wrong strong answer without a majority | Only the three-way partition of run 3 |
+| README, client-api, gateway | Trades are atomic; a token continues a session; `APPLY ID` runs once | Audits, token and order sessions |
+| V1 to V3, V6 | An empty disk catches up before it counts; a transfer survives a short link failure | Runs 2 and 3, equal state hashes |
+| V5, guarantees | A removed replica elects no outdated candidate, within the stated limit | Reading, and four simulator scenarios |
+| B2 | Resuming in slices changes no answer | Reading, and the new workload |
+
+By reading:
+
+- **b67c143** denies no needed vote. Only a serving leader with no pending view sends `Retire`, so the stored position is
+  a committed entry of that leader's term, which every legitimate candidate has. It is durable before the erasure, and
+  checkpoints and a damaged disk's exclusion keep it. `shard vouch` skips excluded replicas. The kept term stops commits
+  and probes of older terms. The position applies only while the replica is excluded; no path was found on
+  which an ordered connection ends the exclusion with a shorter log.
+- **eb30e28** cannot reorder a session's requests. A new request can pass one that is ready to resume, but a session sends
+  only its first task, and a write that timed out is cancelled before the next (R5). A resumed request starts again at R1.
+  B1's order among different sessions is not strict once the budget is spent, and the shards that come first in the node's list spend it first.
+- **187360e** keeps the sender's chunk order and forwarded cells through a link failure. A receiver that has lost the transfer
+  answers with sequence 0, which ends it.
 
 ### Separate machines
 
@@ -333,9 +359,38 @@ The fourth check's figures are in parentheses. The counts start at the restart, 
 and a pause of 1 to 1.5 s hit the wiped machine during its rebuild, and no transfer started again. Run 2 says little
 about the fixes: no shard had two followers that were sent a snapshot, where nine had before.
 
+### One machine
+
+Both scenarios ran once, on 32 cores, and passed. They injected few faults.
+
+| Seed | Scenario | Faults | Longest outage | Main job: completed of 300,000/s |
+|---|---|---|---|---|
+| 69611 | `all_faults`, 60 s | 5 | 991 ms | 293,000 |
+| 69612 | `client_interfaces`, 45 s | 1 | 614 ms | 99,000 |
+
+The check ended at its first finding. Not checked: every other scenario of the fault suite, among them `node_replacement` and
+`two_of_five`; backups, the figures, and the simulator's random seeds.
+
 ### Findings
 
-1. **An unavailable shard's one urgent transfer can go to the busier of its two receivers.** Two followers were sent
+1. **P1's limit for former replicas is worded too narrowly.** Four variants of
+   `ElectsNoOutdatedReplicaWithOldDiskAndRemovedReplica` ran. A shard has the voters A, B and C. C is down while B is
+   replaced and erased. A strong write commits, and 5 s later all lose power. A returns on a disk from before
+   the move, with B and C; the new voters stay down.
+
+   | C | B's disk | Result |
+   |---|---|---|
+   | Still a voter | Intact | No leader until the new voters return; the write survives |
+   | Still a voter | An undetected copy from before the move | **A leader without committed entries** |
+   | Replaced before B, while down | Intact | No leader until the new voters return; the write survives |
+   | Replaced before B, while down | Empty | **A leader without committed entries** |
+
+   In both failures only one current replica has a disk fault. The limit counts a former replica that "loses its disk", but
+   not one on an old copy. And it ends when "every replica has learned of its removal", which in the last row all current
+   replicas had; the former replica C had not. In the old view, both are two faults among three voters, beyond V2. So
+   V2's limits must hold for the voters of every view that is still the last one on some disk, former replicas included.
+   By reading, such an election always needs an undetected old disk. Shards of five replicas were not run.
+2. **An unavailable shard's one urgent transfer can go to the busier of its two receivers.** Two followers were sent
    a snapshot in 5 shards of run 1 and 7 of run 4. Seven of those served after 10 to 14 s, and five after 21 to 34 s.
    The mean outage of a shard was 11.5 and 14.0 s, against 13.6 s in the fourth check. The logs show three delays:
 
@@ -344,8 +399,8 @@ about the fixes: no shard had two followers that were sent a snapshot, where nin
      1 ms. A transfer waits for a checkpoint of the whole node if the last one precedes the retained log.
      That would explain it, but checkpoints are not logged.
    - The first link that needs a snapshot takes the urgent transfer, whatever its receiver's load. In run 1, the slowest
-     shard then waited 18 s. Its receiver was sent five more snapshots, all of shards that served within 2 s of that start or
-     before, while no transfer to the other follower began for 22 s. In run 4, two shards waited 19 and 20 s for
+     shard then waited 18 s. Its receiver was sent five more snapshots, all of shards that already
+     served by then, while no transfer to the other follower began for 22 s. In run 4, two shards waited 19 and 20 s for
      the same node. A third, which was sent to both followers at the same instant, served after 7 s.
 
    It costs time and breaks no promise.
@@ -353,7 +408,7 @@ about the fixes: no shard had two followers that were sent a snapshot, where nin
 ## Open questions
 
 - What limits a transfer was not measured. Some took 18 s or more without a restart, in the fourth check and in the fifth.
-- Whether a checkpoint delays a new leader's first transfer (the fifth check's first finding).
+- Whether a checkpoint delays a new leader's first transfer (the fifth check's second finding).
 - Links still go down between running nodes after a total power loss, though less often.
   [recovery-after-power-loss.md](recovery-after-power-loss.md) found one cause; the rest was not profiled.
 - Two shards of the fourth check's run 1 stalled for 11 s under a leader whose two transfers went to other shards,
