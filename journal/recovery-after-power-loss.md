@@ -29,8 +29,16 @@ to serve ran up to 65,536 waiting requests in one iteration. Before that, it dec
 confirmed epoch, and every election in the cluster raises the epoch. A silence of 450 ms ends the node's
 leaderships and their transfers, which causes more elections.
 
+## The gain did not carry over to separate machines
+
+The fifth independent check repeated the schedule that had taken 25 s, on other VMs, and measured 30 and 34 s. Link failures fell
+from 39 to 8 and 15, and restarted transfers from 8 to 0 and 3. There a node led only one to four shards, so the
+senders' limit mattered little. The slowest shards waited for a busy receiver while their other follower was free, which the new
+order can cause: it often sends to only one of the two. The changes stay for nodes with many leaderships, as in a real deployment.
+
 ## Not built
 
+- Choosing the less busy receiver, or a receiver that serves urgent transfers first. This is the next step.
 - Pausing the transfers of shards that serve. A paused transfer accumulates forwarded cells until it is abandoned.
 - Continuing a transfer under another leader, whose store has another checkpoint.
 - Serving with three unverified replicas. That gives up V2's tolerance of an old disk; `shard vouch` leaves the choice to the operator.

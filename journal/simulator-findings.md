@@ -136,7 +136,12 @@ V2's budget counted disk faults. In the old view, the planned erasure was a seco
 
 The position is a new field of the hard state, which made the data format version 2. The larger record changes
 the seed's run, so the test is a scenario, which fails with the mutation `V5_removed_replica_votes`. A node that
-later loses its disk loses the position too; guarantees.md states that limit.
+later loses its disk loses the position too; guarantees.md states that limit. Its first wording was too narrow, as the fifth
+independent check showed with two scenarios. Each has an old disk on a current replica and a second disk fault on a former one.
+The three nodes then hold the same state as if no move had happened, in which V2 must elect a leader. No rule on their
+state can tell the cases apart, so the wording changed and the code did not.
 
 To look for related holes, a temporary fault mix had many more moves, power losses and disk faults. 200,000 seeds
 passed, but so did 80,000 with the mutation, so that search was no sharper than the usual one.
+
+At `b67c143`, the million seeds from 80,000,000 passed, and ran all 75 rare branches.
