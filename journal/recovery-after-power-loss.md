@@ -32,7 +32,7 @@ leaderships and their transfers, which causes more elections.
 ## The gain did not carry over to separate machines
 
 The fifth independent check repeated the schedule that had taken 25 s, on other VMs, and measured 30 and 34 s. Link failures fell
-from 39 to 8 and 15, and restarted transfers from 8 to 0 and 3. There a node led only one to four shards, so the
+from 39 to 8 and 15, and restarted transfers from 8 to 0 and 3. There, ten nodes shared 16 leaderships, so the
 senders' limit mattered little. The slowest shards waited for a busy receiver while their other follower was free, which the new
 order can cause: it often sends to only one of the two. The changes stay for nodes with many leaderships, as in a real deployment.
 

@@ -69,3 +69,18 @@ nodes. Trades and contested claims are 30% of strong requests and need two such 
 about four syncs, where the target allows two.
 
 Not tried: a RocksDB without assertions, and one WAL shared by the nodes of a machine.
+
+## How far the figures repeat
+
+All of performance.md was measured twice within two hours, at `9a465c6` (that page at `4ed9471`) and at `b67c143`. The
+commits differ only in recovery, so the differences show the noise of the machines and of the peers' rate search.
+
+| | First | Second |
+|---|---|---|
+| Completed of 900,000/s over 60 s | 781,000 | 683,000 |
+| Per core against durable Valkey: multiplexed, fan-in | 2.2x, 1.10x | 2.1x, 1.04x |
+| Against asynchronous Valkey, multiplexed | 1.3x | 1.6x |
+| Throughput with TLS | 7 to 15% less | 0 to 5% more |
+
+At the first, 5 minutes at 200,000/s had no failure, a causal p99 of 1.8 ms and a strong p99 of 20 ms. So no rate was found that keeps
+the target's limits for 5 minutes.
