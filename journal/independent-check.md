@@ -371,6 +371,10 @@ Both scenarios ran once, on 32 cores, and passed. They injected few faults.
 The check ended at its first finding. Not checked: every other scenario of the fault suite, among them `node_replacement` and
 `two_of_five`; backups, the figures, and the simulator's random seeds.
 
+The author of the fixes then ran nine more scenarios once each, with seed 69701 and without the main job, which is no independent check:
+`node_replacement`, `storage_churn`, `disk_faults`, `total_crash`, `planned_restart`, `two_of_five`, `mixed_faults`,
+`crash_failover` (worst of 20: 28 ms) and `silent_failover` (484 ms). All passed.
+
 ### Findings
 
 1. **P1's limit for former replicas is worded too narrowly.** Four variants of
