@@ -309,7 +309,8 @@ Not checked: `RESENT`, the C API other than through Python, `node_replacement`, 
 
 Model-labelled, by a fifth model that wrote none of the system. No run under load showed a wrong answer, a lost
 strong write or an unreported loss. **A total power loss with two lagging machines still cost 30 and 34 s.**
-**Two simulator scenarios lose an acknowledged strong write within P1's limit as guarantees.md words it.** See Findings.
+**Two simulator scenarios lose an acknowledged strong write within P1's limit as guarantees.md then worded it.** See Findings;
+the wording has since been corrected.
 
 ### Claims
 

@@ -62,3 +62,18 @@ The longest iteration was 6 ms in the run that excluded the bulk load, and 26 ms
 
 The spike of 82 ms in earlier runs was the p99 of all sessions at the moment of the kill, a tenth of whose
 shards were down for up to 89 ms. Their second spike, 1.6 s later, was not reproduced at this lower rate.
+
+## Why an auction slows other records
+
+On the 32-core machine at `b67c143`, with pinned loops and only causal traffic beside the auction, so that a shard's p99 is a
+causal one. Three alternating runs of 4 s, p99 by shard in ms:
+
+| Load | Other shards of the auction's leader | Shards of the other four nodes |
+|---|---|---|
+| No auction | | 0.22 to 0.26; 0.26 to 0.70; 0.22 to 0.26 (all five nodes) |
+| Plain | 0.83 to 0.90; 1.0 to 1.2; 0.38 | 0.35 to 0.77; 0.58 to 0.90; 0.21 to 0.24 |
+| Escrow | 1.3; 0.64; 0.70 | 0.51 to 0.83; 0.42 to 0.48; 0.35 to 0.64 |
+
+The p99 follows the node, not the shard, and the leader's node is the slowest in all six auctions. So requests queue behind the
+bids in its one event loop. The other nodes slow down too, probably because each of the five replicates the record, and with
+escrow leads prepares. Not tried: moving the leader's other shards away, or a share of each iteration per shard.
