@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -26,6 +27,7 @@ using SteadyClock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds recovery_timeout{120};
 constexpr std::chrono::milliseconds exit_timeout{15000};
+constexpr std::chrono::milliseconds probe_timeout{5000};
 constexpr std::chrono::milliseconds retry_delay{20};
 
 bool wait_for_event(const FileDescriptor& file, short events, std::chrono::milliseconds timeout) {
@@ -33,12 +35,17 @@ bool wait_for_event(const FileDescriptor& file, short events, std::chrono::milli
   return ::poll(&request, 1, static_cast<int>(timeout.count())) > 0;
 }
 
-bool is_listening(const std::string& address) {
+// A killed process keeps its lock and its listener until the kernel has freed its memory. Only a
+// running one accepts a connection, and closes it without a reset when its input ends.
+bool is_accepting_connections(const std::string& address) {
   const Result<Endpoint> endpoint = resolve_endpoint(address);
   const Result<FileDescriptor> socket =
       endpoint.is_ok() ? start_connecting(*endpoint) : endpoint.get_status();
-  return socket.is_ok() && wait_for_event(*socket, POLLOUT, std::chrono::seconds(1)) &&
-         take_socket_error(*socket) == 0;
+  char byte = 0;
+  return socket.is_ok() && wait_for_event(*socket, POLLOUT, probe_timeout) &&
+         ::shutdown(socket->get_number(), SHUT_WR) == 0 &&
+         wait_for_event(*socket, POLLIN, probe_timeout) &&
+         ::recv(socket->get_number(), &byte, 1, 0) >= 0;
 }
 
 // Unlike kill, this cannot reach a later process with the same pid.
@@ -136,16 +143,16 @@ Status LocalCluster::wait_until_listening(const NodeConfig& node,
                         read_last_line(node_directory / "log"));
     }
     if (const std::optional<pid_t> process = find_process(node.id)) {
-      if (is_listening(node.address)) {
+      if (is_accepting_connections(node.address)) {
         return replace_file(node_directory / "pid", fmt::format("{}\n", *process));
       }
     } else if (!child) {
       return start_nodes({node.id});  // The process that held the lock was exiting.
     }
   }
-  return make_error(ErrorCode::Unavailable, "node {} is not listening on {} after {} s; see {}",
-                    node.id, node.address, recovery_timeout.count(),
-                    (node_directory / "log").native());
+  return make_error(ErrorCode::Unavailable,
+                    "node {} accepts no connection on {} after {} s; see {}", node.id, node.address,
+                    recovery_timeout.count(), (node_directory / "log").native());
 }
 
 Status LocalCluster::start_nodes(const std::vector<NodeId>& nodes) const {

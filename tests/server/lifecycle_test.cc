@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <thread>
 
 #include "common/config_file.h"
 #include "common/files.h"
@@ -60,6 +61,20 @@ TEST_F(ClusterCommandTest, RestartsOnlyTheNodeThatIsNotRunning) {
   ASSERT_EQ(::kill(killed, SIGKILL), 0);
   ASSERT_EQ(create_cluster().error_output, "");
   EXPECT_EQ(read_pid("node-1"), running);
+  EXPECT_NE(read_pid("node-2"), killed);
+  EXPECT_EQ(find_lock_holder(root / "node-2/data"), read_pid("node-2"));
+}
+
+// Like a process that is slow to exit, a paused one holds its lock and its listener.
+TEST_F(ClusterCommandTest, RestartsANodeThatExitsDuringTheCommand) {
+  ASSERT_EQ(create_cluster().error_output, "");
+  const pid_t killed = read_pid("node-2");
+  ASSERT_EQ(::kill(killed, SIGSTOP), 0);
+  const std::jthread killer([&] {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    ::kill(killed, SIGKILL);
+  });
+  ASSERT_EQ(create_cluster().error_output, "");
   EXPECT_NE(read_pid("node-2"), killed);
   EXPECT_EQ(find_lock_holder(root / "node-2/data"), read_pid("node-2"));
 }
