@@ -124,7 +124,7 @@ void Election::start_pre_vote() {
                             .term = get_successor(replica_.get_term()),
                             .is_pre_vote = true,
                             .is_eligible = is_eligible(),
-                            .last_entry = state.log.get_position(state.log.get_last_index())};
+                            .last_entry = state.log.get_last_position()};
   broadcast_request(request);
   // After its removal, a replica's own view may list none of the current members.
   for (const NodeId node : replica_.get_placement()) {
@@ -144,7 +144,7 @@ void Election::start_election() {
   send_vote(host_.node_id, view);
   broadcast_request({.shard = replica_.get_shard(),
                      .term = replica_.get_term(),
-                     .last_entry = state.log.get_position(state.log.get_last_index()),
+                     .last_entry = state.log.get_last_position(),
                      .view = view});
 }
 
@@ -174,9 +174,8 @@ void Election::handle_request(NodeId sender, const VoteRequest& request) {
   // V5. To a candidate that has missed its removal, an erased replica would be one more lost disk.
   const Position removal_view =
       IS_MUTATED("V5_removed_replica_votes") ? Position{} : state.get_hard_state().removal_view;
-  const Position required_entry = state.get_trust() == Trust::Excluded
-                                      ? removal_view
-                                      : state.log.get_position(state.log.get_last_index());
+  const Position required_entry =
+      state.get_trust() == Trust::Excluded ? removal_view : state.log.get_last_position();
   const bool is_log_current =
       request.last_entry >= required_entry || IS_MUTATED("raft_vote_for_any_log");
   if (request.is_pre_vote) {
@@ -219,7 +218,7 @@ void Election::handle_pre_vote(NodeId sender, const VoteRequest& request, bool i
   // Of two simultaneous candidates with equal logs one yields, unless the other keeps failing.
   constexpr std::size_t max_preferred_attempts = 4;
   if (is_pre_candidate_ && is_eligible() && attempt_count_ <= max_preferred_attempts &&
-      request.last_entry == state.log.get_position(state.log.get_last_index()) &&
+      request.last_entry == state.log.get_last_position() &&
       get_leader_priority(replica_, host_.node_id) < get_leader_priority(replica_, sender)) {
     return;
   }

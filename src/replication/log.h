@@ -28,6 +28,7 @@ class Log {
   [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
   // Precondition: index <= get_last_index().
   [[nodiscard]] Position get_position(LogIndex index) const;
+  [[nodiscard]] Position get_last_position() const { return get_position(last_index_); }
   [[nodiscard]] bool has_position(Position position) const {
     return position.index <= last_index_ && get_position(position.index) == position;
   }

@@ -7,6 +7,14 @@
 #include "replication/leader.h"
 
 namespace tandemkv {
+namespace {
+
+bool is_available(ReplicaHost& host, const FollowerLink& link) {
+  return link.trust == Trust::Verified && link.is_responsive() &&
+         !host.get_peer(link.node).is_stopping;
+}
+
+}  // namespace
 
 void Leader::update_links() {
   const View& view = state_.get_last_view();
@@ -35,9 +43,8 @@ void Leader::append_view(std::vector<Member> members) {
 }
 
 bool Leader::is_ready(const FollowerLink& link) const {
-  return link.node == host_.node_id || (link.trust == Trust::Verified && link.is_responsive() &&
-                                        !host_.get_peer(link.node).is_stopping &&
-                                        link.match_index >= previous_tick_commit_index_);
+  return link.node == host_.node_id ||
+         (is_available(host_, link) && link.match_index >= previous_tick_commit_index_);
 }
 
 void Leader::reconcile_view() {
@@ -47,10 +54,8 @@ void Leader::reconcile_view() {
     const PeerState& peer = host_.get_peer(member.node);
     return peer.is_alive && peer.boot_id != member.boot_id;
   };
-  const auto is_voter = [&](NodeId node) { return view.has_voter(node); };
   const bool needs_boot_ids = absl::c_any_of(view.members, has_new_boot_id);
-  if (state_.has_pending_view() || (!needs_boot_ids && view.members.size() == placement.size() &&
-                                    absl::c_all_of(placement, is_voter))) {
+  if (state_.has_pending_view() || (!needs_boot_ids && replica_.is_view_settled())) {
     return;
   }
   std::vector<Member> members = view.members;
@@ -115,8 +120,7 @@ NodeId Leader::choose_successor() const {
 
 bool Leader::is_drained_without_successor() const {
   const auto can_take_over = [&](const FollowerLink& link) {
-    return link.is_voter && link.node != host_.node_id && link.trust == Trust::Verified &&
-           link.is_responsive() && !host_.get_peer(link.node).is_stopping;
+    return link.is_voter && link.node != host_.node_id && is_available(host_, link);
   };
   return state_.get_commit_index() == state_.log.get_last_index() &&
          absl::c_none_of(links_, can_take_over);

@@ -113,8 +113,8 @@ struct SnapshotChunk {
   std::uint64_t transfer_id = 0;  // Increases within a term.
   std::uint64_t sequence = 0;     // From 1.
   std::string_view pairs;         // StorePairs whose keys lack the generation prefix.
-  // Set in the last chunk only: the ShardMetadata, and the last index that any cell may reflect.
-  std::string_view metadata;
+  std::string_view metadata;      // The ShardMetadata. Empty except in the last chunk.
+  // The last index that any cell may reflect. Read from the last chunk only.
   LogIndex newest_cell_index = 0;
 
   static void visit_fields(auto& self, auto& visit) {
@@ -180,8 +180,7 @@ struct HardState {
   bool is_excluded = true;                 // V3.
   BootId verified_boot_id = BootId::None;  // V1: verified while this is the current boot id.
   bool is_damaged = false;  // V3: the exclusion is due to a corrupt or old disk, not an empty one.
-  Position
-      removal_view;  // V5: the committed view because of which the replica last erased its log.
+  Position removal_view;    // V5: the latest committed view for which the replica was retired.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.voted_node, self.voted_boot_id, self.epoch, self.is_excluded,

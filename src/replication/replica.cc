@@ -26,6 +26,12 @@ void Replica::set_placement(std::vector<NodeId> placement) {
   is_placed_ = absl::c_linear_search(placement_, host_.node_id);
 }
 
+bool Replica::is_view_settled() const {
+  const View& view = state.get_last_view();
+  return !state.has_pending_view() && view.members.size() == placement_.size() &&
+         absl::c_all_of(placement_, [&](NodeId node) { return view.has_voter(node); });
+}
+
 void Replica::vouch_for_disk() {
   HardState hard_state = state.get_hard_state();
   hard_state.is_excluded = false;

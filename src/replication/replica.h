@@ -52,6 +52,8 @@ class Replica {
   [[nodiscard]] Leader* get_leader() const { return leader_.get(); }
   // True if it holds no log and the cluster map does not list it. It then sends nothing unasked.
   [[nodiscard]] bool is_dormant() const { return !is_placed_ && state.log.get_last_index() == 0; }
+  // True if no view is pending, and the members are exactly the placement, all as voters.
+  [[nodiscard]] bool is_view_settled() const;
   // True while new metadata is being written to the store, and the log must not change.
   [[nodiscard]] bool is_replacing_state() const { return is_replacing_state_; }
 

@@ -31,7 +31,7 @@ class ElectionRuleScenario : public ScenarioTest {
             .term = state.get_hard_state().term,
             .commit_index = state.get_commit_index(),
             .view_index = state.get_last_view().position.index,
-            .run = {.previous = state.log.get_position(state.log.get_last_index())}};
+            .run = {.previous = state.log.get_last_position()}};
   }
 };
 

@@ -16,13 +16,6 @@ constexpr Duration idle_poll_interval = 1s;
 // Limits the load on the metadata shard to 500 polls per second in a cluster of any size.
 constexpr Duration poll_interval_per_node = 2ms;
 
-bool is_view_settled(const Replica& replica) {
-  const View& view = replica.state.get_last_view();
-  return !replica.state.has_pending_view() &&
-         view.members.size() == replica.get_placement().size() &&
-         absl::c_all_of(replica.get_placement(), [&](NodeId node) { return view.has_voter(node); });
-}
-
 }  // namespace
 
 Instant MapController::run_pending_work() {
@@ -54,7 +47,7 @@ Instant MapController::run_pending_work() {
 Duration MapController::get_poll_interval() const {
   const ClusterMap& map = node_.get_cluster_map();
   const auto is_outdated = [&](const Replica* replica) {
-    return !replica->is_dormant() && !is_view_settled(*replica) &&
+    return !replica->is_dormant() && !replica->is_view_settled() &&
            map.find_move(replica->get_shard()) == nullptr;
   };
   // A replica with an old map would undo a move if it became the leader.
@@ -70,7 +63,7 @@ std::vector<MapChange> MapController::find_completed_moves() const {
   std::vector<MapChange> reports;
   for (const ReplicaMove& move : node_.get_cluster_map().moves) {
     const Replica* replica = node_.find_replica(move.shard);
-    if (replica != nullptr && replica->get_leader() != nullptr && is_view_settled(*replica)) {
+    if (replica != nullptr && replica->get_leader() != nullptr && replica->is_view_settled()) {
       reports.push_back({.kind = MapChangeKind::CompleteMove,
                          .shard = move.shard,
                          .members = replica->get_placement()});
