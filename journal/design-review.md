@@ -116,3 +116,31 @@ history-format and testing. The rate sweep ran at lower rates.
 | A command in `docs/performance.md` set `cache_bytes` above what the default `memory_bytes` permits | Reported to its author |
 
 Not run: the systemd installation, the sanitizer stages of `.ci/run`, `measure_all.py` and the comparison with Valkey and etcd.
+
+## Third review: the last changes, and the pages against the code
+
+Model-labelled, by a model that did not write the code, at `7f2f243`. It read every change to `src/`
+since `c4c81d6`, most of `src/replication/`, `src/node/` and the client's session and call logic, and
+the encoders of the messages, WAL records, store keys and backup file. It compared them field by
+field with the format pages, and rule by rule with `docs/protocol.md`. Scripts checked the whole tree
+for include cycles, unused names and symbols, unread settings and counters, repeated lines and broken links.
+
+It did not read the gateway, the checker, the benchmark, the simulator, the Python package or the
+tests, nor most of `src/cli/`, `src/net/`, `src/cluster/` and the evaluator.
+
+It found no wrong answer, no data loss, no cycle between directories, and no unused function,
+setting, counter or message. Every field order and type number matched.
+
+| Finding | Change |
+|---|---|
+| Two copies each of the tests for a settled view and for an available member, and four of the log's last position. All are shorter than the six lines that the search for repeated lines needs | One each. 300 simulator seeds keep their fingerprints |
+| T2 had the client answer its caller before it sends the decision; the code does the reverse | Corrected |
+| F2 skipped only records that would wait for a lock. The code also skips a prepare that conflicts with one | Corrected |
+| S2, S3, B2, R8 and V6 omitted a condition or were inexact | Corrected |
+| The disk format lacked three field types, the seed of a checksum chain, `batch.ingest`, and the layouts of the control state and the cluster map. The wire format lacked a signal's `index` and two cases of ShardInfo | Added |
+
+Left, from reading only:
+
+- `Node::renew_waiter_budget` always starts at the lowest shard, so a shard with many ready waiters
+  delays those of later shards. A full queue takes 16 iterations.
+- `FollowerLink` and `Leader` depend on each other, only so that a link can ask whether the leader serves or sends a snapshot.
