@@ -11,7 +11,7 @@ namespace {
 // Bounds the time that heartbeats and other shards wait behind entries on one connection.
 constexpr std::size_t max_queued_bytes = 4 * mebibyte;
 constexpr std::size_t max_snapshot_senders = 2;
-// The limit for the first transfer of a shard that is unavailable without it.
+// The limit for the transfer that a shard needs in order to commit.
 constexpr std::size_t max_urgent_snapshot_senders = 8;
 
 }  // namespace
@@ -144,8 +144,7 @@ void FollowerLink::end_snapshot() {
 }
 
 bool FollowerLink::can_start_snapshot() const {
-  const Leader& leader = *replica_->get_leader();
-  const bool is_urgent = !leader.is_serving() && !leader.is_sending_snapshot();
+  const bool is_urgent = replica_->get_leader()->is_snapshot_urgent(node);
   return host_->snapshot_sender_count <
          (is_urgent ? max_urgent_snapshot_senders : max_snapshot_senders);
 }

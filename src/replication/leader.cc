@@ -3,6 +3,9 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <utility>
+
+#include "common/keys.h"
 
 namespace tandemkv {
 
@@ -60,6 +63,24 @@ FollowerLink* Leader::find_link(NodeId node) {
 
 bool Leader::is_sending_snapshot() const {
   return std::ranges::any_of(links_, &FollowerLink::is_sending_snapshot);
+}
+
+bool Leader::is_snapshot_urgent(NodeId receiver) const {
+  QuorumCounter counter;
+  // The hash spreads the urgent transfers of different shards over the outdated nodes.
+  std::pair<std::uint64_t, NodeId> selected{UINT64_MAX, NodeId::None};
+  for (const FollowerLink& link : links_) {
+    if (!link.is_voter || (link.node != host_.node_id && !link.is_responsive())) {
+      continue;
+    }
+    if (link.needs_snapshot()) {
+      const std::string key = fmt::format("{} {}", replica_.get_shard(), link.node);
+      selected = std::min(selected, {hash_bytes(key), link.node});
+    } else {
+      counter.add_voter(link.trust);
+    }
+  }
+  return selected.second == receiver && !counter.has_quorum(voter_count_);
 }
 
 Append Leader::make_header() const {

@@ -62,6 +62,9 @@ class Leader {
   [[nodiscard]] Executor& get_executor() { return executor_; }
   [[nodiscard]] const std::vector<FollowerLink>& get_links() const { return links_; }
   [[nodiscard]] bool is_sending_snapshot() const;
+  // The voters that need no snapshot are no quorum, and receiver is the one selected to add to
+  // them.
+  [[nodiscard]] bool is_snapshot_urgent(NodeId receiver) const;
   // The log is committed, and no member can take over.
   [[nodiscard]] bool is_drained_without_successor() const;
 

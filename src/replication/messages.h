@@ -116,10 +116,11 @@ struct SnapshotChunk {
   std::string_view metadata;      // The ShardMetadata. Empty except in the last chunk.
   // The last index that any cell may reflect. Read from the last chunk only.
   LogIndex newest_cell_index = 0;
+  bool is_urgent = false;  // The shard cannot commit until this transfer ends.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.transfer_id, self.sequence, self.pairs, self.metadata,
-          self.newest_cell_index);
+          self.newest_cell_index, self.is_urgent);
   }
 };
 

@@ -105,8 +105,9 @@ class ReplicaHost {
   std::size_t waiter_budget = 0;  // Waiting requests that may still resume in this loop iteration.
   std::size_t snapshot_sender_count = 0;
   std::uint64_t last_transfer_id = 0;
-  Instant next_snapshot_time;  // Paces the chunks of all transfers.
-  Instant next_transfer_time;  // Paces the return of leaderships.
+  Instant next_snapshot_time;        // Paces the chunks of all transfers.
+  Instant urgent_snapshot_end_time;  // Until then, only the chunks of urgent transfers are taken.
+  Instant next_transfer_time;        // Paces the return of leaderships.
   Instant next_expiry_scan_time;
   CacheAccount cache_account;
   Counters counters;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/leader.h"
 #include "storage/store_keys.h"
 
 namespace tandemkv {
@@ -130,8 +131,11 @@ void SnapshotSender::send_chunks() {
   read_next_chunk();
   const Instant now = host_.get_time();
   // The allowance of one tick may be spent at once, since only a tick resumes a paced transfer.
+  // Urgent transfers may spend more in advance, which leaves none to the others.
+  const bool is_urgent = replica_.get_leader()->is_snapshot_urgent(receiver_);
+  const Duration allowance = (is_urgent ? 3 : 1) * host_.settings.tick_interval;
   while (sent_chunk_count_ < std::min(window_size_, chunks_.size()) &&
-         host_.next_snapshot_time <= now + host_.settings.tick_interval) {
+         host_.next_snapshot_time <= now + allowance) {
     const std::string_view pairs = chunks_[sent_chunk_count_++].get_view();
     const bool is_last = has_last_chunk_ && sent_chunk_count_ == chunks_.size();
     host_.counters.sent_snapshot_bytes += pairs.size();
@@ -143,7 +147,7 @@ void SnapshotSender::send_chunks() {
                        SnapshotChunk{replica_.get_shard(), replica_.get_term(), transfer_id_,
                                      acknowledged_sequence_ + sent_chunk_count_, pairs,
                                      is_last ? std::string_view(metadata_) : "",
-                                     replica_.state.get_commit_index()});
+                                     replica_.state.get_commit_index(), is_urgent});
   }
   read_next_chunk();
 }
@@ -206,6 +210,13 @@ SnapshotReceiver::SnapshotReceiver(ReplicaHost& host, Replica& replica, NodeId s
 
 bool SnapshotReceiver::handle_chunk(const SnapshotChunk& chunk) {
   const bool is_next = chunk.sequence == reply_.sequence + 1;
+  if (chunk.is_urgent && is_next) {
+    host_.urgent_snapshot_end_time = host_.get_time() + host_.settings.failure_timeout;
+  } else if (!chunk.is_urgent && host_.get_time() < host_.urgent_snapshot_end_time) {
+    // Leaves the link and the disk to the urgent transfers. The sender repeats the chunk.
+    COVER_BRANCH("snapshot_chunk_deferred");
+    return false;
+  }
   if (is_next) {
     COVER_BRANCH("snapshot_chunk_received");
     reply_.sequence = chunk.sequence;

@@ -199,6 +199,36 @@ TEST_F(DiskScenario, SendsSnapshotOfUnavailableShardWhileOtherTransfersRun) {
       cluster_->wait_until([&] { return cluster_->find_leader(first_shard) != nullptr; }, 1s));
 }
 
+TEST_F(DiskScenario, TakesSnapshotOfUnavailableShardBeforeOthers) {
+  constexpr ShardId other_shard{1};
+  use_tiny_storage();
+  options_.shard_count = 2;
+  options_.settings.snapshot_bytes_per_second = 20 * kibibyte;
+  start_cluster();
+  restrict_elections(&wait_for_leader());
+  SimulatedNode& outdated_follower = *get_followers().front();
+  SimulatedNode& current_follower = *get_followers().back();
+  outdated_follower.stop_process(Failure::ProcessCrash);
+  for (int index = 0; index < 60; ++index) {
+    write_value(std::to_string(index), std::string(1000, 'x'));
+    if (index < 15) {
+      write_value(std::to_string(index), std::string(1000, 'x'), other_shard);
+    }
+  }
+  // The leader of the first shard stays in office, but loses its quorum.
+  drop_appends(first_shard, {&current_follower});
+  run_for(10s);
+  outdated_follower.start_process();
+  wait_until("a snapshot is installed",
+             [&] { return outdated_follower.get_counters().installed_snapshots > 0; });
+  run_for(100ms);
+
+  EXPECT_EQ(outdated_follower.get_state(first_shard).get_generation(), 1);
+  EXPECT_EQ(outdated_follower.get_state(other_shard).get_generation(), 0);
+  get_network().end_faults();
+  cluster_->check_convergence(20s);
+}
+
 TEST_F(DiskScenario, CompletesSnapshotTransferThatOutlastsRetainedLog) {
   constexpr int field_count = 100;
   options_.replica_count = 3;
