@@ -132,7 +132,7 @@ Result<pid_t> LocalCluster::spawn_node(NodeId node) const {
   return status.is_ok() ? Result<pid_t>(process) : status;
 }
 
-Status LocalCluster::wait_until_listening(const NodeConfig& node,
+Status LocalCluster::wait_until_accepting(const NodeConfig& node,
                                           std::optional<pid_t> child) const {
   const std::filesystem::path node_directory = get_node_directory(node.id);
   for (const auto deadline = SteadyClock::now() + recovery_timeout; SteadyClock::now() < deadline;
@@ -170,7 +170,7 @@ Status LocalCluster::start_nodes(const std::vector<NodeId>& nodes) const {
   Status first_error;
   for (const NodeConfig& node : config_.nodes) {
     if (const auto child = children.find(node.id); child != children.end()) {
-      const Status status = wait_until_listening(node, child->second);
+      const Status status = wait_until_accepting(node, child->second);
       first_error = first_error.is_ok() ? status : first_error;
     }
   }

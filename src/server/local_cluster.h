@@ -43,7 +43,7 @@ class LocalCluster {
 
  private:
   Result<pid_t> spawn_node(NodeId node) const;
-  Status wait_until_listening(const NodeConfig& node, std::optional<pid_t> child) const;
+  Status wait_until_accepting(const NodeConfig& node, std::optional<pid_t> child) const;
 
   std::filesystem::path directory_;
   ClusterConfig config_;
