@@ -143,10 +143,15 @@ void FollowerLink::end_snapshot() {
   needs_snapshot_ = false;
 }
 
-bool FollowerLink::can_start_snapshot() const {
+void FollowerLink::start_snapshot() {
   const bool is_urgent = replica_->get_leader()->is_snapshot_urgent(node);
-  return host_->snapshot_sender_count <
-         (is_urgent ? max_urgent_snapshot_senders : max_snapshot_senders);
+  // A transfer that overlaps the checkpoint ends sooner, but may send cells twice.
+  if (!is_urgent && replica_->checkpoint_index < replica_->state.log.get_base_index()) {
+    host_->request_checkpoint();
+  } else if (host_->snapshot_sender_count <
+             (is_urgent ? max_urgent_snapshot_senders : max_snapshot_senders)) {
+    snapshot_sender_ = std::make_unique<SnapshotSender>(*host_, *replica_, node);
+  }
 }
 
 bool FollowerLink::run_timers(Epoch proposed_epoch) {
@@ -160,11 +165,7 @@ bool FollowerLink::run_timers(Epoch proposed_epoch) {
     end_snapshot();
   }
   if (needs_snapshot_ && !snapshot_sender_) {
-    if (replica_->checkpoint_index < replica_->state.log.get_base_index()) {
-      host_->request_checkpoint();
-    } else if (can_start_snapshot()) {
-      snapshot_sender_ = std::make_unique<SnapshotSender>(*host_, *replica_, node);
-    }
+    start_snapshot();
   }
   const bool awaits_reply = is_probing_ || match_index + 1 < next_index_ ||
                             epoch < proposed_epoch || trust != Trust::Verified;

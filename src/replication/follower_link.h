@@ -44,8 +44,9 @@ class FollowerLink {
  private:
   void send_header(Append& header, bool needs_reply);
   void handle_mismatch(const AppendReply& reply);
+  // Has no effect while the node sends too many snapshots.
+  void start_snapshot();
   void end_snapshot();
-  [[nodiscard]] bool can_start_snapshot() const;
 
   // Pointers, so that links can move within a vector.
   ReplicaHost* host_;
