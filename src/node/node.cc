@@ -70,8 +70,11 @@ void Node::renew_waiter_budget() {
   if (std::exchange(waiter_budget, settings.max_shard_waiting_requests / 16 + 1) > 0) {
     return;
   }
-  for (const Replica* replica : get_replicas()) {
-    if (Leader* leader = replica->get_leader()) {
+  // A fixed order would leave the later shards no budget.
+  const std::vector<Replica*>& replicas = get_replicas();
+  const std::size_t offset = random() % UINT32_MAX;
+  for (std::size_t index = 0; index < replicas.size(); ++index) {
+    if (Leader* leader = replicas[(offset + index) % replicas.size()]->get_leader()) {
       COVER_BRANCH("B2_waiter_budget_exhausted");
       leader->get_service().run_ready_waiters();
     }
