@@ -135,7 +135,9 @@ But queues make batches: 25 machines completed eight times the middle rate with 
   throughput per core (11% at 25). The commits ran on different machines, so a regression is neither shown nor excluded.
 - Refusals now appear before saturation. A rehearsal on 25 machines refused 1,143 causal requests in one of two
   runs at twice the middle rate, and none at eight times. The auction on 200 machines had 1.1% of its bids refused,
-  where the older commit answered all. Which limit refused them was not recorded.
+  where the older commit answered all. Which limit refused them was not recorded. A later attempt to reproduce it failed: with all
+  five nodes on one core of one machine, 100,000 bids/s beside 5,000 other operations/s had a p99 of 29 ms and no refusal. So the
+  nodes' CPU cost is an unlikely cause. The client's own refusal after 250 ms of queueing (B2) would fit the bid p50 of 117 ms, but that is a guess.
 - Measured one generator at a time, the idle round trip on 200 machines is 1.60 ms, not 2.21 ms. It differs by
   a factor of 2.5 between generators, so a ratio to it is rough.
 - The first auction and lag runs on 200 machines were lost: their start time was 22 s ahead, and distributing

@@ -36,9 +36,34 @@ from 39 to 8 and 15, and restarted transfers from 8 to 0 and 3. There, ten nodes
 senders' limit mattered little. The slowest shards waited for a busy receiver while their other follower was free, which the new
 order can cause: it often sends to only one of the two. The changes stay for nodes with many leaderships, as in a real deployment.
 
+## A reproduction with slow links
+
+Loopback had hidden the bottleneck, which is the receivers' links. The next reproduction used five network namespaces with two nodes
+each, and 84 MB/s into each (`tc tbf`). It ran `peak.toml` at 60,000 operations/s for a million sessions, with 32 MiB of retained
+log. Two hosts were stopped for 15 s before all nodes were killed. All 16 shards then needed a snapshot. The logs showed that 14 of the
+16 first transfers went to one host, because every leader tried its followers in the order of their ids. The other host's link
+carried mostly second copies, which no shard was waiting for.
+
+| Build | Longest outage, s | Transfers started |
+|---|---|---|
+| `b67c143` | 15.4, 14.8, 14.8 | 35 to 40 |
+| A hash of shard and node selects the urgent receiver. Its chunks go first at the sender, and the receiver drops other chunks meanwhile | 11.7, 11.0, 10.6 | About 35 |
+| Also, an urgent transfer starts without waiting for the checkpoint | 9.8, 10.0 | 53, 54 |
+
+The builds ran in mixed order, beside other work on the machine. The three parts of the second line were not timed separately. About
+2.5 s of each outage is the nodes' start. In the last line, the checkpoint's cells probably overflow the small queue of forwarded cells, so
+that many transfers start again; they do so on a link that would be idle. [scale.md](../docs/scale.md#faults) has the result on separate machines.
+
+The scenario test for the receiver's priority failed at first, and I blamed its setup twice. A trace showed a second fault. When
+`snapshot_bytes_per_second` is the limit, a running transfer takes each new allowance on its acknowledgement, and a new transfer sends nothing
+until that one ends. Urgent transfers may now spend the allowance further ahead.
+
+Urgency is now a lack of quorum among the responsive voters that need no snapshot. The earlier test, that the leader does not yet serve,
+missed a leader that loses its quorum in mid-term.
+
 ## Not built
 
-- Choosing the less busy receiver, or a receiver that serves urgent transfers first. This is the next step.
-- Pausing the transfers of shards that serve. A paused transfer accumulates forwarded cells until it is abandoned.
+- Pausing a sender's other transfers. If the urgent receiver has a slow disk, the shard's second transfer is the one that ends the outage.
+- Choosing the receiver by its measured load. The hash needs no message, and second transfers fill an idle link.
 - Continuing a transfer under another leader, whose store has another checkpoint.
 - Serving with three unverified replicas. That gives up V2's tolerance of an old disk; `shard vouch` leaves the choice to the operator.
