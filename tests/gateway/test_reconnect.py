@@ -77,6 +77,10 @@ def test_silent_resend_does_not_repeat_a_purchase(cluster, gateway, connection, 
         """Runs between redis-py's timeout and its resend."""
 
         def compute(self, failures):
+            # Each round trip is an iteration of the gateway's loop. It must accept the connection
+            # and read the command and the close before the node replies or the resend arrives.
+            for _ in range(5):
+                connection.run_command("PING")
             cluster.signal_nodes(signal.SIGCONT)
             client.connection.socket_timeout = 30
             return 0
