@@ -1,0 +1,29 @@
+# New-user run
+
+Model-labelled: a model cloned commit `2d3484e` and followed the README and the manual, on six cores.
+An earlier run is in [design-review.md](design-review.md#the-manual-from-a-clean-clone).
+
+`make demo` passed in 4 minutes, and `make test` passed all 511 tests in 3 more. The samples of the README,
+the examples and the user pages ran, as did the node, repair, vouching and authority-replacement
+procedures, 10,000 simulator seeds and the mutation check. The rate sweep, the failure timeline and the
+`redis-benchmark` options ran with less load, and `mixed_faults` for 20 s.
+
+The systemd installation ran for the first time, in a Debian 12 container with three nodes and TLS.
+It passed `systemd-analyze verify`, a restart, an automatic restart after SIGKILL, a reinstallation
+that restarted no node, and a removal that stopped the nodes and kept their data.
+
+## Tests under CPU contention
+
+The server, gateway, backup, operations and example tests ran 13 times beside 18 or 42 busy processes.
+One test failed once: `test_silent_resend_does_not_repeat_a_purchase` got no `RESENT` error.
+Stopping the gateway with SIGSTOP for longer than the client's timeout of 0.2 s gave the same failure
+in six of six runs. The gateway then handles the node's reply or the resend before the old
+connection's close, and applies `HINCRBY` twice. That is a stated limit of `RESENT`, so
+[gateway.md](../docs/gateway.md#reconnects-and-resends) now names the stall, and the test lets the
+gateway read the close first.
+
+## Not run
+
+`make faults` in full, `measure_all.py`, the comparison with Valkey and etcd, the stages of `.ci/run`
+other than `lint`, an installation into `/usr/local`, and the files in `deploy/monitoring/`.
+The commands of `performance.md` were only parsed.
