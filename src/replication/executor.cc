@@ -27,7 +27,9 @@ bool access_large_values(Record& record, const Operation& operation, std::size_t
     return is_read && !is_truncated && ++visited_count < max_scanned_field_count;
   });
   is_truncated |= visited_count >= max_scanned_field_count && record.has_truncated_value;
-  record.large_read_count += is_large && record.large_read_count < UINT8_MAX ? 1 : 0;
+  // A request that finds a truncated value runs again after the load, and is counted then.
+  const bool is_counted = is_large && !is_truncated && record.large_read_count < UINT8_MAX;
+  record.large_read_count += is_counted ? 1 : 0;
   return !is_truncated || IS_MUTATED("cache_read_truncated_value");
 }
 

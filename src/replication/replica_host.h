@@ -15,6 +15,7 @@
 #include "net/transport.h"
 #include "replication/counters.h"
 #include "replication/group_commit.h"
+#include "replication/output_budget.h"
 #include "storage/cell_cache.h"
 #include "storage/prefetcher.h"
 #include "storage/record_store.h"
@@ -45,6 +46,7 @@ class ReplicaHost {
         transport(node_transport),
         store(record_store),
         group_commit(wal, node_transport),
+        output_budget(node_transport, 3 * settings.max_waiting_bytes),
         random(seed) {
     cache_account.large_value_bytes = settings.large_value_bytes;
   }
@@ -90,6 +92,7 @@ class ReplicaHost {
   Transport& transport;
   RecordStore& store;
   GroupCommit group_commit;
+  OutputBudget output_budget;
   std::mt19937_64 random;
 
   BootId boot_id = BootId::None;

@@ -48,7 +48,10 @@ void RequestService::run_causal_read(Attempt& attempt) {
     return;
   }
   ++host_.counters.causal_reads;
-  send_reply(attempt, make_reply(ReplyKind::Executed, executor_.evaluate_operations(point)));
+  const Evaluation evaluation = executor_.evaluate_operations(point);
+  if (reserve_output(attempt, evaluation.result.size())) {
+    send_reply(attempt, make_reply(ReplyKind::Executed, evaluation));
+  }
 }
 
 // C3. The leader's witness holds exactly the pending fast entries. If the read must wait for one of
@@ -101,6 +104,9 @@ void RequestService::run_strong_read(Attempt& attempt) {
   }
   ++host_.counters.strong_reads;
   const Evaluation evaluation = executor_.evaluate_operations();
+  if (!reserve_output(attempt, evaluation.result.size())) {
+    return;
+  }
   send_reply_after_commit(
       attempt, make_reply(ReplyKind::Executed, evaluation),
       std::max(IS_MUTATED("S5_skip_write_wait") ? 0 : evaluation.last_write_index,

@@ -217,6 +217,18 @@ bool RequestService::reserve_reply(const Attempt& attempt) {
   return false;
 }
 
+// The transport stops reading from a connection whose output is long, but the reads that already
+// wait for loads would still add their results to it.
+bool RequestService::reserve_output(const Attempt& attempt, std::size_t result_bytes) {
+  if (result_bytes <= host_.settings.large_value_bytes ||
+      host_.output_budget.reserve_bytes(attempt.connection, result_bytes, host_.get_time())) {
+    return true;
+  }
+  COVER_BRANCH("B2_output_full");
+  send_reply(attempt, {.kind = ReplyKind::Overloaded});
+  return false;
+}
+
 void RequestService::complete_reply(ClientReply& reply) const {
   reply.shard = replica_.get_shard();
   reply.term = leader_.get_term();

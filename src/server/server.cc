@@ -58,7 +58,8 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
        .can_set_aside_corrupt_store = config.replica_count > 1,
        .shard_count = std::size_t{config.shard_count} * config.replica_count / config.nodes.size(),
        .block_cache_bytes = config.settings.memory_bytes / 32,
-       .compaction_readahead_bytes = std::min(config.settings.memory_bytes / 4096, mebibyte)},
+       .compaction_readahead_bytes = std::min(config.settings.memory_bytes / 4096, mebibyte),
+       .max_loaded_bytes = config.settings.memory_bytes / 256},
       loop);
   if (!store.is_ok()) {
     return store.get_status();

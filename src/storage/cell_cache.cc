@@ -21,6 +21,9 @@ std::size_t get_empty_record_bytes(const Record& record) {
   return sizeof(Record) + record_overhead_bytes + record.get_key().size();
 }
 
+// True if a request counts on finding the record's cells in memory.
+bool is_in_use(const Record& record) { return record.is_loading || record.pin_count > 0; }
+
 }  // namespace
 
 CellCache::CellCache(RecordStore& store, CacheAccount& account, std::string generation_prefix,
@@ -115,7 +118,9 @@ void CellCache::load_record(Record& record, Instant now, std::function<void()> c
                          return;
                        }
                        merge_stored_cells(record, result.pairs.get_view());
-                       queue_truncation(record);
+                       if (record.has_large_value) {
+                         queue_truncation(record, loaded_records_);
+                       }
                        const auto callbacks = load_callbacks_->extract(&record);
                        for (const auto& waiting_callback : callbacks.mapped()) {
                          waiting_callback();
@@ -202,8 +207,10 @@ void CellCache::write_back_record(Record& record, ByteBuffer& pairs) {
   store_key_.clear();
   append_record_prefix(store_key_, generation_prefix_, record.get_key());
   const std::size_t prefix_size = store_key_.size();
+  bool has_written_large_value = false;
   record.cells.update_cells([&](Cell& cell) {
     if (cell.is_dirty) {
+      has_written_large_value |= cell.is_large;
       cell.is_dirty = false;
       ++account_.written_cell_count;
       store_key_.resize(prefix_size);
@@ -222,50 +229,61 @@ void CellCache::write_back_record(Record& record, ByteBuffer& pairs) {
     }
     return !is_unused;
   });
-  queue_truncation(record);
-}
-
-void CellCache::queue_truncation(Record& record) {
-  if (record.has_large_value) {
-    record.has_truncatable_value = true;
-    ++record.pin_count;
-    truncation_queue_.push_back(&record);
+  if (has_written_large_value) {
+    queue_truncation(record, written_records_);
   }
 }
 
-// True if the store has every clean cell, and no request counts on finding one in memory.
-bool CellCache::can_shrink(const Record& record) const {
-  return !record.is_loading && record.pin_count == 0 &&
-         (record.store_batch <= account_.durable_store_batch ||
-          IS_MUTATED("cache_shrink_before_durable"));
+void CellCache::queue_truncation(Record& record, std::deque<Record*>& queue) {
+  record.has_truncatable_value = true;
+  ++record.pin_count;
+  queue.push_back(&record);
+}
+
+// True if the store has every clean cell.
+bool CellCache::is_stored(const Record& record) const {
+  return record.store_batch <= account_.durable_store_batch ||
+         IS_MUTATED("cache_shrink_before_durable");
 }
 
 void CellCache::truncate_new_values() {
-  for (; !truncation_queue_.empty() &&
-         truncation_queue_.front()->store_batch <= account_.durable_store_batch;
-       truncation_queue_.pop_front()) {
-    Record& record = *truncation_queue_.front();
+  const auto truncate_front = [&](std::deque<Record*>& queue) {
+    Record& record = *queue.front();
+    queue.pop_front();
     --record.pin_count;
-    if (record.large_read_count <= 1 && can_shrink(record)) {
+    if (record.large_read_count <= 1) {
       truncate_values(record);
     }
+  };
+  while (!loaded_records_.empty()) {
+    truncate_front(loaded_records_);
+  }
+  while (!written_records_.empty() &&
+         written_records_.front()->store_batch <= account_.durable_store_batch) {
+    truncate_front(written_records_);
   }
 }
 
 void CellCache::truncate_values(Record& record) {
   // The clock hand would otherwise visit every cell of a record each time that it passes.
-  if (!std::exchange(record.has_truncatable_value, false)) {
+  if (is_in_use(record) || !std::exchange(record.has_truncatable_value, false)) {
     return;
   }
   record.cells.update_cells([&](Cell& cell) {
-    if (cell.is_large && !cell.is_dirty && !cell.is_truncated) {
-      COVER_BRANCH("cache_value_truncated");
-      change_memory_bytes(record, cell.get_value().size(), 1);
-      cell.set_value({&bytes_value_tag, 1});
-      cell.is_written = false;
-      cell.is_truncated = true;
-      record.has_truncated_value = true;
+    if (!cell.is_large || cell.is_dirty || cell.is_truncated) {
+      return true;
     }
+    // A value that came from the store need not wait for the batch with the record's other cells.
+    if (cell.is_written && !is_stored(record)) {
+      record.has_truncatable_value = true;
+      return true;
+    }
+    COVER_BRANCH("cache_value_truncated");
+    change_memory_bytes(record, cell.get_value().size(), 1);
+    cell.set_value({&bytes_value_tag, 1});
+    cell.is_written = false;
+    cell.is_truncated = true;
+    record.has_truncated_value = true;
     return true;
   });
 }
@@ -276,15 +294,14 @@ bool CellCache::evict_records(std::size_t max_record_count) {
     prefetch_line(clock_queue_[std::min(eviction_prefetch_distance, clock_queue_.size() - 1)]);
     Record& record = *clock_queue_.front();
     clock_queue_.pop_front();
-    const bool is_evictable =
-        !record.is_dirty && record.newest_version < first_live_version && can_shrink(record);
+    const bool is_evictable = !record.is_dirty && record.newest_version < first_live_version &&
+                              !is_in_use(record) && is_stored(record);
     has_progress |= is_evictable;
     if (is_evictable && !std::exchange(record.is_referenced, false)) {
       erase_record(record);
       continue;
     }
-    if (record.has_large_value && std::exchange(record.large_read_count, 0) == 0 &&
-        can_shrink(record)) {
+    if (record.has_large_value && std::exchange(record.large_read_count, 0) == 0) {
       truncate_values(record);
     }
     clock_queue_.push_back(&record);

@@ -83,8 +83,8 @@ class CellCache {
   void mark_dirty(Record& record);
   void change_memory_bytes(Record& record, std::size_t old_bytes, std::size_t new_bytes);
   void classify_value(Record& record, Cell& cell) const;
-  void queue_truncation(Record& record);
-  [[nodiscard]] bool can_shrink(const Record& record) const;
+  static void queue_truncation(Record& record, std::deque<Record*>& queue);
+  [[nodiscard]] bool is_stored(const Record& record) const;
   void truncate_values(Record& record);
   void merge_stored_cells(Record& record, std::string_view pairs);
   void prefetch_dirty_records() const;
@@ -99,8 +99,11 @@ class CellCache {
   RecordTable table_;
   std::deque<Record*> clock_queue_;
   std::deque<Record*> dirty_records_;
-  std::deque<Record*> truncation_queue_;  // Each holds a pin.
-  std::size_t selected_count_ = 0;        // A prefix of dirty_records_.
+  // These await truncation, and each entry holds a pin. A paced checkpoint can keep a batch open
+  // for many seconds, so loaded records must not queue behind written ones.
+  std::deque<Record*> loaded_records_;
+  std::deque<Record*> written_records_;
+  std::size_t selected_count_ = 0;  // A prefix of dirty_records_.
   std::size_t total_bytes_ = 0;
   std::size_t dirty_bytes_ = 0;
   StoreBatchNumber last_store_batch_ = 0;

@@ -109,6 +109,31 @@ TEST_F(CellCacheTest, KeepsValueUntilStoreHasIt) {
   EXPECT_EQ(read_cell("fsave"), large_value + "2");
 }
 
+TEST_F(CellCacheTest, TruncatesLoadedValueWhileOtherRecordAwaitsItsBatch) {
+  write_cell("fsave", large_value);
+  write_back_and_truncate();
+  cache_->write_cell(cache_->get_record("other"), "fsave", large_value);
+  start_write_back();
+
+  load_record();
+  cache_->truncate_new_values();
+  EXPECT_EQ(read_cell("fsave"), "truncated");
+}
+
+TEST_F(CellCacheTest, TruncatesLoadedValueWhileOtherCellAwaitsItsBatch) {
+  write_cell("fsave", large_value);
+  write_back_and_truncate();
+  write_cell("fposition", "bnew");
+  start_write_back();
+
+  load_record();
+  cache_->truncate_new_values();
+  EXPECT_EQ(read_cell("fsave"), "truncated");
+  load_record();
+  EXPECT_EQ(read_cell("fsave"), large_value);
+  EXPECT_EQ(read_cell("fposition"), "bnew");
+}
+
 TEST_F(CellCacheTest, KeepsValueOfPinnedRecord) {
   write_cell("fsave", large_value);
   RecordPins pins;

@@ -46,11 +46,11 @@ void submit_query(WorkerPool& pool, auto compute_value, std::function<void(Value
 
 class RocksdbStore final : public RecordStore {
  public:
-  RocksdbStore(RocksdbDatabase database, EventLoop& loop)
+  RocksdbStore(RocksdbDatabase database, std::size_t max_loaded_bytes, EventLoop& loop)
       : database_(std::make_shared<RocksdbDatabase>(std::move(database))),
         handle_(*database_->handle),
         has_lost_contents_(database_->has_set_aside_predecessor && is_empty()),
-        load_workers_(loop, "store-load", load_thread_count),
+        load_workers_(loop, "store-load", load_thread_count, 0, max_loaded_bytes),
         scan_worker_(loop, "store-scan", 1, background_nice_value),
         write_worker_(loop, "store-write", 1, background_nice_value) {}
   ~RocksdbStore() override { is_closing_ = true; }
@@ -68,13 +68,17 @@ class RocksdbStore final : public RecordStore {
   }
 
   void load_record(std::string record_prefix, ScanCallback callback) override {
-    submit_query(
-        load_workers_,
-        [this, record_prefix = std::move(record_prefix)] {
-          return read_range({}, get_prefix_range(record_prefix),
-                            std::numeric_limits<std::size_t>::max());
+    auto result = std::make_shared<ScanResult>();
+    ScanResult* const output = result.get();
+    load_workers_.submit_sized_job(
+        [this, output, record_prefix = std::move(record_prefix)] {
+          *output = read_range({}, get_prefix_range(record_prefix),
+                               std::numeric_limits<std::size_t>::max());
+          return output->pairs.get_capacity();
         },
-        std::move(callback));
+        [result = std::move(result), callback = std::move(callback)] {
+          callback(std::move(*result));
+        });
   }
 
   void scan_range(KeyRange range, std::size_t max_bytes,
@@ -224,7 +228,7 @@ Result<std::unique_ptr<RecordStore>> open_rocksdb_store(const RocksdbStoreOption
   if (!database.is_ok()) {
     return database.get_status();
   }
-  return {std::make_unique<RocksdbStore>(std::move(*database), loop)};
+  return {std::make_unique<RocksdbStore>(std::move(*database), options.max_loaded_bytes, loop)};
 }
 
 }  // namespace tandemkv

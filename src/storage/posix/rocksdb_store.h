@@ -23,6 +23,8 @@ struct RocksdbStoreOptions {
   std::size_t block_cache_bytes = 64 * mebibyte;
   // Allocated for each sorted run that a compaction reads. A bulk load leaves up to 368 of them.
   std::size_t compaction_readahead_bytes = mebibyte;
+  // No load starts while the results whose callbacks have not run are at least this large.
+  std::size_t max_loaded_bytes = 16 * mebibyte;
 };
 
 // A later I/O error or corruption is logged and exits the process with status 1.

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -25,20 +26,29 @@ void set_thread_nice_value(int nice_value);
 class WorkerPool {
  public:
   WorkerPool(EventLoop& loop, const char* thread_name, std::size_t max_thread_count,
-             int nice_value = 0);
+             int nice_value = 0, std::size_t max_result_bytes = SIZE_MAX);
   // Waits for running jobs and drops the others. No completion runs afterwards.
   ~WorkerPool();
 
   // Call on the loop's thread. completion runs there after job.
   void submit_job(std::function<void()> job, std::function<void()> completion);
+  // As submit_job, for a job that returns the size of its result. No job starts while the results
+  // that await their completions total max_result_bytes or more, so the pool holds at most that
+  // plus one result per thread.
+  void submit_sized_job(std::function<std::size_t()> job, std::function<void()> completion);
 
  private:
   struct Task {
-    std::function<void()> job;
+    std::function<std::size_t()> job;
     std::function<void()> completion;
   };
 
   void run_tasks();
+  void release_result(std::size_t byte_count);
+  // Precondition: mutex_ is locked.
+  [[nodiscard]] bool can_start_task() const {
+    return !tasks_.empty() && result_bytes_ < max_result_bytes_;
+  }
   // Unlocks lock, and wakes or starts a thread if a task waits and none is waking up already. That
   // thread wakes the next, so a burst of jobs costs the event loop one system call.
   void wake_thread(std::unique_lock<std::mutex>& lock);
@@ -47,6 +57,7 @@ class WorkerPool {
   const char* const thread_name_;
   const std::size_t max_thread_count_;
   const int nice_value_;
+  const std::size_t max_result_bytes_;
   // Read and written on the loop's thread, by completions that may outlive the pool.
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
 
@@ -55,6 +66,7 @@ class WorkerPool {
   std::deque<Task> tasks_;
   std::vector<std::thread> threads_;
   std::size_t idle_thread_count_ = 0;
+  std::size_t result_bytes_ = 0;  // Of finished jobs whose completions have not started.
   bool is_wake_up_pending_ = false;
   bool is_stopping_ = false;
 };

@@ -1,0 +1,50 @@
+#include "storage/posix/worker_pool.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <chrono>
+#include <thread>
+
+#include "net/event_loop.h"
+
+namespace tandemkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+class WorkerPoolTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(WorkerPoolTest, StartsNoJobWhileResultsFillLimitAndCompletesAllJobs) {
+  constexpr std::size_t thread_count = 4;
+  constexpr std::size_t job_count = 200;
+  constexpr std::size_t max_result_bytes = 1000;
+  const std::size_t result_bytes = GetParam();
+  EventLoop loop;
+  std::atomic<std::size_t> started_count = 0;
+  std::size_t completed_count = 0;
+  WorkerPool pool(loop, "test", thread_count, 0, max_result_bytes);
+  for (std::size_t index = 0; index < job_count; ++index) {
+    pool.submit_sized_job(
+        [&] {
+          ++started_count;
+          return result_bytes;
+        },
+        [&] { ++completed_count; });
+  }
+
+  // The bound holds after any delay. This one lets a pool without the bound exceed it.
+  std::this_thread::sleep_for(100ms);
+  EXPECT_LE(started_count, max_result_bytes / result_bytes + thread_count);
+  const auto deadline = std::chrono::steady_clock::now() + 1min;
+  while (completed_count < job_count && std::chrono::steady_clock::now() < deadline) {
+    loop.run_iteration(100ms);
+  }
+  EXPECT_EQ(completed_count, job_count);
+}
+
+// The second size exceeds max_result_bytes by itself.
+INSTANTIATE_TEST_SUITE_P(, WorkerPoolTest, testing::Values(100, 5000));
+
+}  // namespace
+}  // namespace tandemkv
