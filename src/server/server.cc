@@ -57,6 +57,8 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
       {.directory = options.data_directory / "store",
        .can_set_aside_corrupt_store = config.replica_count > 1,
        .shard_count = std::size_t{config.shard_count} * config.replica_count / config.nodes.size(),
+       // A small cache misses often, and each miss reads every run that has cells of its record.
+       .max_run_count = std::max<std::size_t>(config.settings.memory_bytes / (40 * mebibyte), 16),
        .block_cache_bytes = config.settings.memory_bytes / 32,
        .compaction_readahead_bytes = std::min(config.settings.memory_bytes / 4096, mebibyte),
        .max_loaded_bytes = config.settings.memory_bytes / 256},

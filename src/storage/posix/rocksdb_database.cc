@@ -139,8 +139,8 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   options.compaction_options_universal.max_size_amplification_percent = 50;
   // These three count sorted runs. Each batch is one, but with many shards most do not overlap.
   // More runs save compactions and make every cold load slower.
-  const int run_count =
-      12 + 4 * static_cast<int>(std::min<std::size_t>(store_options.shard_count, 20));
+  const auto run_count = static_cast<int>(std::min(
+      12 + 4 * std::min<std::size_t>(store_options.shard_count, 20), store_options.max_run_count));
   options.level0_file_num_compaction_trigger = run_count;
   options.level0_slowdown_writes_trigger = 3 * run_count;
   options.level0_stop_writes_trigger = 4 * run_count;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 
@@ -19,6 +20,8 @@ struct RocksdbStoreOptions {
   bool can_set_aside_corrupt_store = false;
   // About how many shards the store holds. It tunes compaction.
   std::size_t shard_count = 1;
+  // Caps the number of sorted runs at which a compaction starts.
+  std::size_t max_run_count = SIZE_MAX;
   // Covers data, index and filter blocks.
   std::size_t block_cache_bytes = 64 * mebibyte;
   // Allocated for each sorted run that a compaction reads. A bulk load leaves up to 368 of them.
