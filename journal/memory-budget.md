@@ -76,4 +76,5 @@ on its usage report. Every node now has eight threads (`6949e4a`).
 The same 30 minutes with eight threads, on another machine, had 8,069 refusals, and a causal p99 with logins of
 5.5 ms instead of 291 ms. The misses still rose throughout. The threads do cost memory when records are large:
 the audit after the run peaked at 641 MiB, against 594 MiB with two threads. Nothing limits the bytes of the
-loads and replies in progress, which is the likely cause. It is not fixed.
+loads and replies in progress, which was the guess. [large-read-memory.md](large-read-memory.md) has the causes
+and the fixes.

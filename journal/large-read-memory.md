@@ -1,0 +1,91 @@
+# Large cold reads: memory above the budget, and slow logins
+
+All runs have one replica with 16 shards and `memory_bytes = "640MiB"`. They shared a 32-core VM and its disk with
+other work (load average 17 to 74), so the latencies are noisy. Each figure is one run.
+
+## Problem
+
+The audit after 30 minutes of `cold_logins.toml` took a node to 641 MiB. The guess was that nothing bounded the
+loads and replies in progress. In the same run the login p99 was 215 ms.
+
+## Reproduction
+
+| Name | Load |
+|---|---|
+| Audit | `cold_logins.toml` at 30,000 operations/s in a cgroup of 768 MiB, with 60,000 accounts and 30,000 players that are loaded with a save. 80,000 extra chat messages/s fill the cache in the first 20 to 30 s. The audit follows |
+| Single | 200 clients offer 4,000 strong reads/s of 2,000 records of 0.5 to 1 MB, for 7.5 s. The node has 2 cores and a cgroup of 4,000 MiB |
+| Batch | As Single, with 400 causal reads/s of 16 records each |
+
+Single and Batch are overloads in every version.
+
+## Causes
+
+The node's `cache_bytes` metric, sampled each second, showed that the cache itself exceeded its limit of 176 MiB: it
+reached 286 MiB in an audit and 852 MiB in Single. The mechanisms below come from reading the code, and a test
+fails for each without its fix. No heap profile was taken.
+
+1. **Loaded values waited for a checkpoint.** Loaded and written-back records shared one truncation queue, whose
+   entries are pinned. A paced checkpoint keeps a batch open for seconds, and its first record blocked every loaded one
+   behind it. A record with any cell in that batch could not drop a loaded value either. Loaded records now have their
+   own queue, and only values from the log wait for their batch.
+2. **A reload counted as two reads**, one before the load and one after it. Every reloaded value therefore
+   counted as read repeatedly, and stayed in the cache.
+3. **Eight threads load faster than one loop replies.** Finished loads queued without a bound, and one iteration then
+   moved all of them into the cache and into replies. No load starts now while they total 1/256 of `memory_bytes`.
+4. **Reads that already waited ignored the limit on a connection's output**, and no limit covered all connections.
+   `OutputBudget` refuses large results beyond three times `max_waiting_bytes`.
+
+The guess named 3 and 4 only.
+
+| Highest resident MiB (highest sampled cache MiB) | Audit | Single | Batch |
+|---|---|---|---|
+| Before | 614 (209) | 1,749 (604) and 2,016 (852) | 2,772 (1,102) |
+| Before, with an allocator that decommits at once | 589 (286) | | |
+| Fixes 2 to 4, where a connection without output always gets a result | | 410 (179) | |
+| Also fix 1 | 562 (175) | 426 (193) | 701 (265) |
+| Also a limit on connections without output | | 419 (179) | 672 (312) |
+| Also 16 sorted runs (final) | 483 (176) | 515 (179), with its bulk load | 615 (306) |
+
+Fixes 2 to 4 were not measured apart. The first Audit run lasted 70 s and the others 46 s. Single completed 197 and
+222 reads/s before, and 1,900 to 2,500 after.
+
+Truncating a value directly after the callbacks of its load was written and dropped: Single did not need it.
+
+## What remains
+
+- **Batch still overfills the cache**, by 136 MiB at most. The likely cause is that a waiting request pins its
+  cached records until its last load ends. A queue in front of the pins would bound that, but would also limit
+  multi-record requests after a failover, and was not built.
+- **Stored results have no bound.** With strong reads, Batch took the node to 3,233 MiB while the cache stayed below
+  213 MiB, and the node took 1,677 MiB after a restart. Such a read crosses shards, so it is a transaction, and by R3 each
+  shard keeps each client's result until that client's next write or its expiry. Not storing the result of a
+  read-only part changes the protocol.
+
+## Slow logins
+
+Audit with `cache_bytes = "128MiB"`, 50,000 players and 70,000 accounts reaches about 4,700 misses/s within a minute.
+The node and the generator share 4 cores. The figures cover the last 26 s, and CPU and disk reads 10 s of those. With
+64 MiB the node refused requests throughout, which showed nothing.
+
+| Design | Table files | Load threads, cores | Disk reads, MB/s | Login p50, p99, ms | Causal p99, ms |
+|---|---|---|---|---|---|
+| Compaction at 76 runs (before) | | | | 2.7, 125 | 83 |
+| The same | 126 | 1.70 | 276 | 377, timeout | Timeout |
+| 24 load threads instead of 8 | 126 | 2.23 | 481 | 5.2, 57 | 28 |
+| Compaction at 16 runs | 23 | 1.16 | 156 | 1.3, 10 | 6.3 |
+| The same | 23 | 1.19 | 162 | 1.1, 8.0 | 3.2 |
+
+The limit of 76 assumes that most runs hold other shards. A small cache makes checkpoints frequent and small, so the
+runs probably overlap, and a miss reads a block from many of them. More threads mostly wait for a core (5.5 threads on
+average), and took the node to 594 MiB against 453 and 457 MiB with 16 runs.
+
+The limit is now one run for each 40 MiB of `memory_bytes`, and at least 16. That leaves the default of 4 GiB
+unchanged; no size between the two was measured. The target of 5 ms is not met, and both runs with 16 still had failed requests
+before the last 26 s, during or just after the extra chat load.
+
+The cost is more compaction in a bulk load. With all 280,000 accounts and 60 s of `cold_logins.toml`:
+
+| | Bulk load | Highest disk use | Highest resident MiB | Server CPU | Login p99 | Causal p99 |
+|---|---|---|---|---|---|---|
+| Before | About 67 s | 15.9 GiB | 442 | 71 s | 7.2 ms | 1.5 ms |
+| Final | About 105 s, beside another run on the same disk | 17.6 GiB | 414 | 68 s | 8.1 ms | 1.2 ms |
