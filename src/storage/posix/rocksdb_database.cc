@@ -99,13 +99,13 @@ class BackgroundListener final : public rocksdb::EventListener {
   const fs::path directory_;
 };
 
-// journal/record-store.md has the measurements behind these values.
 // False for tmpfs before Linux 6.6.
 bool supports_direct_io(const fs::path& directory) {
   return FileDescriptor(open(directory.c_str(), O_TMPFILE | O_WRONLY | O_DIRECT | O_CLOEXEC, 0))
       .is_open();
 }
 
+// journal/record-store.md has the measurements behind these values.
 rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options) {
   rocksdb::BlockBasedTableOptions table;
   table.format_version = 5;
