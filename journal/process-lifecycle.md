@@ -7,7 +7,9 @@ These choices were reasoned, and tested for correctness; none was timed.
   lock on its data directory, `F_GETLK` names the holder, and the signal goes through a pidfd. The
   `pid` file is written only for people and scripts.
 - **`kill -9` straight before `cluster start`.** The dying process can still hold the lock, so a check
-  at the start alone would skip that node. The wait for each node's port also restarts it.
+  at the start alone would skip that node. The wait for each node's port also restarts it. That wait first
+  took an established connection as proof, but the dying process keeps its listener too, and CI caught the command reporting
+  a dead node as running. The probe now ends its output and waits for the node's orderly close. A paused node therefore makes the command wait.
 - **Two local clusters on the same ports.** With the default name, the second one's nodes would talk to
   the first one's. A local cluster gets a random name.
 - **The V4 marker's name.** With the data directory's path alone as the key, a valid cluster moved to a
