@@ -56,10 +56,23 @@ Truncating a value directly after the callbacks of its load was written and drop
 - **Batch still overfills the cache**, by 136 MiB at most. The likely cause is that a waiting request pins its
   cached records until its last load ends. A queue in front of the pins would bound that, but would also limit
   multi-record requests after a failover, and was not built.
-- **Stored results have no bound.** With strong reads, Batch took the node to 3,233 MiB while the cache stayed below
-  213 MiB, and the node took 1,677 MiB after a restart. Such a read crosses shards, so it is a transaction, and by R3 each
-  shard keeps each client's result until that client's next write or its expiry. Not storing the result of a
-  read-only part changes the protocol.
+- **The stored results of requests that write have no bound**; see below.
+
+## Stored results
+
+With strong reads, Batch took the node to 3,233 MiB while the cache stayed below 213 MiB, and the node took 1,677 MiB after a
+restart. Such a read crosses shards, so it is a transaction. By R3, each shard logged each client's result and kept it until that client's
+next write or its expiry. This was a hole in the protocol's resource bounds, not in its answers.
+
+- **A budget for stored results, with an early acknowledgement from the client** (not built). Clients that exit before they acknowledge
+  would fill the budget, and others would be refused for 10 to 20 minutes.
+- **Evaluating a retried prepare again under its lock** (not built). The decider's part holds no lock.
+- **Not storing the large results of read-only transactions** (T5, built). A transaction without effects can simply run again when a reply is
+  lost. The outcome is still stored, so the locks and decisions are unchanged. The client must set the flag, because a read-only
+  part can belong to a transaction that writes.
+
+With T5, the same load peaked at 614 MiB, and a tenth of it at 600 MiB. Both overload the node's two cores: 7,050 and 65 operations failed.
+A request that writes and also reads large values still has its result stored, since it must not run twice.
 
 ## Slow logins
 

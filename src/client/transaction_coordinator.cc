@@ -31,7 +31,8 @@ void TransactionCoordinator::start_transaction(const RequestPlan& plan, Reply& r
                         .shard = part.shard,
                         .operations = part.operations,
                         .transactions = {id},
-                        .waits_for_lock = waits_for_locks},
+                        .waits_for_lock = waits_for_locks,
+                        .is_read_only = !plan.has_mutation},
                        deadline, [this, transaction, &part](const CallResult& result) {
                          handle_vote(transaction, part, result);
                        });
@@ -61,7 +62,8 @@ void TransactionCoordinator::handle_vote(const std::shared_ptr<Transaction>& tra
                         .operations = transaction->plan.parts.front().operations,
                         .id = id.request,
                         .participants = transaction->participants,
-                        .waits_for_lock = transaction->waits_for_locks},
+                        .waits_for_lock = transaction->waits_for_locks,
+                        .is_read_only = !transaction->plan.has_mutation},
                        transaction->deadline, [this, transaction](const CallResult& outcome) {
                          handle_decider_result(transaction, outcome);
                        });

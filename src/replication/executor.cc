@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "execution/cells.h"
+#include "wire/results.h"
 
 namespace tandemkv {
 namespace {
@@ -128,20 +129,31 @@ std::string_view Executor::encode_detail(const auto& detail) {
   return host_.detail_buffer.get_view();
 }
 
-Evaluation Executor::execute_write(const ClientRequest& request, bool is_replay) {
+Evaluation Executor::evaluate_write(const ClientRequest& request, bool is_replay) {
   const bool is_prepare = request.kind == RequestKind::Prepare;
   const bool has_lock_conflict =
       (is_prepare || !request.participants.empty()) && !IS_MUTATED("T1_ignore_locks") &&
       (latest_.get_locks().find_conflict(host_.operations) != nullptr ||
        (is_prepare && write_intents_.blocks_prepare(host_.operations, host_.clock.get_time())));
-  const Evaluation evaluation = has_lock_conflict ? Evaluation{.outcome = ErrorCode::Conflict,
-                                                               .has_ineffective_mutation = true}
-                                                  : evaluate_operations({}, is_replay);
+  return has_lock_conflict
+             ? Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true}
+             : evaluate_operations({}, is_replay);
+}
+
+void Executor::append_write(const ClientRequest& request, const Evaluation& evaluation,
+                            bool is_replay) {
+  const bool is_prepare = request.kind == RequestKind::Prepare;
   Entry entry{.id = request.id,
               .watermark = is_replay && !IS_MUTATED("F2_store_watermark") ? 0 : request.watermark,
               .outcome = evaluation.outcome,
               .result = evaluation.result,
               .effects = evaluation.effects};
+  if (request.is_read_only && entry.outcome == ErrorCode::Ok &&
+      entry.result.size() > host_.settings.large_value_bytes) {
+    COVER_BRANCH("T5_result_omitted");
+    static const std::string omitted_result = encode_to_string(ResultItem{ResultItemKind::Omitted});
+    entry.result = omitted_result;
+  }
   if (is_prepare) {
     entry.kind = EntryKind::Prepare;
     entry.detail = encode_detail(PrepareDetail{request.transactions.front(), request.operations,
@@ -157,7 +169,6 @@ Evaluation Executor::execute_write(const ClientRequest& request, bool is_replay)
   } else if (!is_prepare && evaluation.has_ineffective_mutation) {
     versions_.mark_mutations(host_.operations, state_.log.get_last_index());
   }
-  return evaluation;
 }
 
 void Executor::execute_decision(const TransactionId& transaction, bool is_commit) {

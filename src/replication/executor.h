@@ -38,9 +38,11 @@ class Executor {
                     std::function<void()> callback);
 
   Evaluation evaluate_operations(ReadPoint point = {}, bool is_replay = false);
-  // Appends a write or a prepare. Precondition: its id is new, and it conflicts with no lock unless
-  // it is a prepare or a decider's part, which then fail with Conflict.
-  Evaluation execute_write(const ClientRequest& request, bool is_replay);
+  // Evaluates a write or a prepare. Precondition: it conflicts with no lock unless it is a prepare
+  // or a decider's part, which then fail with Conflict.
+  Evaluation evaluate_write(const ClientRequest& request, bool is_replay);
+  // Precondition: request.id is new, and evaluation is that of the preceding evaluate_write.
+  void append_write(const ClientRequest& request, const Evaluation& evaluation, bool is_replay);
   void execute_decision(const TransactionId& transaction, bool is_commit);
   // True if the record, which is complete, is past its deadline at point and is not locked.
   [[nodiscard]] bool is_overdue(const Record& record, ReadPoint point = {}) const;

@@ -72,7 +72,7 @@ void Replay::execute_request(const std::string& encoded_request) {
       COVER_BRANCH("F2_prepare_replayed");
     }
     ++host_.counters.replayed_writes;
-    executor_.execute_write(request, true);
+    executor_.append_write(request, executor_.evaluate_write(request, true), true);
   }
 }
 

@@ -138,7 +138,13 @@ void RequestService::run_write(Attempt& attempt) {
     }
   }
   const bool follows_deadline = request.view.is_set() && executor_.follows_deadline(request);
-  const Evaluation evaluation = executor_.execute_write(request, false);
+  const Evaluation evaluation = executor_.evaluate_write(request, false);
+  // The entry of a read-only part is small, so B1 does not bound its reply.
+  if (request.is_read_only &&
+      !(reserve_reply(attempt) && reserve_output(attempt, evaluation.result.size()))) {
+    return;
+  }
+  executor_.append_write(request, evaluation, false);
   const LogIndex index = state_.log.get_last_index();
   if (is_causal) {
     ++host_.counters.causal_writes;

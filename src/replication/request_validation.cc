@@ -31,7 +31,8 @@ Status validate_operations(const ClientRequest& request, const ClusterConfig& co
     }
     previous_key = operation.key;
   }
-  if ((request.kind == RequestKind::CausalRead || request.kind == RequestKind::StrongRead) &&
+  if ((request.kind == RequestKind::CausalRead || request.kind == RequestKind::StrongRead ||
+       request.is_read_only) &&
       has_mutation(operations)) {
     return make_error(invalid, "a read request holds a mutation");
   }

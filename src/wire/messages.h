@@ -163,13 +163,15 @@ struct ClientRequest {
   // For a prepare, or a decider's part without a stamp: wait for a conflicting lock instead of
   // failing with Conflict. timeout_ms is then short, which also ends any deadlock.
   bool waits_for_lock = false;
+  // T5: no part of the transaction has a mutation, so the shard need not store a large result.
+  bool is_read_only = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.kind, self.shard, self.tag, self.term, self.epoch, self.timeout_ms, self.dependency,
           self.fast_completion, self.operations);
     if (self.kind != RequestKind::CausalRead && self.kind != RequestKind::StrongRead) {
       visit(self.id, self.watermark, self.view, self.participants, self.transactions,
-            self.wall_time_ms, self.waits_for_lock);
+            self.wall_time_ms, self.waits_for_lock, self.is_read_only);
     }
   }
 };

@@ -59,6 +59,8 @@ bool decode_result(ErrorCode outcome, std::string_view result,
       reply.failed_operation_index = index;
       reply.status.message = fmt::format(
           "operation {}: {}", index, item.value.empty() ? "the condition is false" : item.value);
+    } else if (item.kind == ResultItemKind::Omitted) {
+      reply.status = {ErrorCode::Conflict, "a reply of the read-only transaction was lost"};
     } else if (!add_item(item, reply.results[index])) {
       return false;
     }

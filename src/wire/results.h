@@ -20,6 +20,7 @@ enum class ResultItemKind : std::uint8_t {
   FieldElement = 5,  // Belongs to the preceding ListField.
   Skipped = 6,
   Failure = 7,  // The only item if the outcome is not Ok. value is a message, or empty.
+  Omitted = 8,  // T5: the only item of a result that the shard did not store.
 };
 
 struct ResultItem {

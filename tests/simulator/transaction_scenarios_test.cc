@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 
+#include <set>
 #include <tuple>
 
 #include "tests/simulator/scenario_fixture.h"
@@ -182,6 +183,44 @@ TEST_F(LockScenario, HoldsCausalReadWhoseDependencyFollowsUncommittedPrepare) {
   get_network().end_faults();
 
   EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "traded");
+}
+
+TEST_F(LockScenario, StoresNoLargeResultOfReadOnlyTransactionAndRepeatsItAfterLostReply) {
+  options_.shard_count = 2;
+  start_cluster();
+  const std::string value(64 * kibibyte, 'x');
+  write_value("save", value);
+  write_value("save", value, second_shard);
+  const TestSession session = open_session();
+  Request request;
+  request.get_field(get_key(first_shard), "save").get_field(get_key(second_shard), "save");
+  // The first shard is the decider, and the second a participant.
+  for (const ShardId shard : {first_shard, second_shard}) {
+    const auto prepare_count =
+        count_messages<ClientRequest>([ids = std::make_shared<std::set<RequestId>>()](
+                                          const Envelope&, const ClientRequest& part) {
+          return part.kind == RequestKind::Prepare && ids->insert(part.id).second;
+        });
+    SimulatedNode& leader = wait_for_leader(shard);
+    const FilterId filter = filter_messages<ClientReply>(
+        FilterAction::Drop, [&](const Envelope& envelope, const ClientReply& reply) {
+          return envelope.source == &leader.get_host() && reply.shard == shard;
+        });
+    const PendingReply pending_reply = submit_request(session, request);
+    run_for(50ms);
+    leader.stop_process(Failure::ProcessCrash);
+    get_network().remove_filter(filter);
+    const Reply reply = wait_for_reply(pending_reply);
+    leader.start_process();
+    run_for(5s);
+
+    ASSERT_EQ(reply.status.message, "");
+    EXPECT_EQ(reply.results.at(0).value, value);
+    EXPECT_EQ(reply.results.at(1).value, value);
+    EXPECT_GE(*prepare_count, 2);
+    EXPECT_LT(wait_for_leader(shard).get_state(shard).get_committed().encode_state().size(),
+              kibibyte);
+  }
 }
 
 TEST_F(LockScenario, ExpiresLockedRecordOnlyAfterDecision) {
