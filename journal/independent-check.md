@@ -410,12 +410,106 @@ The author of the fixes then ran nine more scenarios once each, with seed 69701 
 
    It costs time and breaks no promise.
 
+## Sixth check, on commit 7d979cb
+
+Model-labelled, by a sixth model that wrote none of the system. Nine runs with 77 faults and 35.4 million recorded requests showed
+no wrong answer, lost strong write or unreported loss. **A total power loss with two lagging machines still cost 20 to 35 s,
+one node's event loop stalled for 14 s, and large cold reads took a node to 142% of `memory_bytes`.** See Findings.
+
+### Claims
+
+| Source | Claim | Check |
+|---|---|---|
+| P1, P4, README | Strong operations are linearizable, transactions strictly serializable; both survive a minority's crash and a total power loss | Every history; a total power loss in runs 6 to 9 |
+| P2, P3 | Session order across shards; only a reported suffix is lost, and never reappears | Every history, and the model sessions |
+| P5 | No strong answer without a majority | `majority_loss` events for a killed or paused majority in runs 1 to 5, and in the fully recorded histories of run 8 (344 strong requests) |
+| guarantees | At most once; no effect after any error but `indeterminate`, also after `overloaded` | Every history |
+| README | Trades are atomic across shards | The audits of coins and items |
+| client-api, gateway | A token continues a session; `APPLY ID` runs once; `SESSION REQUIRE` follows no unreported loss | 3,604 token rounds, 3,871 orders, 3,879 blocks |
+| T5 | A read-only transaction whose large result is not stored is still strictly serializable | Cross-shard strong reads of large values through all three interfaces, in runs 2 to 9 |
+| architecture | A truncated or evicted value reads as written, also beside dirty fields of its record | The new workloads and the model sessions; runs 2, 4 and 5 |
+| V1 to V3, V6 | An empty or lagging replica catches up before it counts; an urgent snapshot may precede the checkpoint | Wipes in runs 2, 4, 5 and 8; runs 3, 6, 7 and 9; equal state hashes |
+| B2 | The order of resumed requests changes no answer, and every request gets one | Every history has no unanswered request |
+| configuration | `memory_bytes` is a budget with listed exceptions | Runs 2 and 5. **Exceeded by 42%**, finding 3 |
+| guarantees | Service returns by itself | Every run ended healthy. Findings 1 and 2 |
+
+### Workloads
+
+The main job offered 300,000 operations/s, with one shard's history and a full audit. Beside it ran:
+
+- A new C++ workload of 2,000 operations/s on 20 clients. It writes and reads values of 3 to 24 KB with both consistencies,
+  beside small fields of the same records, with causal chains, flushes and transactions.
+- 12 Python sessions and 12 pipelined gateway connections on 17 records, with values of up to 30 KB whose every byte was verified.
+- Model sessions with values of up to 70 KB, token sessions, and orders that were sent on two connections of one gateway at once.
+- In run 2, about 1,000 recorded operations/s on 3,000 records of 60 to 700 KB, with batched reads and fivefold bursts. Run 8 had 50/s on 400.
+
+Each run ran once. Its histories, audits and models passed, and the replicas' hashes agreed. The C++ histories had every write
+decided. The others left 6 to 63 undecided, in no run more than the gateway's `INDETERMINATE` answers.
+
+Six corruptions were applied to a C++ history of run 1 and to the Python and gateway history of run 8: a stale strong read, an invented value,
+removed loss reports, an applied write marked as refused, a false `majority_loss`, and a causal read that misses its session's write.
+`tandemkv-check` rejected all 12 copies.
+
+### One machine
+
+Five nodes in network namespaces shared 32 cores and one disk, with `checkpoint_wal_bytes` of 256 MiB, for 60 or 70 s. A fault began
+1 to 2 s after every shard was available again, without waiting for lagging followers. The faults were kills of the node with most
+leaderships, of two, of a majority and of all; reboots; pauses; one-way, two-way and three-way partitions; dropped replies; and four wipes.
+
+| Run | Seed | Settings, and sessions of the main job | Faults | Transfers | Completed/s | Longest outage | Highest resident MiB |
+|---|---|---|---|---|---|---|---|
+| 1 | 80301 | Defaults, 2 million | 14 | 39 | 146,000 | 16.3 s | 3,459 |
+| 2 | 80312 | `memory_bytes` of 512 MiB, 100,000; large cold reads, whose client was paused twice | 10 | 137 | 197,000 | 22.9 s | **728** |
+| 3 | 80323 | 32 MiB of retained log, 1 million; three reboots of all after 4 s with two nodes paused, one with a kill of the busiest sender | 9 | 175 | 149,000 | 14.4 s | 1,706 |
+| 4 | 80334 | 2 GiB, 64 MiB of retained log, `large_value_bytes` of 1 KiB, 400,000 | 15 | 108 | 226,000 | 5.6 s | 1,114 |
+| 5 | 80345 | As run 2 without the large cold reads | 15 | 135 | 257,000 | 9.2 s | 478 |
+
+### Separate machines
+
+The servers and settings are those of the fifth check, on other VMs; the clients had 8 and 3 cores. Runs 6, 7 and 9 repeat its
+run 1, with the power loss 32 s into the load. Run 9 was added to profile the stall of run 6, on fresh VMs, with `perf` on every event loop.
+[scale.md](../docs/scale.md#faults) divides the outages. A transfer's end is not logged; it was inferred from `installed_snapshots_total`, sampled twice per second.
+
+| Run | Seed | Faults | Completed/s | Longest outage | Mean outage of a shard | Transfers | Link failures |
+|---|---|---|---|---|---|---|---|
+| 6 | 80411 | A total power loss after 20 s with two machines' disks at 30 MiB/s | 220,000 | 35.3 s | 15.4 s | 26 | 46 |
+| 7 | 80422 | The same, with two other machines | 229,000 | 27.6 s | 12.9 s | 24 | 0 |
+| 8 | 80433 | 1 total and 3 single power losses, one with a wipe; 4 partitions; 3 pauses | 235,000 | 6.5 s | | 28 | |
+| 9 | 80444 | As run 6 | 238,000 | 20.2 s | 9.5 s | 17 | 8 |
+
+The fifth check measured 30.2 and 34.0 s, with means of 11.5 and 14.0 s. These runs do not establish a gain.
+
+Not checked: TLS, backups, membership changes, old copies of a disk, a full disk, planned restarts, gateway crashes and `RESENT`,
+the figures, and the simulator. Omitted results (T5) and refusals for unsent output were not counted, so no run proves that
+those branches ran. One generator of the main job ran at one rate; no higher rate was tried.
+
+### Findings
+
+None breaks P1 to P5.
+
+1. **A leader's event loop can stall when its shards begin to serve after a long outage.** In run 6, four snapshots of one node ended
+   22 to 23 s after the power loss. From 24 to 38 s, that node answered one metrics request and its WAL did not grow, while the other node
+   on its machine wrote about 20 MiB/s. It lost its four leaderships. Two of those shards then needed another snapshot, and served
+   after 34 and 35 s. The node recovered by itself. That stall was not profiled. Run 9 showed two costs that grow quadratically:
+
+   - `RequestService::cancel_stale_record` scans all waiting requests, up to 65,536, for each reported witness record whose id is not logged.
+     One leader fell silent for under a second. In that second, 146 of its 168 samples were in this function and in `std::_Rb_tree_increment`.
+     It is the likely cause of the longer stall.
+   - The vector of a client's completions took up to 88 of a loop's 199 samples per second, on leaders and followers.
+     `ControlState::add_completion` inserts in its middle, probably for the cancels of 600,000 indeterminate writes.
+2. **The transfers themselves now take most of the outage.** The slowest shard's first transfer began 0.1 s after its election, so the fifth
+   check's wait is gone. It lasted 16 to 21 s. In runs 6 and 7, two nodes won 14 and 12 of the 16 elections, and the slowest shard's leader
+   sent about 30 MiB/s over all of its transfers. With followers behind the retained log, a minority's fault also needs a snapshot:
+   in run 2, two shards were unavailable for 23 s after one node's wipe.
+3. **Large cold reads under faults took a node with `memory_bytes` of 512 MiB to 728 MiB.** The same settings without those reads reached 478 MiB.
+   [configuration.md](../docs/configuration.md#memory) exempts the cached values of waiting requests, but its example exceeds the budget by only 5%.
+   The allocations were not profiled, so it is unknown whether that exception explains the excess.
+
 ## Open questions
 
-- What limits a transfer was not measured. Some took 18 s or more without a restart, in the fourth check and in the fifth.
-- Whether a checkpoint delays a new leader's first transfer (the fifth check's second finding).
+- What limits a transfer was not measured. Some took 18 s or more without a restart, in the fourth, fifth and sixth checks.
 - Links still go down between running nodes after a total power loss, though less often.
-  [recovery-after-power-loss.md](recovery-after-power-loss.md) found one cause; the rest was not profiled.
+  [recovery-after-power-loss.md](recovery-after-power-loss.md) found one cause, and the sixth check's first finding another.
 - Two shards of the fourth check's run 1 stalled for 11 s under a leader whose two transfers went to other shards,
   and served under the next leader with no snapshot. Perhaps only that leader's retained log covered
   their followers. That was not confirmed.
