@@ -1,11 +1,16 @@
 #include "execution/control_state.h"
 
 #include <algorithm>
-#include <span>
 
 #include "common/instrumentation.h"
 
 namespace tandemkv {
+namespace {
+
+// Bounds the elements that one insertion moves.
+constexpr std::size_t max_insertion_distance = 16;
+
+}  // namespace
 
 void ControlState::ClientState::raise_watermark(std::uint64_t new_watermark) {
   watermark = std::max(watermark, new_watermark);
@@ -15,6 +20,9 @@ void ControlState::ClientState::raise_watermark(std::uint64_t new_watermark) {
   if (2 * first_live >= completions.size()) {
     completions.erase(completions.begin(), completions.begin() + first_live);
     first_live = 0;
+  }
+  if (!late_completions.empty()) [[unlikely]] {
+    late_completions.erase(late_completions.begin(), late_completions.lower_bound(watermark));
   }
 }
 
@@ -28,14 +36,40 @@ std::size_t ControlState::ClientState::find_lower_bound(std::uint64_t sequence) 
   return static_cast<std::size_t>(completion - completions.begin());
 }
 
+Completion& ControlState::ClientState::insert_completion(std::uint64_t sequence) {
+  const std::size_t slot = find_lower_bound(sequence);
+  if (slot == completions.size()) {
+    return completions.emplace_back();
+  }
+  return completions.size() - slot <= max_insertion_distance
+             ? *completions.emplace(completions.begin() + slot)
+             : late_completions[sequence];
+}
+
+const Completion* ControlState::ClientState::find_completion(std::uint64_t sequence) const {
+  if (const std::size_t slot = find_lower_bound(sequence);
+      slot < completions.size() && completions[slot].sequence == sequence) {
+    return &completions[slot];
+  }
+  const auto late = late_completions.find(sequence);
+  return late == late_completions.end() ? nullptr : &late->second;
+}
+
+std::vector<Completion> ControlState::ClientState::get_live_completions() const {
+  std::vector<Completion> live(completions.begin() + first_live, completions.end());
+  const auto late_offset = static_cast<std::ptrdiff_t>(live.size());
+  for (const auto& [sequence, completion] : late_completions) {
+    live.push_back(completion);
+  }
+  std::ranges::inplace_merge(live, live.begin() + late_offset, {}, &Completion::sequence);
+  return live;
+}
+
 const Completion& ControlState::add_completion(const Entry& entry, LogIndex index) {
   ClientState& client = clients_[entry.id.client];
   client.last_index = index;
   client.raise_watermark(std::min(entry.watermark, entry.id.sequence));
-  const std::size_t slot = client.find_lower_bound(entry.id.sequence);
-  Completion& completion = slot == client.completions.size()
-                               ? client.completions.emplace_back()
-                               : *client.completions.emplace(client.completions.begin() + slot);
+  Completion& completion = client.insert_completion(entry.id.sequence);
   completion.sequence = entry.id.sequence;
   completion.index = index;
   completion.is_barred = entry.kind == EntryKind::Cancel;
@@ -115,12 +149,11 @@ RequestLookup ControlState::find_request(const RequestId& id) const {
     }
     state = RequestState::Expired;
   } else if (const ClientState& client = found->second; id.sequence >= client.watermark) {
-    const std::size_t slot = client.find_lower_bound(id.sequence);
-    if (slot == client.completions.size() || client.completions[slot].sequence != id.sequence) {
+    const Completion* completion = client.find_completion(id.sequence);
+    if (completion == nullptr) {
       return {};
     }
-    const Completion& completion = client.completions[slot];
-    return {completion.is_barred ? RequestState::Barred : RequestState::Executed, &completion};
+    return {completion->is_barred ? RequestState::Barred : RequestState::Executed, completion};
   }
   const auto kept = kept_results_.find(id);
   if (kept != kept_results_.end()) {
@@ -142,7 +175,7 @@ std::string ControlState::encode_state() const {
   std::sort(clients.begin(), clients.end());
   for (const auto& [id, client] : clients) {
     encode_fields(buffer, id, client->watermark, client->last_index,
-                  std::span(client->completions).subspan(client->first_live));
+                  client->get_live_completions());
   }
   for (const auto& [id, kept] : kept_results_) {
     encode_fields(buffer, id, kept);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -89,12 +90,17 @@ class ControlState {
   struct ClientState {
     void raise_watermark(std::uint64_t new_watermark);
     [[nodiscard]] std::size_t find_lower_bound(std::uint64_t sequence) const;
+    Completion& insert_completion(std::uint64_t sequence);
+    [[nodiscard]] const Completion* find_completion(std::uint64_t sequence) const;
+    [[nodiscard]] std::vector<Completion> get_live_completions() const;
 
     std::uint64_t watermark = 0;
     LogIndex last_index = 0;
     // Sorted by sequence. Those before first_live are below the watermark and await erasure.
     std::size_t first_live = 0;
     absl::InlinedVector<Completion, 1> completions;
+    // By sequence: those that arrived far out of order, as cancels do after an outage.
+    absl::btree_map<std::uint64_t, Completion> late_completions;
   };
 
   const Completion& add_completion(const Entry& entry, LogIndex index);

@@ -323,10 +323,9 @@ void RequestService::interrupt_requests() {
 }
 
 void RequestService::cancel_stale_record(const RequestId& id) {
-  const auto is_waiting = [&](const auto& item) { return item.second.request_id == id; };
   if (leader_.is_serving() && !leader_.is_paused() && has_room(Room::Control) &&
       executor_.get_latest().find_request(id).state == RequestState::New &&
-      absl::c_none_of(queues_.get_waiters(), is_waiting)) {
+      !queues_.has_request(id)) {
     COVER_BRANCH("S4_record_cancelled");
     executor_.append_entry({.kind = EntryKind::Cancel, .id = id});
   }

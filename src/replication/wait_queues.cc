@@ -28,6 +28,9 @@ Waiter* WaitQueues::add_waiter(ConnectionId connection, const ClientRequest& req
   waiter.connection = connection;
   waiter.tag = request.tag;
   waiter.request_id = request.id;
+  if (request.id.sequence != 0) {
+    request_ids_.insert(request.id);
+  }
   waiter.encoded_request = encoded_request;
   waiter.arrival_time = host_.get_time();
   host_.waiting_bytes += get_memory_bytes(waiter);
@@ -39,6 +42,9 @@ Waiter* WaitQueues::add_waiter(ConnectionId connection, const ClientRequest& req
 void WaitQueues::erase_waiter(WaiterId id) {
   const auto waiter = waiters_.find(id);
   host_.waiting_bytes -= get_memory_bytes(waiter->second);
+  if (const RequestId& request_id = waiter->second.request_id; request_id.sequence != 0) {
+    request_ids_.erase(request_ids_.find(request_id));
+  }
   waiters_.erase(waiter);
 }
 

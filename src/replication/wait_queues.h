@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <cstddef>
 #include <cstdint>
@@ -44,6 +45,7 @@ class WaitQueues {
                      std::string_view encoded_request);
   void erase_waiter(WaiterId id);
   [[nodiscard]] const std::map<WaiterId, Waiter>& get_waiters() const { return waiters_; }
+  [[nodiscard]] bool has_request(const RequestId& id) const { return request_ids_.contains(id); }
 
   // These move ids to the ready queue.
   void wake_admission_queue();
@@ -67,6 +69,7 @@ class WaitQueues {
   ReplicaHost& host_;
   WaiterId last_id_ = 0;
   std::map<WaiterId, Waiter> waiters_;
+  absl::btree_multiset<RequestId> request_ids_;  // Of the waiters that have one.
   std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
 };
 
