@@ -17,11 +17,8 @@ constexpr std::size_t max_room_waiters = 1024;
 // request had timed out.
 bool is_store_overloaded(const ReplicaHost& host, const ClientRequest& request) {
   const std::deque<Instant>& start_times = host.cache_account.load_start_times;
-  // Waiting requests pin their records, so eviction alone does not bound the cache.
   return !start_times.empty() &&
-         (host.get_time() - start_times.front() >
-              std::chrono::milliseconds(request.timeout_ms) / 4 ||
-          host.cache_account.total_bytes > host.settings.cache_bytes / 4 * 5);
+         host.get_time() - start_times.front() > std::chrono::milliseconds(request.timeout_ms) / 4;
 }
 
 }  // namespace
