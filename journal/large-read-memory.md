@@ -74,6 +74,24 @@ next write or its expiry. This was a hole in the protocol's resource bounds, not
 With T5, the same load peaked at 614 MiB, and a tenth of it at 600 MiB. Both overload the node's two cores: 7,050 and 65 operations failed.
 A request that writes and also reads large values still has its result stored, since it must not run twice.
 
+## Under faults
+
+The sixth [independent check](independent-check.md) took a node with 512 MiB to 728 MiB, with large cold reads beside an overload of the main job, kills,
+pauses and snapshot transfers. Its schedule was repeated for 45 s at 200,000 operations/s, with each node's metrics sampled about twice per second. Each line is one
+run with its own seed, beside other work. The cache's limit was 128 MiB.
+
+| Build | Highest resident MiB | Highest sampled cache MiB | Longest outage of the cold reads, s |
+|---|---|---|---|
+| `7d979cb` | 706 | 284 | 7 |
+| A request that needs a load is refused while the cache is a quarter above its limit (`87baf12`) | 654 | 193 | 16 |
+| The same, with an allocator that decommits at once | 523 | 270 | 20 |
+
+I expected the pinned records to explain the excess. They are a part of it: the highest resident samples had a cache near its limit, a few seconds
+after a peak, and most of the excess went with the allocator's delay. The refusal did not hold the cache in the last run, since
+requests that are already admitted still load their records. Both changes had longer outages, which single runs do not attribute, and neither was kept
+(`662c2fe` removes the first). Reserving a load's bytes before it starts would be the root fix, and needs record sizes that the store does not index.
+The miss stands in [configuration.md](../docs/configuration.md#memory).
+
 ## Slow logins
 
 Audit with `cache_bytes = "128MiB"`, 50,000 players and 70,000 accounts reaches about 4,700 misses/s within a minute.

@@ -61,8 +61,18 @@ until that one ends. Urgent transfers may now spend the allowance further ahead.
 Urgency is now a lack of quorum among the responsive voters that need no snapshot. The earlier test, that the leader does not yet serve,
 missed a leader that loses its quorum in mid-term.
 
+## Separate machines again
+
+The sixth check measured 35, 28 and 20 s, which establishes no gain. The first transfer now started 0.1 s after the election, but took 16 to 21 s:
+two nodes had won most elections, and each sent all of its transfers at about 30 MiB/s in total. The bottleneck had moved from the receivers to the senders.
+
+One run also lost 12 s to a stalled event loop. A profile of another run showed two quadratic costs. Each stale witness record made the leader scan up to
+65,536 waiting requests, which now have an index by id. Each cancel of an old id moved all later completions of its client; those that arrive more than 16
+positions out of order now go to a B-tree, so that the usual append stays one vector operation. The stall itself was never profiled, so that these caused it is an inference.
+
 ## Not built
 
+- Spreading the leaderships at the election after a total power loss. It is the next step, but a leader must have a current log, and cannot hand over before it serves.
 - Pausing a sender's other transfers. If the urgent receiver has a slow disk, the shard's second transfer is the one that ends the outage.
 - Choosing the receiver by its measured load. The hash needs no message, and second transfers fill an idle link.
 - Continuing a transfer under another leader, whose store has another checkpoint.
