@@ -505,6 +505,75 @@ None breaks P1 to P5.
    [configuration.md](../docs/configuration.md#memory) exempts the cached values of waiting requests, but its example exceeds the budget by only 5%.
    The allocations were not profiled, so it is unknown whether that exception explains the excess.
 
+## Seventh check, on commit 662c2fe
+
+Model-labelled, by a seventh model that wrote none of the system. Seven runs with 52 faults and 27.1 million recorded requests showed
+no wrong answer, lost strong write, unreported loss or hang. The sixth check's stall did not recur in two runs of its schedule.
+**A total power loss with two lagging machines still cost 20 s.**
+
+### Claims
+
+| Source | Claim | Check |
+|---|---|---|
+| P1, P4 | Strong operations are linearizable, transactions strictly serializable; both survive a minority's crash and a total power loss | Every history and audit; a total power loss in runs 5 to 7 |
+| P2, P3 | Session order across shards; only a reported suffix is lost, and never reappears | Every history; the model sessions; 2,450 token rounds; 2,575 `SESSION REQUIRE` blocks |
+| P5 | No strong answer without a majority | `majority_loss` events in all three histories of runs 1 to 4 and 6 |
+| guarantees, R3 | At most once; no effect after any error but `indeterminate`, also when completions arrive out of order | Every history, with up to 1.7 million indeterminate requests in a run's main job; 3,204 orders sent twice; review |
+| S4 | The index of waiting ids changes no decision to cancel a record | Every history; review |
+| T5 | A read-only transaction with a large result is strictly serializable | Cross-shard strong reads of large values through all three interfaces; review |
+| rules | An empty or lagging replica catches up before it counts | Wipes in runs 3 and 6; lagging followers in runs 1, 3, 5 and 7; equal state hashes |
+| guarantees | Every request is answered, and service returns by itself | No history has an unanswered request; every run ended healthy |
+| The fix | No event loop stalls after a long outage | Metrics latency and profiles in runs 5 and 7 |
+
+### Review
+
+The changes since `7d979cb`, and T5, showed no way to give a wrong answer.
+
+- `find_request` searches both containers of completions, and the watermark prunes both. `encode_state` merges them by sequence,
+  so a checkpoint or a state hash does not depend on which one holds a completion.
+- Only `add_waiter` and `erase_waiter` change the waiters, and both update the index. It is a multiset, so a retry that waits twice stays listed.
+  It omits sequence 0, which the client never allocates.
+- An `Omitted` result becomes `conflict`, which outranks a success when votes are merged. The server refuses `is_read_only` with a mutation,
+  and the client sets it only if no part has one, so a repeated transaction has no second effect.
+
+### Runs
+
+The drivers are the sixth check's, with new seeds and fault orders. The main job offered 300,000 operations/s for 60 to 85 s, with one shard's history
+and a full audit. Beside it ran a fully recorded C++ workload (2,300 operations/s on 7 clients), Python and gateway sessions
+on 13 records with values of up to 40 KB, and the model sessions. Runs 1 to 4 had five nodes on one 32-core machine; runs 5 to 7 had the
+separate machines of [scale.md](../docs/scale.md#faults).
+
+| Run | Seed | Settings, sessions of the main job, and faults | Faults | Transfers | Completed/s | Longest outage |
+|---|---|---|---|---|---|---|
+| 1 | 91507 | 48 MiB of retained log, 1.2 million; three reboots of all after 4 s with two nodes paused, a paused majority, a one-way partition | 5 | 118 | 153,000 | 16.1 s |
+| 2 | 91518 | 2 million; kills, reboots, pauses, partitions, dropped replies, a majority down for 6 s | 16 | 3 | 151,000 | 11.9 s |
+| 3 | 91529 | `memory_bytes` of 768 MiB, 96 MiB of retained log, `large_value_bytes` of 2 KiB, 250,000; mixed faults with two wipes and a reboot of all with lagging followers | 12 | 102 | 210,000 | 8.7 s |
+| 4 | 91540 | 1.6 million; a majority down for 6 s twice, two reboots of all, a killed and an isolated leader, dropped replies | 7 | 0 | 88,000 | **24.6 s** |
+| 5 | 91611 | 2 million; a total power loss after 21 s with two machines' disks at 30 MiB/s | 1 | 21 | 244,000 | 19.7 s |
+| 6 | 91622 | 1.5 million; 1 total and 3 single power losses, one with a wipe; 4 partitions; 2 pauses | 10 | 17 | 237,000 | 8.1 s |
+| 7 | 91633 | As run 5, with two other machines | 1 | 24 | 244,000 | 19.7 s |
+
+Each run ran once. Its histories, audits and models passed, and the replicas' hashes agreed. The C++ histories had every write decided.
+The others left 11 to 27 undecided, in no run more than the gateway's `INDETERMINATE` answers. `tandemkv-check` rejected the
+sixth check's six corruptions in both fully recorded histories of run 1.
+
+Not checked: TLS, backups, membership changes, old copies of a disk, a full disk, planned restarts, gateway crashes, large cold reads
+(the sixth check's finding 3), the figures, and the simulator. Omitted results (T5) and insertions into the map of late completions were not counted.
+Event loops were not sampled in runs 1 to 4.
+
+### Findings
+
+None breaks P1 to P5.
+
+1. **No event loop stalled in runs 5 and 7.** The slowest metrics request took 0.19 s, and no link went down after the restart.
+   In the 45 s after it, `cancel_stale_record` had 2 of 43,853 samples, and no function on completions had more than 4 of a loop's 99 samples in any second.
+   The long stall had occurred in only one of the sixth check's three runs, so the profiles are better evidence than its absence.
+2. **Snapshot transfers still take most of that outage:** about 14 and 12 s of 19.7 s. The mean outage of a shard was 9.7 and 10.9 s.
+   The sixth check measured 20 to 35 s, with means of 9.5 to 15.4 s, on other VMs and without alternation.
+3. **In run 4, the main job's outage on one node's three shards spanned two faults.** That node led them for 4.6 s between a reboot of all and the
+   kill of a majority, with 1.1 s of dropped replies from some nodes in between. At least one thread of the generator completed nothing on them in that interval,
+   while the other C++ workload, whose longest outage was 11 s, did. The cause was not found.
+
 ## Open questions
 
 - What limits a transfer was not measured. Some took 18 s or more without a restart, in the fourth, fifth and sixth checks.
