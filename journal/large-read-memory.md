@@ -114,6 +114,9 @@ The limit is now one run for each 40 MiB of `memory_bytes`, and at least 16. Tha
 unchanged; no size between the two was measured. The target of 5 ms is not met, and both runs with 16 still had failed requests
 before the last 26 s, during or just after the extra chat load.
 
+The full 30-minute run at `662c2fe`, on a 4-core VM, had a login p99 of 6.6 ms and no refusal, against 215 ms and 8,069 on another VM before.
+The causal p99 rose 2.8 times with the logins, which share the node's four cores with the generator.
+
 The cost is more compaction in a bulk load. With all 280,000 accounts and 60 s of `cold_logins.toml`:
 
 | | Bulk load | Highest disk use | Highest resident MiB | Server CPU | Login p99 | Causal p99 |

@@ -145,3 +145,4 @@ To look for related holes, a temporary fault mix had many more moves, power loss
 passed, but so did 80,000 with the mutation, so that search was no sharper than the usual one.
 
 At `b67c143`, the million seeds from 80,000,000 passed, and ran all 75 rare branches.
+So did the million from 91,000,000 at `662c2fe`, with all 78 rare branches, T5 among them.
