@@ -56,3 +56,19 @@ snapshots use them too, and would starve the replies to clients.
 The cost: an election had moved the load off the slow node. With 2.5% of a core, 34,213 requests now
 failed instead of 215, and as timeouts, since clients with few requests each do not detect the queue.
 A failure during congestion is detected up to 2.7 s later. Handing over leaderships was not tried.
+
+## An open question: recovery at `662c2fe`
+
+The `overload` section of `measure_all.py` took 2.9, 3.0 and 3.3 s to return to normal latency, against a target of 2 s. It then ran alternately with `7f2f243`, whose nodes are those of `b67c143`:
+
+| Build | Recovery, s |
+|---|---|
+| `7f2f243` | 1.0, 1.2, 1.4, 2.9, 1.4 |
+| `662c2fe` | 1.2, 1.6, 3.7, 3.3, 1.1 |
+
+Both builds have both outcomes, but a regression is not excluded. In the one timeline that was read, latency was normal after 1.2 s and then rose again for 1.4 s, as it
+had briefly before the overload. A checkpoint on the two shared cores would fit that. Nothing was profiled. The changes between the builds that an overload
+reaches are the order of resumed requests, the index of waiting ids and the map of late completions.
+
+The baseline comparison also ran at `7d979cb`, two fixes earlier, and was worse there: 17,000, 9,000 and 29,000 failures at 900,000 operations/s, and one causal p99 of 25 ms at 300,000.
+In five alternating runs at 900,000, `b67c143` had failures in two and `7d979cb` in four, with overlapping counts.
