@@ -66,10 +66,13 @@ Status Node::recover_state() {
       replica.has_stale_generation = replica.state.get_generation() > 0;
     }
   }
-  const WalRecovery recovery =
+  const Result<WalRecovery> recovery =
       wal_.recover_frames(metadata.wal_cursor, BootId{random() | 1},
                           [this](std::string_view payload) { recover_record(payload); });
-  boot_id = recovery.boot_id;
+  if (!recovery.is_ok()) {
+    return recovery.get_status();
+  }
+  boot_id = recovery->boot_id;
   checkpointer_.emplace(*this, wal_, replicas_, std::move(metadata));
   for (Replica* replica : get_replicas()) {
     replica->newest_cell_index = replica->state.log.get_last_index();
@@ -77,11 +80,11 @@ Status Node::recover_state() {
 
   // V3. The first checkpoint moves the cursor and stores the exclusions in one step.
   needs_first_checkpoint_ =
-      recovery.condition == WalCondition::Empty || recovery.condition == WalCondition::Damaged;
+      recovery->condition == WalCondition::Empty || recovery->condition == WalCondition::Damaged;
   if (needs_first_checkpoint_) {
     request_checkpoint();
   }
-  if ((recovery.condition == WalCondition::Damaged || store.has_lost_contents()) &&
+  if ((recovery->condition == WalCondition::Damaged || store.has_lost_contents()) &&
       !IS_MUTATED("V3_keep_damaged_disk")) {
     COVER_BRANCH("V3_damaged_disk");
     spdlog::warn("node {} has a corrupt or old disk; its replicas catch up before they count",

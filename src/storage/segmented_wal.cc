@@ -22,21 +22,23 @@ SegmentedWal::SegmentedWal(std::unique_ptr<WalDisk> disk, std::size_t max_segmen
       block_bytes_(disk_.get_block_bytes()),
       owned_disk_(std::move(disk)) {}
 
-WalRecovery SegmentedWal::recover_frames(
+Result<WalRecovery> SegmentedWal::recover_frames(
     std::string_view cursor, BootId fresh_boot_id,
     const std::function<void(std::string_view)>& handle_frame) {
-  WalRecovery recovery = {WalCondition::Empty, fresh_boot_id};
-  end_ = cursor.empty() ? WalBoundary{.log_id = to_integer(fresh_boot_id)} : decode_cursor(cursor);
-  const WalPosition start = end_.position;
-  if (!cursor.empty()) {
-    recovery = replay_batches(fresh_boot_id, handle_frame);
+  end_ = {.log_id = to_integer(fresh_boot_id)};
+  Result<WalRecovery> recovery = cursor.empty()
+                                     ? WalRecovery{WalCondition::Empty, fresh_boot_id}
+                                     : replay_batches(cursor, fresh_boot_id, handle_frame);
+  if (!recovery.is_ok()) {
+    return recovery;
   }
-  const bool starts_chain = cursor.empty() || recovery.condition == WalCondition::Damaged;
+  const bool starts_chain = cursor.empty() || recovery->condition == WalCondition::Damaged;
   if (starts_chain) {  // In a new segment, which leaves the old contents intact.
     end_.position = pool_.append_segment(end_.position.segment);
     end_.checksum = to_integer(fresh_boot_id);
   }
-  pool_.set_live_range(cursor.empty() ? end_.position : start, end_.position);
+  pool_.set_live_range(cursor.empty() ? end_.position : decode_cursor(cursor).position,
+                       end_.position);
   // This overwrites the header of a torn tail. Otherwise a later torn write could supply the
   // missing blocks and restore a batch that this recovery has reported as absent.
   write_empty_batch();
@@ -45,14 +47,19 @@ WalRecovery SegmentedWal::recover_frames(
     // without the marker, even if one of them is corrupted.
     write_empty_batch();
   }
-  boot_id_ = recovery.boot_id;
+  boot_id_ = recovery->boot_id;
   disk_.write_marker({end_, boot_id_});
   start_pending_jobs();
   return recovery;
 }
 
-WalRecovery SegmentedWal::replay_batches(
-    BootId fresh_boot_id, const std::function<void(std::string_view)>& handle_frame) {
+Result<WalRecovery> SegmentedWal::replay_batches(
+    std::string_view cursor, BootId fresh_boot_id,
+    const std::function<void(std::string_view)>& handle_frame) {
+  if (Status status = check_wal_version(cursor.front()); !status.is_ok()) {
+    return status;
+  }
+  end_ = decode_cursor(cursor);
   const std::optional<WalMarker> marker = disk_.read_marker();
   WalReader reader(disk_, pool_.get_segments(), end_);
   bool has_cursor_batch = false;
@@ -67,8 +74,13 @@ WalRecovery SegmentedWal::replay_batches(
     has_cursor_batch = true;
     contains_marker |= marker && marker->durable_end == end_;
   }
-  if (!has_cursor_batch || (marker && !contains_marker) || reader.has_later_batch()) {
-    return {WalCondition::Damaged, fresh_boot_id};
+  const bool is_damaged =
+      !has_cursor_batch || (marker && !contains_marker) || reader.has_later_batch();
+  if (!reader.get_version_status().is_ok()) {
+    return reader.get_version_status();
+  }
+  if (is_damaged) {
+    return WalRecovery{WalCondition::Damaged, fresh_boot_id};
   }
   return marker ? WalRecovery{WalCondition::Current, marker->boot_id}
                 : WalRecovery{WalCondition::Unknown, fresh_boot_id};

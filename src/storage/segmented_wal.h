@@ -16,8 +16,9 @@ class SegmentedWal final : public Wal {
  public:
   SegmentedWal(std::unique_ptr<WalDisk> disk, std::size_t max_segment_bytes);
 
-  WalRecovery recover_frames(std::string_view cursor, BootId fresh_boot_id,
-                             const std::function<void(std::string_view)>& handle_frame) override;
+  Result<WalRecovery> recover_frames(
+      std::string_view cursor, BootId fresh_boot_id,
+      const std::function<void(std::string_view)>& handle_frame) override;
   ByteBuffer& get_open_buffer() override { return open_buffer_; }
   [[nodiscard]] BatchNumber get_open_batch() const override { return open_batch_; }
   [[nodiscard]] BatchNumber get_durable_batch() const override { return durable_batch_; }
@@ -33,9 +34,9 @@ class SegmentedWal final : public Wal {
     std::uint32_t payload_bytes = 0;
   };
 
-  // Advances end_ across the readable batches.
-  WalRecovery replay_batches(BootId fresh_boot_id,
-                             const std::function<void(std::string_view)>& handle_frame);
+  // Sets end_ to the end of the readable batches that follow cursor.
+  Result<WalRecovery> replay_batches(std::string_view cursor, BootId fresh_boot_id,
+                                     const std::function<void(std::string_view)>& handle_frame);
   // Blocks.
   void write_empty_batch();
   // Submits the closed batch if it waits for space and now fits, and maintains the spare space.

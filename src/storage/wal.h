@@ -8,6 +8,7 @@
 
 #include "common/byte_buffer.h"
 #include "common/types.h"
+#include "tandemkv/status.h"
 
 namespace tandemkv {
 
@@ -37,8 +38,10 @@ class Wal {
   // end or the first damage, and makes those frames durable. cursor is empty or from
   // start_checkpoint. After Empty or Damaged, new batches are reachable only from a new cursor,
   // and recovery from the given cursor keeps giving the same condition until release_segments.
-  virtual WalRecovery recover_frames(std::string_view cursor, BootId fresh_boot_id,
-                                     const std::function<void(std::string_view)>& handle_frame) = 0;
+  // Fails, and writes nothing, if cursor or a fragment has another format version.
+  virtual Result<WalRecovery> recover_frames(
+      std::string_view cursor, BootId fresh_boot_id,
+      const std::function<void(std::string_view)>& handle_frame) = 0;
 
   // The contents of the open batch, to which the caller appends whole frames.
   virtual ByteBuffer& get_open_buffer() = 0;

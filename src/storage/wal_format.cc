@@ -39,10 +39,15 @@ std::optional<FragmentHeader> decode_fragment_header(std::string_view input, std
   if (header.header_checksum != get_header_checksum(header, log_id, position)) {
     return std::nullopt;
   }
-  CHECK_INVARIANT(header.version == wal_format_version,
-                  "WAL segment {} has format version {}; this program reads version {}",
-                  position.segment, header.version, wal_format_version);
   return header;
+}
+
+Status check_wal_version(std::uint8_t version) {
+  return version == wal_format_version
+             ? Status()
+             : make_error(ErrorCode::InvalidArgument,
+                          "the WAL has format version {}; this program reads version {}", version,
+                          wal_format_version);
 }
 
 std::string encode_cursor(const WalBoundary& boundary) {
@@ -56,8 +61,8 @@ WalBoundary decode_cursor(std::string_view cursor) {
   const bool is_valid = decode_fields(cursor, version, boundary.log_id, boundary.position.segment,
                                       boundary.position.offset, boundary.checksum);
   CHECK_INVARIANT(is_valid && version == wal_format_version,
-                  "the WAL cursor has format version {}; this program reads version {}", version,
-                  wal_format_version);
+                  "the WAL cursor of {} bytes with version={} is malformed", cursor.size(),
+                  version);
   return boundary;
 }
 

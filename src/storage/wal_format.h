@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "common/types.h"
+#include "tandemkv/status.h"
 
 namespace tandemkv {
 
@@ -67,9 +68,11 @@ void encode_fragment_header(FragmentHeader header, std::uint64_t log_id, WalPosi
 // Returns nothing unless input starts with a header that was encoded for log_id and position.
 std::optional<FragmentHeader> decode_fragment_header(std::string_view input, std::uint64_t log_id,
                                                      WalPosition position);
+// version is that of a header, or the first byte of a cursor.
+Status check_wal_version(std::uint8_t version);
 
 std::string encode_cursor(const WalBoundary& boundary);
-// Terminates the process if cursor has another format version.
+// Precondition: cursor has the current format version.
 WalBoundary decode_cursor(std::string_view cursor);
 
 }  // namespace tandemkv

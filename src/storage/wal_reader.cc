@@ -14,7 +14,7 @@ std::optional<std::string_view> WalReader::read_batch() {
     }
     next.position.segment = segment->first;
     const std::string_view input = get_contents(segment).substr(next.position.offset);
-    const auto header = decode_fragment_header(input, next.log_id, next.position);
+    const auto header = decode_header(input, next.position);
     if (!header || header->batch_start != end_.position) {
       break;
     }
@@ -37,8 +37,7 @@ bool WalReader::has_later_batch() {
   const std::uint32_t block_bytes = disk_.get_block_bytes();
   const auto contains_later_batch = [&](SegmentNumber segment, std::string_view contents) {
     for (std::uint32_t offset = 0; offset < contents.size(); offset += block_bytes) {
-      const auto header =
-          decode_fragment_header(contents.substr(offset), end_.log_id, {segment, offset});
+      const auto header = decode_header(contents.substr(offset), {segment, offset});
       if (header && header->batch_start > end_.position) {
         return true;
       }
@@ -52,8 +51,8 @@ bool WalReader::has_later_batch() {
        ++entry) {
     const auto [segment, byte_count] = *entry;
     const ByteBuffer start = disk_.read_segment(segment, std::min(2 * block_bytes, byte_count));
-    const bool is_used = segment == end_.position.segment ||
-                         decode_fragment_header(start.get_view(), end_.log_id, {segment, 0});
+    const bool is_used =
+        segment == end_.position.segment || decode_header(start.get_view(), {segment, 0});
     if (contains_later_batch(
             segment, is_used || is_predecessor_used ? get_contents(entry) : start.get_view())) {
       return true;
@@ -61,6 +60,16 @@ bool WalReader::has_later_batch() {
     is_predecessor_used = is_used;
   }
   return false;
+}
+
+std::optional<FragmentHeader> WalReader::decode_header(std::string_view input,
+                                                       WalPosition position) {
+  const auto header = decode_fragment_header(input, end_.log_id, position);
+  if (header && header->version != wal_format_version) {
+    version_status_ = check_wal_version(header->version);
+    return std::nullopt;
+  }
+  return header;
 }
 
 std::string_view WalReader::get_contents(SegmentMap::const_iterator segment) {

@@ -22,8 +22,11 @@ class WalReader {
   // Call after read_batch returned nothing. A batch is written only after its predecessor is
   // durable, so any fragment of a later batch proves that the unreadable one is not a torn tail.
   bool has_later_batch();
+  // An error once the reader has met an intact header of another format version. It skips those.
+  [[nodiscard]] const Status& get_version_status() const { return version_status_; }
 
  private:
+  std::optional<FragmentHeader> decode_header(std::string_view input, WalPosition position);
   std::string_view get_contents(SegmentMap::const_iterator segment);
 
   WalDisk& disk_;
@@ -32,6 +35,7 @@ class WalReader {
   std::optional<SegmentNumber> loaded_segment_;
   ByteBuffer loaded_contents_;
   ByteBuffer batch_;
+  Status version_status_;
 };
 
 }  // namespace tandemkv

@@ -2,6 +2,7 @@
 // the checksums.
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 
 #include "common/check.h"
@@ -20,13 +21,17 @@ std::uint32_t take_block_offset(FuzzInput& input, const std::string& contents) {
   return input.take_below(contents.size() / simulated_block_bytes + 1) * simulated_block_bytes;
 }
 
-void damage_image(FuzzInput& input, DiskImage& image, std::uint64_t log_id) {
+// Returns true if it wrote an intact header of another format version.
+bool damage_image(FuzzInput& input, DiskImage& image, std::uint64_t log_id) {
   const auto segment = take_segment(input, image);
   std::string& contents = segment->second;
   const std::uint32_t offset = take_block_offset(input, contents);
   switch (input.take_below(6)) {
     case 0: {
-      const std::string_view bytes = input.take_bytes(input.take_below(128));
+      // Inverted, or libFuzzer would copy expected checksums from the comparisons that it traces.
+      // Damage does not forge a checksum, and no reader could detect it if it did.
+      std::string bytes(input.take_bytes(input.take_below(128)));
+      std::ranges::transform(bytes, bytes.begin(), std::bit_not<char>());
       contents.replace(input.take_below(contents.size() + 1), bytes.size(), bytes);
       break;
     }
@@ -52,9 +57,12 @@ void damage_image(FuzzInput& input, DiskImage& image, std::uint64_t log_id) {
       header.payload_bytes = input.take_below(std::uint64_t{1} << input.take_below(33));
       header.batch_start.segment = input.take_below(32);
       header.batch_start.offset = take_block_offset(input, contents);
+      header.version += input.take_below(8) == 7 ? input.take_below(256) : 0;
       encode_fragment_header(header, log_id, {segment->first, offset}, &contents[offset]);
+      return header.version != wal_format_version;
     }
   }
+  return false;
 }
 
 }  // namespace
@@ -85,8 +93,9 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   const bool has_marker = input.take_below(2) == 0;
   has_marker ? storage.crash_process() : storage.lose_power();
   DiskImage image = *storage.copy_disk();
+  bool has_other_version = false;
   while (!input.is_exhausted() && !image.segments.empty()) {
-    damage_image(input, image, decode_cursor(cursor).log_id);
+    has_other_version |= damage_image(input, image, decode_cursor(cursor).log_id);
   }
   storage.restore_disk(image);
   wal = storage.open_wal();
@@ -96,6 +105,12 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
       count <= payloads.size() &&
           std::equal(recovered.payloads.begin(), recovered.payloads.end(), payloads.begin()),
       "the {} recovered batches are not a prefix of the written ones", count);
+  if (!recovered.status.is_ok()) {
+    CHECK_INVARIANT(has_other_version && storage.copy_disk()->segments == image.segments,
+                    "recovery failed with has_other_version={}, or wrote to the disk: {}",
+                    has_other_version, recovered.status.message);
+    return 0;
+  }
   CHECK_INVARIANT(
       !has_marker || count == payloads.size() || recovered.condition == WalCondition::Damaged,
       "condition={} with {} of {} batches", recovered.condition, count, payloads.size());

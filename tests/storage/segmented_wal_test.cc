@@ -11,6 +11,7 @@ namespace tandemkv {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 constexpr std::size_t segment_bytes = 4096;
@@ -159,7 +160,21 @@ TEST_F(SegmentedWalTest, FailedWriteNeverBecomesDurable) {
 
 TEST_F(SegmentedWalTest, RefusesCursorOfAnotherFormatVersion) {
   cursor_[0] = 2;
-  EXPECT_DEATH(restart_process(), "format version 2");
+  EXPECT_THAT(restart_process().status.message, HasSubstr("format version 2"));
+}
+
+TEST_F(SegmentedWalTest, RefusesFragmentOfAnotherFormatVersionWithoutWriting) {
+  const WalPosition readable = commit_payload("second");
+  const WalPosition end = decode_cursor(wal_->start_checkpoint()).position;
+  const DiskImage original = *storage_.copy_disk();
+  for (const WalPosition position :
+       {readable, end, WalPosition{end.segment, end.offset + simulated_block_bytes}}) {
+    DiskImage image = original;
+    encode_fragment_header({.version = 255}, decode_cursor(cursor_).log_id, position,
+                           &image.segments.at(position.segment).at(position.offset));
+    EXPECT_THAT(reboot_with_disk(image).status.message, HasSubstr("format version 255"));
+    EXPECT_EQ(storage_.copy_disk()->segments, image.segments) << "offset=" << position.offset;
+  }
 }
 
 TEST(WalFormatTest, HeaderIsValidOnlyForItsLogAndPosition) {

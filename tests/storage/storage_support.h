@@ -60,13 +60,14 @@ inline void append_payload(Wal& wal, std::string_view payload) {
 
 struct RecoveredWal : WalRecovery {
   std::vector<std::string> payloads;
+  Status status;
 };
 
 inline RecoveredWal recover_payloads(Wal& wal, std::string_view cursor, BootId fresh_boot_id) {
   std::vector<std::string> payloads;
-  const WalRecovery recovery = wal.recover_frames(
+  const Result<WalRecovery> recovery = wal.recover_frames(
       cursor, fresh_boot_id, [&](std::string_view payload) { payloads.emplace_back(payload); });
-  return {recovery, std::move(payloads)};
+  return {recovery.is_ok() ? *recovery : WalRecovery(), std::move(payloads), recovery.get_status()};
 }
 
 }  // namespace tandemkv
