@@ -55,14 +55,17 @@ const Completion* ControlState::ClientState::find_completion(std::uint64_t seque
   return late == late_completions.end() ? nullptr : &late->second;
 }
 
-std::vector<Completion> ControlState::ClientState::get_live_completions() const {
-  std::vector<Completion> live(completions.begin() + first_live, completions.end());
-  const auto late_offset = static_cast<std::ptrdiff_t>(live.size());
-  for (const auto& [sequence, completion] : late_completions) {
-    live.push_back(completion);
+// Encodes one vector, sorted by sequence.
+void ControlState::ClientState::encode_completions(ByteBuffer& output) const {
+  encode_fields(output, completions.size() - first_live + late_completions.size());
+  auto late = late_completions.begin();
+  for (std::size_t slot = first_live;
+       slot < completions.size() || late != late_completions.end();) {
+    const bool is_late_next =
+        late != late_completions.end() &&
+        (slot == completions.size() || late->first < completions[slot].sequence);
+    encode_fields(output, is_late_next ? (late++)->second : completions[slot++]);
   }
-  std::ranges::inplace_merge(live, live.begin() + late_offset, {}, &Completion::sequence);
-  return live;
 }
 
 const Completion& ControlState::add_completion(const Entry& entry, LogIndex index) {
@@ -174,8 +177,8 @@ std::string ControlState::encode_state() const {
   }
   std::sort(clients.begin(), clients.end());
   for (const auto& [id, client] : clients) {
-    encode_fields(buffer, id, client->watermark, client->last_index,
-                  client->get_live_completions());
+    encode_fields(buffer, id, client->watermark, client->last_index);
+    client->encode_completions(buffer);
   }
   for (const auto& [id, kept] : kept_results_) {
     encode_fields(buffer, id, kept);

@@ -92,7 +92,7 @@ class ControlState {
     [[nodiscard]] std::size_t find_lower_bound(std::uint64_t sequence) const;
     Completion& insert_completion(std::uint64_t sequence);
     [[nodiscard]] const Completion* find_completion(std::uint64_t sequence) const;
-    [[nodiscard]] std::vector<Completion> get_live_completions() const;
+    void encode_completions(ByteBuffer& output) const;
 
     std::uint64_t watermark = 0;
     LogIndex last_index = 0;

@@ -67,20 +67,23 @@ bool Leader::is_sending_snapshot() const {
 
 bool Leader::is_snapshot_urgent(NodeId receiver) const {
   QuorumCounter counter;
-  // The hash spreads the urgent transfers of different shards over the outdated nodes.
-  std::pair<std::uint64_t, NodeId> selected{UINT64_MAX, NodeId::None};
+  std::vector<NodeId> outdated_nodes;
   for (const FollowerLink& link : links_) {
     if (!link.is_voter || (link.node != host_.node_id && !link.is_responsive())) {
       continue;
     }
     if (link.needs_snapshot()) {
-      const std::string key = fmt::format("{} {}", replica_.get_shard(), link.node);
-      selected = std::min(selected, {hash_bytes(key), link.node});
+      outdated_nodes.push_back(link.node);
     } else {
       counter.add_voter(link.trust);
     }
   }
-  return selected.second == receiver && !counter.has_quorum(voter_count_);
+  // The hash spreads the urgent transfers of different shards over the outdated nodes.
+  const auto get_rank = [&](NodeId node) {
+    return hash_bytes(fmt::format("{} {}", replica_.get_shard(), node));
+  };
+  return !counter.has_quorum(voter_count_) && !outdated_nodes.empty() &&
+         std::ranges::min(outdated_nodes, {}, get_rank) == receiver;
 }
 
 Append Leader::make_header() const {

@@ -33,15 +33,22 @@ struct RocksdbSnapshot final : StoreSnapshot {
   mutable rocksdb::ManagedSnapshot snapshot;
 };
 
+std::size_t get_result_bytes(const ScanResult& result) { return result.pairs.get_capacity(); }
+std::size_t get_result_bytes(const std::shared_ptr<const StoreSnapshot>& /*result*/) { return 0; }
+
 // Runs compute_value in pool and passes its result to callback on the event loop.
 template <typename Value>
 void submit_query(WorkerPool& pool, auto compute_value, std::function<void(Value)> callback) {
   auto result = std::make_shared<Value>();
   Value* const output = result.get();
-  pool.submit_job([output, compute_value = std::move(compute_value)] { *output = compute_value(); },
-                  [result = std::move(result), callback = std::move(callback)] {
-                    callback(std::move(*result));
-                  });
+  pool.submit_sized_job(
+      [output, compute_value = std::move(compute_value)] {
+        *output = compute_value();
+        return get_result_bytes(*output);
+      },
+      [result = std::move(result), callback = std::move(callback)] {
+        callback(std::move(*result));
+      });
 }
 
 class RocksdbStore final : public RecordStore {
@@ -68,17 +75,13 @@ class RocksdbStore final : public RecordStore {
   }
 
   void load_record(std::string record_prefix, ScanCallback callback) override {
-    auto result = std::make_shared<ScanResult>();
-    ScanResult* const output = result.get();
-    load_workers_.submit_sized_job(
-        [this, output, record_prefix = std::move(record_prefix)] {
-          *output = read_range({}, get_prefix_range(record_prefix),
-                               std::numeric_limits<std::size_t>::max());
-          return output->pairs.get_capacity();
+    submit_query(
+        load_workers_,
+        [this, record_prefix = std::move(record_prefix)] {
+          return read_range({}, get_prefix_range(record_prefix),
+                            std::numeric_limits<std::size_t>::max());
         },
-        [result = std::move(result), callback = std::move(callback)] {
-          callback(std::move(*result));
-        });
+        std::move(callback));
   }
 
   void scan_range(KeyRange range, std::size_t max_bytes,
