@@ -1,6 +1,5 @@
 #include "backup/backup.h"
 
-#include <absl/time/clock.h>
 #include <fmt/format.h>
 
 #include <map>
@@ -56,7 +55,6 @@ Result<BackupSummary> create_backup(AdminClient& admin, const std::filesystem::p
   if (status.is_ok()) {
     status = snapshot.mark_shards(shards, max_pause);
   }
-  const std::int64_t creation_time_ms = absl::ToUnixMillis(absl::Now());
   if (status.is_ok()) {
     report_progress(fmt::format("writes paused for at most {:.1f} ms",
                                 static_cast<double>(snapshot.get_pause_duration().count()) / 1000));
@@ -76,7 +74,7 @@ Result<BackupSummary> create_backup(AdminClient& admin, const std::filesystem::p
   if (!status.is_ok()) {
     return status;
   }
-  return writer.finish_file(admin.get_config().name, creation_time_ms);
+  return writer.finish_file(admin.get_config().name, snapshot.get_cut_time_ms());
 }
 
 Status scan_keys(AdminClient& admin, std::string_view key_prefix,
@@ -85,7 +83,7 @@ Status scan_keys(AdminClient& admin, std::string_view key_prefix,
   if (Status status = snapshot.mark_shards(get_data_shards(admin.get_config())); !status.is_ok()) {
     return status;
   }
-  const std::int64_t time_ms = absl::ToUnixMillis(absl::Now());
+  const std::int64_t time_ms = snapshot.get_cut_time_ms();
   std::map<ShardId, std::string> last_keys;  // That were passed on, or that have expired.
   return snapshot.stream_cells(key_prefix, [&](ShardId shard, std::string_view pairs, bool) {
     for (Decoder decoder(pairs); !decoder.is_at_end();) {

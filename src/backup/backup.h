@@ -18,8 +18,9 @@ Result<BackupSummary> create_backup(AdminClient& admin, const std::filesystem::p
 
 // Replaces each record of the file in the cluster, which may have any shard count. It can be
 // repeated after a failure. client must have no I/O thread. record_count is for the progress.
-Status restore_backup(Client& client, const std::filesystem::path& path, std::uint64_t record_count,
-                      const ProgressHandler& report_progress);
+// Without can_overwrite, the cluster must not hold any of the records.
+Status restore_backup(Client& client, const std::filesystem::path& path, bool can_overwrite,
+                      std::uint64_t record_count, const ProgressHandler& report_progress);
 
 // Passes the committed, unexpired keys that start with key_prefix to handle_key until it returns
 // false. Keys are in order within a shard only.

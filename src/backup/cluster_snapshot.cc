@@ -1,6 +1,7 @@
 #include "backup/cluster_snapshot.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/time/clock.h>
 
 #include <algorithm>
 #include <random>
@@ -78,6 +79,7 @@ Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, Dura
   for (const NodeId node : prepare_nodes()) {
     calls.push_back({node, "pause_writes", {{"label", label_}, {"timeout_us", max_pause.count()}}});
   }
+  cut_time_ms_ = absl::ToUnixMillis(absl::Now());
   const auto start_time = SteadyClock::now();
   if (max_pause > Duration::zero()) {
     const std::vector<Result<std::string>> replies = admin_.execute_calls(calls, max_pause);

@@ -41,6 +41,8 @@ class ClusterSnapshot {
   [[nodiscard]] const std::map<ShardId, ShardSnapshot>& get_shards() const { return shards_; }
   // The time for which the successful attempt of mark_shards paused writes, at most.
   [[nodiscard]] Duration get_pause_duration() const { return pause_duration_; }
+  // The Unix time just before that attempt. Its markers follow every write acknowledged by then.
+  [[nodiscard]] std::int64_t get_cut_time_ms() const { return cut_time_ms_; }
 
   // Waits until enough replicas of each shard have reached its marker. Returns a shard that has too
   // few if no replica of any shard arrives for stall_timeout.
@@ -73,6 +75,7 @@ class ClusterSnapshot {
   std::map<ShardId, ShardSnapshot> shards_;
   std::chrono::steady_clock::time_point refresh_time_;
   Duration pause_duration_{};
+  std::int64_t cut_time_ms_ = 0;
 };
 
 std::vector<ShardId> get_data_shards(const ClusterConfig& config);

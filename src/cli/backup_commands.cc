@@ -87,8 +87,8 @@ Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
   if (!client.is_ok()) {
     return client.get_status();
   }
-  const Status status =
-      restore_backup(*client, options.path, summary->record_count, report_progress);
+  const Status status = restore_backup(*client, options.path, options.can_overwrite,
+                                       summary->record_count, report_progress);
   if (!status.is_ok()) {
     return make_error(status.code, "{}; the restore is incomplete, repeat it with --overwrite",
                       status.message);

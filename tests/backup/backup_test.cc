@@ -177,6 +177,26 @@ TEST(BackupTest, RestoresEveryKindOfFieldWithOneNodeDown) {
               testing::AnyOf("list\n", "large\n"));
 }
 
+TEST(BackupTest, OverwritesARecordWithMoreCellsThanOneRequestMayDeleteAndReuse) {
+  const TestCluster cluster({.node_count = 1});
+  Client client = cluster.open_client();
+  Session session = client.open_session();
+  execute_request(session, Request().set_field("large", "saved", "1"));
+  const Request read = Request(Consistency::Strong).get_record("large");
+  const auto expected = execute_request(session, read);
+  const std::string path = cluster.get_directory() / "backup";
+  ASSERT_THAT(cluster.run_command({"backup", path}), succeeds_with("Saved 1 records"));
+  for (int batch = 0; batch < 70; ++batch) {
+    Request request(Consistency::Strong);
+    for (int index = 0; index < 2000; ++index) {
+      request.set_field("large", fmt::format("{}:{}", batch, index), "1");
+    }
+    execute_request(session, request);
+  }
+  ASSERT_THAT(cluster.run_command({"restore", path, "--overwrite"}), succeeds_with("Restored"));
+  EXPECT_TRUE(execute_request(session, read) == expected);
+}
+
 TEST(BackupTest, WaitsForAFollowerIfTheOnlyHolderOfASnapshotFails) {
   // With long ticks, followers apply the marker well after the leader.
   TestCluster cluster({.shard_count = 1, .adjust_config = [](ClusterConfig& config) {
