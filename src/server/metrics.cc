@@ -99,7 +99,10 @@ void add_replication_metrics(MetricList& list, const Node& node) {
     for (const FollowerReport& follower : replica.followers) {
       max_lag =
           std::max(max_lag, follower.is_responsive ? replica.last_index - follower.match_index : 0);
-      ready_count += follower.is_responsive && follower.trust == Trust::Verified ? 1 : 0;
+      ready_count +=
+          follower.is_responsive && follower.trust == Trust::Verified && !follower.needs_snapshot
+              ? 1
+              : 0;
     }
     degraded_count += replica.is_serving && ready_count < node.config.replica_count ? 1 : 0;
     waiting_count += replica.waiting_request_count;
