@@ -25,7 +25,7 @@ std::uint64_t hash_definition(const RecordSet& set) {
 }  // namespace
 
 KeySpace::KeySpace(const Workload& workload, std::string_view run_id, std::uint32_t shard_count)
-    : workload_(workload), shard_count_(shard_count), probe_keys_(shard_count) {
+    : workload_(workload), shard_count_(shard_count), probe_keys_(make_key_per_shard(shard_count)) {
   for (const RecordSet& set : workload.record_sets) {
     key_prefixes_.push_back(set.is_persistent
                                 ? fmt::format("{:08x}:{}:", hash_definition(set) >> 32, set.name)
@@ -35,13 +35,6 @@ KeySpace::KeySpace(const Workload& workload, std::string_view run_id, std::uint3
     throw std::runtime_error(
         fmt::format("reserved_shard={} must be one of at least 2 shards, but shard_count={}",
                     *workload.reserved_shard, shard_count));
-  }
-  for (std::uint32_t tag_number = 0, found_count = 0; found_count < shard_count; ++tag_number) {
-    const std::string tag = fmt::format("{{{}}}", tag_number);
-    if (std::string& key = probe_keys_[get_shard(tag)]; key.empty()) {
-      key = tag;
-      ++found_count;
-    }
   }
 }
 

@@ -41,17 +41,14 @@ inline constexpr NameTable<OperationKind, 24> operation_names{{
     {OperationKind::GetExpiry, "get_expiry"},
 }};
 
-inline constexpr NameTable<ErrorCode, 9> status_names{{
-    {ErrorCode::Ok, "ok"},
-    {ErrorCode::ConditionFailed, "condition_failed"},
-    {ErrorCode::Conflict, "conflict"},
-    {ErrorCode::RolledBack, "rolled_back"},
-    {ErrorCode::Unavailable, "unavailable"},
-    {ErrorCode::Overloaded, "overloaded"},
-    {ErrorCode::Indeterminate, "indeterminate"},
-    {ErrorCode::InvalidArgument, "invalid_argument"},
-    {ErrorCode::Unauthorized, "unauthorized"},
-}};
+// The codes that a reply can have.
+inline const auto status_names = [] {
+  NameTable<ErrorCode, static_cast<std::size_t>(ErrorCode::Unauthorized) + 1> names;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    names[index] = {static_cast<ErrorCode>(index), get_error_name(static_cast<ErrorCode>(index))};
+  }
+  return names;
+}();
 
 inline constexpr NameTable<OutcomeKind, 5> outcome_names{{
     {OutcomeKind::Completion, "complete"},

@@ -416,8 +416,10 @@ def measure_peers(section: Section, shape: str, *arguments: str) -> str:
     table = harness.run_command([
         SCRIPT_DIRECTORY / "compare_peers.py", "--shapes", shape, "--output", path, *arguments,
         *(f"--{name.replace('_', '-')}={getattr(options, name)}"
-          for name in ("bin_directory", "temporary_directory", "base_port", "peer_directory")
+          for name in ("bin_directory", "temporary_directory", "base_port", "peer_directory",
+                       "nodes", "shards", "repeats")
           if getattr(options, name) is not None),
+        *(f"--{name.replace('_', '-')}" for name in ("tls", "pin_cores") if getattr(options, name)),
         *(f"--cluster-set={assignment}" for assignment in options.cluster_set),
         *options.benchmark_arguments])
     path.with_suffix(".md").write_text(table)

@@ -3,11 +3,11 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "client/runtime/client_runtime.h"
 #include "cluster/cluster_map.h"
 #include "common/address.h"
 #include "common/config_file.h"
 #include "gateway/gateway.h"
+#include "net/random_seed.h"
 #include "net/signal_watcher.h"
 #include "net/tcp_transport.h"
 

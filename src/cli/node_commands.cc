@@ -69,10 +69,8 @@ class NodeCommand {
   }
 
   Result<MapNode> describe_running_node(NodeId id) {
-    const std::vector<NodeConfig>& nodes = admin_.get_config().nodes;
-    const auto node = std::find_if(nodes.begin(), nodes.end(),
-                                   [&](const NodeConfig& item) { return item.id == id; });
-    if (node == nodes.end()) {
+    const NodeConfig* const node = admin_.get_config().find_node(id);
+    if (node == nullptr) {
       return make_error(ErrorCode::InvalidArgument,
                         "node {} is not in the configuration; list it with founder = false", id);
     }

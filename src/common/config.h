@@ -85,6 +85,10 @@ struct ClusterConfig {
   Settings settings;
 
   [[nodiscard]] ShardId get_metadata_shard() const { return ShardId{shard_count}; }
+  [[nodiscard]] const NodeConfig* find_node(NodeId id) const {
+    const auto node = std::ranges::find(nodes, id, &NodeConfig::id);
+    return node == nodes.end() ? nullptr : &*node;
+  }
 };
 
 }  // namespace tandemkv

@@ -20,6 +20,18 @@ ShardId get_key_shard(std::string_view key, std::uint32_t shard_count) {
   return ShardId{static_cast<std::uint32_t>(((hash_bytes(key) >> 32) * shard_count) >> 32)};
 }
 
+std::vector<std::string> make_key_per_shard(std::uint32_t shard_count) {
+  std::vector<std::string> keys(shard_count);
+  for (std::uint32_t number = 0, found_count = 0; found_count < shard_count; ++number) {
+    const std::string tag = '{' + std::to_string(number) + '}';
+    if (std::string& key = keys[to_integer(get_key_shard(tag, shard_count))]; key.empty()) {
+      key = tag;
+      ++found_count;
+    }
+  }
+  return keys;
+}
+
 std::optional<std::int64_t> parse_integer(std::string_view text) {
   std::int64_t value = 0;
   const char* end = text.data() + text.size();

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/types.h"
 
@@ -14,6 +15,9 @@ std::uint64_t hash_bytes(std::string_view bytes);
 
 // Hashes the text between the first '{' and the next '}' if it is not empty, or else the whole key.
 ShardId get_key_shard(std::string_view key, std::uint32_t shard_count);
+
+// Returns one key of each shard, indexed by shard. Each is a key tag, such as "{12}".
+std::vector<std::string> make_key_per_shard(std::uint32_t shard_count);
 
 // Accepts only canonical decimal text: no sign but '-', no leading zero, no space.
 std::optional<std::int64_t> parse_integer(std::string_view text);

@@ -16,6 +16,7 @@
 
 #include "common/check.h"
 #include "common/files.h"
+#include "common/keys.h"
 #include "net/socket.h"
 #include "server/data_directory.h"
 #include "tandemkv/client.h"
@@ -60,18 +61,6 @@ std::string read_last_line(const std::filesystem::path& path) {
     last_line = line;
   }
   return last_line;
-}
-
-std::vector<std::string> find_key_per_shard(const Client& client) {
-  std::vector<std::string> keys(client.get_shard_count());
-  for (std::size_t number = 0, missing_count = keys.size(); missing_count > 0; ++number) {
-    std::string key = fmt::format("readiness:{}", number);
-    if (std::string& slot = keys[client.get_shard(key)]; slot.empty()) {
-      slot = std::move(key);
-      --missing_count;
-    }
-  }
-  return keys;
 }
 
 }  // namespace
@@ -212,7 +201,7 @@ Status LocalCluster::wait_until_serving(Duration timeout) const {
     return client.get_status();
   }
   const auto deadline = SteadyClock::now() + timeout;
-  for (const std::string& key : find_key_per_shard(*client)) {
+  for (const std::string& key : make_key_per_shard(client->get_shard_count())) {
     while (true) {
       const Reply reply = client->open_session().execute_request(Request().get_size(key, "field"));
       if (reply.is_ok()) {

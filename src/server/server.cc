@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "client/runtime/client_runtime.h"
 #include "common/check.h"
 #include "net/core_affinity.h"
 #include "net/event_loop.h"
 #include "net/listener.h"
+#include "net/random_seed.h"
 #include "net/signal_watcher.h"
 #include "net/tcp_transport.h"
 #include "node/admin/admin_service.h"
@@ -100,10 +100,8 @@ void serve_until_signal(EventLoop& loop, const SignalWatcher& signals, Node& nod
 }  // namespace
 
 Status run_server(const ClusterConfig& config, const ServerOptions& options) {
-  const auto self =
-      std::find_if(config.nodes.begin(), config.nodes.end(),
-                   [&](const NodeConfig& node) { return node.id == options.node_id; });
-  if (self == config.nodes.end()) {
+  const NodeConfig* const self = config.find_node(options.node_id);
+  if (self == nullptr) {
     return make_error(ErrorCode::InvalidArgument, "the configuration has no node with id = {}",
                       options.node_id);
   }

@@ -2,10 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <random>
-
 #include "cluster/cluster_map.h"
 #include "common/check.h"
+#include "net/random_seed.h"
 
 namespace tandemkv {
 namespace {
@@ -23,11 +22,6 @@ template <typename Value>
 }
 
 }  // namespace
-
-std::uint64_t make_random_seed() {
-  std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>()(device);
-}
 
 ClientHost::ClientHost(ClusterConfig cluster_config, Security security)
     : config(std::move(cluster_config)),

@@ -16,9 +16,6 @@
 
 namespace tandemkv {
 
-// Returns a seed for ClientCore or Node from the system's entropy.
-std::uint64_t make_random_seed();
-
 // The event loop and the configuration that a client shares with its siblings.
 struct ClientHost {
   ClientHost(ClusterConfig cluster_config, Security security);
