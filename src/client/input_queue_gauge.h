@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <chrono>
 #include <cstdint>
 
 #include "common/types.h"
@@ -10,6 +12,9 @@ namespace tandemkv {
 // ordered, so a reply proves that the node has read every earlier request, whatever those wait for.
 class InputQueueGauge {
  public:
+  // No shorter delay counts as a queue.
+  static constexpr Duration min_delay = std::chrono::milliseconds(50);
+
   struct Stamp {
     std::uint64_t sequence = 0;
     Instant time;
@@ -18,24 +23,41 @@ class InputQueueGauge {
   Stamp stamp_request(Instant now) { return {++sent_count_, now}; }
 
   void record_reply(Stamp stamp, Instant now) {
-    if (stamp.sequence > read_stamp_.sequence) {
-      read_stamp_ = stamp;
-      reply_time_ = now;
+    if (stamp.sequence <= read_stamp_.sequence) {
+      return;
+    }
+    read_stamp_ = stamp;
+    reply_time_ = now;
+    if (has_queue()) {
+      peak_delay_ =
+          std::max(now - queue_time_ < overload_gap ? peak_delay_ : Duration(0), now - stamp.time);
+      queue_time_ = now;
     }
   }
 
-  // True if the node works through a queue that is longer than max_delay. A silent node is a case
-  // for failover instead, and a few unanswered requests may be waiting for a lock or a commit.
+  // True if the node works through a queue that has been longer than max_delay in this overload.
+  // Holding the queue at max_delay instead would let requests pile up in their sessions, and
+  // prolong the recovery (journal/overload.md). A silent node is a case for failover.
   [[nodiscard]] bool is_congested(Instant now, Duration max_delay) const {
-    constexpr std::uint64_t min_queued_count = 256;
-    return sent_count_ - read_stamp_.sequence >= min_queued_count &&
-           reply_time_ - read_stamp_.time > max_delay && now - reply_time_ < max_delay;
+    return has_queue() && peak_delay_ > max_delay && now - reply_time_ < max_delay;
   }
 
  private:
+  // An overload ends after this time without a queue.
+  static constexpr Duration overload_gap = std::chrono::milliseconds(500);
+
+  // A few unanswered requests may be waiting for a lock or a commit.
+  [[nodiscard]] bool has_queue() const {
+    constexpr std::uint64_t min_queued_count = 256;
+    return sent_count_ - read_stamp_.sequence >= min_queued_count &&
+           reply_time_ - read_stamp_.time > min_delay;
+  }
+
   std::uint64_t sent_count_ = 0;
   Stamp read_stamp_;  // Of the latest request that has been answered.
   Instant reply_time_;
+  Instant queue_time_;  // Of the last reply that showed a queue.
+  Duration peak_delay_{};
 };
 
 }  // namespace tandemkv

@@ -31,6 +31,25 @@ TEST(InputQueueGaugeTest, ReportsALongQueueOnlyWhileTheNodeWorksThroughIt) {
   EXPECT_FALSE(gauge.is_congested(start_time + 400ms, max_delay));
 }
 
+TEST(InputQueueGaugeTest, ReportsAShorterQueueOnlyDuringAnOverload) {
+  InputQueueGauge gauge;
+  Instant now = start_time;
+  const auto is_congested_at = [&](Duration queue_delay) {
+    const InputQueueGauge::Stamp stamp = gauge.stamp_request(now);
+    stamp_requests(gauge, 1000);
+    gauge.record_reply(stamp, now += queue_delay);
+    return gauge.is_congested(now, max_delay);
+  };
+  EXPECT_FALSE(is_congested_at(80ms));
+  EXPECT_TRUE(is_congested_at(120ms));
+  EXPECT_TRUE(is_congested_at(80ms));
+  EXPECT_FALSE(gauge.is_congested(now, 200ms));
+  EXPECT_FALSE(is_congested_at(20ms));
+  EXPECT_TRUE(is_congested_at(80ms));
+  now += 1s;
+  EXPECT_FALSE(is_congested_at(80ms));
+}
+
 TEST(InputQueueGaugeTest, IgnoresALateReplyThatOthersHaveOvertaken) {
   InputQueueGauge gauge;
   const auto stamps = stamp_requests(gauge, 1000);
