@@ -1,6 +1,7 @@
 #include "client/request_ids.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/instrumentation.h"
 
@@ -22,15 +23,18 @@ RequestId RequestIds::allocate_id(ShardId shard) {
   return {identity.client, identity.watermark + identity.is_resolved.size() - 1};
 }
 
-void RequestIds::release_id(ShardId shard, const RequestId& id) {
+bool RequestIds::release_id(ShardId shard, const RequestId& id, bool has_large_result) {
   Identity& identity = identities_[to_integer(shard)];
   if (id.client != identity.client) {
-    return;
+    return false;
   }
   identity.is_resolved[id.sequence - identity.watermark] = true;
   for (; !identity.is_resolved.empty() && identity.is_resolved.front(); ++identity.watermark) {
     identity.is_resolved.pop_front();
   }
+  std::uint64_t& sequence = identity.large_result_sequence;
+  sequence = std::max(sequence, has_large_result ? id.sequence : 0);
+  return sequence < identity.watermark && std::exchange(sequence, 0) != 0;
 }
 
 std::uint64_t RequestIds::get_watermark(ShardId shard, const ClientId& client) const {

@@ -17,7 +17,8 @@ class RequestIds {
 
   // The id holds the watermark back until release_id.
   RequestId allocate_id(ShardId shard);
-  void release_id(ShardId shard, const RequestId& id);
+  // Returns true once the watermark has passed every id so far that has a large result (R9).
+  bool release_id(ShardId shard, const RequestId& id, bool has_large_result);
   // Returns 0 unless client is the current client id on shard.
   [[nodiscard]] std::uint64_t get_watermark(ShardId shard, const ClientId& client) const;
   // Makes later requests use a new client id, because the shard has expired client.
@@ -29,7 +30,8 @@ class RequestIds {
     std::uint64_t watermark = 0;  // 0 if there is no client id.
     // One flag per sequence from watermark on. Invariant: the first flag is false.
     CompactDeque<bool> is_resolved;
-    Instant allocation_time;  // Of the last sequence.
+    std::uint64_t large_result_sequence = 0;  // The highest not yet reported by release_id, or 0.
+    Instant allocation_time;                  // Of the last sequence.
   };
 
   ClientContext& context_;

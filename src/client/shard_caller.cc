@@ -18,7 +18,6 @@ constexpr Duration background_server_timeout = std::chrono::seconds(5);
 // The leader's refusal, and a cancellation after it, should arrive before the deadline.
 constexpr Duration max_timeout_margin = milliseconds(100);
 constexpr std::uint32_t max_lock_wait_ms = 10;
-constexpr Duration min_shed_delay = milliseconds(50);
 constexpr Duration max_shed_delay = std::chrono::seconds(5);
 constexpr Duration initial_probe_interval = milliseconds(20);
 constexpr Duration max_probe_interval = milliseconds(250);
@@ -91,7 +90,8 @@ void ShardCaller::dispatch_call(Call& call) {
   const Instant now = context_.get_time();
   if (call.stamp.sequence == 0 && !call.has_caller_id && !is_control(call.request.kind) &&
       route.leader->input_queue.is_congested(
-          now, std::clamp<Duration>((call.deadline - now) / 8, min_shed_delay, max_shed_delay))) {
+          now, std::clamp<Duration>((call.deadline - now) / 8, InputQueueGauge::min_delay,
+                                    max_shed_delay))) {
     call.state = CallState::Shed;
     context_.timers.schedule_now(call.timer);
     return;
@@ -353,7 +353,7 @@ void ShardCaller::handle_unusable_id(Call& call, const ClientReply& reply) {
     COVER_BRANCH("client_retries_under_new_id");
     end_attempt(call, true);
     call.has_uncertain_attempt = false;
-    ids_.release_id(request.shard, std::exchange(request.id, {}));
+    release_id(request.shard, std::exchange(request.id, {}));
     retry_later(call);
   }
 }
@@ -420,10 +420,23 @@ void ShardCaller::start_cancellation(Call& call) {
   dispatch_call(call);
 }
 
+// R9. The cancellation of an unused id only carries the watermark.
+void ShardCaller::release_id(ShardId shard, const RequestId& id, std::size_t result_bytes) {
+  if (!ids_.release_id(shard, id, result_bytes > max_small_result_bytes)) {
+    return;
+  }
+  COVER_BRANCH("R9_results_released");
+  const RequestId unused_id = ids_.allocate_id(shard);
+  const std::uint64_t watermark = ids_.get_watermark(shard, unused_id.client);
+  ids_.release_id(shard, unused_id, false);
+  start_call({.kind = RequestKind::Cancel, .shard = shard, .id = unused_id, .watermark = watermark},
+             Instant::max(), nullptr);
+}
+
 void ShardCaller::finish_call(Call& call, const CallResult& result) {
   const ClientRequest& request = call.request;
   if ((is_numbered(request.kind) || call.is_cancelling) && request.id.sequence != 0) {
-    ids_.release_id(request.shard, request.id);
+    release_id(request.shard, request.id, result.reply.result.size());
   }
   router_.remove_call(request.shard);
   call.unlink();

@@ -73,7 +73,7 @@ void TransactionCoordinator::handle_vote(const std::shared_ptr<Transaction>& tra
   if (reply.status.code == ErrorCode::Indeterminate) {
     reply.status.code = ErrorCode::Unavailable;  // Only the decider's part can commit it.
   }
-  ids_.release_id(id.decider, id.request);
+  caller_.release_id(id.decider, id.request);
   send_decision(transaction, RequestKind::AbortTransaction);
   transaction->callback({reply.status});
 }

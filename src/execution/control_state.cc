@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/instrumentation.h"
+#include "wire/messages.h"
 
 namespace tandemkv {
 namespace {
@@ -10,20 +11,31 @@ namespace {
 // Bounds the elements that one insertion moves.
 constexpr std::size_t max_insertion_distance = 16;
 
+std::size_t get_large_size(const Completion& completion) {
+  return completion.result.size() > max_small_result_bytes ? completion.result.size() : 0;
+}
+
 }  // namespace
 
-void ControlState::ClientState::raise_watermark(std::uint64_t new_watermark) {
+std::size_t ControlState::ClientState::raise_watermark(std::uint64_t new_watermark) {
   watermark = std::max(watermark, new_watermark);
-  while (first_live < completions.size() && completions[first_live].sequence < watermark) {
-    ++first_live;
+  std::size_t freed_bytes = 0;
+  for (; first_live < completions.size() && completions[first_live].sequence < watermark;
+       ++first_live) {
+    if (const std::size_t size = get_large_size(completions[first_live]); size > 0) [[unlikely]] {
+      freed_bytes += size;
+      std::string().swap(completions[first_live].result);
+    }
   }
   if (2 * first_live >= completions.size()) {
     completions.erase(completions.begin(), completions.begin() + first_live);
     first_live = 0;
   }
-  if (!late_completions.empty()) [[unlikely]] {
-    late_completions.erase(late_completions.begin(), late_completions.lower_bound(watermark));
-  }
+  while (!late_completions.empty() && late_completions.begin()->first < watermark) [[unlikely]] {
+      freed_bytes += get_large_size(late_completions.begin()->second);
+      late_completions.erase(late_completions.begin());
+    }
+  return freed_bytes;
 }
 
 std::size_t ControlState::ClientState::find_lower_bound(std::uint64_t sequence) const {
@@ -71,7 +83,7 @@ void ControlState::ClientState::encode_completions(ByteBuffer& output) const {
 const Completion& ControlState::add_completion(const Entry& entry, LogIndex index) {
   ClientState& client = clients_[entry.id.client];
   client.last_index = index;
-  client.raise_watermark(std::min(entry.watermark, entry.id.sequence));
+  large_result_bytes_ -= client.raise_watermark(std::min(entry.watermark, entry.id.sequence));
   Completion& completion = client.insert_completion(entry.id.sequence);
   completion.sequence = entry.id.sequence;
   completion.index = index;
@@ -79,6 +91,7 @@ const Completion& ControlState::add_completion(const Entry& entry, LogIndex inde
   completion.outcome = entry.outcome;
   if (!entry.result.empty()) {
     completion.result = entry.result;
+    large_result_bytes_ += get_large_size(completion);
   }
   return completion;
 }
@@ -129,8 +142,9 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index) {
 }
 
 void ControlState::expire_clients(LogIndex index) {
-  absl::erase_if(clients_, [&](const auto& client) {
+  absl::erase_if(clients_, [&](auto& client) {
     const bool is_idle = client.second.last_index <= index;
+    large_result_bytes_ -= is_idle ? client.second.raise_watermark(UINT64_MAX) : 0;
     if (is_idle && !IS_MUTATED("R7_keep_no_floor")) {
       client_floor_ = std::max(client_floor_, client.first);
     }
@@ -202,6 +216,9 @@ ControlState ControlState::decode_state(std::string_view bytes) {
     decoder(id);
     ClientState& client = state.clients_[id];
     decoder(client.watermark, client.last_index, client.completions);
+    for (const Completion& completion : client.completions) {
+      state.large_result_bytes_ += get_large_size(completion);
+    }
   }
   for (; kept_count > 0 && decoder.is_ok(); --kept_count) {
     RequestId id;

@@ -72,6 +72,8 @@ class ControlState {
   [[nodiscard]] bool has_idle_client(LogIndex index) const;
 
   [[nodiscard]] std::size_t get_client_count() const { return clients_.size(); }
+  // R9: the total size of the clients' stored results above max_small_result_bytes.
+  [[nodiscard]] std::size_t get_large_result_bytes() const { return large_result_bytes_; }
   [[nodiscard]] ClientId get_client_floor() const { return client_floor_; }
   [[nodiscard]] const LockTable& get_locks() const { return locks_; }
   [[nodiscard]] const std::map<RequestId, KeptResult>& get_kept_results() const {
@@ -88,7 +90,8 @@ class ControlState {
 
  private:
   struct ClientState {
-    void raise_watermark(std::uint64_t new_watermark);
+    // Returns the size of the large results that it has freed.
+    std::size_t raise_watermark(std::uint64_t new_watermark);
     [[nodiscard]] std::size_t find_lower_bound(std::uint64_t sequence) const;
     Completion& insert_completion(std::uint64_t sequence);
     [[nodiscard]] const Completion* find_completion(std::uint64_t sequence) const;
@@ -107,6 +110,7 @@ class ControlState {
   void expire_clients(LogIndex index);
 
   absl::flat_hash_map<ClientId, ClientState> clients_;
+  std::size_t large_result_bytes_ = 0;
   ClientId client_floor_;  // An unknown id that is not greater has expired.
   std::map<RequestId, KeptResult> kept_results_;
   LockTable locks_;

@@ -221,6 +221,14 @@ void Node::send_control_request(ClientRequest request,
   client_.send_control_request(std::move(request), 2 * settings.lock_timeout, std::move(callback));
 }
 
+std::size_t Node::get_stored_result_bytes() const {
+  std::size_t byte_count = 0;
+  for (const Replica* replica : get_replicas()) {
+    byte_count += replica->state.get_committed().get_large_result_bytes();
+  }
+  return byte_count;
+}
+
 void Node::handle_marker(Replica& replica, std::string_view label) {
   if (!marker_filter || !marker_filter(replica, label)) {
     return;

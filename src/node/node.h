@@ -87,6 +87,7 @@ class Node final : public TransportHandler, public ReplicaHost {
   void send_control_request(ClientRequest request,
                             std::function<void(const ClientReply&)> callback) override;
   void request_checkpoint() override { checkpointer_->request_checkpoint(); }
+  [[nodiscard]] std::size_t get_stored_result_bytes() const override;
   void handle_marker(Replica& replica, std::string_view label) override;
 
  private:

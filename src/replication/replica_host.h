@@ -64,6 +64,8 @@ class ReplicaHost {
   virtual void send_control_request(ClientRequest request,
                                     std::function<void(const ClientReply&)> callback) = 0;
   virtual void request_checkpoint() = 0;
+  // R9: the sum of ControlState::get_large_result_bytes over the committed states of all replicas.
+  [[nodiscard]] virtual std::size_t get_stored_result_bytes() const = 0;
   // The replica has applied a marker entry and nothing after it.
   virtual void handle_marker(Replica& replica, std::string_view label) = 0;
 

@@ -113,7 +113,7 @@ void RequestService::run_strong_read(Attempt& attempt) {
                IS_MUTATED("S5_skip_dependency_wait") ? 0 : attempt.request.dependency.index));
 }
 
-// R3, C1, T1, T2, T3.
+// R3, R9, C1, T1, T2, T3.
 void RequestService::run_write(Attempt& attempt) {
   const ClientRequest& request = attempt.request;
   const ControlState& latest = executor_.get_latest();
@@ -140,8 +140,9 @@ void RequestService::run_write(Attempt& attempt) {
   const bool follows_deadline = request.view.is_set() && executor_.follows_deadline(request);
   const Evaluation evaluation = executor_.evaluate_write(request, false);
   // The entry of a read-only part is small, so B1 does not bound its reply.
-  if (request.is_read_only &&
-      !(reserve_reply(attempt) && reserve_output(attempt, evaluation.result.size()))) {
+  const std::size_t result_bytes = evaluation.result.size();
+  if (request.is_read_only ? !(reserve_reply(attempt) && reserve_output(attempt, result_bytes))
+                           : !reserve_stored_result(attempt, result_bytes)) {
     return;
   }
   executor_.append_write(request, evaluation, false);
@@ -248,7 +249,7 @@ void RequestService::run_flush(Attempt& attempt) {
   }
 }
 
-// R5, T4.
+// R5, R9, T4.
 void RequestService::run_cancel(Attempt& attempt) {
   const RequestId& id = attempt.request.id;
   if (executor_.get_latest().find_request(id).state == RequestState::New) {
@@ -256,7 +257,8 @@ void RequestService::run_cancel(Attempt& attempt) {
       return;
     }
     COVER_BRANCH("R5_id_barred");
-    executor_.append_entry({.kind = EntryKind::Cancel, .id = id});
+    executor_.append_entry(
+        {.kind = EntryKind::Cancel, .id = id, .watermark = attempt.request.watermark});
   }
   answer_known_request(attempt, executor_.get_latest().find_request(id));
 }

@@ -229,6 +229,17 @@ bool RequestService::reserve_output(const Attempt& attempt, std::size_t result_b
   return false;
 }
 
+// R9. B1 bounds the results of pending entries.
+bool RequestService::reserve_stored_result(const Attempt& attempt, std::size_t result_bytes) {
+  if (result_bytes <= max_small_result_bytes ||
+      host_.get_stored_result_bytes() < host_.settings.max_waiting_bytes) {
+    return true;
+  }
+  COVER_BRANCH("R9_stored_results_full");
+  send_reply(attempt, {.kind = ReplyKind::Overloaded});
+  return false;
+}
+
 void RequestService::complete_reply(ClientReply& reply) const {
   reply.shard = replica_.get_shard();
   reply.term = leader_.get_term();

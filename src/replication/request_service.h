@@ -72,6 +72,7 @@ class RequestService {
   bool open_records(Attempt& attempt);
   bool reserve_reply(const Attempt& attempt);
   bool reserve_output(const Attempt& attempt, std::size_t result_bytes);
+  bool reserve_stored_result(const Attempt& attempt, std::size_t result_bytes);
 
   void complete_reply(ClientReply& reply) const;
   void send_reply(ConnectionId connection, ClientReply reply);

@@ -138,6 +138,9 @@ enum class RequestKind : std::uint8_t {
   DiscardResults = 13,
 };
 
+// R9: a client releases the larger results of its writes, and a node bounds their total.
+inline constexpr std::size_t max_small_result_bytes = 256;
+
 struct ClientRequest {
   static constexpr MessageType type = MessageType::ClientRequest;
   RequestKind kind = RequestKind::CausalRead;
