@@ -10,8 +10,6 @@ namespace {
 
 // Bounds the time that heartbeats and other shards wait behind entries on one connection.
 constexpr std::size_t max_queued_bytes = 4 * mebibyte;
-// The same for committed entries, so that a catch-up of many shards does not lengthen iterations.
-constexpr std::size_t max_queued_catch_up_bytes = 128 * kibibyte;
 constexpr std::size_t max_snapshot_senders = 2;
 // The limit for the transfer that a shard needs in order to commit.
 constexpr std::size_t max_urgent_snapshot_senders = 8;
@@ -56,8 +54,7 @@ void FollowerLink::send_entries(Append& header, LogIndex last_index, bool needs_
                leader != nullptr && leader->is_serving() ? 0 : max_queued_bytes);
   while (next_index_ <= last_index && !is_probing_ && peer.is_alive &&
          log.get_byte_count(window_start_, next_index_ - 1) < window_bytes &&
-         host_->transport.get_queued_bytes(peer.connection) <
-             (next_index_ <= header.commit_index ? max_queued_catch_up_bytes : max_queued_bytes)) {
+         host_->transport.get_queued_bytes(peer.connection) < max_queued_bytes) {
     LogIndex run_end = 0;
     header.needs_reply = true;
     header.run = log.get_run(next_index_, last_index, run_end);
