@@ -21,6 +21,8 @@ from harness import LocalCluster, Report
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 LARGE_CLUSTER = {"nodes": 10, "shards": 400}
+# With fewer threads, the generator's own queue determines the p99 on that cluster.
+LARGE_THREAD_OPTION = "--threads=10"
 SWEEP_RATES = [100_000, 200_000, 300_000, 450_000, 600_000, 750_000, 900_000]
 MEBIBYTE = 1 << 20
 
@@ -226,7 +228,7 @@ def measure_node_failure(section: Section) -> str:
             node_ids.extend(sorted(set(shard["voters"]) - {shard["leader"]}))
 
         report = section.run_workload(
-            cluster, "node_failure", "--sessions=500000", actions={
+            cluster, "node_failure", "--sessions=500000", LARGE_THREAD_OPTION, actions={
                 "before": choose_follower,
                 "failover": lambda: cluster.send_signal(node_ids[0], signal.SIGKILL),
                 "rebuild": cluster.start_nodes})
@@ -364,7 +366,7 @@ def measure_tls(section: Section) -> str:
 def run_peak(section: Section, rate: int, duration_seconds: float) -> Report:
     return section.run_on_new_cluster(
         "peak", "--rate", rate, "--duration", duration_seconds,
-        "--threads=10", **LARGE_CLUSTER,
+        LARGE_THREAD_OPTION, **LARGE_CLUSTER,
         cluster_set=["settings.memory_bytes=11GiB", *section.options.cluster_set])
 
 
