@@ -39,7 +39,8 @@ class InputQueueGauge {
   // Holding the queue at max_delay instead would let requests pile up in their sessions, and
   // prolong the recovery (journal/overload.md). A silent node is a case for failover.
   [[nodiscard]] bool is_congested(Instant now, Duration max_delay) const {
-    return has_queue() && peak_delay_ > max_delay && now - reply_time_ < max_delay;
+    return has_queue() && reply_time_ - queue_time_ < overload_gap && peak_delay_ > max_delay &&
+           now - reply_time_ < max_delay;
   }
 
  private:

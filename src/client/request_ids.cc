@@ -1,7 +1,6 @@
 #include "client/request_ids.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "common/instrumentation.h"
 
@@ -34,7 +33,12 @@ bool RequestIds::release_id(ShardId shard, const RequestId& id, bool has_large_r
   }
   std::uint64_t& sequence = identity.large_result_sequence;
   sequence = std::max(sequence, has_large_result ? id.sequence : 0);
-  return sequence < identity.watermark && std::exchange(sequence, 0) != 0;
+  if (sequence == 0 || sequence >= identity.watermark) {
+    return false;
+  }
+  sequence = 0;
+  identity.allocation_time = context_.get_time();  // The next id must be of the same client.
+  return true;
 }
 
 std::uint64_t RequestIds::get_watermark(ShardId shard, const ClientId& client) const {

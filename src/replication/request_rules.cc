@@ -228,7 +228,12 @@ void RequestService::answer_known_request(const Attempt& attempt, const RequestL
       COVER_BRANCH("R7_expired_request");
       reply.kind = ReplyKind::Expired;
   }
-  if (index <= state_.get_commit_index() || reserve_reply(attempt)) {
+  if (index > state_.get_commit_index() && !reserve_reply(attempt)) {
+    return;
+  }
+  if (attempt.request.kind == RequestKind::Cancel && attempt.request.watermark != 0) {
+    queue_reply(attempt, reply, index);  // R9: no session waits for it.
+  } else {
     send_reply_after_commit(attempt, reply, IS_MUTATED("R5_answer_before_commit") ? 0 : index);
   }
 }

@@ -50,6 +50,15 @@ TEST(InputQueueGaugeTest, ReportsAShorterQueueOnlyDuringAnOverload) {
   EXPECT_FALSE(is_congested_at(80ms));
 }
 
+TEST(InputQueueGaugeTest, IgnoresAnEarlierOverloadWhenABurstFollowsASlowReply) {
+  InputQueueGauge gauge;
+  gauge.record_reply(stamp_requests(gauge, 1000).front(), start_time + 2s);
+  const InputQueueGauge::Stamp stamp = gauge.stamp_request(start_time + 1h);
+  gauge.record_reply(stamp, stamp.time + 60ms);
+  stamp_requests(gauge, 1000);
+  EXPECT_FALSE(gauge.is_congested(stamp.time + 60ms, max_delay));
+}
+
 TEST(InputQueueGaugeTest, IgnoresALateReplyThatOthersHaveOvertaken) {
   InputQueueGauge gauge;
   const auto stamps = stamp_requests(gauge, 1000);

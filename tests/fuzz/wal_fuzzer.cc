@@ -2,7 +2,6 @@
 // the checksums.
 
 #include <algorithm>
-#include <functional>
 #include <iterator>
 
 #include "common/check.h"
@@ -28,10 +27,11 @@ bool damage_image(FuzzInput& input, DiskImage& image, std::uint64_t log_id) {
   const std::uint32_t offset = take_block_offset(input, contents);
   switch (input.take_below(6)) {
     case 0: {
-      // Inverted, or libFuzzer would copy expected checksums from the comparisons that it traces.
+      // Masked, or libFuzzer would copy expected checksums from the comparisons that it traces.
       // Damage does not forge a checksum, and no reader could detect it if it did.
       std::string bytes(input.take_bytes(input.take_below(128)));
-      std::ranges::transform(bytes, bytes.begin(), std::bit_not<char>());
+      std::ranges::transform(bytes, bytes.begin(),
+                             [](char byte) { return static_cast<char>(byte ^ 0xA5); });
       contents.replace(input.take_below(contents.size() + 1), bytes.size(), bytes);
       break;
     }
