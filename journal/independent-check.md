@@ -574,6 +574,69 @@ None breaks P1 to P5.
    kill of a majority, with 1.1 s of dropped replies from some nodes in between. At least one thread of the generator completed nothing on them in that interval,
    while the other C++ workload, whose longest outage was 11 s, did. The cause was not found.
 
+## Eighth check, on commit 1f57e09
+
+Model-labelled, by an eighth model that wrote none of the system. Seven runs on one machine, with 57 faults and 10.8 million recorded requests, showed
+no wrong answer, lost strong write, unreported loss or hang. **One dead client can make all writes with large results fail until it expires**, as R9 allows.
+
+### Claims
+
+| Source | Claim | Check |
+|---|---|---|
+| P1, P4 | Strong operations are linearizable, transactions strictly serializable; both survive a minority's crash | Every history and audit |
+| P2, P3 | Session order across shards; only a reported suffix is lost, and never reappears | Every history; the model sessions; 1,116 token rounds; 1,438 `SESSION REQUIRE` blocks |
+| P5 | No strong answer without a majority | `majority_loss` events in all three histories of runs 2 to 7 |
+| R3, R9 | A write with a result above 256 bytes takes effect at most once | 123,128 successful ones in the histories: 75,431 causal, 25,941 strong on one record, 21,756 on several; 8,819 from Python and 9,450 through the gateway. 26,343 more on counters with predicted sums; 1,130 orders sent twice |
+| R9, guarantees | `overloaded` has no effect | 24,305 refused writes that also read, and 4,604 on the counters. In runs 2 and 7 the counters had 4,577 refusals with a large result and 28 with a small one |
+| R9, configuration | Stored results stay within the memory budget, and expire with their client | Findings 1 and 2 |
+| B2 | A shed request has no effect; every request is answered; service returns | Runs 3 and 7, with 9.9 and 7.1 million `overloaded` answers from clients or nodes. No history has an unanswered request; every run ended healthy |
+| rules, V5 | An empty, lagging or new replica catches up before it counts | Wipes in runs 4, 5 and 7; the replacement in run 6; equal state hashes |
+| security | The promises hold with TLS on every connection | Run 4 |
+| backup | A backup holds acknowledged writes, whole transactions and causal predecessors; `--overwrite` replaces its records and leaves others | Finding 3 |
+
+### Runs
+
+The drivers are the seventh check's, with new seeds and fault orders, and with writes that also read values of up to 40 KB in all three interfaces.
+Eight more Python clients each incremented two private counters and read 300 B to 250 KB in the same request.
+The fully recorded C++ workload offered 3,500 operations/s on 11 clients. The main job ran for 36 to 60 s, with one shard's history and a full audit.
+Five nodes shared one 32-core machine with a simulator and, in runs 1 to 5, with other parts of this check, so rates and outages are not benchmark figures.
+
+| Run | Seed | Settings, sessions of the main job, and faults | Faults | Transfers | Offered/s | Completed/s | Longest outage |
+|---|---|---|---|---|---|---|---|
+| 1 | 81101 | 150,000; a backup during the kill of two nodes, and one during a pause and a leader's kill; dropped replies | 4 | 0 | 100,000 | 98,000 | 0.8 s |
+| 2 | 81213 | `max_waiting_bytes` of 512 KiB, 200,000; kills of leaders, a majority and all, partitions, dropped replies | 10 | 0 | 149,000 | 101,000 | 6.0 s |
+| 3 | 81325 | 300,000; 9 s at 1.5 million operations/s; pauses, kills, partitions, a reboot of all | 8 | 27 | 557,000 | 157,000 | 18.1 s |
+| 4 | 81437 | TLS, 200,000; partitions, two kills of all, a wipe, a paused majority | 10 | 45 | 149,000 | 92,000 | 6.8 s |
+| 5 | 81549 | 1 million; a reboot and a kill of all, partitions, a paused majority, a wipe | 9 | 100 | 297,000 | 114,000 | **19.9 s** |
+| 6 | 81661 | 300,000; a dead node replaced in 24 s, with kills of the new node and of another; a reboot of all | 6 | 17 | 199,000 | 162,000 | 7.0 s |
+| 7 | 81773 | `max_waiting_bytes` of 256 KiB, 64 MiB of retained log, 300,000; 15 s at 720,000 operations/s; two wipes, a reboot of all with lagging followers, a majority down for 6 s | 10 | 87 | 268,000 | 106,000 | 9.3 s |
+
+Each run ran once, after a first start of runs 1 and 2 had stopped on an invalid workload file. Histories, audits and models passed, and the replicas' hashes agreed.
+The C++ histories had every write decided. The others left 0 to 44 undecided, in no run more than the gateway's `INDETERMINATE` answers.
+`tandemkv-check` rejected eight corruptions in both fully recorded histories of run 2: the earlier six, an applied write marked `overloaded`, and an increment applied twice.
+
+Not checked: separate machines, and so real power losses (a reboot here keeps the page cache); old copies of a disk, a full disk, planned restarts, gateway crashes,
+a WAL of another format version, a restore into another shard count, the figures, and the simulator. Refusals were not attributed to R9, B1 or B2 one by one.
+
+### Findings
+
+None breaks P1 to P5.
+
+1. **Memory stayed within `memory_bytes` of 1 GiB, with little margin.** Without faults, 300 concurrent clients made 2,400 writes that each read 1 MB, on 48 records.
+   The largest node peaked at 783 MiB. In 2,400 more that also wrote 1 MB it peaked at 970 MiB, and 3 s later no node held over 379 MiB.
+   The two phases got 10,857 and 33,840 `overloaded` answers, and followers needed 33 snapshots. Then 150 clients that closed right after one such write got no refusal.
+   An earlier attempt, beside runs 3 and 4 at a load average near 60, peaked at 428 MiB with 16 concurrent clients. With 300, one node missed its heartbeats and lost its shards,
+   and the driver stopped on the resulting `rolled_back`. The cause of that silence was not found.
+2. **A dead client's results block other clients' writes with large results.** With `max_waiting_bytes` of 4 MiB and `client_expiry` of 8 s, a client was killed with ten
+   such writes of 1 MB in flight. Another client's were then refused 144 times in 15.3 s, with no effect, while its reads and small writes succeeded.
+   This is as documented. By the defaults, 128 MiB of such results would cost 10 to 20 minutes; that was not run.
+3. **Both backups of run 1 were consistent** (175,307 and 183,278 records; writes paused for at most 64 ms). After a restore, and after two with `--overwrite` and a node's kill,
+   coins, items, a three-key transaction and a four-key causal chain were intact, with every write flushed before the backup. `--overwrite` removed 160,000 added fields and kept an unrelated record.
+   Restoring the older backup over the newer one at first **failed the item audit**: 8,000 later records remained, as documented. With exactly those deleted, it passed.
+   So `--overwrite` does not roll a cluster back.
+4. **In run 5, `status` showed an unavailable shard for 31 s after a wipe.** Two other nodes still needed snapshots of many shards after the kill of all, and some transfers started only 30 s later.
+   This is the seventh check's second finding again.
+
 ## Open questions
 
 - What limits a transfer was not measured. Some took 18 s or more without a restart, in the fourth, fifth and sixth checks.
