@@ -36,8 +36,11 @@ void Maintenance::run_timers() {
     confirm_kept_results(index);
   }
   const ControlState& latest = executor_.get_latest();
-  const Duration expiry =
-      settings.client_expiry / (latest.get_client_count() > max_client_count ? 32 : 1);
+  // R9: the results of a crashed client would block other clients' writes until it expires.
+  const bool is_full = latest.get_client_count() > max_client_count ||
+                       (latest.get_large_result_bytes() > 0 &&
+                        host_.get_stored_result_bytes() >= settings.max_waiting_bytes);
+  const Duration expiry = settings.client_expiry / (is_full ? 32 : 1);
   if (const LogIndex index = client_timer_.take_old_index(now, expiry, commit_index);
       index != 0 && latest.has_idle_client(index)) {
     COVER_BRANCH("R7_clients_expired");
