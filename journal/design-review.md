@@ -144,3 +144,17 @@ Left, from reading only:
 - `Node::renew_waiter_budget` always starts at the lowest shard, so a shard with many ready waiters
   delays those of later shards. A full queue takes 16 iterations.
 - `FollowerLink` and `Leader` depend on each other, only so that a link can ask whether the leader serves or sends a snapshot.
+
+## The remaining directories
+
+A second model-labelled review, at `3dd2a78`, read the gateway, CLI, backup, server, Python client, checker and benchmark scripts in full, and the changes to the core. All of these were fixed:
+
+- `restore --overwrite` could never replace a record of more than 131,072 cells, although its error advised repeating it.
+- A backup's time was read after its cut.
+- Two messages had gained fields without a new wire version. No released build wrote data format 2, so that number stays.
+- `degraded_shards` missed a follower that needs a snapshot, and V6 described an earlier rule.
+- `measure_all.py` dropped cluster options in its peer sections.
+- Error names, the search for a configured node and the search for one key per shard were each written twice.
+
+One finding stays: `SnapshotSender` asks its `Leader` whether a transfer is urgent, a cycle within `src/replication` that `FollowerLink` has too.
+A copied flag would be up to one tick old.

@@ -630,6 +630,7 @@ None breaks P1 to P5.
 2. **A dead client's results block other clients' writes with large results.** With `max_waiting_bytes` of 4 MiB and `client_expiry` of 8 s, a client was killed with ten
    such writes of 1 MB in flight. Another client's were then refused 144 times in 15.3 s, with no effect, while its reads and small writes succeeded.
    This is as documented. By the defaults, 128 MiB of such results would cost 10 to 20 minutes; that was not run.
+   `9122409` [shortens this](stored-results.md), after this check.
 3. **Both backups of run 1 were consistent** (175,307 and 183,278 records; writes paused for at most 64 ms). After a restore, and after two with `--overwrite` and a node's kill,
    coins, items, a three-key transaction and a four-key causal chain were intact, with every write flushed before the backup. `--overwrite` removed 160,000 added fields and kept an unrelated record.
    Restoring the older backup over the newer one at first **failed the item audit**: 8,000 later records remained, as documented. With exactly those deleted, it passed.

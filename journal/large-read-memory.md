@@ -56,7 +56,7 @@ Truncating a value directly after the callbacks of its load was written and drop
 - **Batch still overfills the cache**, by 136 MiB at most. The likely cause is that a waiting request pins its
   cached records until its last load ends. A queue in front of the pins would bound that, but would also limit
   multi-record requests after a failover, and was not built.
-- **The stored results of requests that write have no bound**; see below.
+- The stored results of requests that write had no bound, until [R9](stored-results.md).
 
 ## Stored results
 
@@ -64,7 +64,7 @@ With strong reads, Batch took the node to 3,233 MiB while the cache stayed below
 restart. Such a read crosses shards, so it is a transaction. By R3, each shard logged each client's result and kept it until that client's
 next write or its expiry. This was a hole in the protocol's resource bounds, not in its answers.
 
-- **A budget for stored results, with an early acknowledgement from the client** (not built). Clients that exit before they acknowledge
+- **A budget for stored results, with an early acknowledgement from the client** (not built then; [later it was](stored-results.md)). Clients that exit before they acknowledge
   would fill the budget, and others would be refused for 10 to 20 minutes.
 - **Evaluating a retried prepare again under its lock** (not built). The decider's part holds no lock.
 - **Not storing the large results of read-only transactions** (T5, built). A transaction without effects can simply run again when a reply is

@@ -57,18 +57,41 @@ The cost: an election had moved the load off the slow node. With 2.5% of a core,
 failed instead of 215, and as timeouts, since clients with few requests each do not detect the queue.
 A failure during congestion is detected up to 2.7 s later. Handing over leaderships was not tried.
 
-## An open question: recovery at `662c2fe`
+## Slow recovery
 
-The `overload` section of `measure_all.py` took 2.9, 3.0 and 3.3 s to return to normal latency, against a target of 2 s. It then ran alternately with `7f2f243`, whose nodes are those of `b67c143`:
+At `662c2fe`, the `overload` section of `measure_all.py` took 1.1 to 3.7 s to return to normal latency, and over 2 s in five runs of eight.
+`7f2f243` did so in one run of five, so a regression was suspected. I guessed at a checkpoint on the two shared cores, and at the copy of all
+completions in `encode_state`. Both guesses were wrong: no checkpoint thread appears in a profile of those cores.
 
-| Build | Recovery, s |
-|---|---|
-| `7f2f243` | 1.0, 1.2, 1.4, 2.9, 1.4 |
-| `662c2fe` | 1.2, 1.6, 3.7, 3.3, 1.1 |
+The profile, cut into half seconds, showed two things.
 
-Both builds have both outcomes, but a regression is not excluded. In the one timeline that was read, latency was normal after 1.2 s and then rose again for 1.4 s, as it
-had briefly before the overload. A checkpoint on the two shared cores would fit that. Nothing was profiled. The changes between the builds that an overload
-reaches are the order of resumed requests, the index of waiting ids and the map of late completions.
+1. **The second rise in latency is the `heap-reserve` thread.** All five nodes grow at one rate, so they touch their next regions together. That took
+   25 to 62% of the two cores for up to 1.5 s, in the kernel's page clearing. The hypervisor makes each first touch slow ([memory-latency.md](memory-latency.md)).
+2. **The first 1.2 to 2 s are a standing queue.** Clients held each node's queue at 250 ms. A session sends 6 to 10 requests per second in the overload and waits
+   for each, so its own queue in the client grew to the timeout. That backlog was served after the overload.
+
+Each group of lines ran alternately. The section measures the capacity anew in every run, so a build with a higher capacity also gets a higher load.
+
+| Design | Recovery, s | Completed, of capacity | Capacity, thousands/s |
+|---|---|---|---|
+| `encode_state` without the copy | 1.4, 2.1, 1.7 | 104 to 155% | 198 to 252 |
+| The reserve thread at nice 10 | 4.1, 2.8, 1.8 | 121 to 142% | 236 to 341 |
+| At nice 19 | 3.0, 4.4, 8.6 | 102 to 151% | 262 to 304 |
+| No reserve | 1.6, 2.5, 1.3 | 122 to 141% | 232 to 323 |
+| | | | |
+| Drain the queue to 50 ms once refusals have begun (`5c5a282`) | 0.6, 1.0, 1.4, 1.3 | 120, **85**, 130, 159% | 194 to 202 |
+| The same, with the reserve thread at nice 10 | 3.4, 0.9, 1.3, 1.0 | 127, **89**, 125, 118% | 197 to 269 |
+| | | | |
+| Without draining | 2.2, 1.9, 1.9, 2.3, 1.6 | 116 to 148% | 191 to 259 |
+| With draining | **2.5**, 0.5, 1.7, 0.8, 1.2 | 121 to 175% | 185 to 255 |
+
+A lower priority only postpones the page faults into the recovery. These one-line variants were not committed. Draining stays. It refuses nothing before the
+queue first reaches the old limit, so a short stall costs what it did. The two runs below 90% were not explained, and did not recur.
+
+The cost is more refusals once a real overload has begun. In 30 s at 900,000 operations/s, where the disk's sync p99 was 0.26 to 1.2 s, failures were
+852,000, 699,000 and 822,000 without draining, and 579,000, 837,000 and 1,505,000 with it.
+
+A review found that the first version kept an old overload's peak delay, and could refuse a burst an hour later (fixed in `1f57e09`).
 
 The baseline comparison also ran at `7d979cb`, two fixes earlier, and was worse there: 17,000, 9,000 and 29,000 failures at 900,000 operations/s, and one causal p99 of 25 ms at 300,000.
 In five alternating runs at 900,000, `b67c143` had failures in two and `7d979cb` in four, with overlapping counts.

@@ -77,3 +77,19 @@ causal one. Three alternating runs of 4 s, p99 by shard in ms:
 The p99 follows the node, not the shard, and the leader's node is the slowest in all six auctions. So requests queue behind the
 bids in its one event loop. The other nodes slow down too, probably because each of the five replicates the record, and with
 escrow leads prepares. Not tried: moving the leader's other shards away, or a share of each iteration per shard.
+
+A later series at `f779ef3` ran three variants alternately, four times each. The others' p99 during a plain auction, as a multiple of that before it:
+
+| Variant | Ratios | Bid p99, ms |
+|---|---|---|
+| Unchanged | 1.1, 1.3, 1.4, 1.4 | 2.1 to 4.6 |
+| A `batch_window` of 1 ms, for shorter iterations | 1.8, 1.0, 1.2, 1.2 | 2.2 to 3.1 |
+| Ten generator threads, so that fewer bids share each connection | 6.5, 1.7, 1.6, 1.9 | 2.2 to 7.9 |
+
+Neither helps; more connections probably mean smaller batches. The p99 before the auction is 0.18 ms, so the limit allows 0.09 ms more.
+
+## Memory growth under lag
+
+The node grew by 128 MiB with a backlog of 166,000 entries, and by 64 MiB when the backlog passed 100,000. The heap reserve grows in steps of 64 MiB, to 1.5 times the usage.
+Without it (`memory_bytes = "3000MiB"`), the same run grew by 82 MiB, and ordinary traffic alone by about 8 MiB/s of the 14. One run each. Steps of 32 MiB were not built: the allocator takes
+only 64 regions. The reserve stays, since it keeps page faults out of the event loop.

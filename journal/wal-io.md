@@ -59,3 +59,11 @@ Three mistakes were made on the way:
 - **Assuming that a checksum chain keeps a torn tail dead.** It does not: a later torn write of similar
   data can supply the missing block while the old header survives. Recovery overwrites that header
   before it returns.
+
+## A fuzzer forged a checksum
+
+The WAL fuzzer aborted once in CI, on a header with version 255 and a valid 64-bit checksum. libFuzzer traces comparisons, and had copied the expected checksum into the damage.
+Refusing such a WAL is right, since treating it as damaged would discard a newer program's data. Aborting was not: recovery now returns an error and writes nothing.
+The fuzzer writes other versions on purpose and checks that. It also masks its damage bytes, because a forged payload checksum would fail any reader.
+My first mask inverted the bytes, and a review noted that libFuzzer also negates integers. That review found the changed test as strict as before.
+Each of the three fuzzers then ran for 200 s in 4 to 14 processes, with the first mask, without a failure.
