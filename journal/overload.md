@@ -95,3 +95,7 @@ A review found that the first version kept an old overload's peak delay, and cou
 
 The baseline comparison also ran at `7d979cb`, two fixes earlier, and was worse there: 17,000, 9,000 and 29,000 failures at 900,000 operations/s, and one causal p99 of 25 ms at 300,000.
 In five alternating runs at 900,000, `b67c143` had failures in two and `7d979cb` in four, with overlapping counts.
+
+It also ran at `1f57e09`, one small fix before the published run, on a host whose vCPUs waited up to 75 s per run. At 900,000 operations/s, failures were 221,000, 28,000 and 708,000,
+against the baseline's 1,270,000, 380,000 and 966,000. At 700,000 on 16 shards they were 437,000, 0 and 304,000, against 1.6 to 2.3 million.
+At `662c2fe` those counts had been 24,000 at most, on a faster host. The two commits were not run alternately there, so the cost of draining at the edge of capacity may be a part of that.

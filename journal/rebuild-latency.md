@@ -11,6 +11,9 @@ A profile of all cores showed three generator threads, each fully busy, with a d
 the kill was 1.6 to 3.4 ms, where the main job's sweep has 0.35 ms with ten threads. With ten, it is usually 0.3 to 0.7 ms. The section now uses ten,
 which also makes the limit of 2x tighter.
 
+At `9122409` the ratios were 0.8, 2.1 and 0.4. One run at 900,000 operations/s had 0.5 in the first 2 s of the rebuild and 18 in the next 7 s. The disk's sync p99
+was 1.4 s, as in the runs at that rate without a failure ([disk-stalls.md](disk-stalls.md)). That run was not profiled.
+
 ## The rest
 
 A temporary probe logged every iteration above 0.6 ms, and a profile was cut to those intervals, in three runs. During the rebuild they held the same functions as before
