@@ -31,10 +31,10 @@ std::size_t ControlState::ClientState::raise_watermark(std::uint64_t new_waterma
     completions.erase(completions.begin(), completions.begin() + first_live);
     first_live = 0;
   }
-  while (!late_completions.empty() && late_completions.begin()->first < watermark) [[unlikely]] {
-      freed_bytes += get_large_size(late_completions.begin()->second);
-      late_completions.erase(late_completions.begin());
-    }
+  while (!late_completions.empty() && late_completions.begin()->first < watermark) {
+    freed_bytes += get_large_size(late_completions.begin()->second);
+    late_completions.erase(late_completions.begin());
+  }
   return freed_bytes;
 }
 
