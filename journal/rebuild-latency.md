@@ -11,9 +11,6 @@ A profile of all cores showed three generator threads, each fully busy, with a d
 the kill was 1.6 to 3.4 ms, where the main job's sweep has 0.35 ms with ten threads. With ten, it is usually 0.3 to 0.7 ms. The section now uses ten,
 which also makes the limit of 2x tighter.
 
-At `9122409` the ratios were 0.8, 2.1 and 0.4. One run at 900,000 operations/s had 0.5 in the first 2 s of the rebuild and 18 in the next 7 s. The disk's sync p99
-was 1.4 s, as in the runs at that rate without a failure ([disk-stalls.md](disk-stalls.md)). That run was not profiled.
-
 ## The rest
 
 A temporary probe logged every iteration above 0.6 ms, and a profile was cut to those intervals, in three runs. During the rebuild they held the same functions as before
@@ -34,3 +31,12 @@ The p99 in the rebuild as a multiple of that before the kill; each group ran alt
 The first group suggested that smaller bursts help. But the unchanged build's medians differ as much between the groups, and it reached 4.8 in a phase without
 any rebuild. The pacing was removed (`f779ef3`). The two settings stay as they were: the small window limits a shard's throughput at a longer round trip, and
 the slower snapshots would lengthen outages that already wait for them ([recovery-after-power-loss.md](recovery-after-power-loss.md)).
+
+At `9122409` the ratios were 0.8, 2.1 and 0.4.
+
+## At 900,000 operations/s
+
+Three runs had 0.5, 2.6 and 1.6 in the first 2 s of the rebuild, and 18, 20 and 9 in the next 7 s. The last two were profiled. The ten WALs alone keep the one disk
+busy 100% of the time, at 1.2 to 1.3 GB/s. The p99 rises when the store's write threads appear in the profile, about 4 s after the restart; they write checkpoints and snapshots.
+The disk then takes 1.4 to 1.6 GB/s, its sync p99 reaches 0.9 s, and the backlog grows from about 700 entries to 10,000 and 23,000. The loops' top functions are the usual ones.
+This is the limit that also fails the peak target ([disk-stalls.md](disk-stalls.md)). Nodes with their own disks were not tried at this rate.
