@@ -48,3 +48,11 @@ win is 10% at low load on a disk whose sync takes 20 round trips.
 Two syncs per write were expected to cost throughput. On a busy node they do not exist: a node has one
 WAL for all shards, so records and entries of different writes share each sync. The joint design saved
 none there, and sent up to five times the frames between nodes.
+
+## The miss on loopback
+
+At `9122409`, the strong p50 with witnesses was 1.33, 0.99 and 0.87 times that without. Five more pairs, under a profiler, gave 1.10, 0.93, 0.98, 0.82 and 0.99,
+and a worse p99 in four. The nodes' loops were far from saturated. In all 16 runs, the strong p99 was 1.7 to 2.2 times that run's sync p99, with or without witnesses.
+The first run on a new cluster had the slowest syncs both times (1.15 and 1.79 ms, against 0.64 to 1.28 ms later), and that run always has witnesses.
+With a round trip of 0.02 ms, both paths wait for one sync, so the ratio mostly measures the disk's variation. Witnesses may also slow the shared disk: their sync p99 was
+higher in four pairs of eight, and lower in one. The order of the runs was not reversed.
