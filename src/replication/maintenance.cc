@@ -38,8 +38,7 @@ void Maintenance::run_timers() {
   const ControlState& latest = executor_.get_latest();
   // R9: the results of a crashed client would block other clients' writes until it expires.
   const bool is_full = latest.get_client_count() > max_client_count ||
-                       (latest.get_large_result_bytes() > 0 &&
-                        host_.get_stored_result_bytes() >= settings.max_waiting_bytes);
+                       (latest.get_large_result_bytes() > 0 && host_.has_reached_result_limit());
   const Duration expiry = settings.client_expiry / (is_full ? 32 : 1);
   if (const LogIndex index = client_timer_.take_old_index(now, expiry, commit_index);
       index != 0 && latest.has_idle_client(index)) {

@@ -70,6 +70,9 @@ class ReplicaHost {
   virtual void handle_marker(Replica& replica, std::string_view label) = 0;
 
   [[nodiscard]] Instant get_time() const { return clock.get_time(); }
+  [[nodiscard]] bool has_reached_result_limit() const {
+    return get_stored_result_bytes() >= settings.max_waiting_bytes;
+  }
   // Returns a duration from base to twice base.
   Duration add_jitter(Duration base) {
     return base + Duration(random() % static_cast<std::uint64_t>(base.count() + 1));

@@ -231,8 +231,7 @@ bool RequestService::reserve_output(const Attempt& attempt, std::size_t result_b
 
 // R9. B1 bounds the results of pending entries.
 bool RequestService::reserve_stored_result(const Attempt& attempt, std::size_t result_bytes) {
-  if (result_bytes <= max_small_result_bytes ||
-      host_.get_stored_result_bytes() < host_.settings.max_waiting_bytes) {
+  if (result_bytes <= max_small_result_bytes || !host_.has_reached_result_limit()) {
     return true;
   }
   COVER_BRANCH("R9_stored_results_full");

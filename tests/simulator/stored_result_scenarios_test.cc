@@ -74,6 +74,8 @@ TEST_F(StoredResultScenario, RefusesLargeResultsUntilThoseOfCrashedClientsExpire
       "the clients expire early",
       [&] { return get_stored_bytes() < options_.settings.max_waiting_bytes; }, 40s);
   EXPECT_EQ(execute_request(session, make_login(Strong)).results.at(0).value, "3");
+  wait_until(
+      "all results are freed", [&] { return get_stored_bytes() == 0; }, 21min);
 }
 
 }  // namespace
