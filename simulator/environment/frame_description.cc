@@ -46,6 +46,7 @@ class FieldPrinter {
   }
 
   void operator()(const auto&... fields) { (print_field(fields), ...); }
+  void visit_added(const auto&... fields) { (*this)(fields...); }
   void visit_fixed(std::uint64_t /*value*/) {}
 
  private:

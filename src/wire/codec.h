@@ -40,6 +40,8 @@ class Encoder {
 
   void operator()(const auto&... fields) { (write_field(fields), ...); }
 
+  void visit_added(const auto&... fields) { (*this)(fields...); }
+
   void visit_fixed(std::uint64_t value) {
     std::memcpy(output_.reserve_tail(sizeof value), &value, sizeof value);
     output_.set_size(output_.get_size() + sizeof value);
@@ -83,6 +85,14 @@ class Decoder {
       : cursor_(input.data()), end_(input.data() + input.size()) {}
 
   void operator()(auto&... fields) { (read_field(fields), ...); }
+
+  // For fields that a later format version added at the end of the input. They keep their values
+  // if the input ends before them.
+  void visit_added(auto&... fields) {
+    if (!is_at_end()) {
+      (*this)(fields...);
+    }
+  }
 
   void visit_fixed(std::uint64_t& value) {
     value = 0;

@@ -13,7 +13,7 @@
 
 namespace tandemkv {
 
-inline constexpr std::uint32_t wire_version = 2;
+inline constexpr std::uint32_t wire_version = 3;
 
 // A witness rejects a larger request, so a client sends it to the leader alone.
 inline constexpr std::size_t max_witness_operation_count = 64;
