@@ -134,9 +134,12 @@ class Worker {
     history_.emplace(
         options_.history_path,
         checker::HistoryHeader{
-            target_.get_shard_count(),
-            has_earlier_data ? checker::InitialState::Distinct : checker::InitialState::Empty,
-            std::chrono::milliseconds(options_.history_clock_error_ms), options_.history_shards});
+            .shard_count = target_.get_shard_count(),
+            .initial_state =
+                has_earlier_data ? checker::InitialState::Distinct : checker::InitialState::Empty,
+            .max_clock_error = std::chrono::milliseconds(options_.history_clock_error_ms),
+            .sampled_shards = options_.history_shards,
+            .has_delivery_order = true});
   }
 
   std::unique_ptr<Backend> open_backend(BackendOptions options) {

@@ -82,6 +82,7 @@ std::string_view get_violation_name(ViolationKind kind) {
 CheckReport check_history(const History& history) {
   Model model(history);
   analyze_sessions(model);
+  check_interruptions(model);
   extract_accesses(model);
   derive_orders(model);
   measure_coverage(model);
@@ -98,6 +99,7 @@ std::string format_report(const CheckReport& report) {
   for (const auto& [name, count] : std::initializer_list<std::pair<const char*, std::size_t>>{
            {"request_count", coverage.request_count},
            {"lost_write_count", coverage.lost_write_count},
+           {"interrupted_request_count", coverage.interrupted_request_count},
            {"unanswered_request_count", coverage.unanswered_request_count},
            {"undecided_write_count", coverage.undecided_write_count},
            {"exact_observation_count", coverage.exact_observation_count},

@@ -15,7 +15,7 @@ enum class ViolationKind : std::uint8_t {
   WrongResult,       // No request, or no single execution of each request, explains a result.
   NotLinearizable,   // Strong requests and surviving causal writes have no order. P1.
   CausalOrder,       // A read missed a write that causally precedes it. P2.
-  LossReport,        // A loss is not a suffix of the session's writes, or is misreported. P3.
+  LossReport,        // A loss is not a suffix of the submitted writes, or is misreported. P3.
   LostValueRead,     // A lost write was observed. P3 and P4.
   RefusedEffect,     // A refused request was observed.
   NoMajority,        // A strong request was answered without a majority. P5.
@@ -33,9 +33,10 @@ struct Violation {
 struct Coverage {
   std::size_t request_count = 0;
   std::size_t lost_write_count = 0;
-  std::size_t unanswered_request_count = 0;  // Of clients that did not crash.
-  std::size_t undecided_write_count = 0;     // Neither shown to have survived nor to be lost.
-  std::size_t exact_observation_count = 0;   // Traced to one write, and ordered against the others.
+  std::size_t interrupted_request_count = 0;  // Submitted before an interruption's delivery.
+  std::size_t unanswered_request_count = 0;   // Of clients that did not crash.
+  std::size_t undecided_write_count = 0;      // Neither shown to have survived nor to be lost.
+  std::size_t exact_observation_count = 0;  // Traced to one write, and ordered against the others.
   std::size_t ambiguous_observation_count = 0;  // Several writes explain it.
   std::size_t unchecked_observation_count = 0;
   std::size_t truncated_search_count = 0;  // Searches of a causal past that reached their limit.

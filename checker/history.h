@@ -35,6 +35,8 @@ struct HistoryHeader {
   InitialState initial_state = InitialState::Empty;
   Timestamp max_clock_error{0};               // Bound on the error of every timestamp.
   std::vector<std::uint32_t> sampled_shards;  // Empty: all shards.
+  // The times order each session's submissions and the deliveries of its replies exactly.
+  bool has_delivery_order = false;
 
   [[nodiscard]] bool is_sampled(std::string_view key) const;
 };

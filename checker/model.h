@@ -125,6 +125,8 @@ struct Model {
 
 // Fills model.requests, and checks loss reports and majority losses.
 void analyze_sessions(Model& model);
+// Checks the requests that were submitted before the application knew of a lost or failed write.
+void check_interruptions(Model& model);
 // Fills model.cells and model.versions, and checks results that follow a write of their request.
 void extract_accesses(Model& model);
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <span>
 #include <tuple>
+#include <utility>
 
 #include "checker/model.h"
 #include "common/keys.h"
@@ -248,6 +249,12 @@ class SessionAnalyzer {
 
   void finish_rollback(Index request) {
     const Outcome& outcome = *model_.requests[request].outcome;
+    // The requests that were submitted before the delivery of a loss fail without listing it again.
+    const bool is_follower = outcome.kind == OutcomeKind::Completion ? outcome.lost_writes.empty()
+                                                                     : current_losses_.empty();
+    if (std::exchange(has_rollback_, true) && is_follower) {
+      return;
+    }
     if (current_losses_.empty() ||
         (outcome.kind == OutcomeKind::Completion && outcome.lost_writes != current_losses_)) {
       model_.add_violation(ViolationKind::LossReport,
@@ -270,6 +277,7 @@ class SessionAnalyzer {
   Index first_lost_request_ = no_index;
   Timestamp callback_time_ = Timestamp::max();
   bool is_reported_lost_ = false;  // Of the current request.
+  bool has_rollback_ = false;
   Index last_answered_ = no_index;
   Index last_resolved_ = no_index;
 };

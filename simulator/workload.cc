@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t background_requests_per_period = 200;
 constexpr std::int64_t burst_request_count = 40;
+constexpr std::size_t max_open_loop_request_count = 6;
 
 }  // namespace
 
@@ -26,12 +27,15 @@ Workload::Workload(SimulatedCluster& cluster, Duration period)
       request_timeout_(random_.draw_item<Duration>({20ms, 200ms, 2s})),
       flush_probability_(random_.draw_item({0.0, 0.03})),
       move_probability_(random_.draw_item({0.0, 0.0, 0.05})),
-      abandon_probability_(random_.draw_item({0.0, 0.5, 1.0})) {
+      abandon_probability_(random_.draw_item({0.0, 0.5, 1.0})),
+      open_loop_probability_(random_.draw_item({0.0, 0.3, 1.0})) {
   for (auto count = random_.draw_integer(1, 5); count > 0; --count) {
     clients_.push_back(create_client());
   }
   for (Player& player : players_) {
     player.client = random_.draw_item(clients_);
+    player.max_outstanding_count =
+        random_.draw_boolean(open_loop_probability_) ? max_open_loop_request_count : 1;
     open_session(player);
     schedule_background_request(player);
   }
@@ -41,7 +45,7 @@ void Workload::start_burst() {
   for (Player& player : players_) {
     player.burst_request_count =
         random_.draw_integer(0, 2 * burst_request_count / std::ssize(players_));
-    if (player.outstanding_count == 0) {
+    if (player.can_submit()) {
       finish_step(player);
     }
   }
@@ -87,7 +91,8 @@ void Workload::check_liveness(Duration timeout) {
 SimulatedClient* Workload::create_client() {
   return &cluster_.create_client(
       {.max_pending_request_count = random_.draw_boolean(0.05) ? 4U : 1000U,
-       .use_witnesses = random_.draw_boolean(0.9)});
+       .use_witnesses = random_.draw_boolean(0.9),
+       .defers_delivery = random_.draw_boolean(0.3)});
 }
 
 void Workload::open_session(Player& player) {
@@ -102,7 +107,7 @@ void Workload::schedule_background_request(Player& player) {
     if (!is_active_) {
       return;
     }
-    if (player.outstanding_count == 0) {
+    if (player.can_submit()) {
       player.burst_request_count += random_.draw_item({0, 0, 1, 3});
       run_step(player);
     }
@@ -142,6 +147,8 @@ void Workload::run_step(Player& player) {
   // The client queues a second request of the session behind the first.
   if (random_.draw_boolean(0.05)) {
     run_step(player);
+  } else if (player.can_submit()) {
+    finish_step(player);
   }
 }
 
@@ -162,7 +169,7 @@ void Workload::finish_step(Player& player) {
   --player.burst_request_count;
   const Duration delay = random_.draw_duration(10us, max_burst_interval_);
   cluster_.get_scheduler().schedule_action(delay, [this, &player] {
-    if (player.outstanding_count == 0) {
+    if (player.can_submit()) {
       run_step(player);
     }
   });
@@ -170,8 +177,10 @@ void Workload::finish_step(Player& player) {
 
 void Workload::move_session(Player& player) {
   ++player.outstanding_count;
+  player.is_exporting = true;
   player.client->submit_export(player.session, [this, &player](std::optional<SessionToken> token) {
     --player.outstanding_count;
+    player.is_exporting = false;
     if (token) {
       player.client = random_.draw_item(clients_);
       player.session = player.client->import_session(*token);

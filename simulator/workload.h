@@ -9,8 +9,9 @@
 
 namespace tandemkv::simulator {
 
-// The clients and sessions of a seeded simulation. Sessions send requests in a closed loop, mostly
-// in short bursts, so that a fault can meet many requests in flight at a low total cost.
+// The clients and sessions of a seeded simulation. Sessions send requests mostly in short bursts,
+// so that a fault can meet many requests in flight at a low total cost. Some wait for each reply,
+// and others submit without waiting, as a game loop does.
 class Workload {
  public:
   // Outside of bursts, the sessions together start a few hundred requests per period.
@@ -35,6 +36,12 @@ class Workload {
     ShardId home_shard{};
     std::size_t outstanding_count = 0;
     std::size_t burst_request_count = 0;  // Remaining in the current burst.
+    std::size_t max_outstanding_count = 1;
+    bool is_exporting = false;
+
+    [[nodiscard]] bool can_submit() const {
+      return outstanding_count < max_outstanding_count && !is_exporting;
+    }
   };
 
   SimulatedClient* create_client();
@@ -57,6 +64,7 @@ class Workload {
   double flush_probability_;
   double move_probability_;
   double abandon_probability_;
+  double open_loop_probability_;
   bool is_active_ = true;
 };
 

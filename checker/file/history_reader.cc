@@ -131,6 +131,7 @@ HistoryHeader parse_header(Json object) {
                        get_array(object, "sampled_shards", [](Json shard) {
                          return static_cast<std::uint32_t>(parse_number(shard));
                        })};
+  header.has_delivery_order = get_optional<bool>(object, "has_delivery_order");
   if (header.shard_count == 0) {
     throw std::runtime_error("shard_count is missing or 0");
   }
@@ -147,6 +148,7 @@ void merge_header(const HistoryHeader& header, HistoryHeader& merged) {
     throw std::runtime_error("shard_count or sampled_shards differs from that of the first file");
   }
   merged.initial_state = std::max(merged.initial_state, header.initial_state);
+  merged.has_delivery_order &= header.has_delivery_order;
   merged.max_clock_error = std::max(merged.max_clock_error, header.max_clock_error);
 }
 

@@ -38,6 +38,9 @@ struct ClientOptions {
   // Called when the outcome of an Indeterminate request is known. The reply is the request's own
   // if it was executed, Unavailable if it never will be, and Indeterminate if that is unknowable.
   std::function<void(SessionId, const Reply&)> on_resolved;
+  // For callbacks that only queue their replies. If true, a reply that is_interruption() counts as
+  // delivered at Session::acknowledge_reply, not in its callback.
+  bool defers_delivery = false;
 };
 
 class ClientRuntime;
@@ -45,6 +48,8 @@ class ClientRuntime;
 // One causal order of requests, normally one player's. Requests run one at a time in the order of
 // submission. A session costs no connection. Destroying it lets submitted requests finish.
 // Callbacks never run inside the call that submits them, and must not block.
+// If a write is lost or fails, no later request that was submitted before the delivery of that
+// reply takes effect. For other threads, a reply is delivered when its callback has returned.
 class Session {
  public:
   Session(Session&& other) noexcept;
@@ -58,7 +63,11 @@ class Session {
   // Completes when all earlier writes of this session are committed, or fails with RolledBack.
   RequestNumber submit_flush(ReplyCallback callback);
   // Flushes, then yields a printable token with which Client::import_session continues this order.
-  void submit_export(TokenCallback callback);
+  RequestNumber submit_export(TokenCallback callback);
+  // Like submit_export, with the flush's whole reply. The token is the value of its only result.
+  RequestNumber submit_export_request(ReplyCallback callback);
+  // See ClientOptions::defers_delivery. Has no effect on any other reply.
+  void acknowledge_reply(RequestNumber number);
 
   // Blocking forms. Inside a callback they fail with InvalidArgument.
   Reply execute_request(Request request);

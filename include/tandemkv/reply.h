@@ -40,10 +40,17 @@ struct Reply {
   RequestNumber request_number = 0;
   std::vector<OperationResult> results;    // If is_ok(): one per operation, in order.
   std::size_t failed_operation_index = 0;  // For ConditionFailed: the false condition.
-  std::vector<RequestNumber> lost_writes;  // For RolledBack: the lost causal writes, ascending.
+  std::vector<RequestNumber> lost_writes;  // For RolledBack: those not listed before, ascending.
   bool used_fast_path = false;             // A strong write completed through the witnesses.
+  // The request whose reply interrupted the session: this one, an earlier one, or 0 for none.
+  RequestNumber interrupted_by = 0;
 
   [[nodiscard]] bool is_ok() const { return status.is_ok(); }
+  // True if this reply reports lost writes or a write that a fault stopped. The session's later
+  // requests that were submitted before its delivery fail too.
+  [[nodiscard]] bool is_interruption() const {
+    return interrupted_by != 0 && interrupted_by == request_number;
+  }
 };
 
 }  // namespace tandemkv

@@ -79,6 +79,9 @@ typedef struct TandemkvOptions {
   bool skip_witnesses;
   /* Queue TANDEMKV_EVENT_LOST_WRITES and TANDEMKV_EVENT_RESOLVED, which the caller must take. */
   bool report_outcomes;
+  /* For a program that submits between taking an event and handling it, as from another thread. An
+   * interrupting reply counts as delivered at tandemkv_acknowledge_reply, not when it is taken. */
+  bool defers_delivery;
 } TandemkvOptions;
 
 typedef struct TandemkvOperation {
@@ -120,7 +123,7 @@ typedef struct TandemkvEvent {
   uint8_t code; /* A TandemkvErrorCode. */
   bool used_fast_path;
   uint64_t session_id;
-  uint64_t request_number; /* 0 for an export and for TANDEMKV_EVENT_LOST_WRITES. */
+  uint64_t request_number; /* 0 for TANDEMKV_EVENT_LOST_WRITES. */
   uint64_t user_data;      /* As passed to the submitting function, or 0. */
   TandemkvBytes message;
   const TandemkvResult* results; /* If code is TANDEMKV_OK: one per operation. */
@@ -128,6 +131,9 @@ typedef struct TandemkvEvent {
   size_t failed_operation_index;
   const uint64_t* lost_writes; /* Request numbers, ascending. */
   size_t lost_write_count;
+  /* The request whose reply interrupted the session, or 0. If it is request_number, this reply did:
+   * the session's later requests that were submitted before its delivery fail too. */
+  uint64_t interrupted_by;
 } TandemkvEvent;
 
 /* The error of this thread's last call that returned a NULL client or session. The message is valid
@@ -145,6 +151,9 @@ void tandemkv_free_client(TandemkvClient* client);
 /* Returns the oldest event. Returns NULL if none arrives within timeout_ms, which is unlimited if
  * negative, or if the client is closed and has no event. */
 TandemkvEvent* tandemkv_take_event(TandemkvClient* client, int64_t timeout_ms);
+/* Like tandemkv_take_event, but considers only the events that have user_data. */
+TandemkvEvent* tandemkv_take_matching_event(TandemkvClient* client, uint64_t user_data,
+                                            int64_t timeout_ms);
 /* Returns a descriptor, owned by client, that polls as readable while an event is queued. */
 int tandemkv_get_event_descriptor(const TandemkvClient* client);
 /* Accepts NULL. */
@@ -157,12 +166,14 @@ uint64_t tandemkv_get_session_id(const TandemkvSession* session);
 /* Submitted requests still finish. Accepts NULL. */
 void tandemkv_free_session(TandemkvSession* session);
 
-/* Each of these queues exactly one TANDEMKV_EVENT_REPLY. The first two return the request number.
+/* Each of these queues exactly one TANDEMKV_EVENT_REPLY, and returns the request number.
  * The reply to an export has one result, whose value is the token. */
 uint64_t tandemkv_submit_request(TandemkvSession* session, const TandemkvRequest* request,
                                  uint64_t user_data);
 uint64_t tandemkv_submit_flush(TandemkvSession* session, uint64_t user_data);
-void tandemkv_submit_export(TandemkvSession* session, uint64_t user_data);
+uint64_t tandemkv_submit_export(TandemkvSession* session, uint64_t user_data);
+/* See defers_delivery. Has no effect on any other reply. */
+void tandemkv_acknowledge_reply(TandemkvSession* session, uint64_t request_number);
 
 /* Blocking forms, which return the reply instead of queueing it, and never NULL. */
 TandemkvEvent* tandemkv_execute_request(TandemkvSession* session, const TandemkvRequest* request);

@@ -7,6 +7,11 @@
 #include "wire/operations.h"
 
 namespace tandemkv::simulator {
+namespace {
+
+constexpr Duration max_frame_duration = std::chrono::milliseconds(50);
+
+}  // namespace
 
 SimulatedClient::SimulatedClient(Scheduler& scheduler, Network& network,
                                  checker::HistoryRecorder& recorder, const ClusterConfig& config,
@@ -14,6 +19,7 @@ SimulatedClient::SimulatedClient(Scheduler& scheduler, Network& network,
     : scheduler_(scheduler),
       recorder_(recorder),
       number_(number),
+      delivery_(options.defers_delivery ? Delivery::Deferred : Delivery::AtCallback),
       process_(scheduler, fmt::format("client{}", number)),
       host_(network.add_host(process_)) {
   options.on_lost_writes = [this](SessionId session, const std::vector<RequestNumber>& numbers) {
@@ -24,11 +30,13 @@ SimulatedClient::SimulatedClient(Scheduler& scheduler, Network& network,
     lost_writes.insert(lost_writes.end(), numbers.begin(), numbers.end());
   };
   options.on_resolved = [this](SessionId session, const Reply& reply) {
-    scheduler_.write_trace("{} session {} resolves {}", process_.get_name(), session,
-                           describe_reply(reply));
-    recorder_.record_resolution(scheduler_.take_timestamp(), {number_, session}, reply);
-    sessions_.at(session).reports.resolutions.push_back(reply);
-    --unresolved_count_;
+    deliver_event([this, session, reply] {
+      scheduler_.write_trace("{} session {} resolves {}", process_.get_name(), session,
+                             describe_reply(reply));
+      recorder_.record_resolution(scheduler_.take_timestamp(), {number_, session}, reply);
+      sessions_.at(session).reports.resolutions.push_back(reply);
+      --unresolved_count_;
+    });
   };
   core_ =
       std::make_unique<ClientCore>(config, make_initial_map(config).placement, std::move(options),
@@ -68,7 +76,7 @@ void SimulatedClient::submit_request(SessionId session, Request request, ReplyCa
     recorder_.record_invocation(scheduler_.take_timestamp(), {number_, session}, number, request);
     const bool is_write = has_mutation(request.get_operations());
     core_->submit_request(session, number, std::move(request),
-                          record_reply(session, is_write, std::move(callback)));
+                          record_reply(session, is_write, std::move(callback)), delivery_);
   });
 }
 
@@ -77,7 +85,8 @@ void SimulatedClient::submit_flush(SessionId session, ReplyCallback callback) {
     const RequestNumber number = ++sessions_.at(session).last_request_number;
     scheduler_.write_trace("{} session {} submits #{} flush", process_.get_name(), session, number);
     recorder_.record_flush(scheduler_.take_timestamp(), {number_, session}, number);
-    core_->submit_flush(session, number, record_reply(session, false, std::move(callback)));
+    core_->submit_flush(session, number, record_reply(session, false, std::move(callback)),
+                        delivery_);
   });
 }
 
@@ -117,16 +126,35 @@ ReplyCallback SimulatedClient::record_reply(SessionId session, bool is_write,
                                             ReplyCallback callback) {
   ++unresolved_count_;
   return [this, session, is_write, callback = std::move(callback)](Reply reply) {
-    if (scheduler_.is_tracing()) {
-      scheduler_.write_trace("{} session {} completes {}", process_.get_name(), session,
-                             describe_reply(reply));
-    }
-    recorder_.record_completion(scheduler_.take_timestamp(), {number_, session}, reply);
-    if (!is_write || reply.status.code != ErrorCode::Indeterminate) {
-      --unresolved_count_;
-    }
-    callback(std::move(reply));
+    deliver_event([this, session, is_write, callback, reply = std::move(reply)] {
+      if (scheduler_.is_tracing()) {
+        scheduler_.write_trace("{} session {} completes {}", process_.get_name(), session,
+                               describe_reply(reply));
+      }
+      recorder_.record_completion(scheduler_.take_timestamp(), {number_, session}, reply);
+      if (!is_write || reply.status.code != ErrorCode::Indeterminate) {
+        --unresolved_count_;
+      }
+      core_->acknowledge_reply(session, reply.request_number);
+      callback(reply);
+    });
   };
+}
+
+void SimulatedClient::deliver_event(Action event) {
+  if (delivery_ == Delivery::AtCallback) {
+    event();
+    return;
+  }
+  undelivered_events_.push_back(std::move(event));
+  if (undelivered_events_.size() == 1) {
+    const Duration delay = scheduler_.get_random().draw_duration(Duration(10), max_frame_duration);
+    process_.schedule_event(delay, [this] {
+      for (const Action& undelivered_event : std::exchange(undelivered_events_, {})) {
+        undelivered_event();
+      }
+    });
+  }
 }
 
 }  // namespace tandemkv::simulator

@@ -21,6 +21,7 @@ struct SessionToken {
 };
 
 // One client process, from its start to its crash. It records everything that it sends and gets.
+// With defers_delivery, the application gets its events once per frame, as from the C API.
 class SimulatedClient {
  public:
   // What the client library has reported about one session through its options' callbacks.
@@ -58,10 +59,14 @@ class SimulatedClient {
   };
 
   ReplyCallback record_reply(SessionId session, bool is_write, ReplyCallback callback);
+  // Runs event at once, or with Delivery::Deferred, in the next frame.
+  void deliver_event(Action event);
 
   Scheduler& scheduler_;
   checker::HistoryRecorder& recorder_;
   std::uint64_t number_;
+  Delivery delivery_;
+  std::vector<Action> undelivered_events_;
   Process process_;
   Host& host_;
   std::map<SessionId, SessionState> sessions_;

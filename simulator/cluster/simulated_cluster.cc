@@ -37,7 +37,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       config_(make_config(options)),
       has_admin_service_(options.has_admin_service),
       map_(make_initial_map(config_)),
-      recorder_({.shard_count = options.shard_count}) {
+      recorder_({.shard_count = options.shard_count, .has_delivery_order = true}) {
   spdlog::set_level(spdlog::level::off);
   for (const NodeConfig& node_config : config_.nodes) {
     nodes_.emplace_back(scheduler_, network_, config_, node_config, has_admin_service_,

@@ -86,20 +86,31 @@ void ClientCore::close_session(SessionId session) {
 }
 
 void ClientCore::submit_request(SessionId session, RequestNumber number, Request request,
-                                ReplyCallback callback) {
+                                ReplyCallback callback, Delivery delivery) {
   implementation_->scheduler.submit_request(session, number, std::move(request), std::nullopt,
-                                            std::move(callback));
+                                            std::move(callback), delivery);
 }
 
 void ClientCore::submit_metadata_request(SessionId session, RequestNumber number, Request request,
                                          ReplyCallback callback) {
   implementation_->scheduler.submit_request(session, number, std::move(request),
                                             ShardId{implementation_->context.shard_count},
-                                            std::move(callback));
+                                            std::move(callback), Delivery::AtCallback);
 }
 
-void ClientCore::submit_flush(SessionId session, RequestNumber number, ReplyCallback callback) {
-  implementation_->scheduler.submit_flush(session, number, std::move(callback));
+void ClientCore::submit_flush(SessionId session, RequestNumber number, ReplyCallback callback,
+                              Delivery delivery) {
+  implementation_->scheduler.submit_flush(session, number, std::move(callback), delivery);
+}
+
+void ClientCore::refuse_request(SessionId session, RequestNumber number, Status error,
+                                ReplyCallback callback, Delivery delivery) {
+  implementation_->scheduler.refuse_request(session, number, std::move(error), std::move(callback),
+                                            delivery);
+}
+
+void ClientCore::acknowledge_reply(SessionId session, RequestNumber number) {
+  implementation_->scheduler.acknowledge_reply(session, number);
 }
 
 Epoch ClientCore::get_epoch() const { return implementation_->context.epoch; }

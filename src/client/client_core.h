@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/interruption.h"
 #include "common/config.h"
 #include "common/types.h"
 #include "net/transport.h"
@@ -30,11 +31,18 @@ class ClientCore {
   // with its first request. Closing it drops the record of its lost writes.
   void close_session(SessionId session);
   void submit_request(SessionId session, RequestNumber number, Request request,
-                      ReplyCallback callback);
+                      ReplyCallback callback, Delivery delivery = Delivery::AtCallback);
   // Like submit_request, but every key is in the metadata shard.
   void submit_metadata_request(SessionId session, RequestNumber number, Request request,
                                ReplyCallback callback);
-  void submit_flush(SessionId session, RequestNumber number, ReplyCallback callback);
+  void submit_flush(SessionId session, RequestNumber number, ReplyCallback callback,
+                    Delivery delivery = Delivery::AtCallback);
+  // Answers a request with error, in its turn, as if it were a write that failed.
+  void refuse_request(SessionId session, RequestNumber number, Status error, ReplyCallback callback,
+                      Delivery delivery);
+  // L2: the application has received the reply to a request with Delivery::Deferred. Needed only
+  // if the reply is_interruption().
+  void acknowledge_reply(SessionId session, RequestNumber number);
 
   // E1, E4. A session token holds the epoch after a flush.
   [[nodiscard]] Epoch get_epoch() const;

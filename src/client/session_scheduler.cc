@@ -27,8 +27,11 @@ SessionScheduler::SessionState& SessionScheduler::get_session(SessionId id) {
 
 void SessionScheduler::release_if_idle(SessionState& session) {
   if (session.tasks.empty() && !session.dependency.is_set() && !session.fast_completion.is_set() &&
-      session.unresolved_task == nullptr && (session.lost_writes.empty() || session.is_closed)) {
+      session.unresolved_task == nullptr &&
+      (session.is_closed ||
+       (session.lost_writes.empty() && session.undelivered_interruptions.empty()))) {
     session.lost_writes = {};
+    session.undelivered_interruptions.clear();
     sessions_.erase(session.id);
     session_pool_.release_slot(session);
   }
@@ -37,6 +40,14 @@ void SessionScheduler::release_if_idle(SessionState& session) {
 void SessionScheduler::close_session(SessionId id) {
   if (const auto found = sessions_.find(id); found != sessions_.end()) {
     found->second->is_closed = true;
+    release_if_idle(*found->second);
+  }
+}
+
+void SessionScheduler::acknowledge_reply(SessionId id, RequestNumber number) {
+  if (const auto found = sessions_.find(id); found != sessions_.end()) {
+    std::erase_if(found->second->undelivered_interruptions,
+                  [&](const Interruption& interruption) { return interruption.number == number; });
     release_if_idle(*found->second);
   }
 }
@@ -56,14 +67,16 @@ void SessionScheduler::wake_waiting_tasks() {
 }
 
 void SessionScheduler::submit_request(SessionId session, RequestNumber number, Request request,
-                                      std::optional<ShardId> fixed_shard, ReplyCallback callback) {
-  Task& task = create_task(session, number, std::move(callback),
+                                      std::optional<ShardId> fixed_shard, ReplyCallback callback,
+                                      Delivery delivery) {
+  Task& task = create_task(session, number, std::move(callback), delivery,
                            request.get_timeout().value_or(context_.options.default_timeout));
   if (!request.get_conflict_retry()) {
     task.retry_deadline = {};
   }
-  if (task.reply.is_ok()) {
-    task.reply.status = planner_.plan_request(request, fixed_shard, task.plan);
+  // A refused request needs its plan too, which says whether it is a write (L2).
+  if (Status status = planner_.plan_request(request, fixed_shard, task.plan); !status.is_ok()) {
+    task.reply.status = std::move(status);
   }
   if (task.reply.is_ok() && task.plan.parts.empty()) {
     task.request = std::move(request);
@@ -71,13 +84,23 @@ void SessionScheduler::submit_request(SessionId session, RequestNumber number, R
   enqueue_task(task);
 }
 
-void SessionScheduler::submit_flush(SessionId session, RequestNumber number,
-                                    ReplyCallback callback) {
-  enqueue_task(create_task(session, number, std::move(callback), context_.options.default_timeout));
+void SessionScheduler::submit_flush(SessionId session, RequestNumber number, ReplyCallback callback,
+                                    Delivery delivery) {
+  enqueue_task(create_task(session, number, std::move(callback), delivery,
+                           context_.options.default_timeout));
+}
+
+void SessionScheduler::refuse_request(SessionId session, RequestNumber number, Status error,
+                                      ReplyCallback callback, Delivery delivery) {
+  Task& task =
+      create_task(session, number, std::move(callback), delivery, context_.options.default_timeout);
+  task.reply.status = std::move(error);
+  task.plan.has_mutation = true;
+  enqueue_task(task);
 }
 
 SessionScheduler::Task& SessionScheduler::create_task(SessionId session, RequestNumber number,
-                                                      ReplyCallback callback,
+                                                      ReplyCallback callback, Delivery delivery,
                                                       std::chrono::milliseconds timeout) {
   Task& task = task_pool_.acquire_slot([this](Task& slot, std::size_t /*index*/) {
     slot.timer.callback = [this, &slot] { advance_task(slot); };
@@ -87,6 +110,7 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
   task.number = number;
   task.callback = callback ? std::move(callback) : [](const Reply& /*reply*/) {};
   task.retry_count = 0;
+  task.delivery = delivery;
   if (timeout.count() <= 0 || timeout > max_request_timeout) {
     task.reply.status = make_error(ErrorCode::InvalidArgument, "timeout is {} ms; expected 1 to {}",
                                    timeout.count(), max_request_timeout.count());
@@ -109,6 +133,10 @@ void SessionScheduler::enqueue_task(Task& task) {
     context_.timers.schedule_at(task.timer, task.deadline);
   }
   task.session->tasks.push_back(task);
+  for (const Interruption& interruption : task.session->undelivered_interruptions) {
+    COVER_BRANCH("L2_submitted_before_delivery");
+    mark_follower(task, interruption);
+  }
 }
 
 // Runs when task becomes the first of its session, when a wait ends, and at its deadline.
@@ -311,7 +339,8 @@ void SessionScheduler::finish_task(Task& task) {
 void SessionScheduler::answer_caller(Task& task, Reply reply) {
   SessionState& session = *task.session;
   reply.request_number = task.number;
-  if (reply.status.code == ErrorCode::RolledBack) {
+  const bool is_follower = reply.interrupted_by != 0;
+  if (reply.status.code == ErrorCode::RolledBack && !is_follower && !session.lost_writes.empty()) {
     reply.lost_writes = std::exchange(session.lost_writes, {});
     reply.status.message = fmt::format(
         "a failover lost {} earlier causal writes of the session; the request was not "
@@ -319,6 +348,13 @@ void SessionScheduler::answer_caller(Task& task, Reply reply) {
         reply.lost_writes.size());
   } else if (reply.status.code == ErrorCode::Indeterminate && !task.plan.has_mutation) {
     reply.status.code = ErrorCode::Unavailable;
+  }
+  // If a follower interrupted too, a session that always has a request queued would never recover.
+  if (!is_follower &&
+      is_interrupting(reply.status.code,
+                      task.plan.has_mutation && !IS_MUTATED("L2_ignore_failed_write"))) {
+    reply.interrupted_by = task.number;
+    interrupt_session(task, reply.status.code);
   }
   const bool is_first = &session.tasks.front() == &task;
   task.unlink();
@@ -328,6 +364,30 @@ void SessionScheduler::answer_caller(Task& task, Reply reply) {
   release_if_idle(session);
   --unanswered_count_;
   std::exchange(task.callback, nullptr)(std::move(reply));
+}
+
+// task need not be the first: it can time out, or be refused, while an earlier one still runs.
+void SessionScheduler::interrupt_session(Task& task, ErrorCode code) {
+  SessionState& session = *task.session;
+  const Interruption interruption{task.number, code};
+  for (auto follower = std::next(session.tasks.iterator_to(task));
+       follower != session.tasks.end() && !IS_MUTATED("L2_run_queued_requests"); ++follower) {
+    COVER_BRANCH("L2_queued_behind_interruption");
+    mark_follower(*follower, interruption);
+  }
+  if (task.delivery == Delivery::Deferred && !IS_MUTATED("L2_ignore_deferred_delivery")) {
+    session.undelivered_interruptions.push_back(interruption);
+  }
+}
+
+// The task stays queued, so that its reply follows the interrupting one.
+void SessionScheduler::mark_follower(Task& task, const Interruption& interruption) {
+  CHECK_INVARIANT(task.call_count == 0, "request {} was sent before request {} had its reply",
+                  task.number, interruption.number);
+  if (task.reply.status.code != ErrorCode::InvalidArgument) {
+    task.reply.interrupted_by = interruption.number;
+    task.reply.status = interruption.make_follower_error();
+  }
 }
 
 void SessionScheduler::release_task(Task& task) {

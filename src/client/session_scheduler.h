@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/interruption.h"
 #include "client/request_plan.h"
 #include "client/slot_pool.h"
 #include "client/transaction_coordinator.h"
@@ -13,8 +14,8 @@
 namespace tandemkv {
 
 // Runs the requests of each session in order, behind the waits of R4 and R5, and reports lost
-// writes (L1). A session has state only while it has a request, an unconfirmed write or an
-// unreported loss, so idle sessions cost no memory.
+// writes (L1, L2). A session has state only while it has a request, an unconfirmed write, an
+// unreported loss or an undelivered interruption, so idle sessions cost no memory.
 class SessionScheduler final : private WriteListener {
  public:
   SessionScheduler(ClientContext& context, const ShardRouter& router, ShardCaller& caller,
@@ -24,8 +25,13 @@ class SessionScheduler final : private WriteListener {
 
   // fixed_shard, if set, is the shard of every key.
   void submit_request(SessionId session, RequestNumber number, Request request,
-                      std::optional<ShardId> fixed_shard, ReplyCallback callback);
-  void submit_flush(SessionId session, RequestNumber number, ReplyCallback callback);
+                      std::optional<ShardId> fixed_shard, ReplyCallback callback,
+                      Delivery delivery);
+  void submit_flush(SessionId session, RequestNumber number, ReplyCallback callback,
+                    Delivery delivery);
+  void refuse_request(SessionId session, RequestNumber number, Status error, ReplyCallback callback,
+                      Delivery delivery);
+  void acknowledge_reply(SessionId id, RequestNumber number);
   void close_session(SessionId id);
   // Makes every request that has no call in flight run at the next opportunity.
   void wake_waiting_tasks();
@@ -47,6 +53,7 @@ class SessionScheduler final : private WriteListener {
     Position dependency;     // As sent to the session's dependency_shard.
     std::uint32_t call_count = 0;  // Calls in flight. With none, timer is scheduled.
     std::uint32_t retry_count = 0;
+    Delivery delivery = Delivery::AtCallback;
     QueuedTimer timer;
   };
 
@@ -59,6 +66,7 @@ class SessionScheduler final : private WriteListener {
     Position fast_completion;               // C3
     const Task* unresolved_task = nullptr;  // R5
     std::vector<RequestNumber> lost_writes;
+    std::vector<Interruption> undelivered_interruptions;  // While there is one, new tasks fail.
     bool is_closed = false;
   };
 
@@ -67,7 +75,7 @@ class SessionScheduler final : private WriteListener {
   void wake_first_task(SessionState& session);
 
   Task& create_task(SessionId session, RequestNumber number, ReplyCallback callback,
-                    std::chrono::milliseconds timeout);
+                    Delivery delivery, std::chrono::milliseconds timeout);
   void enqueue_task(Task& task);
   void advance_task(Task& task);
   [[nodiscard]] static bool needs_resolution(const Task& task);
@@ -82,6 +90,8 @@ class SessionScheduler final : private WriteListener {
   void finish_task(Task& task);
   void fail_task(Task& task, Status status);
   void answer_caller(Task& task, Reply reply);
+  static void interrupt_session(Task& task, ErrorCode code);
+  static void mark_follower(Task& task, const Interruption& interruption);
   void release_task(Task& task);
 
   void handle_confirmed_write(ShardId shard, const UnconfirmedWrite& write) override;

@@ -9,7 +9,7 @@ using enum ViolationKind;
 
 class SessionTest : public HistoryFixture {
  protected:
-  SessionTest() { recorder_ = HistoryRecorder({.shard_count = 1000}); }
+  SessionTest() { recorder_ = HistoryRecorder({.shard_count = 1000, .has_delivery_order = true}); }
 
   void add_two_causal_writes() {
     add_request(1, make_causal().set_field("x", "f", "first"));
@@ -82,6 +82,29 @@ TEST_F(SessionTest, RejectsSurvivingWriteWhosePredecessorIsMissing) {
 TEST_F(SessionTest, RejectsLossThatIsNoSuffix) {
   add_two_causal_writes();
   add_rollback({1});
+  expect_violation(LossReport);
+}
+
+TEST_F(SessionTest, RejectsEffectOfRequestSubmittedBeforeDeliveryOfLoss) {
+  start_concurrency();
+  add_request(1, make_causal().set_field("player", "step", "1"));
+  add_request(1, make_causal().set_field("zone", "step", "2"),
+              make_failure(ErrorCode::RolledBack, {1}));
+  add_rollback({});
+  expect_violation_from(LossReport, 1, make_strong().set_field("player", "reward", "sword"));
+}
+
+TEST_F(SessionTest, RejectsEffectOfRequestSubmittedBeforeDeliveryOfRefusal) {
+  start_concurrency();
+  add_request(1, make_causal().get_field("zone", "step"), make_failure(ErrorCode::Unavailable));
+  add_request(1, make_causal().set_field("player", "step", "1"));
+  add_request(1, make_causal().set_field("zone", "step", "2"), make_failure(ErrorCode::Overloaded));
+  expect_violation_from(LossReport, 1, make_strong().set_field("player", "reward", "sword"));
+}
+
+TEST_F(SessionTest, RejectsRollbackWithoutLoss) {
+  add_two_causal_writes();
+  add_rollback({});
   expect_violation(LossReport);
 }
 

@@ -69,6 +69,24 @@ TEST_F(SessionScenario, HoldsWriteToSecondShardBehindUnsyncedWrite) {
   EXPECT_EQ(read_value("second", second_shard), "absent");
 }
 
+TEST_F(SessionScenario, AppliesNoRequestThatWasQueuedBehindLostWrite) {
+  options_.shard_count = 2;
+  start_cluster();
+  const TestSession session = open_session();
+  drop_appends(first_shard);
+  const PendingReply step = submit_request(session, make_set(Causal, "step", "1"));
+  const PendingReply zone = submit_request(session, make_set(Causal, "step", "2", second_shard));
+  const PendingReply reward = submit_request(session, make_set(Strong, "reward", "sword"));
+  ASSERT_TRUE(wait_for_reply(step).is_ok());
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+  get_network().end_faults();
+
+  EXPECT_EQ(wait_for_reply(zone).status.code, ErrorCode::RolledBack);
+  EXPECT_EQ(wait_for_reply(reward).status.code, ErrorCode::RolledBack);
+  EXPECT_EQ(read_value("step"), "absent");
+  EXPECT_EQ(read_value("reward"), "absent");
+}
+
 TEST_F(SessionScenario, LosesWitnessedWriteTogetherWithItsDependency) {
   start_cluster();
   const TestSession session = open_session();

@@ -5,9 +5,12 @@ import weakref
 from collections.abc import Callable
 
 from . import _native
-from .errors import ERROR_CLASSES, InvalidArgumentError, TandemKVError
+from .errors import ERROR_CLASSES, InvalidArgumentError, RolledBackError, TandemKVError
 from .reply import Event, Reply
-from .request import check_range, convert_timeout
+from .request import Request, check_range, convert_timeout
+
+# Calls a submitting function of the C API with a session's address and user_data.
+SubmitFunction = Callable[[int, int], object]
 
 _process_id = os.getpid()
 
@@ -25,6 +28,11 @@ def _encode_text(name: str, text: str | os.PathLike[str]) -> bytes:
     if b"\0" in encoded_text:
         raise InvalidArgumentError(f"{name}={text!r} contains a zero byte")
     return encoded_text
+
+
+def bind_request(request: Request) -> SubmitFunction:
+    return lambda session, user_data: _native.submit_request(
+        session, request._make_native_request(), user_data)
 
 
 def _free_address(free: Callable[[int], None], address: int, process_id: int) -> None:
@@ -70,7 +78,7 @@ class ClientHandle(NativeHandle):
             0 if max_pending_request_count is None
             else check_range("max_pending_request_count", max_pending_request_count, 1),
             _encode_text("credentials_directory", credentials_directory), not use_witnesses,
-            on_lost_writes is not None or on_resolved is not None)
+            on_lost_writes is not None or on_resolved is not None, defers_delivery=True)
         super().__init__(_native.open_client(_encode_text("config_path", config_path), options),
                          _native.free_client)
         self._on_lost_writes = on_lost_writes
@@ -96,3 +104,25 @@ class SessionHandle(NativeHandle):
                          _native.free_session)
         self._client = client
         self.id: int = _native.get_session_id(self._address)
+        self._discarded_interruptions: dict[int, TandemKVError] = {}  # By request number.
+
+    def _discard_reply(self, event: Event) -> None:
+        """Handle the reply to a call that was cancelled. If it interrupted the session, the next
+        call fails because of it, and reports it."""
+        error = event.outcome
+        if isinstance(error, TandemKVError) and error.interrupted_by == error.request_number:
+            self._discarded_interruptions[error.request_number] = error
+
+    def _deliver_reply(self, event: Event) -> Reply:
+        """Return the reply or raise its error. Only now can the application know of it."""
+        if isinstance(event.outcome, Reply):
+            return event.outcome
+        error = event.outcome
+        interrupting_number = error.interrupted_by
+        if discarded_error := self._discarded_interruptions.pop(interrupting_number, None):
+            error.interrupted_by = error.request_number
+            if isinstance(error, RolledBackError) and isinstance(discarded_error, RolledBackError):
+                error.lost_writes = discarded_error.lost_writes
+        if error.interrupted_by == error.request_number:
+            _native.acknowledge_reply(self._address, interrupting_number)
+        raise error

@@ -18,13 +18,13 @@ EVENT_RESOLVED = 2
 BYTES_LAYOUT = struct.Struct("PN")
 FIELD_LAYOUT = struct.Struct("PNPNPN")
 RESULT_LAYOUT = struct.Struct("PNPNPN?0P")
-EVENT_LAYOUT = struct.Struct("BB?QQQPNPNNPN")
+EVENT_LAYOUT = struct.Struct("BB?QQQPNPNNPNQ")
 
 
 class NativeOptions(Structure):
     _fields_ = [("default_timeout_ms", c_int64), ("max_pending_request_count", c_size_t),
                 ("credentials_directory", c_char_p), ("skip_witnesses", c_bool),
-                ("report_outcomes", c_bool)]
+                ("report_outcomes", c_bool), ("defers_delivery", c_bool)]
 
 
 class NativeOperation(Structure):
@@ -56,7 +56,8 @@ open_client = _bind_function("open_client", c_void_p, c_char_p, POINTER(NativeOp
 close_client = _bind_function("close_client", None, c_void_p, blocks=True)
 free_client = _bind_function("free_client", None, c_void_p, blocks=True)
 take_event = _bind_function("take_event", c_void_p, c_void_p, c_int64)
-wait_for_event = _bind_function("take_event", c_void_p, c_void_p, c_int64, blocks=True)
+take_matching_event = _bind_function(
+    "take_matching_event", c_void_p, c_void_p, c_uint64, c_int64, blocks=True)
 get_event_descriptor = _bind_function("get_event_descriptor", c_int, c_void_p)
 free_event = _bind_function("free_event", None, c_void_p)
 open_session = _bind_function("open_session", c_void_p, c_void_p, c_char_p)
@@ -65,8 +66,5 @@ free_session = _bind_function("free_session", None, c_void_p)
 submit_request = _bind_function(
     "submit_request", c_uint64, c_void_p, POINTER(NativeRequest), c_uint64)
 submit_flush = _bind_function("submit_flush", c_uint64, c_void_p, c_uint64)
-submit_export = _bind_function("submit_export", None, c_void_p, c_uint64)
-execute_request = _bind_function(
-    "execute_request", c_void_p, c_void_p, POINTER(NativeRequest), blocks=True)
-flush_writes = _bind_function("flush_writes", c_void_p, c_void_p, blocks=True)
-export_token = _bind_function("export_token", c_void_p, c_void_p, blocks=True)
+submit_export = _bind_function("submit_export", c_uint64, c_void_p, c_uint64)
+acknowledge_reply = _bind_function("acknowledge_reply", None, c_void_p, c_uint64)

@@ -1,40 +1,81 @@
 """The asyncio interface."""
 
 import asyncio
-from typing import Self
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
+from typing import Any, Self, TypeVar
 
 from . import _native
-from ._handles import ClientHandle, SessionHandle
-from .errors import UnavailableError
-from .reply import Event, Reply, consume_event
+from ._handles import ClientHandle, SessionHandle, SubmitFunction, bind_request
+from .errors import OverloadedError, RolledBackError, TandemKVError, UnavailableError
+from .reply import Event, Reply, consume_event, get_token
 from .request import Request
+
+_Result = TypeVar("_Result")
+
+
+@dataclass(frozen=True, eq=False)
+class _Interruption:
+    """An error that interrupted a session, and has been raised."""
+
+    request_number: int
+    error_class: type[TandemKVError]
+
+    def make_follower_error(self, request_number: int) -> TandemKVError:
+        keeps_class = self.error_class in (RolledBackError, OverloadedError)
+        error = (self.error_class if keeps_class else UnavailableError)(
+            f"the request was not applied, because its coroutine was created before request "
+            f"{self.request_number} of its session raised {self.error_class.__name__}")
+        error.request_number = request_number
+        error.interrupted_by = self.request_number
+        return error
 
 
 class AsyncSession(SessionHandle):
-    """A session whose methods are coroutines that raise TandemKVError on failure.
+    """A session whose methods return coroutines that raise TandemKVError on failure.
 
     Cancelling a coroutine does not cancel its request, which may still be applied.
     """
 
     _client: "AsyncClient"
+    _last_interruption: _Interruption | None = None
 
-    async def execute_request(self, request: Request) -> Reply:
+    def execute_request(self, request: Request) -> Coroutine[Any, Any, Reply]:
         """Run request after the session's earlier ones."""
-        future = self._client._create_future()
-        _native.submit_request(self._get_address(), request._make_native_request(), id(future))
-        return (await future).get_reply()
+        return self._run_call(bind_request(request), lambda reply: reply, self._last_interruption)
 
-    async def flush_writes(self) -> None:
+    def flush_writes(self) -> Coroutine[Any, Any, None]:
         """Wait until all earlier writes of the session are committed."""
-        future = self._client._create_future()
-        _native.submit_flush(self._get_address(), id(future))
-        (await future).get_reply()
+        return self._run_call(_native.submit_flush, lambda reply: None, self._last_interruption)
 
-    async def export_token(self) -> str:
+    def export_token(self) -> Coroutine[Any, Any, str]:
         """Flush, and return a token with which another client continues this session."""
-        future = self._client._create_future()
-        _native.submit_export(self._get_address(), id(future))
-        return (await future).get_token()
+        return self._run_call(_native.submit_export, get_token, self._last_interruption)
+
+    async def _run_call(self, submit: SubmitFunction, convert_reply: Callable[[Reply], _Result],
+                        known_interruption: _Interruption | None) -> _Result:
+        # A task starts an iteration after create_task, but the application decided on it earlier.
+        if (interruption := self._last_interruption) and interruption is not known_interruption:
+            # An empty request has no effect, and takes the call's number and turn.
+            event = await self._wait_for_reply(bind_request(Request()))
+            raise interruption.make_follower_error(event.outcome.request_number)
+        event = await self._wait_for_reply(submit)
+        try:
+            return convert_reply(self._deliver_reply(event))
+        except TandemKVError as error:
+            if error.interrupted_by == error.request_number:
+                self._last_interruption = _Interruption(error.request_number, type(error))
+            raise
+
+    async def _wait_for_reply(self, submit: SubmitFunction) -> Event:
+        future = self._client._create_future(self)
+        submit(self._get_address(), id(future))
+        try:
+            return await future
+        except asyncio.CancelledError:
+            if future.done() and not future.cancelled():
+                self._discard_reply(future.result())
+            raise
 
 
 class AsyncClient(ClientHandle):
@@ -59,17 +100,18 @@ class AsyncClient(ClientHandle):
 
     def _start_event_delivery(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._futures: dict[int, asyncio.Future[Event]] = {}  # By id(), the event's user_data.
+        # By the id() of the future, which is the event's user_data.
+        self._calls: dict[int, tuple[AsyncSession, asyncio.Future[Event]]] = {}
         self._is_closed = False
         self._loop.add_reader(_native.get_event_descriptor(self._address), self._deliver_events)
 
-    def _create_future(self) -> asyncio.Future[Event]:
+    def _create_future(self, session: AsyncSession) -> asyncio.Future[Event]:
         if self._is_closed:
             raise UnavailableError("the client was closed")
         if asyncio.get_running_loop() is not self._loop:
             raise RuntimeError("the AsyncClient was opened on another event loop")
         future: asyncio.Future[Event] = self._loop.create_future()
-        self._futures[id(future)] = future
+        self._calls[id(future)] = session, future
         return future
 
     def _deliver_events(self) -> None:
@@ -77,5 +119,9 @@ class AsyncClient(ClientHandle):
             event = consume_event(address)
             if event.kind != _native.EVENT_REPLY:
                 self._loop.call_soon(self._report_outcome, event)
-            elif not (future := self._futures.pop(event.user_data)).cancelled():
+                continue
+            session, future = self._calls.pop(event.user_data)
+            if future.cancelled():
+                session._discard_reply(event)
+            else:
                 future.set_result(event)

@@ -1,30 +1,62 @@
 """The blocking interface."""
 
+import itertools
 import logging
+import sys
 import threading
 from typing import Self
 
 from . import _native
-from ._handles import ClientHandle, SessionHandle
-from .reply import Reply, consume_event
+from ._handles import ClientHandle, SessionHandle, SubmitFunction, bind_request
+from .reply import Event, Reply, consume_event, get_token
 from .request import Request
+
+# Python runs signal handlers only between native calls.
+_MAX_NATIVE_WAIT_MS = 50
+_OUTCOME_USER_DATA = 0  # Of the events for on_lost_writes and on_resolved.
+_call_ids = itertools.count(1)
 
 
 class Session(SessionHandle):
-    """A session whose methods block, without the GIL, and raise TandemKVError on failure."""
+    """A session whose methods block, without the GIL, and raise TandemKVError on failure.
+
+    KeyboardInterrupt ends a call but not its request, which may still be applied.
+    """
+
+    _client: "Client"
+
+    def __init__(self, client: "Client", token: str | None) -> None:
+        super().__init__(client, token)
+        self._cancelled_call_ids: list[int] = []
 
     def execute_request(self, request: Request) -> Reply:
         """Run request after the session's earlier ones."""
-        address = _native.execute_request(self._get_address(), request._make_native_request())
-        return consume_event(address).get_reply()
+        return self._run_call(bind_request(request))
 
     def flush_writes(self) -> None:
         """Wait until all earlier writes of the session are committed."""
-        consume_event(_native.flush_writes(self._get_address())).get_reply()
+        self._run_call(_native.submit_flush)
 
     def export_token(self) -> str:
         """Flush, and return a token with which another client continues this session."""
-        return consume_event(_native.export_token(self._get_address())).get_token()
+        return get_token(self._run_call(_native.submit_export))
+
+    def _run_call(self, submit: SubmitFunction) -> Reply:
+        call_id = next(_call_ids)
+        address = self._get_address()
+        event = None
+        try:
+            submit(address, call_id)
+            while event is None:
+                event = self._client._wait_for_event(call_id)
+        except BaseException:
+            self._cancelled_call_ids.append(call_id)
+            raise
+        for cancelled_id in tuple(self._cancelled_call_ids):
+            if discarded_event := self._client._wait_for_event(cancelled_id, timeout_ms=0):
+                self._cancelled_call_ids.remove(cancelled_id)
+                self._discard_reply(discarded_event)
+        return self._deliver_reply(event)
 
 
 class Client(ClientHandle):
@@ -37,6 +69,7 @@ class Client(ClientHandle):
     def close(self) -> None:
         """Fail unanswered and later requests, and close the connections."""
         _native.close_client(self._get_address())
+        self._is_closed = True
 
     def __enter__(self) -> Self:
         return self
@@ -45,12 +78,36 @@ class Client(ClientHandle):
         self.close()
 
     def _start_event_delivery(self) -> None:
+        self._is_closed = False
+        self._taken_events: dict[int, int] = {}  # Addresses, by user_data.
         if self._on_lost_writes is not None or self._on_resolved is not None:
             threading.Thread(target=self._deliver_events, name="tandemkv", daemon=True).start()
 
+    def _take_event(self, user_data: int, timeout_ms: int) -> None:
+        # A pending signal raises as soon as Python code runs, which would drop a returned address.
+        # These iterators store it without any Python code in between.
+        addresses = map(_native.take_matching_event, [self._address], [user_data], [timeout_ms])
+        self._taken_events.update(zip([user_data], filter(None, addresses)))
+
+    def _wait_for_event(self, user_data: int,
+                        timeout_ms: int = _MAX_NATIVE_WAIT_MS) -> Event | None:
+        monkey = sys.modules.get("gevent.monkey")
+        if timeout_ms and monkey and monkey.is_module_patched("threading"):
+            # Threads are greenlets, and a native wait in one would stop all of them.
+            sys.modules["gevent"].get_hub().threadpool.apply(
+                self._take_event, (user_data, timeout_ms))
+        else:
+            self._take_event(user_data, timeout_ms)
+        address = self._taken_events.pop(user_data, None)
+        return consume_event(address) if address else None
+
     def _deliver_events(self) -> None:
-        while address := _native.wait_for_event(self._address, -1):
-            try:
-                self._report_outcome(consume_event(address))
-            except Exception:
-                logging.getLogger("tandemkv").exception("a client callback raised an exception")
+        while True:
+            was_closed = self._is_closed
+            if event := self._wait_for_event(_OUTCOME_USER_DATA):
+                try:
+                    self._report_outcome(event)
+                except Exception:
+                    logging.getLogger("tandemkv").exception("a client callback raised an exception")
+            elif was_closed:
+                return

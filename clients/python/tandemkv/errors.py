@@ -4,9 +4,14 @@ from collections.abc import Sequence
 
 
 class TandemKVError(Exception):
-    """Base class. request_number is 0 unless the error is the reply to a request."""
+    """Base class. request_number is 0 unless the error is the reply to a request.
+
+    interrupted_by is the request whose error interrupted the session, or 0. If it equals
+    request_number, this error did: the session's later calls that were made before it fail too.
+    """
 
     request_number: int = 0
+    interrupted_by: int = 0
 
 
 class ConditionFailedError(TandemKVError):
@@ -20,7 +25,10 @@ class ConflictError(TandemKVError):
 
 
 class RolledBackError(TandemKVError):
-    """A failover lost the session's requests in lost_writes. This request was not applied."""
+    """A failover lost causal writes of the session, and this request was not applied.
+
+    lost_writes has the request numbers that no earlier error has listed.
+    """
 
     lost_writes: Sequence[int] = ()
 

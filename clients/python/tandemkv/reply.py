@@ -47,15 +47,10 @@ class Event:
     lost_writes: Sequence[int]
     outcome: Reply | TandemKVError
 
-    def get_reply(self) -> Reply:
-        """Return the outcome, or raise it if it is an error."""
-        if isinstance(self.outcome, TandemKVError):
-            raise self.outcome
-        return self.outcome
 
-    def get_token(self) -> str:
-        """Return the token in the reply to an export."""
-        return (self.get_reply().results[0].value or b"").decode()
+def get_token(reply: Reply) -> str:
+    """Return the token in the reply to an export."""
+    return (reply.results[0].value or b"").decode()
 
 
 def _read_array(layout: struct.Struct, address: int, count: int) -> Iterable[tuple[Any, ...]]:
@@ -88,7 +83,7 @@ def consume_event(address: int) -> Event:
     """Copy and free the TandemkvEvent at address."""
     try:
         (kind, code, used_fast_path, session_id, request_number, user_data, message, message_size,
-         results, result_count, failed_operation_index, lost_address, lost_count
+         results, result_count, failed_operation_index, lost_address, lost_count, interrupted_by
          ) = _native.EVENT_LAYOUT.unpack(string_at(address, _native.EVENT_LAYOUT.size))
         lost_writes = (c_uint64 * lost_count).from_address(lost_address)[:] if lost_count else ()
         if code == 0:
@@ -96,6 +91,7 @@ def consume_event(address: int) -> Event:
             return Event(kind, session_id, user_data, lost_writes, reply)
         error = ERROR_CLASSES[code](string_at(message, message_size).decode(errors="replace"))
         error.request_number = request_number
+        error.interrupted_by = interrupted_by
         if isinstance(error, ConditionFailedError):
             error.failed_operation_index = failed_operation_index
         elif isinstance(error, RolledBackError):

@@ -15,11 +15,12 @@ struct TandemkvClient {
   std::shared_ptr<tandemkv::EventQueue> events;
   std::optional<tandemkv::Client> client;  // Empty once closed.
   std::mutex mutex;                        // Guards client.
+  bool defers_delivery = false;
 };
 
 struct TandemkvSession {
   std::shared_ptr<tandemkv::EventQueue> events;
-  tandemkv::Session session;
+  std::shared_ptr<tandemkv::Session> session;
 };
 
 namespace tandemkv {
@@ -36,7 +37,8 @@ std::string_view to_view(TandemkvBytes bytes) { return {bytes.data, bytes.size};
 
 ClientOptions convert_options(const TandemkvOptions& input,
                               const std::shared_ptr<EventQueue>& events) {
-  ClientOptions options{.use_witnesses = !input.skip_witnesses};
+  // The callbacks only queue events, which the program may take many frames later.
+  ClientOptions options{.use_witnesses = !input.skip_witnesses, .defers_delivery = true};
   if (input.default_timeout_ms != 0) {
     options.default_timeout = std::chrono::milliseconds(input.default_timeout_ms);
   }
@@ -48,10 +50,11 @@ ClientOptions convert_options(const TandemkvOptions& input,
   }
   if (input.report_outcomes) {
     options.on_lost_writes = [events](SessionId session, const std::vector<RequestNumber>& lost) {
-      events->add_event(TANDEMKV_EVENT_LOST_WRITES, session, 0, {.lost_writes = lost});
+      events->add_event(std::make_unique<OwnedEvent>(TANDEMKV_EVENT_LOST_WRITES, session, 0,
+                                                     Reply{.lost_writes = lost}));
     };
     options.on_resolved = [events](SessionId session, const Reply& reply) {
-      events->add_event(TANDEMKV_EVENT_RESOLVED, session, 0, reply);
+      events->add_event(std::make_unique<OwnedEvent>(TANDEMKV_EVENT_RESOLVED, session, 0, reply));
     };
   }
   return options;
@@ -76,13 +79,31 @@ Reply convert_token(const Result<std::string>& token) {
 }
 
 auto make_reply_callback(const TandemkvSession& session, std::uint64_t user_data) {
-  return [events = session.events, id = session.session.get_id(), user_data](Reply reply) {
-    events->add_event(TANDEMKV_EVENT_REPLY, id, user_data, std::move(reply));
+  return [events = session.events, weak_session = std::weak_ptr(session.session),
+          id = session.session->get_id(), user_data](Reply reply) {
+    const bool is_interruption = reply.is_interruption();
+    auto event =
+        std::make_unique<OwnedEvent>(TANDEMKV_EVENT_REPLY, id, user_data, std::move(reply));
+    if (is_interruption) {
+      event->interrupted_session = weak_session;
+    }
+    events->add_event(std::move(event));
   };
 }
 
+TandemkvEvent* deliver_event(TandemkvClient& client, std::optional<std::uint64_t> user_data,
+                             std::int64_t timeout_ms) {
+  std::unique_ptr<OwnedEvent> event = client.events->take_event(user_data, timeout_ms);
+  if (event && !client.defers_delivery) {
+    if (const std::shared_ptr<Session> session = event->interrupted_session.lock()) {
+      session->acknowledge_reply(event->request_number);
+    }
+  }
+  return event.release();
+}
+
 TandemkvEvent* make_reply_event(const TandemkvSession& session, Reply reply) {
-  return new OwnedEvent(TANDEMKV_EVENT_REPLY, session.session.get_id(), 0, std::move(reply));
+  return new OwnedEvent(TANDEMKV_EVENT_REPLY, session.session->get_id(), 0, std::move(reply));
 }
 
 }  // namespace
@@ -100,12 +121,12 @@ TandemkvClient* tandemkv_open_client(const char* config_path, const TandemkvOpti
     return record_error(
         make_error(ErrorCode::IoError, "cannot create an eventfd: {}", std::strerror(errno)));
   }
-  Result<Client> client = Client::open_cluster(
-      config_path, convert_options(options != nullptr ? *options : TandemkvOptions{}, events));
+  const TandemkvOptions input = options != nullptr ? *options : TandemkvOptions{};
+  Result<Client> client = Client::open_cluster(config_path, convert_options(input, events));
   if (!client.is_ok()) {
     return record_error(client.get_status());
   }
-  return new TandemkvClient{std::move(events), std::move(*client)};
+  return new TandemkvClient{std::move(events), std::move(*client), {}, input.defers_delivery};
 }
 
 void tandemkv_close_client(TandemkvClient* client) {
@@ -117,7 +138,12 @@ void tandemkv_close_client(TandemkvClient* client) {
 void tandemkv_free_client(TandemkvClient* client) { delete client; }
 
 TandemkvEvent* tandemkv_take_event(TandemkvClient* client, int64_t timeout_ms) {
-  return client->events->take_event(timeout_ms).release();
+  return deliver_event(*client, std::nullopt, timeout_ms);
+}
+
+TandemkvEvent* tandemkv_take_matching_event(TandemkvClient* client, uint64_t user_data,
+                                            int64_t timeout_ms) {
+  return deliver_event(*client, user_data, timeout_ms);
 }
 
 int tandemkv_get_event_descriptor(const TandemkvClient* client) {
@@ -136,40 +162,41 @@ TandemkvSession* tandemkv_open_session(TandemkvClient* client, const char* token
   if (!session.is_ok()) {
     return record_error(session.get_status());
   }
-  return new TandemkvSession{client->events, std::move(*session)};
+  return new TandemkvSession{client->events, std::make_shared<Session>(std::move(*session))};
 }
 
 uint64_t tandemkv_get_session_id(const TandemkvSession* session) {
-  return session->session.get_id();
+  return session->session->get_id();
 }
 
 void tandemkv_free_session(TandemkvSession* session) { delete session; }
 
 uint64_t tandemkv_submit_request(TandemkvSession* session, const TandemkvRequest* request,
                                  uint64_t user_data) {
-  return session->session.submit_request(convert_request(*request),
-                                         make_reply_callback(*session, user_data));
+  return session->session->submit_request(convert_request(*request),
+                                          make_reply_callback(*session, user_data));
 }
 
 uint64_t tandemkv_submit_flush(TandemkvSession* session, uint64_t user_data) {
-  return session->session.submit_flush(make_reply_callback(*session, user_data));
+  return session->session->submit_flush(make_reply_callback(*session, user_data));
 }
 
-void tandemkv_submit_export(TandemkvSession* session, uint64_t user_data) {
-  session->session.submit_export(
-      [callback = make_reply_callback(*session, user_data)](const Result<std::string>& token) {
-        callback(convert_token(token));
-      });
+uint64_t tandemkv_submit_export(TandemkvSession* session, uint64_t user_data) {
+  return session->session->submit_export_request(make_reply_callback(*session, user_data));
+}
+
+void tandemkv_acknowledge_reply(TandemkvSession* session, uint64_t request_number) {
+  session->session->acknowledge_reply(request_number);
 }
 
 TandemkvEvent* tandemkv_execute_request(TandemkvSession* session, const TandemkvRequest* request) {
-  return make_reply_event(*session, session->session.execute_request(convert_request(*request)));
+  return make_reply_event(*session, session->session->execute_request(convert_request(*request)));
 }
 
 TandemkvEvent* tandemkv_flush_writes(TandemkvSession* session) {
-  return make_reply_event(*session, session->session.flush_writes());
+  return make_reply_event(*session, session->session->flush_writes());
 }
 
 TandemkvEvent* tandemkv_export_token(TandemkvSession* session) {
-  return make_reply_event(*session, convert_token(session->session.export_token()));
+  return make_reply_event(*session, convert_token(session->session->export_token()));
 }

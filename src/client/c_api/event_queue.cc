@@ -42,7 +42,8 @@ OwnedEvent::OwnedEvent(TandemkvEventKind event_kind, SessionId session, std::uin
                                         .result_count = result_views_.size(),
                                         .failed_operation_index = reply_.failed_operation_index,
                                         .lost_writes = reply_.lost_writes.data(),
-                                        .lost_write_count = reply_.lost_writes.size()};
+                                        .lost_write_count = reply_.lost_writes.size(),
+                                        .interrupted_by = reply_.interrupted_by};
 }
 
 const TandemkvBytes* OwnedEvent::view_elements(const std::vector<std::string>& elements) {
@@ -56,32 +57,41 @@ const TandemkvBytes* OwnedEvent::view_elements(const std::vector<std::string>& e
 
 EventQueue::EventQueue() : descriptor_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
 
-void EventQueue::add_event(TandemkvEventKind kind, SessionId session, std::uint64_t user_data,
-                           Reply reply) {
-  auto event = std::make_unique<OwnedEvent>(kind, session, user_data, std::move(reply));
-  {
-    const std::lock_guard lock(mutex_);
-    events_.push_back(std::move(event));
-    if (events_.size() == 1) {
-      ::eventfd_write(get_descriptor(), 1);
+void EventQueue::add_event(std::unique_ptr<OwnedEvent> event) {
+  const std::lock_guard lock(mutex_);
+  events_.push_back(std::move(event));
+  if (events_.size() == 1) {
+    ::eventfd_write(get_descriptor(), 1);
+  }
+  for (Waiter* waiter : waiters_) {
+    if (waiter->matches_event(*events_.back())) {
+      waiter->change.notify_one();
     }
   }
-  change_.notify_one();
 }
 
-std::unique_ptr<OwnedEvent> EventQueue::take_event(std::int64_t timeout_ms) {
+std::unique_ptr<OwnedEvent> EventQueue::take_event(std::optional<std::uint64_t> user_data,
+                                                   std::int64_t timeout_ms) {
+  Waiter waiter{user_data};
   std::unique_lock lock(mutex_);
-  const auto is_ready = [this] { return !events_.empty() || is_closed_; };
+  auto match = events_.end();
+  const auto is_ready = [&] {
+    match = std::find_if(events_.begin(), events_.end(),
+                         [&](const auto& event) { return waiter.matches_event(*event); });
+    return match != events_.end() || is_closed_ || timeout_ms == 0;
+  };
+  waiters_.push_back(&waiter);
   if (timeout_ms < 0 || timeout_ms > std::numeric_limits<std::uint32_t>::max()) {
-    change_.wait(lock, is_ready);
-  } else if (timeout_ms > 0) {
-    change_.wait_for(lock, std::chrono::milliseconds(timeout_ms), is_ready);
+    waiter.change.wait(lock, is_ready);
+  } else {
+    waiter.change.wait_for(lock, std::chrono::milliseconds(timeout_ms), is_ready);
   }
-  if (events_.empty()) {
+  std::erase(waiters_, &waiter);
+  if (match == events_.end()) {
     return nullptr;
   }
-  std::unique_ptr<OwnedEvent> event = std::move(events_.front());
-  events_.pop_front();
+  std::unique_ptr<OwnedEvent> event = std::move(*match);
+  events_.erase(match);
   if (eventfd_t count = 0; events_.empty()) {
     ::eventfd_read(get_descriptor(), &count);
   }
@@ -91,7 +101,9 @@ std::unique_ptr<OwnedEvent> EventQueue::take_event(std::int64_t timeout_ms) {
 void EventQueue::close_queue() {
   const std::lock_guard lock(mutex_);
   is_closed_ = true;
-  change_.notify_all();
+  for (Waiter* waiter : waiters_) {
+    waiter->change.notify_one();
+  }
 }
 
 }  // namespace tandemkv

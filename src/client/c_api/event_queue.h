@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "net/file_descriptor.h"
@@ -19,6 +20,9 @@ class OwnedEvent : public TandemkvEvent {
   OwnedEvent(TandemkvEventKind event_kind, SessionId session, std::uint64_t data, Reply reply);
   OwnedEvent(const OwnedEvent&) = delete;
   OwnedEvent& operator=(const OwnedEvent&) = delete;
+
+  // Set if taking the event delivers an interruption to this session (L2).
+  std::weak_ptr<Session> interrupted_session;
 
  private:
   const TandemkvBytes* view_elements(const std::vector<std::string>& elements);
@@ -37,16 +41,27 @@ class EventQueue {
 
   // Negative if the descriptor could not be created.
   [[nodiscard]] int get_descriptor() const { return descriptor_.get_number(); }
-  void add_event(TandemkvEventKind kind, SessionId session, std::uint64_t user_data, Reply reply);
-  // See tandemkv_take_event.
-  std::unique_ptr<OwnedEvent> take_event(std::int64_t timeout_ms);
+  void add_event(std::unique_ptr<OwnedEvent> event);
+  // See tandemkv_take_event. Without user_data, every event matches.
+  std::unique_ptr<OwnedEvent> take_event(std::optional<std::uint64_t> user_data,
+                                         std::int64_t timeout_ms);
   // Ends all present and future waits.
   void close_queue();
 
  private:
+  // A thread in take_event. Each has its own condition, so that a reply wakes only its caller.
+  struct Waiter {
+    std::optional<std::uint64_t> user_data;
+    std::condition_variable change;
+
+    [[nodiscard]] bool matches_event(const OwnedEvent& event) const {
+      return !user_data || *user_data == event.user_data;
+    }
+  };
+
   FileDescriptor descriptor_;  // An eventfd whose counter is 0 exactly while events_ is empty.
   std::mutex mutex_;
-  std::condition_variable change_;
+  std::vector<Waiter*> waiters_;
   std::deque<std::unique_ptr<OwnedEvent>> events_;
   bool is_closed_ = false;
 };

@@ -13,25 +13,51 @@
 namespace tandemkv {
 namespace {
 
-// Calls submit with a callback, and returns the value that the callback receives.
-template <typename Value>
-Value wait_for_callback(ClientRuntime& runtime, const auto& submit) {
+// Calls submit with a callback, and returns the reply that the callback receives.
+Reply wait_for_callback(ClientRuntime& runtime, const auto& submit) {
   if (ClientRuntime::is_in_callback()) {
-    return Value{Status{ErrorCode::InvalidArgument, "a blocking call was made in a callback"}};
+    return {{ErrorCode::InvalidArgument, "a blocking call was made in a callback"}};
   }
   if (runtime.has_io_thread()) {
     // Shared, because the I/O thread may still be inside set_value when the wait ends.
-    const auto promise = std::make_shared<std::promise<Value>>();
-    std::future<Value> future = promise->get_future();
-    submit([promise](Value value) { promise->set_value(std::move(value)); });
+    const auto promise = std::make_shared<std::promise<Reply>>();
+    std::future<Reply> future = promise->get_future();
+    submit([promise](Reply reply) { promise->set_value(std::move(reply)); });
     return future.get();
   }
-  std::optional<Value> result;
-  submit([&result](Value value) { result = std::move(value); });
+  std::optional<Reply> result;
+  submit([&result](Reply reply) { result = std::move(reply); });
   while (!result) {
     runtime.poll_events(Duration::max());
   }
   return std::move(*result);
+}
+
+// The reply is delivered when the calling thread has it, which is later than the callback (L2).
+Reply run_blocking_call(ClientRuntime& runtime, SessionId session, const auto& submit) {
+  Reply reply = wait_for_callback(runtime, submit);
+  if (reply.is_interruption()) {
+    runtime.acknowledge_reply(session, reply.request_number);
+  }
+  return reply;
+}
+
+// Returns the callback of a flush that adds the session token to its reply.
+ReplyCallback add_token(ClientRuntime* runtime, ReplyCallback callback) {
+  return [runtime, callback = std::move(callback)](Reply reply) {
+    if (reply.is_ok()) {
+      reply.results = {
+          {.value = encode_session_token(runtime->get_host()->config.name, runtime->get_epoch())}};
+    }
+    callback(std::move(reply));
+  };
+}
+
+Result<std::string> get_token(const Reply& reply) {
+  if (!reply.is_ok()) {
+    return reply.status;
+  }
+  return reply.results.front().value.value_or("");
 }
 
 Status validate_options(const ClientOptions& options) {
@@ -68,37 +94,44 @@ Session::~Session() {
 
 RequestNumber Session::submit_request(Request request, ReplyCallback callback) {
   return runtime_->submit_request(id_, last_request_number_, std::move(request),
-                                  std::move(callback));
+                                  std::move(callback), runtime_->get_callback_delivery());
 }
 
 RequestNumber Session::submit_flush(ReplyCallback callback) {
-  return runtime_->submit_request(id_, last_request_number_, std::nullopt, std::move(callback));
+  return runtime_->submit_request(id_, last_request_number_, std::nullopt, std::move(callback),
+                                  runtime_->get_callback_delivery());
 }
 
-void Session::submit_export(TokenCallback callback) {
-  submit_flush([runtime = runtime_.get(), callback = std::move(callback)](const Reply& reply) {
-    if (reply.is_ok()) {
-      callback(encode_session_token(runtime->get_host()->config.name, runtime->get_epoch()));
-    } else {
-      callback(reply.status);
-    }
-  });
+RequestNumber Session::submit_export(TokenCallback callback) {
+  return submit_export_request(
+      [callback = std::move(callback)](const Reply& reply) { callback(get_token(reply)); });
 }
+
+RequestNumber Session::submit_export_request(ReplyCallback callback) {
+  return submit_flush(add_token(runtime_.get(), std::move(callback)));
+}
+
+void Session::acknowledge_reply(RequestNumber number) { runtime_->acknowledge_reply(id_, number); }
 
 Reply Session::execute_request(Request request) {
-  return wait_for_callback<Reply>(*runtime_, [&](ReplyCallback callback) {
-    submit_request(std::move(request), std::move(callback));
+  return run_blocking_call(*runtime_, id_, [&](ReplyCallback callback) {
+    runtime_->submit_request(id_, last_request_number_, std::move(request), std::move(callback),
+                             Delivery::Deferred);
   });
 }
 
 Reply Session::flush_writes() {
-  return wait_for_callback<Reply>(
-      *runtime_, [&](ReplyCallback callback) { submit_flush(std::move(callback)); });
+  return run_blocking_call(*runtime_, id_, [&](ReplyCallback callback) {
+    runtime_->submit_request(id_, last_request_number_, std::nullopt, std::move(callback),
+                             Delivery::Deferred);
+  });
 }
 
 Result<std::string> Session::export_token() {
-  return wait_for_callback<Result<std::string>>(
-      *runtime_, [&](TokenCallback callback) { submit_export(std::move(callback)); });
+  return get_token(run_blocking_call(*runtime_, id_, [&](ReplyCallback callback) {
+    runtime_->submit_request(id_, last_request_number_, std::nullopt,
+                             add_token(runtime_.get(), std::move(callback)), Delivery::Deferred);
+  }));
 }
 
 Client::Client(std::shared_ptr<ClientRuntime> runtime) : runtime_(std::move(runtime)) {}

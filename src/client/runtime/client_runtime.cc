@@ -34,6 +34,7 @@ ClientHost::ClientHost(ClusterConfig cluster_config, Security security)
 ClientRuntime::ClientRuntime(std::shared_ptr<ClientHost> host, ClientOptions options)
     : host_(std::move(host)),
       has_io_thread_(options.use_io_thread),
+      callback_delivery_(options.defers_delivery ? Delivery::Deferred : Delivery::AtCallback),
       core_(std::make_unique<ClientCore>(host_->config, host_->placement, std::move(options),
                                          host_->loop, host_->transport, make_random_seed())) {
   core_timer_.callback = [this] { schedule_core(core_->run_pending_work()); };
@@ -75,8 +76,8 @@ void ClientRuntime::run_on_loop(Task task) {
 }
 
 RequestNumber ClientRuntime::submit_request(SessionId session, RequestNumber& last_number,
-                                            std::optional<Request> request,
-                                            ReplyCallback callback) {
+                                            std::optional<Request> request, ReplyCallback callback,
+                                            Delivery delivery) {
   std::unique_lock lock = lock_state();
   const RequestNumber number = ++last_number;
   if (is_closed_) {
@@ -90,15 +91,58 @@ RequestNumber ClientRuntime::submit_request(SessionId session, RequestNumber& la
   if (!has_io_thread_ && running_host != host_.get()) {
     host_->loop.update_time();  // The timeout starts now, not at the last poll_events.
   }
-  run_on_loop([this, session, number, request = std::move(request),
-               callback = std::move(callback)]() mutable {
+  if (has_io_thread_ && delivery == Delivery::AtCallback) {
+    // The core cannot see the requests that other threads have posted, or are about to.
+    delivery = Delivery::Deferred;
+    callback = [this, session, callback = std::move(callback)](Reply reply) {
+      deliver_on_io_thread(session, callback, std::move(reply));
+    };
+  }
+  if (session == interrupted_session_ && running_host != host_.get()) {
+    // The running callback may or may not have told this thread. If not, the request must fail. If
+    // it has, the thread expects the request to run, so its failure is a new interruption.
+    run_on_loop([this, session, number, error = interruption_.make_follower_error(),
+                 callback = std::move(callback), delivery]() mutable {
+      core_->refuse_request(session, number, std::move(error), std::move(callback), delivery);
+    });
+    return number;
+  }
+  run_on_loop([this, session, number, request = std::move(request), callback = std::move(callback),
+               delivery]() mutable {
     if (request) {
-      core_->submit_request(session, number, std::move(*request), std::move(callback));
+      core_->submit_request(session, number, std::move(*request), std::move(callback), delivery);
     } else {
-      core_->submit_flush(session, number, std::move(callback));
+      core_->submit_flush(session, number, std::move(callback), delivery);
     }
   });
   return number;
+}
+
+// The acknowledgement shares the queue of the submissions, so the core gets it after every request
+// that was submitted before the callback, and before those that the callback submits.
+void ClientRuntime::deliver_on_io_thread(SessionId session, const ReplyCallback& callback,
+                                         Reply reply) {
+  const bool is_interruption = reply.is_interruption();
+  if (is_interruption) {
+    std::unique_lock lock = lock_state();
+    interrupted_session_ = session;
+    interruption_ = {reply.request_number, reply.status.code};
+    lock.unlock();
+    acknowledge_reply(session, reply.request_number);
+  }
+  if (callback) {
+    callback(std::move(reply));
+  }
+  if (is_interruption) {
+    const std::unique_lock lock = lock_state();
+    interrupted_session_ = 0;
+  }
+}
+
+void ClientRuntime::acknowledge_reply(SessionId session, RequestNumber number) {
+  if (const std::unique_lock lock = lock_state(); !is_closed_) {
+    run_on_loop([this, session, number] { core_->acknowledge_reply(session, number); });
+  }
 }
 
 void ClientRuntime::close_session(SessionId session) {

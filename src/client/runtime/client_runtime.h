@@ -35,11 +35,15 @@ class ClientRuntime {
   [[nodiscard]] const std::shared_ptr<ClientHost>& get_host() const { return host_; }
   [[nodiscard]] bool has_io_thread() const { return has_io_thread_; }
   [[nodiscard]] static bool is_in_callback();
+  // Of the replies that go to the application's callbacks.
+  [[nodiscard]] Delivery get_callback_delivery() const { return callback_delivery_; }
   SessionId allocate_session_id() { return ++last_session_id_; }
 
   // Numbers a request and passes it to the core. Without request, it is a flush.
   RequestNumber submit_request(SessionId session, RequestNumber& last_number,
-                               std::optional<Request> request, ReplyCallback callback);
+                               std::optional<Request> request, ReplyCallback callback,
+                               Delivery delivery);
+  void acknowledge_reply(SessionId session, RequestNumber number);
   void close_session(SessionId session);
   void raise_epoch(Epoch epoch);
   // Callable only from the callback of a successful request.
@@ -53,16 +57,21 @@ class ClientRuntime {
   // Runs task on the loop's thread, in the order of the calls.
   template <typename Task>
   void run_on_loop(Task task);
+  void deliver_on_io_thread(SessionId session, const ReplyCallback& callback, Reply reply);
   std::unique_lock<std::mutex> lock_state();
   void schedule_core(Instant time);
 
   const std::shared_ptr<ClientHost> host_;
   const bool has_io_thread_;
+  const Delivery callback_delivery_;
   std::unique_ptr<ClientCore> core_;  // Used only on the loop's thread.
   QueuedTimer core_timer_;
   std::atomic<SessionId> last_session_id_ = 0;
-  std::mutex mutex_;  // With an I/O thread, guards is_closed_ and the sessions' request numbers.
+  // With an I/O thread, guards the next three members and the sessions' request numbers.
+  std::mutex mutex_;
   bool is_closed_ = false;
+  SessionId interrupted_session_ = 0;  // Set while the callback of interruption_ runs.
+  Interruption interruption_;
   std::thread io_thread_;
 };
 

@@ -62,12 +62,16 @@ class ScriptedClusterTest : public testing::Test, private Transport, private Clo
     return Request(consistency).get_field(make_key(shard), "field");
   }
 
-  PendingReply submit_request(Request request, SessionId session = 1) {
+  PendingReply submit_request(Request request, SessionId session = 1,
+                              Delivery delivery = Delivery::AtCallback) {
     auto pending_reply = std::make_shared<std::optional<Reply>>();
-    core->submit_request(session, ++last_number_, std::move(request), [pending_reply](Reply reply) {
-      EXPECT_FALSE(pending_reply->has_value()) << "the callback ran twice";
-      *pending_reply = std::move(reply);
-    });
+    core->submit_request(
+        session, ++last_number_, std::move(request),
+        [pending_reply](Reply reply) {
+          EXPECT_FALSE(pending_reply->has_value()) << "the callback ran twice";
+          *pending_reply = std::move(reply);
+        },
+        delivery);
     EXPECT_FALSE(pending_reply->has_value()) << "the callback ran inside submit_request";
     advance_time(0ms);
     return pending_reply;
