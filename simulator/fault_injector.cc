@@ -19,14 +19,15 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
       mean_interval_(mean_interval),
       power_loss_probability_(random_.draw_item({0.0, 0.3, 0.3, 1.0})),
       disk_damage_probability_(random_.draw_item({0.0, 0.0, 0.3, 0.8})) {
-  for (const Fault fault : {&FaultInjector::crash_one_node, &FaultInjector::crash_many_nodes,
-                            &FaultInjector::fail_leader_with_backlog, &FaultInjector::depose_leader,
-                            &FaultInjector::pause_process, &FaultInjector::shut_down_node,
-                            &FaultInjector::disturb_network, &FaultInjector::disturb_network,
-                            &FaultInjector::disturb_clock, &FaultInjector::slow_down_disk,
-                            &FaultInjector::fail_disk, &FaultInjector::crash_client,
-                            cluster.has_admin_service() ? &FaultInjector::submit_map_change
-                                                        : &FaultInjector::change_placement}) {
+  for (const Fault fault :
+       {&FaultInjector::crash_one_node, &FaultInjector::crash_many_nodes,
+        &FaultInjector::fail_leader_with_backlog, &FaultInjector::depose_leader,
+        &FaultInjector::pause_process, &FaultInjector::shut_down_node,
+        &FaultInjector::disturb_network, &FaultInjector::disturb_network,
+        &FaultInjector::disturb_clock, &FaultInjector::slow_down_disk, &FaultInjector::fail_disk,
+        &FaultInjector::reboot_on_old_disks, &FaultInjector::crash_client,
+        cluster.has_admin_service() ? &FaultInjector::submit_map_change
+                                    : &FaultInjector::change_placement}) {
     faults_.insert(faults_.end(), random_.draw_item({0, 0, 1, 1, 4}), fault);
   }
   faults_.push_back(&FaultInjector::fail_leader_with_backlog);
@@ -124,6 +125,32 @@ void FaultInjector::crash_many_nodes() {
   for (SimulatedNode& node : cluster_.get_nodes()) {
     if (random_.draw_boolean(crash_probability)) {
       crash_node(node, failure);
+    }
+  }
+}
+
+// A bare majority commits, and all but one of it return on copies from before that.
+void FaultInjector::reboot_on_old_disks() {
+  const auto shard = random_.draw_index(cluster_.get_config().shard_count);
+  std::vector<NodeId> replicas = cluster_.get_map().placement[shard];
+  random_.shuffle_items(replicas);
+  const Duration commit_duration = 3 * cluster_.get_config().settings.failure_timeout;
+  schedule_action(commit_duration * 3 / 4, [this] { workload_.start_burst(); });
+  for (std::size_t index = 0; index < replicas.size(); ++index) {
+    SimulatedNode& node = cluster_.get_node(replicas[index]);
+    if (index < replicas.size() / 2) {
+      network_faults_.isolate_node(node, commit_duration);
+    } else if (index == replicas.size() / 2) {
+      schedule_action(commit_duration, [this, &node] { crash_node(node, draw_failure()); });
+    } else {
+      schedule_action(commit_duration, [this, &node, image = node.get_storage().copy_disk()] {
+        node.stop_process(Failure::PowerLoss);
+        if (reserve_state_loss(node)) {
+          cluster_.get_scheduler().write_trace("fault: {} gets an old disk", node.get_name());
+          node.get_storage().restore_disk(*image);
+        }
+        node.start_process();
+      });
     }
   }
 }
@@ -255,23 +282,25 @@ void FaultInjector::crash_node(SimulatedNode& node, Failure failure) {
   });
 }
 
-void FaultInjector::damage_disk(SimulatedNode& node) {
-  std::erase_if(state_losses_, [&](const auto& item) {
-    return cluster_.is_verified_everywhere(cluster_.get_node(item.first));
-  });
+bool FaultInjector::reserve_state_loss(const SimulatedNode& node) {
+  std::erase_if(state_losses_,
+                [&](NodeId id) { return cluster_.is_verified_everywhere(cluster_.get_node(id)); });
   const std::size_t other_loss_count = state_losses_.size() - state_losses_.count(node.get_id());
   if (other_loss_count >= cluster_.get_config().replica_count / 2) {
+    return false;
+  }
+  state_losses_.insert(node.get_id());
+  return true;
+}
+
+void FaultInjector::damage_disk(SimulatedNode& node) {
+  if (!reserve_state_loss(node)) {
     return;
   }
-  const bool has_other_undetected_loss =
-      std::any_of(state_losses_.begin(), state_losses_.end(), [&](const auto& item) {
-        return item.first != node.get_id() && item.second == StateLoss::PossiblyUndetected;
-      });
   SimulatedStorage& storage = node.get_storage();
   const auto& images = disk_images_[node.get_id()];
-  StateLoss& loss = state_losses_[node.get_id()];
   std::string_view damage;
-  if (has_other_undetected_loss || random_.draw_boolean(0.35)) {
+  if (random_.draw_boolean(0.35)) {
     if (random_.draw_boolean(0.7)) {
       damage = "an empty disk";
       storage.wipe_disk();
@@ -280,7 +309,6 @@ void FaultInjector::damage_disk(SimulatedNode& node) {
       storage.corrupt_store();
     }
   } else {
-    loss = StateLoss::PossiblyUndetected;
     if (images.empty() || random_.draw_boolean(0.3)) {
       damage = "a corrupt WAL";
       storage.corrupt_wal();

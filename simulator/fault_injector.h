@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "common/instrumentation.h"
@@ -13,8 +14,8 @@
 namespace tandemkv::simulator {
 
 // Injects a seed-chosen subset of the faults, at random times and right after rare branches.
-// Disk faults stay within V2's budget: at most a minority of replicas has lost state, and at most
-// one of those may be undetected. A node has lost state until all its replicas are verified again.
+// Disk faults stay within V2's budget: at most a minority of replicas has lost state, detected or
+// not. A node has lost state until all its replicas are verified again.
 class FaultInjector {
  public:
   FaultInjector(SimulatedCluster& cluster, Workload& workload, Duration mean_interval);
@@ -24,7 +25,6 @@ class FaultInjector {
 
  private:
   using Fault = void (FaultInjector::*)();
-  enum class StateLoss { Detected, PossiblyUndetected };
 
   // Injects a fault into the node that has executed a branch.
   struct Trigger {
@@ -52,11 +52,14 @@ class FaultInjector {
   void disturb_clock();
   void slow_down_disk();
   void fail_disk();
+  void reboot_on_old_disks();
   void crash_client();
   void submit_map_change();
   void change_placement();
 
   void crash_node(SimulatedNode& node, Failure failure);
+  // Returns false if the budget has no room for a loss of state on node.
+  bool reserve_state_loss(const SimulatedNode& node);
   void damage_disk(SimulatedNode& node);
   Process& draw_process();
 
@@ -71,7 +74,7 @@ class FaultInjector {
   std::vector<Fault> faults_;  // A fault occurs as often as its weight.
   std::vector<Trigger> triggers_;
   std::map<NodeId, std::vector<std::shared_ptr<const DiskImage>>> disk_images_;
-  std::map<NodeId, StateLoss> state_losses_;
+  std::set<NodeId> state_losses_;
 };
 
 }  // namespace tandemkv::simulator

@@ -143,6 +143,8 @@ std::string describe_frame(std::string_view payload) {
       return FieldPrinter::describe_message<ShardSignal>("ShardSignal", body);
     case MessageType::StaleRecord:
       return FieldPrinter::describe_message<StaleRecord>("StaleRecord", body);
+    case MessageType::StoredIndexes:
+      return FieldPrinter::describe_message<StoredIndexes>("StoredIndexes", body);
     default:
       return fmt::format("type={} <{}B>", type, body.size());
   }

@@ -20,6 +20,7 @@ struct ShardOptions {
   std::optional<std::uint32_t> entries_per_second;
   std::uint32_t duration_seconds = 600;
   bool is_confirmed = false;
+  bool is_for_all_shards = false;
 };
 
 Status run_transfer(AdminClient& admin, const ShardOptions& options, const ClusterStatus& initial) {
@@ -54,13 +55,58 @@ Status run_throttle(AdminClient& admin, const ShardOptions& options, const Clust
                                     std::chrono::seconds(options.duration_seconds));
 }
 
-Status run_vouch(AdminClient& admin, const ShardOptions& options, const ClusterStatus&) {
+Status refuse_old_disk(const NodeStatus& node) {
+  return make_error(ErrorCode::InvalidArgument, "the disk of node {} is old: {}", node.id,
+                    node.old_disk_evidence);
+}
+
+Status vouch_for_waiting_shards(AdminClient& admin, const ClusterStatus& status) {
+  std::vector<AdminCall> calls;
+  std::size_t released_count = 0;
+  std::size_t remaining_count = 0;
+  for (ShardId shard{}; shard <= status.metadata_shard.shard; shard = get_successor(shard)) {
+    const ShardStatus& item = status.get_shard(shard);
+    if (!item.is_available) {
+      ++(item.vouchable_nodes.empty() ? remaining_count : released_count);
+    }
+    for (const NodeId node : item.vouchable_nodes) {
+      calls.push_back({node, "vouch", {{"shard", shard}}});
+    }
+  }
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.old_disk_evidence.empty()) {
+      fmt::print(stderr, "Refused: {}.\n", refuse_old_disk(node).message);
+    }
+  }
+  for (const Result<std::string>& reply : admin.execute_calls(calls)) {
+    if (!reply.is_ok()) {
+      return reply.get_status();
+    }
+  }
+  fmt::print("Released {} shards.\n", released_count);
+  return remaining_count == 0
+             ? Status{}
+             : make_error(ErrorCode::Unavailable,
+                          "{} shards remain unavailable; `tandemkv status` gives the reasons",
+                          remaining_count);
+}
+
+Status run_vouch(AdminClient& admin, const ShardOptions& options, const ClusterStatus& status) {
+  if (options.is_for_all_shards == (options.node != NodeId::None)) {
+    return make_error(ErrorCode::InvalidArgument, "expected either NODE or --all");
+  }
   if (!options.is_confirmed) {
-    return make_error(
-        ErrorCode::InvalidArgument,
-        "if the disk of node {} is an old copy, acknowledged writes can be lost; pass "
-        "--disk-is-current if it is not",
-        options.node);
+    return make_error(ErrorCode::InvalidArgument,
+                      "if a disk is an old copy, acknowledged writes can be lost; pass "
+                      "--disk-is-current if none was restored from a copy");
+  }
+  if (options.is_for_all_shards) {
+    return vouch_for_waiting_shards(admin, status);
+  }
+  for (const NodeStatus& node : status.nodes) {
+    if (node.id == options.node && !node.old_disk_evidence.empty()) {
+      return refuse_old_disk(node);
+    }
   }
   nlohmann::json arguments = nlohmann::json::object();
   if (!options.shards.empty()) {
@@ -136,9 +182,8 @@ void add_shard_commands(CLI::App& program) {
   throttle.add_option("--duration", options->duration_seconds, "Seconds until the limit ends")
       ->capture_default_str();
 
-  CLI::App& vouch =
-      add_command("vouch", "Declare that the unverified disk of a node is current", run_vouch);
-  vouch.add_option("NODE", options->node)->required();
+  CLI::App& vouch = add_command("vouch", "Declare that unverified disks are current", run_vouch);
+  vouch.add_option("NODE", options->node);
   vouch.add_flag("--disk-is-current", options->is_confirmed,
                  "The disk was not restored from a copy or a snapshot");
   CLI::App& compare =
@@ -148,6 +193,10 @@ void add_shard_commands(CLI::App& program) {
         ->expected(1)
         ->allow_extra_args(false);
   }
+  vouch
+      .add_flag("--all", options->is_for_all_shards,
+                "Instead of NODE: release every shard that waits for a voter that is down")
+      ->excludes("--shard");
 }
 
 const CommandFamily shard_family(add_shard_commands);

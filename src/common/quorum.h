@@ -35,7 +35,12 @@ class QuorumCounter {
     if (IS_MUTATED("V2_plain_majority")) {
       return total_count_ >= majority;
     }
-    return verified_count_ >= majority || intact_count_ > majority ||
+    if (intact_count_ > majority && IS_MUTATED("V2_majority_plus_one")) {
+      return true;
+    }
+    // Any minority of the unverified disks may be old. With one voter missing, they and that voter
+    // could be all of an earlier quorum.
+    return verified_count_ >= majority ||
            (total_count_ == voter_count && intact_count_ >= majority);
   }
 

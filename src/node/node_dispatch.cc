@@ -215,6 +215,8 @@ bool Node::handle_peer_frame(NodeId sender, std::string_view payload) {
       return deliver_message<ShardSignal>(sender, payload);
     case MessageType::StaleRecord:
       return deliver_message<StaleRecord>(sender, payload);
+    case MessageType::StoredIndexes:
+      return deliver_message<StoredIndexes>(sender, payload);
     case MessageType::Heartbeat:
       if (Heartbeat heartbeat; decode_frame(payload, heartbeat)) {
         links_.handle_heartbeat(sender, heartbeat);

@@ -77,13 +77,14 @@ void FollowerLink::send_commit_index(Append& header) {
 
 void FollowerLink::handle_reply(const AppendReply& reply) {
   reply_time_ = host_->get_time();
-  if (const BootId boot_id = host_->get_peer(node).boot_id; boot_id != boot_id_) {
-    boot_id_ = boot_id;
+  if (const BootId current = host_->get_peer(node).boot_id; current != boot_id) {
+    boot_id = current;
     epoch = Epoch::None;
     match_index = 0;
   }
   trust = reply.trust;
   epoch = std::max(epoch, reply.epoch);
+  view_index = std::max(view_index, reply.view_index);
   if (reply.mismatch_index != 0) {
     handle_mismatch(reply);
     return;
@@ -130,7 +131,7 @@ void FollowerLink::handle_written_cells(std::string_view pairs) {
 
 void FollowerLink::handle_peer_change() {
   // A transfer continues after a short interruption, from the last acknowledged chunk.
-  if (!snapshot_sender_ || host_->get_peer(node).boot_id != boot_id_) {
+  if (!snapshot_sender_ || host_->get_peer(node).boot_id != boot_id) {
     end_snapshot();
   }
   is_probing_ = true;

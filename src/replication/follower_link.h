@@ -37,9 +37,11 @@ class FollowerLink {
   NodeId node;
   bool is_voter = false;
   // These describe one boot of the member, as of its last reply.
+  BootId boot_id = BootId::None;
   Trust trust = Trust::Excluded;
   Epoch epoch = Epoch::None;
   LogIndex match_index = 0;
+  LogIndex view_index = 0;  // The member has answered after this view entry was appended.
 
  private:
   void send_header(Append& header, bool needs_reply);
@@ -51,7 +53,6 @@ class FollowerLink {
   // Pointers, so that links can move within a vector.
   ReplicaHost* host_;
   Replica* replica_;
-  BootId boot_id_ = BootId::None;
   LogIndex next_index_;
   LogIndex window_start_;  // match_index, or before the first reply the initial guess.
   LogIndex sent_commit_index_ = 0;

@@ -105,9 +105,10 @@ LogIndex Leader::get_send_limit() const {
 }
 
 void Leader::acknowledge_own_log() {
-  host_.send_after_sync(host_.node_id,
-                        AppendReply{replica_.get_shard(), term_, state_.get_hard_state().epoch,
-                                    state_.get_trust(), flushed_index_});
+  host_.send_after_sync(
+      host_.node_id,
+      AppendReply{replica_.get_shard(), term_, state_.get_hard_state().epoch, state_.get_trust(),
+                  flushed_index_, 0, state_.get_last_view().position.index});
 }
 
 void Leader::flush_log() {
@@ -153,6 +154,23 @@ void Leader::propose_epoch(Epoch epoch) {
   }
 }
 
+// V2. An unverified voter may have forgotten a vote in a later term. That vote cannot count any
+// more if every voter has answered in this term since the voter's boot. So after a power loss, a
+// shard does not wait for the snapshots of a minority.
+Trust Leader::get_trust(const FollowerLink& link) const {
+  const View& view = state_.get_last_view();
+  const auto has_answered = [&](const FollowerLink& other) {
+    return !other.is_voter || other.view_index == view.position.index ||
+           IS_MUTATED("V2_commit_without_answers");
+  };
+  if (link.trust == Trust::Unverified && link.match_index >= view.position.index &&
+      view.find_member(link.node)->boot_id == link.boot_id &&
+      absl::c_all_of(links_, has_answered)) {
+    return Trust::Verified;
+  }
+  return link.trust;
+}
+
 template <typename Value>
 Value Leader::get_quorum_value(Value FollowerLink::*field, Value current) const {
   for (const FollowerLink& candidate : links_) {
@@ -162,7 +180,7 @@ Value Leader::get_quorum_value(Value FollowerLink::*field, Value current) const 
     QuorumCounter counter;
     for (const FollowerLink& link : links_) {
       if (link.is_voter && link.*field >= candidate.*field) {
-        counter.add_voter(link.trust);
+        counter.add_voter(get_trust(link));
       }
     }
     current = counter.has_quorum(voter_count_) ? candidate.*field : current;
@@ -271,10 +289,32 @@ bool Leader::run_timers() {
       maintenance_.run_timers();
     }
     balance_leadership();
+    announce_stored_indexes();
   }
   previous_tick_commit_index_ = state_.get_commit_index();
   // A new leader's links may still be opening.
   return alive_count > voter_count_ / 2 || now - start_time_ < host_.get_retransmit_interval();
+}
+
+// V7. A lost message only leaves a follower with less evidence, so none is repeated.
+void Leader::announce_stored_indexes() {
+  if (host_.get_time() < next_announcement_time_) {
+    return;
+  }
+  StoredIndexes message{replica_.get_shard()};
+  for (const FollowerLink& link : links_) {
+    message.members.push_back({link.node, std::min(link.match_index, state_.get_commit_index())});
+  }
+  if (!state_.raise_stored_indexes(message.members)) {
+    return;
+  }
+  next_announcement_time_ = host_.get_time() + host_.settings.failure_timeout;
+  message.members = state_.get_hard_state().stored_indexes;
+  for (const FollowerLink& link : links_) {
+    if (link.node != host_.node_id) {
+      host_.send_to_peer(link.node, message);
+    }
+  }
 }
 
 void Leader::pause_writes(Duration duration) {

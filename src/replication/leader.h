@@ -91,6 +91,9 @@ class Leader {
   [[nodiscard]] Append make_header() const;
   [[nodiscard]] LogIndex get_send_limit() const;
   void acknowledge_own_log();
+  void announce_stored_indexes();
+  // How far the acknowledgements of link count.
+  [[nodiscard]] Trust get_trust(const FollowerLink& link) const;
   // Returns the highest value that a quorum of the voters has reached.
   template <typename Value>
   [[nodiscard]] Value get_quorum_value(Value FollowerLink::*field, Value current) const;
@@ -132,6 +135,7 @@ class Leader {
   Instant transfer_deadline_;
   Instant next_transfer_time_;
   Instant pause_end_time_;
+  Instant next_announcement_time_;
 };
 
 }  // namespace tandemkv

@@ -68,9 +68,11 @@ struct AppendReply {
   // The last matching index; after a mismatch, the index that the leader should try next.
   LogIndex index = 0;
   LogIndex mismatch_index = 0;  // The Append's previous index if it did not match, or else 0.
+  LogIndex view_index = 0;      // The Append's, which shows that this reply follows that view.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.shard, self.term, self.epoch, self.trust, self.index, self.mismatch_index);
+    visit(self.shard, self.term, self.epoch, self.trust, self.index, self.mismatch_index,
+          self.view_index);
   }
 };
 
@@ -168,6 +170,24 @@ struct StaleRecord {
   static void visit_fields(auto& self, auto& visit) { visit(self.shard, self.term, self.id); }
 };
 
+// V7: a committed prefix that a member has stored. If its log is ever shorter, its disk is old.
+struct StoredIndex {
+  NodeId node = NodeId::None;
+  LogIndex index = 0;
+
+  bool operator==(const StoredIndex&) const = default;
+  static void visit_fields(auto& self, auto& visit) { visit(self.node, self.index); }
+};
+
+// From a leader. It stays true in later terms, so it names none.
+struct StoredIndexes {
+  static constexpr MessageType type = MessageType::StoredIndexes;
+  ShardId shard{};
+  std::vector<StoredIndex> members;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.shard, self.members); }
+};
+
 enum class WalRecordType : std::uint8_t { HardState = 1, Entries = 2, Witness = 3, Checkpoint = 4 };
 
 // What a replica has promised.
@@ -182,10 +202,12 @@ struct HardState {
   BootId verified_boot_id = BootId::None;  // V1: verified while this is the current boot id.
   bool is_damaged = false;  // V3: the exclusion is due to a corrupt or old disk, not an empty one.
   Position removal_view;    // V5: the latest committed view for which the replica was retired.
+  std::vector<StoredIndex> stored_indexes;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.voted_node, self.voted_boot_id, self.epoch, self.is_excluded,
           self.verified_boot_id, self.is_damaged, self.removal_view);
+    visit.visit_added(self.stored_indexes);
   }
 };
 

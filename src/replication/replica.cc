@@ -148,7 +148,10 @@ void Replica::handle_message(NodeId sender, const Append& message) {
     COVER_BRANCH("follower_cache_exhausted");
     return;
   }
-  AppendReply reply{.shard = shard_, .term = message.term, .epoch = message.epoch};
+  AppendReply reply{.shard = shard_,
+                    .term = message.term,
+                    .epoch = message.epoch,
+                    .view_index = message.view_index};
   const LogIndex previous_index = message.run.previous.index;
   bool has_new_entries = false;
   if (const std::optional<LogIndex> last_index = state.merge_run(message.run, has_new_entries)) {
@@ -303,6 +306,10 @@ void Replica::handle_message(NodeId /*sender*/, const StaleRecord& message) {
   if (leader_ && message.term == get_term()) {
     leader_->get_service().cancel_stale_record(message.id);
   }
+}
+
+void Replica::handle_message(NodeId /*sender*/, const StoredIndexes& message) {
+  state.raise_stored_indexes(message.members);
 }
 
 void Replica::handle_request(ConnectionId connection, const ClientRequest& request,

@@ -31,6 +31,7 @@ class Replica {
   void handle_message(NodeId sender, const SnapshotReply& message);
   void handle_message(NodeId sender, const ShardSignal& message);
   void handle_message(NodeId sender, const StaleRecord& message);
+  void handle_message(NodeId sender, const StoredIndexes& message);
   // request is valid, and is decoded from encoded_request; host.operations holds its operations.
   void handle_request(ConnectionId connection, const ClientRequest& request,
                       std::string_view encoded_request);

@@ -28,6 +28,20 @@ void ShardState::set_hard_state(const HardState& hard_state) {
   host_.group_commit.append_record(hard_state_);
 }
 
+bool ShardState::raise_stored_indexes(std::vector<StoredIndex> members) {
+  for (StoredIndex& member : members) {
+    for (const StoredIndex& known : hard_state_.stored_indexes) {
+      member.index = known.node == member.node ? std::max(member.index, known.index) : member.index;
+    }
+  }
+  if (members == hard_state_.stored_indexes) {
+    return false;
+  }
+  hard_state_.stored_indexes = std::move(members);
+  host_.group_commit.append_record(hard_state_);
+  return true;
+}
+
 Trust ShardState::get_durable_trust() const {
   return host_.group_commit.is_durable(trust_batch_) ? get_trust()
                                                      : std::min(previous_trust_, get_trust());

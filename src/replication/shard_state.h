@@ -40,6 +40,9 @@ class ShardState {
   [[nodiscard]] const HardState& get_hard_state() const { return hard_state_; }
   // Writes the state to the WAL.
   void set_hard_state(const HardState& hard_state);
+  // V7. Keeps the highest index of each of members, and none of other nodes. Returns true if that
+  // has changed the hard state.
+  bool raise_stored_indexes(std::vector<StoredIndex> members);
   // May not be durable yet. A crash can only lower it, and loses no state that it stood for.
   [[nodiscard]] Trust get_trust() const;
   // The trust that a crash now would leave, which is what an operator may rely on.

@@ -41,6 +41,7 @@ enum class MessageType : std::uint8_t {
   SnapshotReply = 38,
   ShardSignal = 39,
   StaleRecord = 40,
+  StoredIndexes = 41,
 };
 
 // The first frame of the connecting side, which need not wait for an answer. There is none unless

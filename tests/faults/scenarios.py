@@ -85,20 +85,22 @@ def wipe_minority(run: Run) -> None:
     run.cluster.wait_until_healthy()
 
 
-def restore_old_disk(run: Run) -> None:
+def restore_old_disks(run: Run) -> None:
     cluster = run.cluster
     cluster.wait_until_healthy()
-    node_id = run.random.choice(NODE_IDS)
-    cluster.pause_nodes([node_id])
-    shutil.copytree(cluster.get_path(node_id, "data"), cluster.get_path(node_id, "copy"))
-    cluster.send_signal([node_id], signal.SIGCONT)
+    minority, _ = split_nodes(run)
+    cluster.pause_nodes(minority)
+    for node_id in minority:
+        shutil.copytree(cluster.get_path(node_id, "data"), cluster.get_path(node_id, "copy"))
+    cluster.send_signal(minority, signal.SIGCONT)
     time.sleep(1.5)
-    cluster.stop_nodes([node_id])
-    cluster.delete_files([node_id], "data")
-    cluster.get_path(node_id, "copy").rename(cluster.get_path(node_id, "data"))
+    cluster.stop_nodes(minority)
+    cluster.delete_files(minority, "data")
+    for node_id in minority:
+        cluster.get_path(node_id, "copy").rename(cluster.get_path(node_id, "data"))
     if run.random.random() < 0.5:
-        cluster.delete_files([node_id], "runtime")
-    cluster.start_nodes([node_id])
+        cluster.delete_files(minority, "runtime")
+    cluster.start_nodes(minority)
     cluster.wait_until_healthy()
 
 
@@ -176,7 +178,7 @@ def slow_links(run: Run) -> None:
 
 
 PROCESS_FAULTS = [kill_minority, pause_minority, reboot_minority, transfer_leadership]
-DISK_FAULTS = [wipe_minority, restore_old_disk]
+DISK_FAULTS = [wipe_minority, restore_old_disks]
 TOTAL_FAULTS = [kill_all_nodes, reboot_all_nodes]
 NETWORK_FAULTS = [partition_minority, isolate_minority, partition_one_way,
                   partition_around_one_node, drop_replies, slow_links]

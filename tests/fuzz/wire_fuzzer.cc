@@ -34,7 +34,7 @@ void check_message(std::string_view payload) {
 void check_payload(std::string_view payload) {
   check_message<Hello, Refusal, ShardLookup, ShardInfo, ClientRequest, ClientReply, CommitNotice,
                 AdminRequest, AdminReply, Heartbeat, Append, AppendReply, VoteRequest, VoteReply,
-                SnapshotChunk, SnapshotReply, ShardSignal, StaleRecord>(payload);
+                SnapshotChunk, SnapshotReply, ShardSignal, StaleRecord, StoredIndexes>(payload);
 }
 
 void check_operations(std::string_view input) {

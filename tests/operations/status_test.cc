@@ -46,7 +46,9 @@ TEST(StatusTest, ServesWithBareMajorityOnceDisksAreVouchedFor) {
   cluster.clear_runtime_directory();
   cluster.start_node(NodeId{1});
   cluster.start_node(NodeId{2});
-  ASSERT_TRUE(wait_for_status(cluster, "`shard vouch` (down: node 3; unverified disk: node 1, 2)"));
+  ASSERT_TRUE(wait_for_status(
+      cluster,
+      "`tandemkv shard vouch --all --disk-is-current` (down: node 3; unverified disk: node 1, 2)"));
   EXPECT_THAT(cluster.run_command({"shard", "vouch", "1"}), fails_with("--disk-is-current"));
   for (const char* node : {"1", "2"}) {
     EXPECT_THAT(cluster.run_command({"shard", "vouch", node, "--disk-is-current"}),

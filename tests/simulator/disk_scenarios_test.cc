@@ -316,6 +316,79 @@ TEST_F(DiskScenario, KeepsEntryWhenSharedReplicaRestartsWithCorruptDisk) {
   expect_no_loss([](SimulatedNode& node) { node.get_storage().corrupt_store(); });
 }
 
+TEST_F(DiskScenario, WaitsForLastHolderWhenTwoReplicasRestartWithOldDisks) {
+  start_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  const auto followers = get_followers();
+  const std::array images = {followers[0]->get_storage().copy_disk(),
+                             followers[1]->get_storage().copy_disk()};
+  followers[2]->stop_process(Failure::ProcessCrash);
+  followers[3]->stop_process(Failure::ProcessCrash);
+  write_value("owner", "committed");
+  leader.stop_process(Failure::ProcessCrash);
+  for (const std::size_t index : {0, 1}) {
+    followers[index]->stop_process(Failure::PowerLoss);
+    followers[index]->get_storage().restore_disk(*images.at(index));
+  }
+  for (SimulatedNode* follower : followers) {
+    follower->start_process();
+  }
+  run_for(10s);
+  EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
+
+  leader.start_process();
+  EXPECT_EQ(read_value("owner"), "committed");
+}
+
+TEST_F(DiskScenario, CommitsNothingWithOldDisksThatForgotLaterTerm) {
+  start_cluster();
+  const auto followers = get_followers();
+  const std::array images = {followers[0]->get_storage().copy_disk(),
+                             followers[1]->get_storage().copy_disk()};
+  restrict_elections(followers[2]);
+  SimulatedNode& deposed_leader = depose_leader();
+  const LogIndex commit_index = deposed_leader.get_state(first_shard).get_commit_index();
+  for (const std::size_t index : {0, 1}) {
+    followers[index]->stop_process(Failure::PowerLoss);
+    followers[index]->get_storage().restore_disk(*images.at(index));
+    followers[index + 2]->stop_process(Failure::PowerLoss);
+  }
+  run_for(100ms);
+  get_network().end_faults();
+  followers[0]->start_process();
+  followers[1]->start_process();
+  run_for(2s);
+  deposed_leader.get_process().set_clock_rate(100);
+  wait_until("the deposed leader names the new boot ids", [&] {
+    return followers[0]->get_state(first_shard).log.get_last_index() > commit_index;
+  });
+  run_for(2s);
+
+  EXPECT_EQ(deposed_leader.get_state(first_shard).get_commit_index(), commit_index);
+}
+
+TEST_F(DiskScenario, ServesAfterPowerLossWithoutSnapshotsOfMinority) {
+  options_.settings.retained_log_bytes = 1;
+  start_cluster();
+  const auto followers = get_followers();
+  followers[0]->stop_process(Failure::PowerLoss);
+  followers[1]->stop_process(Failure::PowerLoss);
+  write_value("first", "value");
+  write_value("owner", "committed");
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.stop_process(Failure::PowerLoss);
+  }
+  const auto accept_any_chunk = [](const Envelope&, const SnapshotChunk&) { return true; };
+  const auto chunk_count = count_messages<SnapshotChunk>(accept_any_chunk);
+  filter_messages<SnapshotChunk>(FilterAction::Drop, accept_any_chunk);
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.start_process();
+  }
+
+  EXPECT_EQ(read_value("owner"), "committed");
+  wait_until("a follower needs a snapshot", [&] { return *chunk_count > 0; });
+}
+
 TEST_F(DiskScenario, DoesNotElectFormerLeaderTwiceInOneTerm) {
   start_cluster();
   SimulatedNode& first_leader = wait_for_leader();

@@ -56,6 +56,7 @@ TEST_F(StoredResultScenario, RefusesLargeResultsUntilThoseOfCrashedClientsExpire
     ASSERT_TRUE(execute_request(session, make_login(Strong)).is_ok());
     session.client->crash_process(Failure::ProcessCrash);
   }
+  run_for(10ms);  // The filter acts on delivery, and the last release may still be in transit.
   get_network().remove_filter(filter);
   const TestSession session = open_session();
   for (const Consistency consistency : {Causal, Strong}) {

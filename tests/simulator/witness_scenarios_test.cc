@@ -153,8 +153,11 @@ TEST_F(WitnessScenario, AppliesEachWriteOnceAfterTwoInterruptedReplays) {
     get_network().remove_filter(election_filter);
   }
   get_network().end_faults();
-  followers[0]->start_process();
-  followers[1]->start_process();
+  // With two rebooted disks and a dead voter, the shard waits for an operator (V2).
+  for (SimulatedNode* winner : {followers[0], followers[1]}) {
+    winner->start_process();
+    winner->find_replica(first_shard)->vouch_for_disk();
+  }
 
   for (const std::string& field : fields) {
     EXPECT_EQ(read_value(field), "5");

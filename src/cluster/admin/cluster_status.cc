@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "cluster/admin/map_client.h"
+#include "cluster/admin/old_disks.h"
 #include "cluster/move_planner.h"
 #include "common/check.h"
 
@@ -12,8 +13,6 @@ namespace tandemkv {
 namespace {
 
 constexpr std::size_t max_hot_key_count = 10;
-
-using ReplicaReports = std::map<NodeId, const ReplicaReport*>;
 
 // Collects the nodes to which each condition applies.
 class ProblemList {
@@ -37,8 +36,9 @@ std::string_view describe_trust(Trust trust) {
   return trust == Trust::Excluded ? "empty or damaged disk" : "unverified disk";
 }
 
-std::string explain_outage(const ReplicaReport& newest, const std::vector<NodeId>& voters,
-                           const ReplicaReports& replicas) {
+std::string explain_outage(const ReplicaReport& newest, const ShardStatus& status,
+                           const ReplicaReports& replicas, const OldDisks& old_disks) {
+  const std::vector<NodeId>& voters = status.voters;
   ProblemList problems;
   QuorumCounter quorum;
   std::size_t up_count = 0;
@@ -51,7 +51,8 @@ std::string explain_outage(const ReplicaReport& newest, const std::vector<NodeId
     ++up_count;
     quorum.add_voter(replica->second->trust);
     if (replica->second->trust != Trust::Verified && newest.term != Term::None) {
-      problems.add_node(describe_trust(replica->second->trust), voter);
+      problems.add_node(
+          old_disks.contains(voter) ? "old disk" : describe_trust(replica->second->trust), voter);
     }
   }
   std::string reason = "electing a leader, or the voters cannot reach each other";
@@ -60,7 +61,10 @@ std::string explain_outage(const ReplicaReport& newest, const std::vector<NodeId
   } else if (newest.term == Term::None) {
     reason = "not created yet, which needs every replica up and the metadata shard available";
   } else if (!quorum.has_quorum(voters.size())) {
-    reason = "too few disks are known to be current; start another voter, or see `shard vouch`";
+    reason = "too few disks are known to be current; start the other voters";
+    if (!status.vouchable_nodes.empty()) {
+      reason += ", or run `tandemkv shard vouch --all --disk-is-current`";
+    }
   } else if (newest.leader != NodeId::None) {
     reason = fmt::format(replicas.contains(newest.leader)
                              ? fmt::runtime("leader {} cannot commit yet")
@@ -100,7 +104,7 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
 }
 
 ShardStatus merge_replicas(ShardId shard, const std::vector<NodeId>& placement,
-                           const ReplicaReports& replicas) {
+                           const ReplicaReports& replicas, const OldDisks& old_disks) {
   const ReplicaReport absent{.voters = placement};
   const ReplicaReport* newest = &absent;
   const auto get_order = [](const ReplicaReport& replica) {
@@ -117,7 +121,8 @@ ShardStatus merge_replicas(ShardId shard, const std::vector<NodeId>& placement,
     add_leader_report(status, *newest);
   }
   if (!status.is_available) {
-    status.problem = explain_outage(*newest, status.voters, replicas);
+    status.vouchable_nodes = select_vouchable_nodes(status.voters, replicas, old_disks);
+    status.problem = explain_outage(*newest, status, replicas, old_disks);
   }
   return status;
 }
@@ -163,8 +168,13 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
       replicas.at(to_integer(replica.shard))[node.id] = &replica;
     }
   }
+  const OldDisks old_disks = find_old_disks(replicas);
+  for (NodeStatus& node : status.nodes) {
+    node.old_disk_evidence = old_disks.contains(node.id) ? old_disks.at(node.id) : "";
+  }
   for (std::uint32_t shard = 0; shard < replicas.size(); ++shard) {
-    status.shards.push_back(merge_replicas(ShardId{shard}, map.placement[shard], replicas[shard]));
+    status.shards.push_back(
+        merge_replicas(ShardId{shard}, map.placement[shard], replicas[shard], old_disks));
     status.is_healthy &= status.shards.back().problem.empty();
   }
   status.metadata_shard = status.shards.back();

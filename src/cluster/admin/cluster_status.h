@@ -21,6 +21,7 @@ struct NodeStatus {
   std::uint64_t replica_count = 0;
   std::uint64_t leader_count = 0;
   std::uint64_t request_count = 0;
+  std::string old_disk_evidence;  // V7. Empty unless a peer knows that the disk is old.
 };
 
 struct ShardStatus {
@@ -35,6 +36,9 @@ struct ShardStatus {
   std::uint64_t waiting_request_count = 0;
   // Why the shard is unavailable or lacks a replica. Empty if it is healthy.
   std::string problem;
+  // If the shard waits for a voter that is down: the unverified replicas with the latest logs that
+  // would complete a verified majority. Empty if too few of them are not known to be old.
+  std::vector<NodeId> vouchable_nodes;
 };
 
 struct ClusterStatus {
@@ -55,10 +59,10 @@ struct ClusterStatus {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, id, address, zone, is_up, error, replica_count,
-                                   leader_count, request_count)
+                                   leader_count, request_count, old_disk_evidence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, shard, is_available, leader, term, voters,
                                    commit_index, pending_entry_count, max_follower_lag,
-                                   waiting_request_count, problem)
+                                   waiting_request_count, problem, vouchable_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_healthy, map_version, nodes, shards,
                                    metadata_shard, hot_keys, evacuations, moves, waiting_move_count)
 

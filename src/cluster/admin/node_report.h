@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -30,8 +31,10 @@ struct ReplicaReport {
   Trust trust = Trust::Excluded;
   LogIndex commit_index = 0;
   LogIndex last_index = 0;
+  Term last_term = Term::None;
   LogIndex view_index = 0;
   std::vector<NodeId> voters;
+  std::map<NodeId, LogIndex> stored_indexes;  // V7: what each member is known to have stored.
   // Of a leader only.
   std::vector<FollowerReport> followers;
   std::uint64_t waiting_request_count = 0;
@@ -69,8 +72,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Trust, {{Trust::Excluded, "excluded"},
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FollowerReport, node, trust, match_index, is_responsive,
                                    needs_snapshot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, term, leader, is_serving, trust,
-                                   commit_index, last_index, view_index, voters, followers,
-                                   waiting_request_count)
+                                   commit_index, last_index, last_term, view_index, voters,
+                                   stored_indexes, followers, waiting_request_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, map_version, replica_count, leader_count,
                                    leaderless_count, pending_entry_count, request_count, hot_keys,

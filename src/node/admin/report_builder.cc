@@ -46,8 +46,12 @@ ReplicaReport build_replica_report(const Node& node, const Replica& replica) {
                        .trust = state.get_durable_trust(),
                        .commit_index = state.get_commit_index(),
                        .last_index = state.log.get_last_index(),
+                       .last_term = state.log.get_last_position().term,
                        .view_index = state.get_last_view().position.index};
   report.voters = state.get_last_view().get_voters();
+  for (const StoredIndex& member : state.get_hard_state().stored_indexes) {
+    report.stored_indexes[member.node] = member.index;
+  }
   if (Leader* leader = replica.get_leader()) {
     report.is_serving = leader->is_serving();
     report.waiting_request_count = leader->get_service().get_waiting_count();

@@ -1,0 +1,133 @@
+// Nodes that reboot on old copies of their disks, and the release of shards that wait.
+
+#include <filesystem>
+
+#include "cluster/admin/admin_client.h"
+#include "cluster/admin/old_disks.h"
+#include "tests/operations/operations_support.h"
+
+namespace tandemkv {
+namespace {
+
+class OldDiskTest : public testing::Test {
+ protected:
+  void SetUp() override { add_coins("100"); }
+
+  void add_coins(const std::string& amount) {
+    ASSERT_THAT(cluster_.run_command({"increment", "player", "coins", amount}), succeeds_with(""));
+  }
+
+  ProgramResult read_coins() { return cluster_.run_command({"get", "player", "coins"}); }
+
+  ProgramResult release_shards() {
+    return cluster_.run_command({"shard", "vouch", "--all", "--disk-is-current"});
+  }
+
+  void start_nodes(std::initializer_list<std::uint32_t> nodes) {
+    for (const std::uint32_t node : nodes) {
+      cluster_.start_node(NodeId{node});
+    }
+  }
+
+  void lose_power() {
+    cluster_.kill_all_nodes();
+    cluster_.clear_runtime_directory();
+  }
+
+  // Leaves every node stopped, and verified.
+  void copy_disks(std::initializer_list<std::uint32_t> nodes) {
+    ASSERT_TRUE(wait_for_status(cluster_, "healthy"));
+    cluster_.kill_all_nodes();
+    for (const std::uint32_t node : nodes) {
+      const std::filesystem::path directory = cluster_.get_node_directory(NodeId{node});
+      copy(directory / "data", directory / "copy", std::filesystem::copy_options::recursive);
+    }
+  }
+
+  void restore_disks(std::initializer_list<std::uint32_t> nodes) {
+    for (const std::uint32_t node : nodes) {
+      const std::filesystem::path directory = cluster_.get_node_directory(NodeId{node});
+      remove_all(directory / "data");
+      rename(directory / "copy", directory / "data");
+    }
+  }
+
+  // Adds 50 coins, and returns when peer has stored that nodes 1 and 2 have that write.
+  void add_coins_with_evidence(NodeId peer) {
+    add_coins("50");
+    const auto admin = AdminClient::open_cluster(cluster_.get_config());
+    const LogIndex index = get_status(cluster_).shards.at(0).commit_index;
+    ASSERT_TRUE(wait_until([&] {
+      add_coins("0");
+      NodeReport report = *(*admin)->execute_call({peer, "status"}, std::chrono::seconds(20));
+      std::map<NodeId, LogIndex>& indexes = report.replicas.at(0).stored_indexes;
+      return indexes[NodeId{1}] > index && indexes[NodeId{2}] > index;
+    }));
+    // Every replica acknowledges a later entry, so its earlier WAL records are durable.
+    add_coins("0");
+    ASSERT_TRUE(wait_for_status(cluster_, "0 pending entries, slowest follower 0 behind"));
+  }
+
+  TestCluster cluster_{{.node_count = 5, .shard_count = 1}};
+};
+
+TEST_F(OldDiskTest, GivesNoAnswerWithTwoOldDisksUntilLastHolderReturns) {
+  copy_disks({1, 2});
+  start_nodes({1, 2, 3});
+  ASSERT_TRUE(wait_for_status(cluster_, "1 of 1 available"));
+  add_coins("50");
+  cluster_.kill_all_nodes();
+  start_nodes({4, 5});
+  cluster_.clear_runtime_directory();
+  restore_disks({1, 2});
+  start_nodes({1, 2});
+  ASSERT_TRUE(wait_for_status(cluster_, "(down: node 3; unverified disk: node 1, 2)"));
+  EXPECT_THAT(read_coins(), fails_with("unavailable"));
+
+  cluster_.start_all_nodes();
+  EXPECT_THAT(read_coins(), succeeds_with("150"));
+}
+
+TEST_F(OldDiskTest, ReleasesShardsWithoutDiskThatPeerKnowsToBeOld) {
+  copy_disks({1});
+  cluster_.start_all_nodes();
+  add_coins_with_evidence(NodeId{4});
+  lose_power();
+  restore_disks({1});
+  start_nodes({1, 2, 3, 4});
+  ASSERT_TRUE(wait_for_status(cluster_, "(down: node 5; old disk: node 1; unverified disk"));
+
+  EXPECT_THAT(cluster_.run_command({"shard", "vouch", "1", "--disk-is-current"}),
+              fails_with("the disk of node 1 is old"));
+  EXPECT_THAT(release_shards(), succeeds_with("Released 2 shards"));
+  ASSERT_TRUE(wait_for_status(cluster_, "1 of 1 available"));
+  EXPECT_THAT(read_coins(), succeeds_with("150"));
+}
+
+TEST_F(OldDiskTest, ReleasesNoShardWhoseMajorityWouldNeedOldDisk) {
+  copy_disks({1, 2});
+  cluster_.start_all_nodes();
+  add_coins_with_evidence(NodeId{4});
+  lose_power();
+  restore_disks({1, 2});
+  start_nodes({1, 2, 4, 5});
+  ASSERT_TRUE(
+      wait_for_status(cluster_, "start the other voters (down: node 3; old disk: node 1, 2;"));
+
+  EXPECT_THAT(release_shards(), fails_with("the disk of node 2 is old"));
+  EXPECT_THAT(read_coins(), fails_with("unavailable"));
+}
+
+TEST(VouchableNodesTest, IncludesLatestLogInBareMajority) {
+  const ReplicaReport outdated{.trust = Trust::Unverified, .last_index = 9, .last_term = Term{1}};
+  const ReplicaReport latest{.trust = Trust::Unverified, .last_index = 5, .last_term = Term{2}};
+  const ReplicaReports replicas = {
+      {NodeId{1}, &outdated}, {NodeId{2}, &outdated}, {NodeId{3}, &outdated}, {NodeId{4}, &latest}};
+
+  EXPECT_THAT(
+      select_vouchable_nodes({NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}, NodeId{5}}, replicas, {}),
+      testing::ElementsAre(NodeId{4}, NodeId{1}, NodeId{2}));
+}
+
+}  // namespace
+}  // namespace tandemkv
