@@ -39,9 +39,15 @@ Workload::Workload(SimulatedCluster& cluster, Duration period)
     open_session(player);
     schedule_background_request(player);
   }
+  if (random_.draw_boolean(0.25)) {
+    orders_.emplace(cluster, clients_, period / 8, request_timeout_);
+  }
 }
 
 void Workload::start_burst() {
+  if (orders_) {
+    orders_->start_order();
+  }
   for (Player& player : players_) {
     player.burst_request_count =
         random_.draw_integer(0, 2 * burst_request_count / std::ssize(players_));
@@ -70,6 +76,9 @@ void Workload::crash_client() {
 
 void Workload::check_liveness(Duration timeout) {
   is_active_ = false;
+  if (orders_) {
+    orders_->check_orders(timeout);
+  }
   for (const SimulatedClient* client : clients_) {
     const auto is_resolved = [&] { return client->get_unresolved_count() == 0; };
     cluster_.run_for(1ms);

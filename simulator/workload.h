@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "simulator/cluster/simulated_cluster.h"
+#include "simulator/idempotency_workload.h"
 #include "simulator/request_generator.h"
 
 namespace tandemkv::simulator {
@@ -58,6 +60,7 @@ class Workload {
   RequestGenerator generator_;
   std::vector<SimulatedClient*> clients_;
   std::deque<Player> players_;
+  std::optional<IdempotencyWorkload> orders_;
   Duration max_background_interval_;
   Duration max_burst_interval_;
   Duration request_timeout_;

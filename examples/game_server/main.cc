@@ -81,6 +81,13 @@ std::string run_line(tandemkv::Client& client, std::map<std::string, Player>& pl
   if (!(words >> name >> action) || name.find_first_of("{}") != std::string::npos) {
     return format_status({ErrorCode::InvalidArgument, "expected PLAYER ACTION, without braces"});
   }
+  if (action == "order") {
+    std::string order_id;
+    std::string item;
+    return read_arguments(words, order_id, item)
+               ? format_record(Player(client, name).fulfill_order(order_id, item))
+               : format_status({ErrorCode::InvalidArgument, "expected PLAYER order ID ITEM"});
+  }
   const auto entry = players.find(name);
   if (entry == players.end()) {
     Player player(client, name);

@@ -25,6 +25,18 @@ void add_withdrawal(Request& request, const std::string& key, const std::string&
   request.require_at_least(key, field, amount).increment_field(key, field, -amount);
 }
 
+Status add_purchase(Request& request, const std::string& key, const std::string& item) {
+  static const std::map<std::string, std::int64_t> prices{
+      {"potion", 1}, {"shield", 20}, {"sword", 30}};
+  const auto price = prices.find(item);
+  if (price == prices.end()) {
+    return {ErrorCode::InvalidArgument, "item must be potion, shield or sword"};
+  }
+  add_withdrawal(request, key, "coins", price->second);
+  request.increment_field(key, "item:" + item, 1);
+  return {};
+}
+
 }  // namespace
 
 Player::Player(tandemkv::Client& client, const std::string& name)
@@ -92,15 +104,17 @@ Reply Player::read_state() {
 }
 
 Status Player::buy_item(const std::string& item) {
-  static const std::map<std::string, std::int64_t> prices{
-      {"potion", 1}, {"shield", 20}, {"sword", 30}};
-  const auto price = prices.find(item);
-  if (price == prices.end()) {
-    return {ErrorCode::InvalidArgument, "item must be potion, shield or sword"};
-  }
   Request request = make_fenced_request();
-  add_withdrawal(request, key_, "coins", price->second);
-  return session_.run_once(request.increment_field(key_, "item:" + item, 1));
+  const Status status = add_purchase(request, key_, item);
+  return status.is_ok() ? session_.run_once(request) : status;
+}
+
+// Not fenced: every game server must send the same operations, and increments overwrite nothing.
+Reply Player::fulfill_order(const std::string& order_id, const std::string& item) {
+  Request request;
+  const Status status = add_purchase(request, key_, item);
+  return status.is_ok() ? session_.run_once(request.get_record(key_), "order:" + order_id)
+                        : Reply{status};
 }
 
 Status Player::offer_item(const std::string& item, std::int64_t price) {

@@ -31,6 +31,9 @@ class Player {
   tandemkv::Reply read_state();
 
   tandemkv::Status buy_item(const std::string& item);
+  // Buys item once per order_id. After a crash, another game server repeats the call: it finishes
+  // the purchase, or gets the outcome of the first attempt. It needs no login.
+  tandemkv::Reply fulfill_order(const std::string& order_id, const std::string& item);
   tandemkv::Status offer_item(const std::string& item, std::int64_t price);
   tandemkv::Status accept_offer(const std::string& seller, const std::string& item,
                                 std::int64_t price);

@@ -17,7 +17,7 @@ using tandemkv::Status;
 
 constexpr int max_attempt_count = 10;
 constexpr auto retry_delay = 100ms;
-constexpr auto receipt_lifetime = 1h;
+constexpr auto idempotency_key_lifetime = 1h;
 constexpr std::size_t max_uncommitted_write_count = 256;
 
 std::string make_token() {
@@ -32,11 +32,8 @@ bool is_transient(ErrorCode code) {
 
 }  // namespace
 
-// The braces put a receipt on the shard of the player's record.
 PlayerSession::PlayerSession(tandemkv::Client& client, const std::string& player_name)
-    : session_(client.open_session()),
-      token_(make_token()),
-      receipt_prefix_("{player:" + player_name + "}:receipt:" + token_ + ":") {}
+    : session_(client.open_session()), token_(make_token()), player_key_("player:" + player_name) {}
 
 Reply PlayerSession::run_repeatable(const Request& request) {
   return retry_call(true, [&] { return session_.execute_request(request); });
@@ -56,25 +53,19 @@ Reply PlayerSession::run_causal_write(const Request& request) {
 }
 
 Status PlayerSession::run_once(Request request) {
-  const std::string receipt = receipt_prefix_ + std::to_string(++receipt_count_);
-  request.require_no_record(receipt)
-      .set_field(receipt, "applied", "1")
-      .set_expiry(receipt, receipt_lifetime);
-  bool is_outcome_unknown = false;
-  const Reply reply = retry_call(true, [&] {
-    Reply attempt = session_.execute_request(request);
-    is_outcome_unknown |= attempt.status.code == ErrorCode::Indeterminate;
-    return attempt;
-  });
-  if (reply.is_ok() || !is_outcome_unknown) {
-    return reply.status;
+  return run_once(std::move(request), token_ + ":" + std::to_string(++write_count_)).status;
+}
+
+Reply PlayerSession::run_once(Request request, const std::string& id) {
+  // The key's shard is the decider. The braces select one that the request uses in any case.
+  const std::string& tag = request.get_decider().empty() ? player_key_ : request.get_decider();
+  request.set_idempotency_key("{" + tag + "}:" + id, idempotency_key_lifetime);
+  Reply reply = run_repeatable(request);
+  // A transient error covers only the last attempt.
+  if (is_transient(reply.status.code)) {
+    reply.status.code = ErrorCode::Indeterminate;
   }
-  // If an earlier attempt was applied, any condition may now be false. Only the receipt decides.
-  const Reply check = run_repeatable(Request().require_record(receipt));
-  if (check.status.code == ErrorCode::ConditionFailed) {
-    return reply.status;
-  }
-  return check.is_ok() ? Status() : Status{ErrorCode::Indeterminate, "look up " + receipt};
+  return reply;
 }
 
 Status PlayerSession::flush_writes() {

@@ -19,8 +19,10 @@ class PlayerSession {
   // For a causal write. It is submitted again if a failover loses it, but not after Indeterminate,
   // since it may then have been applied.
   tandemkv::Reply run_causal_write(const tandemkv::Request& request);
-  // For a strong write that must not be applied twice. It is retried with a receipt.
+  // For a strong write that must not be applied twice. It is retried with an idempotency key.
   tandemkv::Status run_once(tandemkv::Request request);
+  // The same with an id that outlives this process, so that any game server can repeat request.
+  tandemkv::Reply run_once(tandemkv::Request request, const std::string& id);
   // Returns when the causal writes are committed.
   tandemkv::Status flush_writes();
 
@@ -34,8 +36,8 @@ class PlayerSession {
 
   tandemkv::Session session_;
   std::string token_;
-  std::string receipt_prefix_;
-  std::uint64_t receipt_count_ = 0;
+  std::string player_key_;
+  std::uint64_t write_count_ = 0;
   std::map<tandemkv::RequestNumber, tandemkv::Request> uncommitted_writes_;
 };
 

@@ -42,6 +42,7 @@ struct Reply {
   std::size_t failed_operation_index = 0;  // For ConditionFailed: the false condition.
   std::vector<RequestNumber> lost_writes;  // For RolledBack: those not listed before, ascending.
   bool used_fast_path = false;             // A strong write completed through the witnesses.
+  bool is_repeat = false;  // The outcome is that of an earlier request with the idempotency key.
   // The request whose reply interrupted the session: this one, an earlier one, or 0 for none.
   RequestNumber interrupted_by = 0;
 

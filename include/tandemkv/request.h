@@ -21,6 +21,11 @@ inline constexpr std::int64_t max_list_capacity = 65536;
 // of the records that it deletes and then uses again.
 inline constexpr std::size_t max_scanned_field_count = std::size_t{1} << 20;
 inline constexpr std::size_t max_deleted_cell_count = std::size_t{1} << 17;
+inline constexpr std::size_t max_idempotency_key_bytes = 256;
+// Of all results of a request that has an idempotency key.
+inline constexpr std::size_t max_stored_outcome_bytes = std::size_t{4} << 20;
+inline constexpr std::chrono::milliseconds default_idempotency_time_to_live =
+    std::chrono::hours(24);
 inline constexpr std::chrono::milliseconds max_request_timeout = std::chrono::hours(24);
 
 enum class Consistency : std::uint8_t { Causal = 0, Strong = 1 };
@@ -72,6 +77,14 @@ struct Operation {
   [[nodiscard]] bool is_mutation() const { return !is_condition() && kind < OperationKind::Get; }
 };
 
+// See Request::set_idempotency_key.
+struct IdempotencyKey {
+  std::string key;
+  std::chrono::milliseconds time_to_live = default_idempotency_time_to_live;
+  // The gateway of release 0.1 stored key per first key of a command. Empty: that of the request.
+  std::string first_key;
+};
+
 // A list of operations that run in order and take effect all together or not at all. Each sees the
 // effects of those before it. A strong request may span shards, which makes it a transaction. A
 // causal request may span shards only if it has no mutation; its reads then have no mutual order.
@@ -115,11 +128,26 @@ class Request {
   Request& set_decider(std::string_view key);
   // If false, a transaction that meets a lock fails with Conflict at once instead of retrying.
   Request& set_conflict_retry(bool is_enabled);
+  // Makes the store keep the outcome of this strong request under key for time_to_live: its
+  // results, or its false condition. A request from any process with that key and the same
+  // operations gets this outcome, with Reply::is_repeat. One with other operations gets an error.
+  // Neither has an effect. The shard of key is the decider, so a {tag} in key can avoid a
+  // transaction.
+  Request& set_idempotency_key(std::string_view key, std::chrono::milliseconds time_to_live =
+                                                         default_idempotency_time_to_live);
+  // Adds to the keys. The request is applied only if all are unused. The first keeps the outcome.
+  Request& add_idempotency_key(IdempotencyKey key);
+  // For tools that restore a backup: permits mutations of the records of idempotency keys.
+  Request& permit_reserved_keys();
 
   [[nodiscard]] Consistency get_consistency() const { return consistency_; }
   [[nodiscard]] std::optional<std::chrono::milliseconds> get_timeout() const { return timeout_; }
   [[nodiscard]] bool get_conflict_retry() const { return is_conflict_retry_enabled_; }
   [[nodiscard]] const std::string& get_decider() const { return decider_key_; }
+  [[nodiscard]] const std::vector<IdempotencyKey>& get_idempotency_keys() const {
+    return idempotency_keys_;
+  }
+  [[nodiscard]] bool permits_reserved_keys() const { return permits_reserved_keys_; }
   [[nodiscard]] const std::string& get_encoded_operations() const { return encoded_operations_; }
   // The views are valid until this request is changed, moved or destroyed.
   [[nodiscard]] std::vector<Operation> get_operations() const;
@@ -127,7 +155,9 @@ class Request {
  private:
   Consistency consistency_;
   bool is_conflict_retry_enabled_ = true;
+  bool permits_reserved_keys_ = false;
   std::optional<std::chrono::milliseconds> timeout_;
+  std::vector<IdempotencyKey> idempotency_keys_;
   std::string decider_key_;
   std::string encoded_operations_;
 };

@@ -20,6 +20,9 @@ enum class ErrorCode : std::uint8_t {
   InvalidArgument = 7,  // Certainly not applied.
   Unauthorized = 8,     // Certainly not applied.
   IoError = 9,          // A local file or socket operation failed. Never the result of a request.
+  // Another request with the idempotency key was applied. It had other operations, or its results
+  // are not stored. This one was not applied.
+  Duplicate = 10,
 };
 
 // Returns the snake_case name of code, such as "condition_failed".

@@ -25,7 +25,8 @@ enum TandemkvErrorCode {
   TANDEMKV_INDETERMINATE = 6,
   TANDEMKV_INVALID_ARGUMENT = 7,
   TANDEMKV_UNAUTHORIZED = 8,
-  TANDEMKV_IO_ERROR = 9
+  TANDEMKV_IO_ERROR = 9,
+  TANDEMKV_DUPLICATE = 10
 };
 
 /* As in tandemkv/request.h. */
@@ -101,6 +102,12 @@ typedef struct TandemkvRequest {
   TandemkvBytes decider; /* A key on the decider's shard. Empty: that of the first operation. */
 } TandemkvRequest;
 
+/* As Request::set_idempotency_key in tandemkv/request.h. */
+typedef struct TandemkvIdempotencyKey {
+  TandemkvBytes key;
+  int64_t time_to_live_ms; /* 0: 24 hours. */
+} TandemkvIdempotencyKey;
+
 typedef struct TandemkvField {
   TandemkvBytes name;
   TandemkvBytes value; /* data is NULL if the field is a list. */
@@ -122,6 +129,7 @@ typedef struct TandemkvEvent {
   uint8_t kind; /* A TandemkvEventKind. */
   uint8_t code; /* A TandemkvErrorCode. */
   bool used_fast_path;
+  bool is_repeat; /* The outcome is that of an earlier request with the idempotency key. */
   uint64_t session_id;
   uint64_t request_number; /* 0 for TANDEMKV_EVENT_LOST_WRITES. */
   uint64_t user_data;      /* As passed to the submitting function, or 0. */
@@ -179,6 +187,14 @@ void tandemkv_acknowledge_reply(TandemkvSession* session, uint64_t request_numbe
 TandemkvEvent* tandemkv_execute_request(TandemkvSession* session, const TandemkvRequest* request);
 TandemkvEvent* tandemkv_flush_writes(TandemkvSession* session);
 TandemkvEvent* tandemkv_export_token(TandemkvSession* session);
+
+/* Like tandemkv_submit_request and tandemkv_execute_request, with key unless that is NULL. */
+uint64_t tandemkv_submit_idempotent_request(TandemkvSession* session,
+                                            const TandemkvRequest* request,
+                                            const TandemkvIdempotencyKey* key, uint64_t user_data);
+TandemkvEvent* tandemkv_execute_idempotent_request(TandemkvSession* session,
+                                                   const TandemkvRequest* request,
+                                                   const TandemkvIdempotencyKey* key);
 
 #ifdef __cplusplus
 }

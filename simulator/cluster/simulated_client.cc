@@ -25,7 +25,8 @@ SimulatedClient::SimulatedClient(Scheduler& scheduler, Network& network,
   options.on_lost_writes = [this](SessionId session, const std::vector<RequestNumber>& numbers) {
     scheduler_.write_trace("{} session {} lost {}", process_.get_name(), session,
                            fmt::join(numbers, ","));
-    recorder_.record_lost_writes(scheduler_.take_timestamp(), {number_, session}, numbers);
+    get_recorder(session).record_lost_writes(scheduler_.take_timestamp(), {number_, session},
+                                             numbers);
     std::vector<RequestNumber>& lost_writes = sessions_.at(session).reports.lost_writes;
     lost_writes.insert(lost_writes.end(), numbers.begin(), numbers.end());
   };
@@ -33,7 +34,8 @@ SimulatedClient::SimulatedClient(Scheduler& scheduler, Network& network,
     deliver_event([this, session, reply] {
       scheduler_.write_trace("{} session {} resolves {}", process_.get_name(), session,
                              describe_reply(reply));
-      recorder_.record_resolution(scheduler_.take_timestamp(), {number_, session}, reply);
+      get_recorder(session).record_resolution(scheduler_.take_timestamp(), {number_, session},
+                                              reply);
       sessions_.at(session).reports.resolutions.push_back(reply);
       --unresolved_count_;
     });
@@ -54,11 +56,22 @@ SessionId SimulatedClient::open_session() {
   return session;
 }
 
+SessionId SimulatedClient::open_unrecorded_session() {
+  const SessionId session = open_session();
+  sessions_[session].is_recorded = false;
+  return session;
+}
+
+checker::HistoryRecorder& SimulatedClient::get_recorder(SessionId session) {
+  return sessions_.at(session).is_recorded ? recorder_ : unchecked_recorder_;
+}
+
 SessionId SimulatedClient::import_session(const SessionToken& token) {
   const SessionId session = open_session();
   process_.post_event([this, session, token] {
     core_->raise_epoch(token.epoch);
-    recorder_.record_import(scheduler_.take_timestamp(), {number_, session}, token.handoff_id);
+    get_recorder(session).record_import(scheduler_.take_timestamp(), {number_, session},
+                                        token.handoff_id);
   });
   return session;
 }
@@ -73,8 +86,10 @@ void SimulatedClient::submit_request(SessionId session, Request request, ReplyCa
                              request.get_consistency() == Consistency::Strong ? "strong" : "causal",
                              describe_operations(request.get_encoded_operations()));
     }
-    recorder_.record_invocation(scheduler_.take_timestamp(), {number_, session}, number, request);
-    const bool is_write = has_mutation(request.get_operations());
+    get_recorder(session).record_invocation(scheduler_.take_timestamp(), {number_, session}, number,
+                                            request);
+    const bool is_write =
+        has_mutation(request.get_operations()) || !request.get_idempotency_keys().empty();
     core_->submit_request(session, number, std::move(request),
                           record_reply(session, is_write, std::move(callback)), delivery_);
   });
@@ -84,7 +99,7 @@ void SimulatedClient::submit_flush(SessionId session, ReplyCallback callback) {
   process_.post_event([this, session, callback = std::move(callback)]() mutable {
     const RequestNumber number = ++sessions_.at(session).last_request_number;
     scheduler_.write_trace("{} session {} submits #{} flush", process_.get_name(), session, number);
-    recorder_.record_flush(scheduler_.take_timestamp(), {number_, session}, number);
+    get_recorder(session).record_flush(scheduler_.take_timestamp(), {number_, session}, number);
     core_->submit_flush(session, number, record_reply(session, false, std::move(callback)),
                         delivery_);
   });
@@ -98,8 +113,8 @@ void SimulatedClient::submit_export(SessionId session,
       return;
     }
     const SessionToken token{core_->get_epoch(), scheduler_.get_random().draw_bits()};
-    recorder_.record_export(scheduler_.take_timestamp(), {number_, session}, reply.request_number,
-                            ErrorCode::Ok, token.handoff_id);
+    get_recorder(session).record_export(scheduler_.take_timestamp(), {number_, session},
+                                        reply.request_number, ErrorCode::Ok, token.handoff_id);
     sessions_.at(session).is_exported = true;
     callback(token);
   });
@@ -107,7 +122,7 @@ void SimulatedClient::submit_export(SessionId session,
 
 void SimulatedClient::flush_sessions() {
   for (const auto& [session, state] : sessions_) {
-    if (!state.is_exported) {
+    if (!state.is_exported && state.is_recorded) {
       submit_flush(session, [](const Reply& /*reply*/) {});
     }
   }
@@ -131,7 +146,8 @@ ReplyCallback SimulatedClient::record_reply(SessionId session, bool is_write,
         scheduler_.write_trace("{} session {} completes {}", process_.get_name(), session,
                                describe_reply(reply));
       }
-      recorder_.record_completion(scheduler_.take_timestamp(), {number_, session}, reply);
+      get_recorder(session).record_completion(scheduler_.take_timestamp(), {number_, session},
+                                              reply);
       if (!is_write || reply.status.code != ErrorCode::Indeterminate) {
         --unresolved_count_;
       }

@@ -34,6 +34,8 @@ class SimulatedClient {
                   const ClusterConfig& config, std::uint64_t number, ClientOptions options);
 
   SessionId open_session();
+  // For requests that the checker cannot model. No recorded session may read what they write.
+  SessionId open_unrecorded_session();
   SessionId import_session(const SessionToken& token);
   // After a crash these do nothing, and no callback runs.
   void submit_request(SessionId session, Request request, ReplyCallback callback);
@@ -55,15 +57,18 @@ class SimulatedClient {
   struct SessionState {
     RequestNumber last_request_number = 0;
     bool is_exported = false;
+    bool is_recorded = true;
     SessionReports reports;
   };
 
+  checker::HistoryRecorder& get_recorder(SessionId session);
   ReplyCallback record_reply(SessionId session, bool is_write, ReplyCallback callback);
   // Runs event at once, or with Delivery::Deferred, in the next frame.
   void deliver_event(Action event);
 
   Scheduler& scheduler_;
   checker::HistoryRecorder& recorder_;
+  checker::HistoryRecorder unchecked_recorder_{checker::HistoryHeader{}};
   std::uint64_t number_;
   Delivery delivery_;
   std::vector<Action> undelivered_events_;

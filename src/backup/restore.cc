@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "backup/backup.h"
+#include "wire/idempotency_record.h"
 
 namespace tandemkv {
 namespace {
@@ -22,12 +23,16 @@ class BatchLoader {
     }
   }
 
-  Status add_operation(const Operation& operation) {
-    Batch& batch = batches_[client_.get_shard(operation.key)];
-    // A request cannot delete a large record and then use its key again.
-    const bool is_deletion = can_overwrite_ && operation.kind == OperationKind::DeleteRecord;
-    (is_deletion ? batch.deletions : batch.writes).add_operation(operation);
-    if (++batch.operation_count == batch_operation_count ||
+  // Adds operations on one record to the same batch.
+  Status add_operations(std::initializer_list<Operation> operations) {
+    Batch& batch = batches_[client_.get_shard(operations.begin()->key)];
+    for (const Operation& operation : operations) {
+      // A request cannot delete a large record and then use its key again.
+      const bool is_deletion = can_overwrite_ && operation.kind == OperationKind::DeleteRecord;
+      (is_deletion ? batch.deletions : batch.writes).add_operation(operation);
+    }
+    batch.operation_count += operations.size();
+    if (batch.operation_count >= batch_operation_count ||
         batch.writes.get_encoded_operations().size() >= batch_bytes ||
         batch.deletions.get_encoded_operations().size() >= batch_bytes) {
       submit_batch(batch);
@@ -67,7 +72,7 @@ class BatchLoader {
       return;
     }
     submitted_bytes_ += size;
-    request.set_timeout(60s);
+    request.set_timeout(60s).permit_reserved_keys();
     session.submit_request(std::move(request), [this, size](const Reply& reply) {
       submitted_bytes_ -= size;
       status_ = status_.is_ok() ? reply.status : status_;
@@ -88,6 +93,26 @@ class BatchLoader {
   Status status_;  // The first error.
 };
 
+// The name of a version 1 idempotency record depends on the shard count, so no request may find it
+// here. Its deadline, which is its last operation, therefore also claims the key in today's format.
+// Several records can have the same key: the first claim stays, with the latest deadline.
+Status convert_version_1_record(BatchLoader& loader, const Operation& operation) {
+  using enum OperationKind;
+  const std::optional<std::string_view> idempotency_key =
+      operation.kind == ExpireAt ? parse_version_1_record_key(operation.key) : std::nullopt;
+  if (!idempotency_key) {
+    return {};
+  }
+  const std::string key = make_idempotency_record_key(*idempotency_key);
+  const Operation set_deadline{.kind = ExpireAt, .key = key, .integer = operation.integer};
+  return loader.add_operations(
+      {{.kind = RequireNoPrefix, .key = key, .skip_count = 2},
+       {Set, key, outcome_field, applied_marker},
+       set_deadline,
+       {.kind = RequireExpiryAtMost, .key = key, .integer = operation.integer, .skip_count = 1},
+       set_deadline});
+}
+
 }  // namespace
 
 Status restore_backup(Client& client, const std::filesystem::path& path, bool can_overwrite,
@@ -98,7 +123,8 @@ Status restore_backup(Client& client, const std::filesystem::path& path, bool ca
     if (operation.kind == OperationKind::DeleteRecord && ++read_count % 256 == 0) {
       report_progress(fmt::format("{} of {} records", read_count, record_count));
     }
-    return loader.add_operation(operation);
+    const Status status = loader.add_operations({operation});
+    return status.is_ok() ? convert_version_1_record(loader, operation) : status;
   });
   const Status status = loader.finish_loading(summary.is_ok());
   return summary.is_ok() ? status : summary.get_status();

@@ -8,6 +8,7 @@
 #include "cluster/admin/map_client.h"
 #include "common/check.h"
 #include "common/keys.h"
+#include "wire/idempotency_record.h"
 
 namespace tandemkv {
 namespace {
@@ -102,6 +103,9 @@ Status run_scan(AdminClient& admin, const BackupOptions& options) {
   }
   std::uint64_t key_count = 0;
   return scan_keys(admin, options.key_prefix, [&](const std::string& key) {
+    if (is_idempotency_record(key) && !is_idempotency_record(options.key_prefix)) {
+      return true;
+    }
     fmt::print("{}\n", absl::CHexEscape(key));
     return ++key_count < options.max_key_count;
   });

@@ -54,6 +54,8 @@ struct DataArguments {
   ConnectionOptions connection;
   std::string consistency = "strong";
   std::uint32_t timeout_ms = 5000;
+  std::optional<std::string> idempotency_key;
+  std::int64_t idempotency_time_to_live_ms = default_idempotency_time_to_live.count();
   bool is_value_a_path = false;
   bool omit_newline = false;
   std::vector<std::string> words;  // Each operation's name, followed by its arguments.
@@ -146,6 +148,10 @@ Status run_operations(const DataArguments& arguments) {
       return status;
     }
   }
+  if (arguments.idempotency_key) {
+    request.set_idempotency_key(*arguments.idempotency_key,
+                                std::chrono::milliseconds(arguments.idempotency_time_to_live_ms));
+  }
   Result<Client> client =
       Client::open_cluster(arguments.connection.config_path,
                            {.use_io_thread = false,
@@ -156,6 +162,9 @@ Status run_operations(const DataArguments& arguments) {
   }
   Session session = client->open_session();
   const Reply reply = session.execute_request(request);
+  if (reply.is_repeat) {
+    fmt::print(stderr, "tandemkv: this is a repeat; the outcome is that of the first request\n");
+  }
   if (!reply.is_ok()) {
     return reply.status;
   }
@@ -187,6 +196,19 @@ void add_value_file_flag(CLI::App& command, DataArguments& arguments) {
                    "VALUE is the path of a file with the value, such as /dev/stdin");
 }
 
+void add_idempotency_options(CLI::App& command, DataArguments& arguments) {
+  // Bound directly, an empty argument, as from an unset shell variable, would mean "no key".
+  CLI::Option* key_option = command.add_option_function<std::string>(
+      "--idempotency-key",
+      [&arguments](const std::string& key) { arguments.idempotency_key = key; },
+      "Apply at most once; a repeat with this key gets the first outcome");
+  command
+      .add_option("--idempotency-ttl-ms", arguments.idempotency_time_to_live_ms,
+                  "Time to live of the idempotency key")
+      ->needs(key_option)
+      ->capture_default_str();
+}
+
 void add_data_commands(CLI::App& program) {
   std::string usage = "Operations:";
   for (const OperationSyntax& syntax : get_operation_table()) {
@@ -196,6 +218,9 @@ void add_data_commands(CLI::App& program) {
     }
     const auto arguments = std::make_shared<DataArguments>();
     CLI::App* command = add_data_command(program, syntax.name, syntax.description, *arguments);
+    if (Operation{syntax.kind}.is_mutation()) {
+      add_idempotency_options(*command, *arguments);
+    }
     arguments->words.resize(1 + syntax.parameters.size());
     arguments->words[0] = syntax.name;
     for (std::size_t index = 0; index < syntax.parameters.size(); ++index) {
@@ -212,6 +237,7 @@ void add_data_commands(CLI::App& program) {
   CLI::App* command = add_data_command(
       program, "execute", "Run conditions, writes and reads as one atomic request", *arguments);
   add_value_file_flag(*command, *arguments);
+  add_idempotency_options(*command, *arguments);
   command->prefix_command()->footer("The operations follow all options. " + usage);
   set_action(*command, [arguments, command] {
     arguments->words = command->remaining();

@@ -5,7 +5,9 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/instrumentation.h"
 #include "common/keys.h"
+#include "wire/idempotency_record.h"
 #include "wire/operations.h"
 #include "wire/results.h"
 
@@ -17,21 +19,41 @@ auto find_part(auto& parts, ShardId shard) {
                       [&](const RequestPart& part) { return part.shard == shard; });
 }
 
-// Of two outcomes, the caller gets the one with the lower rank.
-std::pair<int, std::size_t> rank_outcome(ErrorCode code, std::size_t failed_operation_index) {
+// Of two outcomes, the caller gets the one with the lower rank. With an idempotency key, a failed
+// operation counts only once it is stored, since it may have failed on the first request's effects.
+std::pair<int, std::size_t> rank_outcome(const RequestPlan& plan, ErrorCode code,
+                                         std::size_t failed_operation_index) {
   switch (code) {
     case ErrorCode::RolledBack:
+    case ErrorCode::Duplicate:
       return {0, 0};
     case ErrorCode::ConditionFailed:
     case ErrorCode::InvalidArgument:
-      return {1, failed_operation_index};
+      return {plan.has_idempotency_key && !IS_MUTATED("I3_report_unstored_failure") ? 4 : 1,
+              failed_operation_index};
     case ErrorCode::Conflict:
       return {3, 0};
     case ErrorCode::Ok:
-      return {4, 0};
+      return {5, 0};
     default:
       return {2, 0};
   }
+}
+
+Status check_reserved_operations(Operations operations, bool permits_reserved_keys) {
+  for (const Operation& operation : operations) {
+    const auto index = &operation - operations.data();
+    if (is_internal_kind(operation.kind)) {
+      return make_error(ErrorCode::InvalidArgument, "operation {}: kind={} is internal", index,
+                        operation.kind);
+    }
+    if (is_idempotency_record(operation.key) && operation.is_mutation() && !permits_reserved_keys) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "operation {}: key {} is read-only, since the prefix {} is reserved", index,
+                        quote_bytes(operation.key), quote_bytes(idempotency_record_prefix));
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -46,6 +68,28 @@ Status RequestPlanner::plan_request(const Request& request, std::optional<ShardI
       !status.is_ok()) {
     return status;
   }
+  if (Status status = check_reserved_operations(operations_, request.permits_reserved_keys());
+      !status.is_ok()) {
+    return status;
+  }
+  plan.operation_count = operations_.size();
+  plan.has_idempotency_key = !request.get_idempotency_keys().empty();
+  if (!plan.has_idempotency_key) {
+    return assign_shards(request, fixed_shard, plan);
+  }
+  plan.fingerprint = compute_fingerprint(request);
+  Status status = idempotency_planner_.insert_operations(request, operations_);
+  if (status.is_ok()) {
+    status = assign_shards(request, fixed_shard, plan);
+  }
+  if (status.is_ok() && !plan.is_transaction()) {
+    plan.parts.front().operations = VoteCollector().encode_decider_operations(plan);
+  }
+  return status;
+}
+
+Status RequestPlanner::assign_shards(const Request& request, std::optional<ShardId> fixed_shard,
+                                     RequestPlan& plan) {
   const auto get_shard = [&](std::string_view key) {
     return fixed_shard ? *fixed_shard : get_key_shard(key, context_.shard_count);
   };
@@ -58,9 +102,8 @@ Status RequestPlanner::plan_request(const Request& request, std::optional<ShardI
     has_time_to_live |= operation.kind == OperationKind::ExpireAfter;
   }
   const std::string& decider = request.get_decider();
-  plan.shard = decider.empty() ? shards_.front() : get_shard(decider);
+  plan.shard = decider.empty() || plan.has_idempotency_key ? shards_.front() : get_shard(decider);
   plan.has_mutation = has_mutation(operations_);
-  plan.operation_count = operations_.size();
   if (std::find(shards_.begin(), shards_.end(), plan.shard) == shards_.end()) {
     return make_error(ErrorCode::InvalidArgument, "no operation is on the shard of decider={}",
                       quote_bytes(decider));
@@ -74,11 +117,13 @@ Status RequestPlanner::plan_request(const Request& request, std::optional<ShardI
   } else {
     plan.kind = plan.has_mutation ? RequestKind::CausalWrite : RequestKind::CausalRead;
   }
-  return has_many_shards || has_time_to_live ? split_operations(plan) : Status{};
+  return has_many_shards || has_time_to_live || plan.has_idempotency_key ? split_operations(plan)
+                                                                         : Status{};
 }
 
 Status RequestPlanner::split_operations(RequestPlan& plan) {
   const std::int64_t now_ms = std::max<std::int64_t>(context_.clock.get_wall_time_ms(), 1);
+  const auto inserted_count = static_cast<std::uint32_t>(operations_.size() - plan.operation_count);
   plan.parts.push_back({plan.shard});
   for (std::uint32_t index = 0; index < operations_.size(); ++index) {
     Operation& operation = operations_[index];
@@ -87,8 +132,8 @@ Status RequestPlanner::split_operations(RequestPlan& plan) {
     if (std::any_of(skipped_shards.begin(), skipped_shards.end(),
                     [&](ShardId skipped_shard) { return skipped_shard != shard; })) {
       return make_error(ErrorCode::InvalidArgument,
-                        "operation {}: skip_count={} covers an operation on another shard", index,
-                        operation.skip_count);
+                        "operation {}: skip_count={} covers an operation on another shard",
+                        index - inserted_count, operation.skip_count);
     }
     if (operation.kind == OperationKind::ExpireAfter) {
       operation.kind = OperationKind::ExpireAt;
@@ -99,22 +144,26 @@ Status RequestPlanner::split_operations(RequestPlan& plan) {
     RequestPart& part =
         found_part != plan.parts.end() ? *found_part : plan.parts.emplace_back(RequestPart{shard});
     append_operation(part.operations, operation);
-    part.operation_indexes.push_back(index);
+    part.operation_indexes.push_back(index - std::min(index, inserted_count));
   }
   return {};
 }
 
-void merge_part_result(const CallResult& result, std::span<const std::uint32_t> operation_indexes,
-                       Reply& reply) {
+void merge_part_result(const RequestPlan& plan, const CallResult& result,
+                       std::span<const std::uint32_t> operation_indexes, Reply& reply) {
   Status earlier_status = std::exchange(reply.status, result.status);
   const std::size_t earlier_index = reply.failed_operation_index;
+  // I1: the stored outcome replaces all that the parts of this attempt have answered.
+  const bool is_stored = result.status.is_ok() && result.reply.outcome == ErrorCode::Duplicate;
   if (result.status.is_ok() &&
-      !decode_result(result.reply.outcome, result.reply.result, operation_indexes, reply)) {
+      !(is_stored
+            ? decode_stored_outcome(plan, result.reply.result, reply)
+            : decode_result(result.reply.outcome, result.reply.result, operation_indexes, reply))) {
     reply.status = make_error(ErrorCode::Indeterminate, "shard {} sent a malformed result",
                               result.reply.shard);
   }
-  if (rank_outcome(earlier_status.code, earlier_index) <
-      rank_outcome(reply.status.code, reply.failed_operation_index)) {
+  if (!is_stored && rank_outcome(plan, earlier_status.code, earlier_index) <
+                        rank_outcome(plan, reply.status.code, reply.failed_operation_index)) {
     reply.status = std::move(earlier_status);
     reply.failed_operation_index = earlier_index;
   }

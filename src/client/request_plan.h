@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/client_context.h"
+#include "client/idempotency.h"
 #include "client/shard_caller.h"
 #include "tandemkv/request.h"
 
@@ -16,7 +17,8 @@ namespace tandemkv {
 struct RequestPart {
   ShardId shard{};
   std::string operations;
-  std::vector<std::uint32_t> operation_indexes;  // In the whole request.
+  // In the whole request. The operations of an idempotency key have no result, and index 0.
+  std::vector<std::uint32_t> operation_indexes;
 };
 
 // A validated request, divided by shard.
@@ -24,6 +26,8 @@ struct RequestPlan {
   RequestKind kind = RequestKind::Flush;  // Of each part, or of a transaction's decider part.
   ShardId shard{};                        // Of the first part.
   bool has_mutation = false;
+  bool has_idempotency_key = false;
+  std::uint64_t fingerprint = 0;  // If has_idempotency_key.
   std::size_t operation_count = 0;
   // The decider's part is first. Empty if the request's own encoding goes to shard unchanged.
   std::vector<RequestPart> parts;
@@ -36,7 +40,8 @@ struct RequestPlan {
 
 class RequestPlanner {
  public:
-  explicit RequestPlanner(const ClientContext& context) : context_(context) {}
+  explicit RequestPlanner(const ClientContext& context)
+      : context_(context), idempotency_planner_(context.shard_count) {}
 
   // Returns InvalidArgument if request cannot run. Turns each time to live into a deadline.
   // fixed_shard, if set, is the shard of every key.
@@ -44,9 +49,12 @@ class RequestPlanner {
                       RequestPlan& plan);
 
  private:
+  Status assign_shards(const Request& request, std::optional<ShardId> fixed_shard,
+                       RequestPlan& plan);
   Status split_operations(RequestPlan& plan);
 
   const ClientContext& context_;
+  IdempotencyPlanner idempotency_planner_;
   // Scratch space, one item per operation.
   std::vector<Operation> operations_;
   std::vector<ShardId> shards_;
@@ -54,7 +62,7 @@ class RequestPlanner {
 
 // Adds the result of one part to reply, whose results has one item per operation. Of several
 // errors, it keeps the most informative. operation_indexes is empty for an undivided request.
-void merge_part_result(const CallResult& result, std::span<const std::uint32_t> operation_indexes,
-                       Reply& reply);
+void merge_part_result(const RequestPlan& plan, const CallResult& result,
+                       std::span<const std::uint32_t> operation_indexes, Reply& reply);
 
 }  // namespace tandemkv

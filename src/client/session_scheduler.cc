@@ -257,7 +257,7 @@ void SessionScheduler::handle_result(Task& task, const RequestPart* part,
   } else if (result.status.is_ok() && task.callback && task.plan.has_mutation) {
     track_write(task, result.reply);
   }
-  merge_part_result(result,
+  merge_part_result(task.plan, result,
                     part != nullptr ? part->operation_indexes : std::span<const std::uint32_t>(),
                     task.reply);
   if (--task.call_count == 0 && !retry_transaction(task)) {

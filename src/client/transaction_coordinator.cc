@@ -42,40 +42,88 @@ void TransactionCoordinator::start_transaction(const RequestPlan& plan, Reply& r
 void TransactionCoordinator::handle_vote(const std::shared_ptr<Transaction>& transaction,
                                          const RequestPart& part, const CallResult& result) {
   Reply& reply = transaction->reply;
-  merge_part_result(result, part.operation_indexes, reply);
+  const RequestPlan& plan = transaction->plan;
+  merge_part_result(plan, result, part.operation_indexes, reply);
+  if (plan.has_idempotency_key) {
+    transaction->votes.add_vote(result, part.operation_indexes);
+  }
   if (result.reply.outcome == ErrorCode::Ok) {  // A yes, or no vote at all.
     transaction->participants.push_back(part.shard);
   }
   if (--transaction->unanswered_count != 0) {
     return;
   }
-  if (reply.is_ok() && context_.is_closed) {
+  if ((reply.is_ok() || plan.has_idempotency_key) && context_.is_closed) {
     reply.status = {ErrorCode::Unavailable, "the client was closed"};
   }
   if (IS_MUTATED("T2_ignore_conflict_vote") && reply.status.code == ErrorCode::Conflict) {
     reply.status = {};
   }
-  const TransactionId& id = transaction->id;
+  if (reply.is_ok() && plan.has_idempotency_key) {
+    reply.status = transaction->votes.enforce_size_limit(plan);
+  }
   if (reply.is_ok()) {
-    caller_.start_call({.kind = RequestKind::StrongWrite,
-                        .shard = id.decider,
-                        .operations = transaction->plan.parts.front().operations,
-                        .id = id.request,
-                        .participants = transaction->participants,
-                        .waits_for_lock = transaction->waits_for_locks,
-                        .is_read_only = !transaction->plan.has_mutation},
-                       transaction->deadline, [this, transaction](const CallResult& outcome) {
-                         handle_decider_result(transaction, outcome);
-                       });
+    send_decider_part(transaction);
     return;
   }
   COVER_BRANCH("client_aborts_after_vote");
   if (reply.status.code == ErrorCode::Indeterminate) {
     reply.status.code = ErrorCode::Unavailable;  // Only the decider's part can commit it.
   }
-  caller_.release_id(id.decider, id.request);
+  caller_.release_id(transaction->id.decider, transaction->id.request);
   send_decision(transaction, RequestKind::AbortTransaction);
-  transaction->callback({reply.status});
+  if (!plan.has_idempotency_key || context_.is_closed || IS_MUTATED("I3_skip_decider")) {
+    transaction->callback({reply.status});
+  } else if (transaction->votes.is_complete()) {
+    store_failure(transaction);
+  } else {
+    fetch_stored_outcome(transaction);
+  }
+}
+
+void TransactionCoordinator::send_decider_part(const std::shared_ptr<Transaction>& transaction) {
+  const RequestPlan& plan = transaction->plan;
+  std::string_view operations = plan.parts.front().operations;
+  if (plan.has_idempotency_key) {
+    operations = transaction->decider_operations =
+        transaction->votes.encode_decider_operations(plan);
+  }
+  caller_.start_call({.kind = RequestKind::StrongWrite,
+                      .shard = transaction->id.decider,
+                      .operations = operations,
+                      .id = transaction->id.request,
+                      .participants = transaction->participants,
+                      .waits_for_lock = transaction->waits_for_locks,
+                      .is_read_only = !plan.has_mutation},
+                     transaction->deadline, [this, transaction](const CallResult& outcome) {
+                       handle_decider_result(transaction, outcome);
+                     });
+}
+
+// I3. The write has an id of its own, since a success under the transaction's id would commit (T4).
+void TransactionCoordinator::store_failure(const std::shared_ptr<Transaction>& transaction) {
+  COVER_BRANCH("I3_failed_vote_stored");
+  transaction->decider_operations = transaction->votes.encode_decider_operations(transaction->plan);
+  caller_.start_call({.kind = RequestKind::StrongWrite,
+                      .shard = transaction->id.decider,
+                      .operations = transaction->decider_operations},
+                     transaction->deadline,
+                     [transaction](const CallResult& result) { transaction->callback(result); });
+}
+
+// I4. Without this, a repeat would wait for the locks of a client that crashed after its commit.
+void TransactionCoordinator::fetch_stored_outcome(const std::shared_ptr<Transaction>& transaction) {
+  transaction->decider_operations = VoteCollector::encode_lookup_operations(transaction->plan);
+  caller_.start_call({.kind = RequestKind::StrongRead,
+                      .shard = transaction->id.decider,
+                      .operations = transaction->decider_operations},
+                     transaction->deadline, [transaction](const CallResult& result) {
+                       if (result.reply.outcome == ErrorCode::Duplicate) {
+                         COVER_BRANCH("I4_outcome_found");
+                         merge_part_result(transaction->plan, result, {}, transaction->reply);
+                       }
+                       transaction->callback({transaction->reply.status});
+                     });
 }
 
 // The decisions precede the callback, so that the caller's next request finds no stale lock.

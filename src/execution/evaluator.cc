@@ -7,6 +7,7 @@
 
 #include "common/instrumentation.h"
 #include "execution/entry.h"
+#include "wire/idempotency_record.h"
 
 namespace tandemkv {
 namespace {
@@ -35,6 +36,7 @@ Evaluation Evaluator::evaluate_operations(Operations operations, std::span<Recor
   scanned_field_count_ = 0;
   absent_field_count_ = 0;
   deleted_cell_count_ = 0;
+  savepoint_.reset();
   for (const Record* record : records) {
     workspace_.read_cell(record->find_deadline());
   }
@@ -49,6 +51,8 @@ Evaluation Evaluator::evaluate_operations(Operations operations, std::span<Recor
     }
     if (operation_index_ < skip_end) {
       add_item(ResultItemKind::Skipped);
+    } else if (is_internal_kind(operation_->kind)) {
+      run_internal_operation();
     } else if (operation_->is_mutation()) {
       run_mutation(operations.subspan(operation_index_ + 1));
     } else if (!operation_->is_condition()) {
@@ -62,11 +66,42 @@ Evaluation Evaluator::evaluate_operations(Operations operations, std::span<Recor
       evaluation_.has_ineffective_mutation = true;
     }
   }
+  if (savepoint_) [[unlikely]] {
+    store_outcome(*savepoint_);
+  } else if (evaluation_.outcome != ErrorCode::Ok) {
+    workspace_.truncate_effects(0);
+  }
   workspace_.end_request();
   evaluation_.result = result_.get_view();
-  evaluation_.effects = evaluation_.outcome == ErrorCode::Ok ? workspace_.get_effects() : "";
+  evaluation_.effects = workspace_.get_effects();
   evaluation_.last_write_index = workspace_.get_last_write_index();
   return evaluation_;
+}
+
+void Evaluator::run_internal_operation() {
+  if (operation_->kind == store_outcome_kind) {
+    savepoint_ = {operation_, record_, workspace_.get_effects().size()};
+  } else if (const std::string_view value = read_field();
+             !value.empty() && !IS_MUTATED("I1_execute_repeat")) {
+    fail_request(ErrorCode::Duplicate, value.substr(1));
+  }
+}
+
+// I2. One entry holds the outcome and the effects, so no failover or backup has only one of them.
+void Evaluator::store_outcome(const Savepoint& savepoint) {
+  const Operation& operation = *savepoint.operation;
+  if (const std::size_t size = operation.value.size() + result_.get_size();
+      size > max_stored_outcome_bytes) {
+    operation_index_ = 0;
+    fail_request(ErrorCode::InvalidArgument,
+                 describe_outcome_limit(size, max_stored_outcome_bytes));
+  }
+  if (evaluation_.outcome != ErrorCode::Ok) {
+    workspace_.truncate_effects(savepoint.effect_bytes);
+  }
+  workspace_.write_cell(
+      *savepoint.record, make_field_cell_name(name_, operation.field), bytes_value_tag,
+      std::string(operation.value) + encode_to_string(evaluation_.outcome, result_.get_view()));
 }
 
 std::string_view Evaluator::evaluate_expiry(Record& record, PendingVersions& versions,

@@ -18,7 +18,7 @@ namespace tandemkv {
 struct Evaluation {
   ErrorCode outcome = ErrorCode::Ok;
   std::string_view result;
-  std::string_view effects;  // Empty unless outcome is Ok.
+  std::string_view effects;  // If outcome is not Ok, only those that store it (I2).
   // The last pending entry that writes a cell, lock or deadline on which the result depends, or 0.
   LogIndex last_write_index = 0;
   bool has_ineffective_mutation = false;  // The effects do not cover the write footprint.
@@ -41,10 +41,20 @@ class Evaluator {
                                    std::size_t max_cell_count, std::string& next_name);
 
  private:
+  // An operation of store_outcome_kind that has run, and the size of the effects before it.
+  struct Savepoint {
+    const Operation* operation;
+    Record* record;
+    std::size_t effect_bytes;
+  };
+
+  void store_outcome(const Savepoint& savepoint);
+
   // These act on operation_ and record_.
   bool test_condition();
   void run_mutation(Operations later_operations);
   void run_read();
+  void run_internal_operation();
   void append_element();
   void trim_list();
   void write_header(const ListHeader& header);
@@ -79,6 +89,7 @@ class Evaluator {
   std::string name_;
   std::vector<std::string_view> elements_;
   Evaluation evaluation_;
+  std::optional<Savepoint> savepoint_;
   bool is_replay_ = false;
   std::size_t resized_bytes_ = 0;
   std::size_t scanned_field_count_ = 0;

@@ -36,6 +36,11 @@ class Workspace {
   // Returns the number of cells that delete_record would visit, or max_count if that is less.
   [[nodiscard]] std::size_t count_cells(const Record& record, std::size_t max_count) const;
 
+  // Discards the effects beyond an earlier size of get_effects(). No read may follow.
+  void truncate_effects(std::size_t size) {
+    effects_.set_size(size);
+    last_written_record_ = nullptr;
+  }
   [[nodiscard]] std::string_view get_effects() const { return effects_.get_view(); }
   // The last pending entry whose footprint writes a cell that was read, or 0.
   [[nodiscard]] LogIndex get_last_write_index() const { return last_write_index_; }

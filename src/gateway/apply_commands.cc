@@ -1,11 +1,10 @@
-// APPLY [ID idempotency-key] operation...: one native request, with its conditions.
+// APPLY [ID idempotency-key [PX milliseconds] [NX]] operation...: one native request.
 
 #include <algorithm>
 #include <array>
 
 #include "common/keys.h"
 #include "gateway/command_table.h"
-#include "gateway/idempotency.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -83,15 +82,37 @@ void write_result(OperationKind kind, const OperationResult& result, RespWriter&
   }
 }
 
+// Removes ID, the key and its options from the start of words. Returns false if too few remain.
+bool take_idempotency_key(Command& command, Arguments& words) {
+  IdempotencyKey key{std::string(words[1])};
+  for (words = words.subspan(2); words.size() >= 2;) {
+    if (is_keyword(words[0], "px")) {
+      key.time_to_live = std::chrono::milliseconds(command.parse_integer_argument(words[1]));
+      words = words.subspan(2);
+    } else if (is_keyword(words[0], "nx")) {
+      command.plan.refuses_repeat = true;
+      words = words.subspan(1);
+    } else {
+      key.first_key = words[1];
+      command.plan.request.add_idempotency_key(std::move(key));
+      command.plan.has_idempotency_key = true;
+      command.plan.has_mutation = true;
+      return true;
+    }
+  }
+  return false;
+}
+
 void translate_apply(Command& command) {
   Arguments words = command.arguments.subspan(1);
   if (is_keyword(words[0], "id")) {
-    if (words.size() < 4) {
+    if (!take_idempotency_key(command, words)) {
       command.set_arity_error();
       return;
     }
-    add_idempotency_check(command, words[1], words[3]);
-    words = words.subspan(2);
+    if (command.plan.is_causal()) {
+      command.set_error("ERR an idempotency key requires strong consistency; use STRONG APPLY");
+    }
   }
   std::vector<OperationKind> kinds;
   while (!words.empty()) {

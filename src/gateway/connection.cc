@@ -8,7 +8,6 @@
 
 #include "client/client_core.h"
 #include "gateway/command_table.h"
-#include "gateway/idempotency.h"
 #include "gateway/pipeline_merge.h"
 
 namespace tandemkv::gateway {
@@ -231,14 +230,11 @@ void Connection::submit_plans() {
   }
   submit_request(std::move(request), [this,
                                       is_transaction = merge.is_transaction](const Reply& reply) {
-    const Plan& first = plans_.front();
     if (is_transaction && is_transient(reply)) {
       transaction_merge_time_ = services_.environment.clock.get_time() + transaction_merge_pause;
       unmerge_plans();
     } else if (is_rejected(reply) && running_count_ > 1) {
       unmerge_plans();
-    } else if (is_rejected(reply) && first.spans_shards && !first.idempotency_records.empty()) {
-      check_for_duplicate(reply);
     } else {
       handle_reply(reply);
     }
@@ -253,19 +249,6 @@ void Connection::unmerge_plans() {
 void Connection::submit_request(Request request, ReplyCallback callback) {
   client_.submit_request(state_.id, causal_write_count_ + 1, std::move(request),
                          std::move(callback));
-}
-
-// A participant can reject a repeated transaction before the decider tests the idempotency key.
-void Connection::check_for_duplicate(const Reply& failure) {
-  submit_request(make_duplicate_check(plans_.front()), [this, failure](const Reply& reply) {
-    if (reply.status.code == ErrorCode::ConditionFailed) {
-      Reply duplicate = reply;
-      duplicate.failed_operation_index = find_duplicate_condition(plans_.front());
-      handle_reply(duplicate);
-    } else {
-      handle_reply(reply.is_ok() ? failure : reply);
-    }
-  });
 }
 
 void Connection::handle_reply(const Reply& reply) {
@@ -295,7 +278,9 @@ void Connection::answer_plans(const Reply& reply) {
       has_unflushed_writes_ = true;
     }
     answer_first_plan([&](const Plan& plan, RespWriter& writer) {
-      if (reply.is_ok()) {
+      if (reply.is_ok() && reply.is_repeat && plan.refuses_repeat) {
+        plan.write_failure({{ErrorCode::Duplicate, "this command was already applied"}}, writer);
+      } else if (reply.is_ok()) {
         plan.write_success(results.first(plan.operation_count), writer);
         results = results.subspan(plan.operation_count);
       } else {

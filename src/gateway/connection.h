@@ -59,7 +59,6 @@ class Connection {
   void unmerge_plans();
   void submit_request(Request request, ReplyCallback callback);
   void handle_reply(const Reply& reply);
-  void check_for_duplicate(const Reply& failure);
   void answer_plans(const Reply& reply);
   // Calls write_reply(plan, writer) for the first plan, unless the connection is closed, and
   // removes that plan.

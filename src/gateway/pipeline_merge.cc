@@ -32,9 +32,10 @@ Merge select_merge(const std::deque<Plan>& plans, MergePolicy policy) {
     // see pending writes of other sessions.
     const bool exposes_pending_writes =
         first.is_causal() && !first.has_mutation && plan.has_mutation;
-    if (exposes_pending_writes || plan.action != Plan::Action::SubmitRequest ||
-        plan.is_causal() != first.is_causal() || operation_count > max_merged_operation_count ||
-        byte_count > max_merged_bytes ||
+    // An idempotency key covers its whole request, so its plan is submitted alone.
+    if (exposes_pending_writes || plan.has_idempotency_key ||
+        plan.action != Plan::Action::SubmitRequest || plan.is_causal() != first.is_causal() ||
+        operation_count > max_merged_operation_count || byte_count > max_merged_bytes ||
         (plan.is_unsafe_to_resend() && !policy.permits_unsafe_plans) ||
         (!is_single_shard && !permits_transaction)) {
       break;

@@ -28,6 +28,8 @@ std::string format_status(const Status& status, bool has_mutation) {
       return fmt::format("TRYAGAIN {}: {}", get_error_name(code), message);
     case ErrorCode::Indeterminate:
       return fmt::format("INDETERMINATE the command may have been applied: {}", message);
+    case ErrorCode::Duplicate:
+      return fmt::format("DUPLICATE {}", message);
     case ErrorCode::Unauthorized:
       return fmt::format("NOPERM {}", message);
     default:
@@ -71,7 +73,8 @@ void Plan::write_failure(const Reply& reply, RespWriter& writer) const {
   } else {
     error = format_status(reply.status, has_mutation);
   }
-  if (is_multi_block && (is_condition_failed || reply.status.code == ErrorCode::InvalidArgument)) {
+  if (is_multi_block && (is_condition_failed || reply.status.code == ErrorCode::Duplicate ||
+                         reply.status.code == ErrorCode::InvalidArgument)) {
     error.insert(0, "EXECABORT Transaction discarded because of: ");
   }
   writer.write_error(error);
@@ -80,6 +83,9 @@ void Plan::write_failure(const Reply& reply, RespWriter& writer) const {
 void append_operations(Request& destination, const Request& source) {
   for (const Operation& operation : source.get_operations()) {
     destination.add_operation(operation);
+  }
+  for (const IdempotencyKey& key : source.get_idempotency_keys()) {
+    destination.add_idempotency_key(key);
   }
 }
 
@@ -107,9 +113,8 @@ Plan combine_transaction(std::vector<Plan> plans) {
     combined.has_mutation |= plan.has_mutation;
     combined.is_idempotent &= plan.is_idempotent;
     combined.fingerprint = absl::HashOf(combined.fingerprint, plan.fingerprint);
-    combined.idempotency_records.insert(combined.idempotency_records.end(),
-                                        plan.idempotency_records.begin(),
-                                        plan.idempotency_records.end());
+    combined.has_idempotency_key |= plan.has_idempotency_key;
+    combined.refuses_repeat |= plan.refuses_repeat;
   }
   combined.format_reply = [parts = std::make_shared<std::vector<Plan>>(std::move(plans))](
                               Results results, RespWriter& writer) {

@@ -41,9 +41,7 @@ struct Plan {
 
   [[nodiscard]] bool is_causal() const { return request.get_consistency() == Consistency::Causal; }
   // Whether the gateway must guard against a client that sends this plan twice.
-  [[nodiscard]] bool is_unsafe_to_resend() const {
-    return !is_idempotent && idempotency_records.empty();
-  }
+  [[nodiscard]] bool is_unsafe_to_resend() const { return !is_idempotent && !has_idempotency_key; }
 
   void write_success(Results results, RespWriter& writer) const;
   // Precondition: !reply.is_ok().
@@ -63,10 +61,11 @@ struct Plan {
   bool is_idempotent = true;
   bool is_multi_block = false;
   std::uint64_t fingerprint = 0;  // Hash of the command, unless is_idempotent.
-  // Keys of the records that this plan creates for its idempotency keys.
-  std::vector<std::string> idempotency_records;
+  bool has_idempotency_key = false;
+  bool refuses_repeat = false;  // APPLY ID key NX: a repeat of a success gets DUPLICATE.
 };
 
+// Appends the idempotency keys too.
 void append_operations(Request& destination, const Request& source);
 
 // Returns the plan of a MULTI block. It is causal only if all of its requests are.

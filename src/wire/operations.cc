@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/keys.h"
 #include "wire/codec.h"
+#include "wire/idempotency_record.h"
 
 namespace tandemkv {
 namespace {
@@ -23,7 +24,7 @@ bool is_known_kind(OperationKind kind) {
 // Returns the reason why operation is invalid, or an empty string.
 std::string find_violation(const Operation& operation) {
   using enum OperationKind;
-  if (!is_known_kind(operation.kind)) {
+  if (!is_known_kind(operation.kind) && !is_internal_kind(operation.kind)) {
     return fmt::format("kind={} is unknown", operation.kind);
   }
   if (operation.key.empty() || operation.key.size() > max_key_bytes) {
@@ -46,6 +47,12 @@ std::string find_violation(const Operation& operation) {
   }
   if (operation.integer < 0 && (operation.kind == ExpireAt || operation.kind == ExpireAfter)) {
     return fmt::format("expiry time of {} ms is negative", operation.integer);
+  }
+  // The stored value, which also holds a failure's message, must be one that a restore can set.
+  if (operation.kind == store_outcome_kind &&
+      (!is_idempotency_record(operation.key) ||
+       operation.value.size() > (max_stored_outcome_bytes + max_value_bytes) / 2)) {
+    return fmt::format("kind={} is reserved for idempotency keys", operation.kind);
   }
   if (operation.skip_count != 0 && !operation.is_condition()) {
     return fmt::format("skip_count={} is set on a non-condition", operation.skip_count);
@@ -106,12 +113,16 @@ bool has_mutation(Operations operations) {
                      [](const Operation& operation) { return operation.is_mutation(); });
 }
 
-std::vector<Operation> Request::get_operations() const {
+std::vector<Operation> decode_unchecked_operations(std::string_view encoded_operations) {
   std::vector<Operation> operations;
-  for (Decoder decoder(encoded_operations_); !decoder.is_at_end();) {
+  for (Decoder decoder(encoded_operations); !decoder.is_at_end();) {
     visit_operation(operations.emplace_back(), decoder);
   }
   return operations;
+}
+
+std::vector<Operation> Request::get_operations() const {
+  return decode_unchecked_operations(encoded_operations_);
 }
 
 }  // namespace tandemkv

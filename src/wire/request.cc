@@ -118,4 +118,20 @@ Request& Request::set_decider(std::string_view key) {
   return *this;
 }
 
+Request& Request::set_idempotency_key(std::string_view key,
+                                      std::chrono::milliseconds time_to_live) {
+  idempotency_keys_.clear();
+  return add_idempotency_key({std::string(key), time_to_live});
+}
+
+Request& Request::add_idempotency_key(IdempotencyKey key) {
+  idempotency_keys_.push_back(std::move(key));
+  return *this;
+}
+
+Request& Request::permit_reserved_keys() {
+  permits_reserved_keys_ = true;
+  return *this;
+}
+
 }  // namespace tandemkv

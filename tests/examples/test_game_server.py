@@ -30,11 +30,11 @@ class GameServer:
 
 
 @contextlib.contextmanager
-def start_game_server(cluster):
+def start_game_server(cluster, expected_status=0):
     with subprocess.Popen([BIN_DIRECTORY / "game-server", cluster.config_path], text=True,
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         yield GameServer(process)
-    assert process.returncode == 0
+    assert process.returncode == expected_status
 
 
 def test_game_rules_hold_across_two_servers(make_cluster):
@@ -82,3 +82,17 @@ def test_indeterminate_purchase_is_applied_once(lossy_cluster):
         lossy_cluster.signal_nodes(signal.SIGCONT)
         assert server.read_reply() == "ok"
         assert server.run_line("ada show") == "ok coins=70 item:sword=1"
+
+
+def test_replacement_server_finishes_an_order_once(lossy_cluster):
+    with start_game_server(lossy_cluster, expected_status=-signal.SIGKILL) as server:
+        server.require_ok("ada login")
+        lossy_cluster.signal_nodes(signal.SIGSTOP)
+        server.send_line("ada order 77 sword")
+        time.sleep(0.2)  # Usually the request is then in the node's socket, and will be applied.
+        server.process.kill()
+    lossy_cluster.signal_nodes(signal.SIGCONT)
+    with start_game_server(lossy_cluster) as replacement:
+        assert replacement.run_line("ada order 77 sword") == "ok coins=70 item:sword=1"
+        assert replacement.run_line("ada order 78 sword") == "ok coins=40 item:sword=2"
+        assert replacement.run_line("ada order 77 sword") == "ok coins=70 item:sword=1"

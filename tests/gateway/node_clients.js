@@ -19,7 +19,7 @@ async function testIoredis() {
     await client.multi().hincrby(key('buyer'), 'coins', -3).hincrby(key('seller'), 'coins', 3).exec(),
     [[null, 17], [null, 3]]);
   assert.deepEqual(await client.call('APPLY', ...purchase), ['OK', 12]);
-  await assert.rejects(client.call('APPLY', ...purchase), /DUPLICATE/);
+  assert.deepEqual(await client.call('APPLY', ...purchase), ['OK', 12]);
   assert.equal(await client.call('CAUSAL', 'HSET', key('buyer'), 'position', '3,4'), 1);
   assert.deepEqual(await client.hgetall(key('buyer')), { coins: '12', name: 'ada', position: '3,4' });
   const sums = await Promise.all(Array.from({ length: 1000 }, () => client.incr(key('counter'))));
@@ -40,7 +40,7 @@ async function testNodeRedis() {
     await client.multi().hIncrBy(key('buyer'), 'coins', -3).hIncrBy(key('seller'), 'coins', 3).exec(),
     [17, 3]);
   assert.deepEqual(await client.sendCommand(['APPLY', ...purchase]), ['OK', 12]);
-  await assert.rejects(client.sendCommand(['APPLY', ...purchase]), /DUPLICATE/);
+  assert.deepEqual(await client.sendCommand(['APPLY', ...purchase]), ['OK', 12]);
   assert.deepEqual({ ...await client.hGetAll(key('buyer')) }, { coins: '12', name: 'ada' });
   await assert.rejects(client.sAdd(key('set'), 'a'), /unknown command/);
   await client.close();

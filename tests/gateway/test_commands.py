@@ -68,13 +68,16 @@ def test_apply_runs_every_operation(connection):
 @pytest.mark.parametrize("seller", [f"seller:{index}" for index in range(6)])
 def test_idempotency_key_applies_a_trade_once(connection, seller):
     buyer = f"buyer:{seller}"
-    trade = (f"APPLY ID order:1 INCREMENT {buyer} coins -5 IFEXISTS {seller} item:1"
+    trade = (f"INCREMENT {buyer} coins -5 IFEXISTS {seller} item:1"
              f" DELETE {seller} item:1 SET {buyer} item:1 sword")
-    assert connection.run_command(trade) == "CONDITIONFAILED operation 2"
+    early_trade, order = f"APPLY ID early:{seller} {trade}", f"APPLY ID order:{seller}"
+    assert connection.run_command(early_trade) == "CONDITIONFAILED operation 2"
     connection.run_command(f"HSET {seller} item:1 sword")
-    assert connection.run_command(trade) == [-5, "OK", "OK", "OK"]
-    assert connection.run_command(trade).startswith("DUPLICATE")
-    assert "DUPLICATE" in connection.run_pipeline("MULTI", "INCR unused", trade, "EXEC")[-1]
+    assert connection.run_command(early_trade) == "CONDITIONFAILED operation 2"
+    assert connection.run_pipeline(*[f"{order} {trade}"] * 6) == [[-5, "OK", "OK", "OK"]] * 6
+    assert connection.run_command(f"{order} NX {trade}").startswith("DUPLICATE")
+    assert "DUPLICATE" in connection.run_pipeline(
+        "MULTI", "INCR unused", f"{order} {trade}", "EXEC")[-1]
     assert connection.run_command(f"HGET {buyer} coins") == b"-5"
 
 

@@ -69,7 +69,7 @@ def test_shutdown_commits_causal_writes(cluster, gateway, connection):
 
 @pytest.mark.parametrize("purchase, expected_error", [
     ("HINCRBY player coins -3", "RESENT"),
-    ("APPLY ID order:1 INCREMENT player coins -3", "DUPLICATE"),
+    ("APPLY ID order:1 INCREMENT player coins -3", None),
 ])
 def test_silent_resend_does_not_repeat_a_purchase(cluster, gateway, connection, purchase,
                                                   expected_error):
@@ -91,8 +91,11 @@ def test_silent_resend_does_not_repeat_a_purchase(cluster, gateway, connection, 
     client.connection.disconnect()
     client.connection.socket_timeout = 0.2
     cluster.signal_nodes(signal.SIGSTOP)
-    with pytest.raises(redis.ResponseError, match=expected_error):
-        client.execute_command(*purchase.split())
+    if expected_error is None:
+        assert client.execute_command(*purchase.split()) == [7]
+    else:
+        with pytest.raises(redis.ResponseError, match=expected_error):
+            client.execute_command(*purchase.split())
     assert client.hget("player", "coins") == b"7"
 
 
@@ -169,7 +172,7 @@ def test_purchases_apply_once_while_each_node_crashes(make_cluster):
             cluster.restart_node(node_id)
             replies += [connection.read_reply() for _ in purchases[1:]]
             for reply, repetition in zip(replies, connection.run_pipeline(*purchases)):
-                assert not isinstance(reply, list) or repetition.startswith("DUPLICATE")
+                assert not isinstance(reply, list) or repetition == reply
         assert connection.run_command("HGET shop coins") == b"300"
         assert set(connection.run_pipeline(
             *(f"HGET buyer:{index} coins" for index in range(100)))) == {b"-3"}

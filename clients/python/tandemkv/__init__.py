@@ -5,6 +5,7 @@ from .blocking_client import Client, Session
 from .errors import (
     ConditionFailedError,
     ConflictError,
+    DuplicateError,
     IndeterminateError,
     InvalidArgumentError,
     LocalIoError,
@@ -23,6 +24,7 @@ __all__ = [
     "Client",
     "ConditionFailedError",
     "ConflictError",
+    "DuplicateError",
     "IndeterminateError",
     "InvalidArgumentError",
     "LocalIoError",

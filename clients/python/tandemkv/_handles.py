@@ -32,7 +32,7 @@ def _encode_text(name: str, text: str | os.PathLike[str]) -> bytes:
 
 def bind_request(request: Request) -> SubmitFunction:
     return lambda session, user_data: _native.submit_request(
-        session, request._make_native_request(), user_data)
+        session, request._make_native_request(), request._make_native_idempotency_key(), user_data)
 
 
 def _free_address(free: Callable[[int], None], address: int, process_id: int) -> None:

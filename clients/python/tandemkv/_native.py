@@ -18,7 +18,7 @@ EVENT_RESOLVED = 2
 BYTES_LAYOUT = struct.Struct("PN")
 FIELD_LAYOUT = struct.Struct("PNPNPN")
 RESULT_LAYOUT = struct.Struct("PNPNPN?0P")
-EVENT_LAYOUT = struct.Struct("BB?QQQPNPNNPNQ")
+EVENT_LAYOUT = struct.Struct("BB??QQQPNPNNPNQ")
 
 
 class NativeOptions(Structure):
@@ -37,6 +37,10 @@ class NativeRequest(Structure):
     _fields_ = [("operations", POINTER(NativeOperation)), ("operation_count", c_size_t),
                 ("is_causal", c_bool), ("timeout_ms", c_int64), ("decider", c_char_p),
                 ("decider_size", c_size_t)]
+
+
+class NativeIdempotencyKey(Structure):
+    _fields_ = [("key", c_char_p), ("key_size", c_size_t), ("time_to_live_ms", c_int64)]
 
 
 _LIBRARY_PATH = os.environ.get("TANDEMKV_LIBRARY") or str(
@@ -64,7 +68,8 @@ open_session = _bind_function("open_session", c_void_p, c_void_p, c_char_p)
 get_session_id = _bind_function("get_session_id", c_uint64, c_void_p)
 free_session = _bind_function("free_session", None, c_void_p)
 submit_request = _bind_function(
-    "submit_request", c_uint64, c_void_p, POINTER(NativeRequest), c_uint64)
+    "submit_idempotent_request", c_uint64, c_void_p, POINTER(NativeRequest),
+    POINTER(NativeIdempotencyKey), c_uint64)
 submit_flush = _bind_function("submit_flush", c_uint64, c_void_p, c_uint64)
 submit_export = _bind_function("submit_export", c_uint64, c_void_p, c_uint64)
 acknowledge_reply = _bind_function("acknowledge_reply", None, c_void_p, c_uint64)

@@ -12,6 +12,7 @@ class TandemKVError(Exception):
 
     request_number: int = 0
     interrupted_by: int = 0
+    is_repeat: bool = False  # The error is that of an earlier request with the idempotency key.
 
 
 class ConditionFailedError(TandemKVError):
@@ -57,6 +58,10 @@ class LocalIoError(TandemKVError):
     """A local file or socket operation failed."""
 
 
+class DuplicateError(TandemKVError):
+    """Another request with the idempotency key was applied. This one was not."""
+
+
 # The keys are the values of TandemkvErrorCode.
 ERROR_CLASSES: dict[int, type[TandemKVError]] = {
     1: ConditionFailedError,
@@ -68,4 +73,5 @@ ERROR_CLASSES: dict[int, type[TandemKVError]] = {
     7: InvalidArgumentError,
     8: UnauthorizedError,
     9: LocalIoError,
+    10: DuplicateError,
 }

@@ -35,6 +35,7 @@ class Reply:
     request_number: int
     results: list[OperationResult]
     used_fast_path: bool
+    is_repeat: bool = False  # The results are those of an earlier request with the idempotency key.
 
 
 @dataclass(slots=True)
@@ -82,15 +83,17 @@ def _read_results(address: int, count: int) -> list[OperationResult]:
 def consume_event(address: int) -> Event:
     """Copy and free the TandemkvEvent at address."""
     try:
-        (kind, code, used_fast_path, session_id, request_number, user_data, message, message_size,
-         results, result_count, failed_operation_index, lost_address, lost_count, interrupted_by
-         ) = _native.EVENT_LAYOUT.unpack(string_at(address, _native.EVENT_LAYOUT.size))
+        (kind, code, used_fast_path, is_repeat, session_id, request_number, user_data, message,
+         message_size, results, result_count, failed_operation_index, lost_address, lost_count,
+         interrupted_by) = _native.EVENT_LAYOUT.unpack(string_at(address, _native.EVENT_LAYOUT.size))
         lost_writes = (c_uint64 * lost_count).from_address(lost_address)[:] if lost_count else ()
         if code == 0:
-            reply = Reply(request_number, _read_results(results, result_count), used_fast_path)
+            reply = Reply(request_number, _read_results(results, result_count), used_fast_path,
+                          is_repeat)
             return Event(kind, session_id, user_data, lost_writes, reply)
         error = ERROR_CLASSES[code](string_at(message, message_size).decode(errors="replace"))
         error.request_number = request_number
+        error.is_repeat = is_repeat
         error.interrupted_by = interrupted_by
         if isinstance(error, ConditionFailedError):
             error.failed_operation_index = failed_operation_index

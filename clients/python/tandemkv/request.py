@@ -5,7 +5,7 @@ import operator
 from enum import IntEnum
 from typing import Any, Literal, Self
 
-from ._native import NativeOperation, NativeRequest
+from ._native import NativeIdempotencyKey, NativeOperation, NativeRequest
 from .errors import InvalidArgumentError
 
 # A str is encoded as UTF-8, and an int as its decimal text.
@@ -79,7 +79,7 @@ class Request:
     decider is a key on the shard that decides a transaction.
     """
 
-    __slots__ = ("_operations", "_is_causal", "_timeout_ms", "_decider")
+    __slots__ = ("_operations", "_is_causal", "_timeout_ms", "_decider", "_idempotency_key")
 
     def __init__(self, consistency: Literal["causal", "strong"] = "strong", *,
                  timeout: float | None = None, decider: Name = b"") -> None:
@@ -90,6 +90,17 @@ class Request:
         self._is_causal = consistency == "causal"
         self._timeout_ms = convert_timeout("timeout", timeout)
         self._decider = encode_bytes("decider", decider)
+        self._idempotency_key: tuple[bytes, int, int] | None = None  # As NativeIdempotencyKey.
+
+    def set_idempotency_key(self, key: Name, time_to_live: float | None = None) -> Self:
+        """Make the store keep the outcome under key, for time_to_live seconds (default: 24 hours).
+
+        A request from any process with that key and the same operations gets this outcome, with
+        is_repeat set. One with other operations raises an error. Neither has an effect.
+        """
+        key = encode_bytes("key", key)
+        self._idempotency_key = (key, len(key), convert_timeout("time_to_live", time_to_live))
+        return self
 
     def add_operation(self, kind: OperationKind, key: Name, field: Name = b"", value: Value = b"",
                       integer: int = 0, skip_count: int = 0) -> Self:
@@ -171,3 +182,6 @@ class Request:
         count = len(self._operations)
         return NativeRequest((NativeOperation * count)(*self._operations), count, self._is_causal,
                              self._timeout_ms, self._decider, len(self._decider))
+
+    def _make_native_idempotency_key(self) -> NativeIdempotencyKey | None:
+        return NativeIdempotencyKey(*self._idempotency_key) if self._idempotency_key else None

@@ -60,7 +60,7 @@ ClientOptions convert_options(const TandemkvOptions& input,
   return options;
 }
 
-Request convert_request(const TandemkvRequest& input) {
+Request convert_request(const TandemkvRequest& input, const TandemkvIdempotencyKey* key) {
   Request request(input.is_causal ? Consistency::Causal : Consistency::Strong);
   for (const TandemkvOperation& operation : std::span(input.operations, input.operation_count)) {
     request.add_operation({OperationKind{operation.kind}, to_view(operation.key),
@@ -69,6 +69,12 @@ Request convert_request(const TandemkvRequest& input) {
   }
   if (input.timeout_ms != 0) {
     request.set_timeout(std::chrono::milliseconds(input.timeout_ms));
+  }
+  if (key != nullptr) {
+    request.set_idempotency_key(to_view(key->key),
+                                key->time_to_live_ms != 0
+                                    ? std::chrono::milliseconds(key->time_to_live_ms)
+                                    : default_idempotency_time_to_live);
   }
   request.set_decider(to_view(input.decider));
   return request;
@@ -173,7 +179,13 @@ void tandemkv_free_session(TandemkvSession* session) { delete session; }
 
 uint64_t tandemkv_submit_request(TandemkvSession* session, const TandemkvRequest* request,
                                  uint64_t user_data) {
-  return session->session->submit_request(convert_request(*request),
+  return tandemkv_submit_idempotent_request(session, request, nullptr, user_data);
+}
+
+uint64_t tandemkv_submit_idempotent_request(TandemkvSession* session,
+                                            const TandemkvRequest* request,
+                                            const TandemkvIdempotencyKey* key, uint64_t user_data) {
+  return session->session->submit_request(convert_request(*request, key),
                                           make_reply_callback(*session, user_data));
 }
 
@@ -190,7 +202,14 @@ void tandemkv_acknowledge_reply(TandemkvSession* session, uint64_t request_numbe
 }
 
 TandemkvEvent* tandemkv_execute_request(TandemkvSession* session, const TandemkvRequest* request) {
-  return make_reply_event(*session, session->session->execute_request(convert_request(*request)));
+  return tandemkv_execute_idempotent_request(session, request, nullptr);
+}
+
+TandemkvEvent* tandemkv_execute_idempotent_request(TandemkvSession* session,
+                                                   const TandemkvRequest* request,
+                                                   const TandemkvIdempotencyKey* key) {
+  return make_reply_event(*session,
+                          session->session->execute_request(convert_request(*request, key)));
 }
 
 TandemkvEvent* tandemkv_flush_writes(TandemkvSession* session) {

@@ -34,6 +34,7 @@ OwnedEvent::OwnedEvent(TandemkvEventKind event_kind, SessionId session, std::uin
   static_cast<TandemkvEvent&>(*this) = {.kind = static_cast<std::uint8_t>(event_kind),
                                         .code = static_cast<std::uint8_t>(reply_.status.code),
                                         .used_fast_path = reply_.used_fast_path,
+                                        .is_repeat = reply_.is_repeat,
                                         .session_id = session,
                                         .request_number = reply_.request_number,
                                         .user_data = data,

@@ -1,0 +1,42 @@
+#include "wire/idempotency_record.h"
+
+#include <fmt/format.h>
+
+#include "common/keys.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::string_view version_1_prefix = "idempotency:v1:";
+constexpr std::size_t hash_digit_count = 16;
+
+}  // namespace
+
+std::string make_idempotency_record_key(std::string_view idempotency_key) {
+  return std::string(idempotency_record_prefix).append(idempotency_key);
+}
+
+std::string describe_outcome_limit(std::size_t result_bytes, std::size_t max_bytes) {
+  return fmt::format("the results have {} bytes; the limit with an idempotency key is {}",
+                     result_bytes, max_bytes);
+}
+
+std::string make_version_1_record_key(std::string_view idempotency_key, std::string_view first_key,
+                                      std::string_view shard_tag) {
+  return fmt::format("{}{}:{:0{}x}:{}", version_1_prefix, shard_tag, hash_bytes(first_key),
+                     hash_digit_count, idempotency_key);
+}
+
+std::optional<std::string_view> parse_version_1_record_key(std::string_view record_key) {
+  if (!record_key.starts_with(version_1_prefix)) {
+    return std::nullopt;
+  }
+  const std::size_t tag_end = record_key.find("}:");
+  const std::size_t hash_end = tag_end + 2 + hash_digit_count;
+  if (tag_end == std::string_view::npos || record_key.find(':', tag_end + 2) != hash_end) {
+    return std::nullopt;
+  }
+  return record_key.substr(hash_end + 1);
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,52 @@
+#pragma once
+
+// The record of an idempotency key (I1). Its name and value are a stored format, which depends on
+// no shard count: a change would let earlier requests be applied again.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+// It has no brace, so a {tag} in the idempotency key selects the record's shard.
+inline constexpr std::string_view idempotency_record_prefix = "idempotency:v2:";
+// Holds applied_marker, or the request's fingerprint followed by one PartOutcome per shard.
+inline constexpr std::string_view outcome_field = "outcome";
+// The key's request was applied, but this record does not have its results.
+inline constexpr std::string_view applied_marker = "1";
+// The only field of a version 1 record, which the gateway of release 0.1 wrote: applied_marker.
+inline constexpr std::string_view version_1_field = "applied";
+
+// What one shard answered to its part of a request. The decider appends its own last two fields.
+struct PartOutcome {
+  std::vector<std::uint32_t> operation_indexes;  // In the whole request.
+  ErrorCode outcome = ErrorCode::Ok;
+  std::string_view result;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.operation_indexes, self.outcome, self.result);
+  }
+};
+
+inline bool is_idempotency_record(std::string_view key) {
+  return key.starts_with(idempotency_record_prefix);
+}
+
+std::string make_idempotency_record_key(std::string_view idempotency_key);
+
+// Returns the error message for results that are too large to be stored.
+std::string describe_outcome_limit(std::size_t result_bytes, std::size_t max_bytes);
+
+// first_key is that of the command's first operation, and shard_tag is the item of
+// make_key_per_shard for its shard.
+std::string make_version_1_record_key(std::string_view idempotency_key, std::string_view first_key,
+                                      std::string_view shard_tag);
+// Returns the idempotency key in record_key, or nothing unless that names a version 1 record.
+std::optional<std::string_view> parse_version_1_record_key(std::string_view record_key);
+
+}  // namespace tandemkv

@@ -1,0 +1,100 @@
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from gateway_process import start_gateway
+from resp_connection import RespConnection
+
+# What the gateway of release 0.1 stored with 4 shards: idempotency key, first key, record.
+VERSION_1_RECORDS = [
+    ("payment:9", "payer:9", "idempotency:v1:{0}:173e76a26bdfd5d4:payment:9"),
+    ("payment:1", "payer:1", "idempotency:v1:{1}:607ebec7e6fc7407:payment:1"),
+    ("payment:3", "payer:3", "idempotency:v1:{6}:abd995bfcd43c93d:payment:3"),
+    ("payment:5", "payer:5", "idempotency:v1:{2}:c2b41393e9a1d81e:payment:5"),
+    ("a:{b}:c", "{guild}:bank", "idempotency:v1:{2}:edd0ad1103277fe5:a:{b}:c"),
+]
+
+
+def test_keys_survive_restores_into_other_shard_counts(make_cluster, tmp_path):
+    payments = [f"APPLY ID order:{index} INCREMENT buyer:{index} coins 500 INCREMENT shop count 1"
+                for index in range(20)]
+    backup_path = None
+    for shard_count in (4, 7, 1):
+        cluster = make_cluster("--nodes", "1", "--shards", str(shard_count))
+        if backup_path:
+            cluster.run_client_command("restore", backup_path)
+        with start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection:
+            for key, first_key, record in VERSION_1_RECORDS:
+                if not backup_path:
+                    assert connection.run_command(
+                        f"APPLY SET {record} applied 1 PEXPIRE {record} 86400000") == ["OK", "OK"]
+                assert connection.run_command(
+                    f"APPLY ID {key} INCREMENT {first_key} coins 500").startswith("DUPLICATE")
+                assert "DUPLICATE" in connection.run_pipeline(
+                    "MULTI", "INCR unused", f"APPLY ID {key} INCREMENT {first_key} coins 500",
+                    "EXEC")[-1]
+                assert connection.run_command(f"HGET {first_key} coins") is None
+            assert connection.run_pipeline(*payments) == [[500, index + 1] for index in range(20)]
+            assert connection.run_command("HGET shop count") == b"20"
+        backup_path = tmp_path / f"backup-{shard_count}"
+        cluster.run_client_command("backup", backup_path)
+    for key in ("order:0", "payment:1"):
+        deadline_ms = int(cluster.run_client_command("get-expiry", f"idempotency:v2:{key}"))
+        assert deadline_ms / 1000 == pytest.approx(time.time() + 86400, abs=1000)
+
+
+def test_key_is_not_applied_with_another_first_key(connection):
+    assert connection.run_command("APPLY ID gift INCREMENT recipient coins 5") == [5]
+    for key in (f"recipient:{index}" for index in range(8)):
+        assert connection.run_command(
+            f"APPLY ID gift INCREMENT {key} coins 5").startswith("DUPLICATE")
+        assert connection.run_command(f"HGET {key} coins") is None
+
+
+def test_concurrent_repeats_get_equal_replies(cluster, gateway, connection):
+    def send_orders(port):
+        with RespConnection(port) as sender:
+            return [sender.run_command(
+                f"APPLY ID race:{index} IFABSENT racer:{index} item SET racer:{index} item axe"
+                " INCREMENT race count 1") for index in range(20)]
+
+    with start_gateway(cluster) as other_gateway, ThreadPoolExecutor(4) as pool:
+        for replies in pool.map(send_orders, [gateway.port, other_gateway.port] * 2):
+            assert replies == [["OK", "OK", index + 1] for index in range(20)]
+    assert connection.run_command("HGET race count") == b"20"
+
+
+@pytest.mark.parametrize("name", [f"block:{index}" for index in range(6)])
+def test_every_key_of_a_block_guards_it(connection, name):
+    first, second, third = (f"APPLY ID {name}:{index} INCREMENT {name} count 1"
+                            for index in range(3))
+    for _ in range(2):
+        assert connection.run_pipeline("MULTI", first, second, "EXEC")[-1] == [[1], [2]]
+    assert connection.run_command(first).startswith("DUPLICATE")
+    assert connection.run_command(second).startswith("DUPLICATE")
+    for block in ([second, first], [third, first], [third, second]):
+        assert "DUPLICATE" in connection.run_pipeline("MULTI", *block, "EXEC")[-1]
+    assert connection.run_command(third) == [3]
+
+
+def test_px_sets_the_time_to_live(connection):
+    assert connection.run_command("APPLY ID long PX 900000 NX INCREMENT short count 1") == [1]
+    assert 0 < connection.run_command("TTL idempotency:v2:long") < 1000
+    assert "time_to_live" in connection.run_command("APPLY ID zero PX 0 INCREMENT short count 1")
+    assert "wrong number" in connection.run_command("APPLY ID zero PX 5 NX")
+
+
+def test_command_line_shares_keys_with_the_gateway(cluster, connection, capfd):
+    increment = ["increment", "shell", "coins", "5", "--idempotency-key"]
+    assert connection.run_command("APPLY ID shell:1 INCREMENT shell coins 5") == [5]
+    assert cluster.run_client_command(*increment, "shell:1") == "5\n"
+    assert "this is a repeat" in capfd.readouterr().out
+    assert cluster.run_client_command(*increment, "shell:2") == "10\n"
+    assert connection.run_command("APPLY ID shell:2 INCREMENT shell coins 5") == [10]
+    with pytest.raises(subprocess.CalledProcessError) as error:
+        cluster.run_client_command(*increment, "")
+    assert "the idempotency key has 0 bytes" in error.value.stderr
+    assert "idempotency" not in cluster.run_client_command("scan")
+    assert len(cluster.run_client_command("scan", "idempotency:v2:shell").splitlines()) == 2
