@@ -6,6 +6,7 @@
 #include "cluster/cluster_map.h"
 #include "common/address.h"
 #include "common/config_file.h"
+#include "common/logging.h"
 #include "gateway/gateway.h"
 #include "net/random_seed.h"
 #include "net/signal_watcher.h"
@@ -25,6 +26,7 @@ struct GatewayArguments {
 };
 
 Status run_gateway(const GatewayArguments& arguments) {
+  start_background_logging();
   const Result<ClusterConfig> config = load_config(arguments.connection.config_path);
   const Result<Security> security =
       config.is_ok()

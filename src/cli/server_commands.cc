@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "common/config_file.h"
+#include "common/logging.h"
 #include "server/server.h"
 
 namespace tandemkv {
@@ -35,6 +36,7 @@ void add_server_command(CLI::App& program) {
   command->add_option("--loop-core", server.loop_core, "Pin the event loop to this core")
       ->type_name("N");
   set_action(*command, [arguments] {
+    start_background_logging();
     const Result<ClusterConfig> config = load_config(arguments->connection.config_path);
     arguments->server.credentials_directory = arguments->connection.credentials_directory;
     return config.is_ok() ? run_server(*config, arguments->server) : config.get_status();

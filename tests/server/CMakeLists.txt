@@ -1,1 +1,2 @@
 tandemkv_add_test(server DEPENDS tandemkv_test_support)
+tandemkv_add_python_tests(server)

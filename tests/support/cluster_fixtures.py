@@ -30,11 +30,11 @@ class Cluster:
     def __init__(self, directory):
         self.directory = directory
         self.config_path = directory / "cluster.toml"
+        self.environment = {**os.environ, "TANDEMKV_RUNTIME_DIRECTORY": str(directory / "runtime")}
 
     def run_tandemkv(self, *arguments):
         """Returns stdout, or raises CalledProcessError."""
-        environment = {**os.environ, "TANDEMKV_RUNTIME_DIRECTORY": str(self.directory / "runtime")}
-        result = subprocess.run([BIN_DIRECTORY / "tandemkv", *arguments], env=environment,
+        result = subprocess.run([BIN_DIRECTORY / "tandemkv", *arguments], env=self.environment,
                                 capture_output=True, text=True, timeout=120, check=False)
         print(result.stderr, end="")
         result.check_returncode()

@@ -11,12 +11,13 @@
 
 #include "common/check.h"
 #include "common/files.h"
+#include "common/logging.h"
 
 namespace tandemkv {
 
 void exit_on_storage_error(std::string_view message) {
   spdlog::critical("stopping after a storage error: {}", message);
-  spdlog::default_logger()->flush();
+  flush_log();
   std::_Exit(EXIT_FAILURE);
 }
 
