@@ -12,11 +12,15 @@ namespace {
 
 using Kind = Value::Kind;
 
+// Longer than any history, and short enough for sums of timestamps.
+constexpr std::int64_t max_time_to_live_ms = std::int64_t{1} << 40;
+
 struct Record {
   absl::btree_map<std::string_view, Index> cells;  // Every field that the history names.
   bool is_sampled = true;
   bool is_written = false;
   std::vector<Timestamp> expiry_times;  // For each expiry that may occur, a time before it.
+  std::size_t deadline_change_count = 0;
 };
 
 Predicate make_list_predicate(const std::vector<std::string>& elements, bool is_whole_list) {
@@ -101,7 +105,9 @@ class AccessExtractor {
     using enum OperationKind;
     return kind != RequirePrefix && kind != RequireNoPrefix && kind != DeleteRecord &&
            kind != ExpireAt && kind != ExpireAfter && kind != GetPrefix && kind != CountPrefix &&
-           kind != GetExpiry && kind != RequireExpiryAtLeast && kind != RequireExpiryAtMost;
+           kind != GetExpiry && kind != RequireExpiryAtLeast && kind != RequireExpiryAtMost &&
+           kind != GetTimeToLive && kind != RequireTimeToLiveAtLeast &&
+           kind != RequireTimeToLiveAtMost;
   }
 
   void run_request() {
@@ -186,7 +192,8 @@ class AccessExtractor {
       observe_prefix(record, operation.field, result.fields);
     } else if (operation.kind == CountPrefix && result.value == "0") {
       observe_prefix(record, operation.field, {});
-    } else if (operation.kind == CountPrefix || operation.kind == GetExpiry) {
+    } else if (operation.kind == CountPrefix || operation.kind == GetExpiry ||
+               operation.kind == GetTimeToLive) {
       ++model_.report.coverage.unchecked_observation_count;
     } else if (operation.kind == GetListTail && element_count > operation.integer) {
       report_wrong_result("has more elements than were requested");
@@ -265,8 +272,30 @@ class AccessExtractor {
       run_append(cell, operation, result);
     } else if (operation.kind == TrimList) {
       write_cell(cell, {Kind::Unknown});
-    } else if (operation.kind == ExpireAfter || operation.integer != 0) {
-      record.expiry_times.push_back(model_.requests[request_].interval.earliest);
+    } else {
+      change_deadline(record, operation, result != nullptr);
+    }
+  }
+
+  // A time to live counts from an instant between the request's invocation and its reply.
+  void change_deadline(Record& record, const RecordedOperation& operation, bool has_succeeded) {
+    ++record.deadline_change_count;
+    const Interval interval = model_.get_recorded_interval(request_);
+    const std::optional<Timestamp> max_error = model_.history.header.max_expiry_error;
+    const bool is_relative = operation.kind == OperationKind::ExpireAfter;
+    if (!is_relative || !max_error) {
+      if (is_relative || operation.integer != 0) {
+        record.expiry_times.push_back(model_.requests[request_].interval.earliest);
+      }
+      return;
+    }
+    const std::chrono::milliseconds time_to_live(std::min(operation.integer, max_time_to_live_ms));
+    record.expiry_times.push_back(interval.earliest +
+                                  std::max(time_to_live - *max_error, Timestamp(0)));
+    for (const auto& [field, cell] : record.cells) {
+      if (Version* version = find_own_version(cell); version != nullptr && has_succeeded) {
+        version->max_deadline = interval.latest + time_to_live + *max_error;
+      }
     }
   }
 
@@ -322,8 +351,16 @@ class AccessExtractor {
                                is_increasing && !is_opaque_});
   }
 
-  // An expiry is a DeleteRecord with an unknown outcome, so no server's clock is trusted.
+  // An expiry is a DeleteRecord with an unknown outcome.
   void add_expiries(Record& record) {
+    // Another change may have postponed or removed a deadline.
+    if (record.deadline_change_count > 1) {
+      for (const auto& [field, cell] : record.cells) {
+        for (const Index version : model_.cells[cell].versions) {
+          model_.versions[version].max_deadline = Timestamp::max();
+        }
+      }
+    }
     if (model_.history.header.initial_state != InitialState::Empty &&
         (!record.is_written || !record.expiry_times.empty())) {
       record.expiry_times.push_back(Timestamp::min());

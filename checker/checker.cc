@@ -73,9 +73,9 @@ void measure_coverage(Model& model) {
 }  // namespace
 
 std::string_view get_violation_name(ViolationKind kind) {
-  constexpr std::array<std::string_view, 8> names{
-      "malformed_history", "wrong_result",    "not_linearizable", "causal_order",
-      "loss_report",       "lost_value_read", "refused_effect",   "no_majority"};
+  constexpr std::array<std::string_view, 9> names{
+      "malformed_history", "wrong_result",   "not_linearizable", "causal_order", "loss_report",
+      "lost_value_read",   "refused_effect", "no_majority",      "late_expiry"};
   return names.at(static_cast<std::size_t>(kind));
 }
 
@@ -85,6 +85,7 @@ CheckReport check_history(const History& history) {
   check_interruptions(model);
   extract_accesses(model);
   derive_orders(model);
+  check_late_expiry(model);
   measure_coverage(model);
   return std::move(model.report);
 }

@@ -19,6 +19,7 @@ enum class ViolationKind : std::uint8_t {
   LostValueRead,     // A lost write was observed. P3 and P4.
   RefusedEffect,     // A refused request was observed.
   NoMajority,        // A strong request was answered without a majority. P5.
+  LateExpiry,        // A request that began after a deadline observed the record.
 };
 
 // Returns the snake_case name of kind, such as "causal_order".

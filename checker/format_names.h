@@ -14,7 +14,7 @@ namespace tandemkv::checker {
 template <typename Enumeration, std::size_t size>
 using NameTable = std::array<std::pair<Enumeration, std::string_view>, size>;
 
-inline constexpr NameTable<OperationKind, 24> operation_names{{
+inline constexpr NameTable<OperationKind, 27> operation_names{{
     {OperationKind::Set, "set"},
     {OperationKind::Get, "get"},
     {OperationKind::Increment, "increment"},
@@ -39,6 +39,9 @@ inline constexpr NameTable<OperationKind, 24> operation_names{{
     {OperationKind::GetSize, "get_size"},
     {OperationKind::CountPrefix, "count_prefix"},
     {OperationKind::GetExpiry, "get_expiry"},
+    {OperationKind::GetTimeToLive, "get_time_to_live"},
+    {OperationKind::RequireTimeToLiveAtLeast, "require_time_to_live_at_least"},
+    {OperationKind::RequireTimeToLiveAtMost, "require_time_to_live_at_most"},
 }};
 
 // The codes that a reply can have.

@@ -155,6 +155,9 @@ std::string format_header(const HistoryHeader& header) {
   writer.add_key("shard_count").add_scalar(header.shard_count);
   writer.add_key("initial_state").add_bytes(get_name(initial_state_names, header.initial_state));
   writer.add_key("max_clock_error").add_scalar(header.max_clock_error.count());
+  if (header.max_expiry_error) {
+    writer.add_key("max_expiry_error").add_scalar(header.max_expiry_error->count());
+  }
   writer.add_array("sampled_shards", header.sampled_shards, add_number);
   if (header.has_delivery_order) {
     writer.add_key("has_delivery_order").add_scalar(true);

@@ -63,6 +63,7 @@ struct Version {
   Value value;
   bool is_void = false;        // The mutation was refused or skipped, or its condition failed.
   bool is_increasing = false;  // Written only by positive increments.
+  Timestamp max_deadline = Timestamp::max();  // By then it has certainly expired.
 };
 
 // A fact about the content of a cell before one request.
@@ -129,5 +130,7 @@ void analyze_sessions(Model& model);
 void check_interruptions(Model& model);
 // Fills model.cells and model.versions, and checks results that follow a write of their request.
 void extract_accesses(Model& model);
+// Call once the sources are resolved.
+void check_late_expiry(Model& model);
 
 }  // namespace tandemkv::checker

@@ -206,12 +206,17 @@ void FaultInjector::shut_down_node() {
 void FaultInjector::disturb_network() { network_faults_.inject_fault(draw_fault_duration()); }
 
 void FaultInjector::disturb_clock() {
-  Process& process = draw_process();
+  Process& node_process = draw_node().get_process();
+  const bool is_node_allowed = can_exceed_clock_budget_ || node_process.has_had_clock_fault() ||
+                               cluster_.get_clock_fault_budget() > 0;
+  Process& process = is_node_allowed && random_.draw_boolean(0.7)
+                         ? node_process
+                         : random_.draw_item(workload_.get_clients())->get_process();
   if (random_.draw_boolean(0.5)) {
     process.set_clock_rate(random_.draw_item({5, 50, 90, 110, 300}));
     schedule_action(3 * draw_fault_duration(), [&process] { process.set_clock_rate(100); });
   } else {
-    const Duration offset = random_.draw_duration(1ms, 1000h);
+    const Duration offset = random_.draw_duration(1ms, 100000h);
     process.set_wall_clock_offset(random_.draw_boolean(0.5) ? offset : -offset);
   }
 }

@@ -71,6 +71,7 @@ class FaultInjector {
   bool is_active_ = true;
   double power_loss_probability_;
   double disk_damage_probability_;
+  bool can_exceed_clock_budget_ = random_.draw_boolean(0.3);  // P1 to P5 must hold even then.
   std::vector<Fault> faults_;  // A fault occurs as often as its weight.
   std::vector<Trigger> triggers_;
   std::map<NodeId, std::vector<std::shared_ptr<const DiskImage>>> disk_images_;

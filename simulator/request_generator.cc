@@ -65,7 +65,8 @@ RequestGenerator::RequestGenerator(Random& random, std::uint32_t shard_count)
     value_fields_.push_back(fmt::format("{}{}", value_prefix, index));
   }
   using enum RequestType;
-  request_types_ = draw_mix({Write, MultiShardRead, Transaction, Payment, Drop, Trade, Audit});
+  request_types_ =
+      draw_mix({Write, MultiShardRead, Transaction, Payment, Drop, Trade, Audit, Offer});
   const std::size_t weight = request_types_.size() * random.draw_item({1, 2, 8}) / 2;
   request_types_.insert(request_types_.end(), weight, Write);
   request_types_.insert(request_types_.end(), weight, Read);
@@ -115,6 +116,8 @@ Request RequestGenerator::generate_request(ShardId preferred_shard) {
       return request;
     case RequestType::Audit:
       return audit_;
+    case RequestType::Offer:
+      return generate_offer_request(shard, request.get_consistency());
     default:
       return generate_transfer(type);
   }
@@ -257,6 +260,32 @@ std::string RequestGenerator::make_unique_value() {
     value.resize(random_.draw_item<std::size_t>({300, 3000, max_witness_request_bytes}), '.');
   }
   return value;
+}
+
+// An offer gets its time to live once, so the checker knows when it must and must not exist.
+Request RequestGenerator::generate_offer_request(ShardId shard, Consistency consistency) {
+  constexpr std::string_view price_field = "price";
+  constexpr std::size_t max_offer_count = 3;
+  if (offer_keys_.empty() || random_.draw_boolean(0.1)) {
+    if (offer_keys_.size() == max_offer_count) {
+      offer_keys_.erase(offer_keys_.begin());
+    }
+    const std::string& key = offer_keys_.emplace_back(
+        make_shard_key(fmt::format("offer{}", ++value_count_), shard,
+                       static_cast<std::uint32_t>(records_by_shard_.size())));
+    const std::chrono::milliseconds time_to_live(random_.draw_item({5, 30, 300, 3'600'000}));
+    return Request(consistency)
+        .set_field(key, price_field, make_unique_value())
+        .set_expiry(key, time_to_live);
+  }
+  const std::string key = random_.draw_item(offer_keys_);
+  if (random_.draw_boolean(0.4)) {
+    return Request(consistency).get_field(key, price_field);
+  }
+  return Request()
+      .increment_field(random_.draw_item(account_keys_), counter_field,
+                       random_.draw_integer(1, max_amount))
+      .require_exists(key, price_field);
 }
 
 Request RequestGenerator::generate_transfer(RequestType type) {

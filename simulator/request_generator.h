@@ -35,7 +35,17 @@ class RequestGenerator {
   std::optional<std::string> process_reply(const Request& request, const Reply& reply);
 
  private:
-  enum class RequestType { Read, Write, MultiShardRead, Transaction, Payment, Drop, Trade, Audit };
+  enum class RequestType {
+    Read,
+    Write,
+    MultiShardRead,
+    Transaction,
+    Payment,
+    Drop,
+    Trade,
+    Audit,
+    Offer
+  };
 
   struct RecordKey {
     std::string key;
@@ -51,12 +61,14 @@ class RequestGenerator {
   void add_operation(Request& request, OperationKind kind, const RecordKey& record,
                      std::uint32_t skip_count = 0);
   std::string make_unique_value();
+  Request generate_offer_request(ShardId shard, Consistency consistency);
   Request generate_transfer(RequestType type);
   static std::optional<std::string> check_totals(const Reply& audit_reply);
 
   Random& random_;
   std::vector<std::vector<RecordKey>> records_by_shard_;
   std::vector<std::string> account_keys_;
+  std::vector<std::string> offer_keys_;
   std::vector<std::string> value_fields_;
   Request audit_;
   // An item occurs in these as often as its weight.

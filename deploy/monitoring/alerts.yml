@@ -16,6 +16,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+      - alert: TandemKVClockWrong
+        expr: >-
+          tandemkv_clock_problem > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} disagrees with the cluster. See `tandemkv status`."
       - alert: TandemKVShardDegraded
         expr: >-
           sum by (cluster) (tandemkv_degraded_shards) > 0

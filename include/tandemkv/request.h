@@ -43,7 +43,9 @@ enum class OperationKind : std::uint8_t {
   RequireNoPrefix = 7,  // The negation of RequirePrefix.
   RequireExpiryAtLeast = 8,  // Compares the deadline with `integer`. None counts as INT64_MAX.
   RequireExpiryAtMost = 9,
-  RequireSizeAtMost = 10,  // GetSize is at most `integer`. An absent field has size 0.
+  RequireSizeAtMost = 10,         // GetSize is at most `integer`. An absent field has size 0.
+  RequireTimeToLiveAtLeast = 13,  // As RequireExpiryAtLeast, for the result of GetTimeToLive.
+  RequireTimeToLiveAtMost = 14,
   // Mutations.
   Set = 16,
   DeleteField = 17,
@@ -51,15 +53,16 @@ enum class OperationKind : std::uint8_t {
   Append = 19,        // Appends `value`, keeps the last `integer` elements, returns the length.
   DeleteRecord = 20,  // Deletes every field and the expiry deadline.
   ExpireAt = 21,      // `integer` is Unix time in ms, or 0 for never. Ignored without a record.
-  ExpireAfter = 22,   // `integer` is a time to live in ms. The client turns it into ExpireAt.
+  ExpireAfter = 22,   // `integer` is a time to live in ms, which counts from the execution.
   TrimList = 23,      // Keeps the last `integer` elements, at least 1. Ignored without the field.
   // Reads.
-  Get = 32,          // Returns the bytes of a field, or all elements of a list.
-  GetPrefix = 33,    // Returns the fields that start with `field`, in byte order.
-  GetListTail = 34,  // Returns the last `integer` elements, oldest first.
-  GetSize = 35,      // Returns the byte count of a field, or the element count of a list.
-  CountPrefix = 36,  // Returns the number of fields that start with `field`.
-  GetExpiry = 37,    // Returns the deadline in Unix ms, if the record has one.
+  Get = 32,            // Returns the bytes of a field, or all elements of a list.
+  GetPrefix = 33,      // Returns the fields that start with `field`, in byte order.
+  GetListTail = 34,    // Returns the last `integer` elements, oldest first.
+  GetSize = 35,        // Returns the byte count of a field, or the element count of a list.
+  CountPrefix = 36,    // Returns the number of fields that start with `field`.
+  GetExpiry = 37,      // Returns the deadline in Unix ms, if the record has one.
+  GetTimeToLive = 38,  // Returns the ms until the deadline, if the record has one.
 };
 
 // One step of a request. The views do not own their bytes.
@@ -120,6 +123,7 @@ class Request {
   Request& get_size(std::string_view key, std::string_view field);
   Request& count_prefix(std::string_view key, std::string_view field_prefix);
   Request& get_expiry(std::string_view key);
+  Request& get_time_to_live(std::string_view key);
 
   // Overrides ClientOptions::default_timeout. The timeout includes every wait in the client.
   Request& set_timeout(std::chrono::milliseconds timeout);

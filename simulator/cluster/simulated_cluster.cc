@@ -214,11 +214,37 @@ std::string SimulatedCluster::compare_state_hashes(ShardId shard) {
   return {};
 }
 
+std::ptrdiff_t SimulatedCluster::get_clock_fault_budget() const {
+  // With the admin service, a drain may leave a single node.
+  const bool has_clock_peer = map_.nodes.size() > 1 && !has_admin_service_;
+  return std::max<std::ptrdiff_t>(config_.replica_count / 2, has_clock_peer ? 1 : 0) -
+         absl::c_count_if(nodes_, [](const SimulatedNode& node) {
+           return node.get_process().has_had_clock_fault();
+         });
+}
+
+std::optional<checker::Timestamp> SimulatedCluster::get_max_expiry_error() const {
+  if (get_clock_fault_budget() < 0) {
+    return std::nullopt;
+  }
+  // Deadlines are whole milliseconds. A node that cannot use its own clock errs by the delay of its
+  // heartbeats, up to X2's limit, and by its drift since they arrived.
+  Duration max_error = 1ms;
+  for (const SimulatedNode& node : nodes_) {
+    if (node.get_process().has_had_clock_fault()) {
+      max_error = std::max(max_error, 1s + node.get_process().get_total_drift());
+    }
+  }
+  return max_error;
+}
+
 void SimulatedCluster::check_history() {
   if (has_violation()) {
     return;
   }
-  const checker::CheckReport report = checker::check_history(get_history());
+  checker::History history = get_history();
+  history.header.max_expiry_error = get_max_expiry_error();
+  const checker::CheckReport report = checker::check_history(history);
   if (!report.violations.empty()) {
     const checker::Violation& violation = report.violations.front();
     report_violation(fmt::format("{}: {}", checker::get_violation_name(violation.kind),

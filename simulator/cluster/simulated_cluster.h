@@ -65,6 +65,9 @@ class SimulatedCluster {
   // hashes, and that no lock, kept result, witness record or retired replica remains.
   void check_convergence(Duration timeout);
   void check_history();
+  // The number of further nodes whose clocks may be wrong with deadlines still holding (X2).
+  // Negative if too many have been.
+  [[nodiscard]] std::ptrdiff_t get_clock_fault_budget() const;
   [[nodiscard]] const checker::History& get_history() const { return recorder_.get_history(); }
   // Keeps the first violation only.
   void report_violation(std::string description);
@@ -74,6 +77,7 @@ class SimulatedCluster {
  private:
   void observe_node(SimulatedNode& node);
   void record_majority_loss();
+  [[nodiscard]] std::optional<checker::Timestamp> get_max_expiry_error() const;
   // Returns what keeps the shard from being converged, or "".
   std::string find_divergence(ShardId shard);
   std::string compare_state_hashes(ShardId shard);

@@ -42,6 +42,7 @@ class SimulatedNode {
   [[nodiscard]] const std::string& get_name() const { return process_.get_name(); }
   [[nodiscard]] const Host& get_host() const { return host_; }
   Process& get_process() { return process_; }
+  [[nodiscard]] const Process& get_process() const { return process_; }
   SimulatedStorage& get_storage() { return storage_; }
   [[nodiscard]] bool is_running() const { return node_ != nullptr; }
   // After begin_shutdown or a failed disk write.

@@ -27,12 +27,22 @@ Instant Process::get_time() const {
   return clock_origin_ + (scheduler_.get_time() - true_origin_) * rate_percent_ / 100;
 }
 
-Duration Process::get_wall_time() const {
-  return boot_time_ + get_time().time_since_epoch() + wall_clock_offset_;
+Duration Process::get_wall_time() const { return boot_time_ + get_time().time_since_epoch(); }
+
+void Process::set_wall_clock_offset(Duration offset) {
+  scheduler_.write_trace("fault: {} wall_clock_offset_us={}", name_, offset.count());
+  boot_time_ = initial_wall_time + (scheduler_.get_time() - get_time()) + offset;
+  has_had_clock_fault_ |= offset != Duration::zero();
+}
+
+Duration Process::get_total_drift() const {
+  return past_drift_ + abs((get_time() - clock_origin_) - (scheduler_.get_time() - true_origin_));
 }
 
 void Process::set_clock_rate(std::int64_t rate_percent) {
   scheduler_.write_trace("fault: {} rate_percent={}", name_, rate_percent);
+  has_had_clock_fault_ |= rate_percent != 100;
+  past_drift_ = get_total_drift();
   clock_origin_ = get_time();
   true_origin_ = scheduler_.get_time();
   rate_percent_ = rate_percent;

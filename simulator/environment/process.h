@@ -23,7 +23,11 @@ class Process final : public Clock {
   [[nodiscard]] Duration get_wall_time() const override;
   // Both clocks advance by rate_percent for each 100 units of true time. 0 stops them.
   void set_clock_rate(std::int64_t rate_percent);
-  void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
+  // Makes the wall clock jump to the true time plus offset.
+  void set_wall_clock_offset(Duration offset);
+  [[nodiscard]] bool has_had_clock_fault() const { return has_had_clock_fault_; }
+  // The sum of what the monotonic clock has gained and lost.
+  [[nodiscard]] Duration get_total_drift() const;
 
   void start_loop(LoopBody loop_body);
   // Discards every queued and scheduled event. Must not be called from this process's loop.
@@ -55,8 +59,9 @@ class Process final : public Clock {
   Instant clock_origin_;
   Instant true_origin_;
   std::int64_t rate_percent_ = 100;
-  Duration boot_time_;  // The wall time at which the monotonic clock read 0.
-  Duration wall_clock_offset_{};
+  Duration boot_time_;     // The wall time at which the monotonic clock read 0.
+  Duration past_drift_{};  // Before true_origin_.
+  bool has_had_clock_fault_ = false;
 };
 
 }  // namespace tandemkv::simulator

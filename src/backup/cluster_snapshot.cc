@@ -1,7 +1,6 @@
 #include "backup/cluster_snapshot.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/time/clock.h>
 
 #include <algorithm>
 #include <random>
@@ -79,7 +78,7 @@ Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, Dura
   for (const NodeId node : prepare_nodes()) {
     calls.push_back({node, "pause_writes", {{"label", label_}, {"timeout_us", max_pause.count()}}});
   }
-  cut_time_ms_ = absl::ToUnixMillis(absl::Now());
+  cut_time_ms_ = 0;
   const auto start_time = SteadyClock::now();
   if (max_pause > Duration::zero()) {
     const std::vector<Result<std::string>> replies = admin_.execute_calls(calls, max_pause);
@@ -116,6 +115,7 @@ void ClusterSnapshot::record_markers(const std::vector<AdminCall>& calls,
                                      const std::vector<Result<std::string>>& replies) {
   for (std::size_t index = 0; index < calls.size(); ++index) {
     if (const Result<nlohmann::json> reply = parse_admin_reply(replies[index]); reply.is_ok()) {
+      cut_time_ms_ = std::max(cut_time_ms_, reply->at("time_ms").get<std::int64_t>());
       for (const nlohmann::json& marker : reply->at("markers")) {
         ShardSnapshot& snapshot = shards_[marker.at("shard")];
         if (parse_position(marker) > snapshot.position) {

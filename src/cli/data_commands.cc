@@ -38,6 +38,7 @@ const std::vector<OperationSyntax>& get_operation_table() {
       {"delete-record", Kind::DeleteRecord, {"KEY"}, "Delete a record"},
       {"set-expiry", Kind::ExpireAfter, {"KEY", "MILLISECONDS"}, "Set a record's time to live"},
       {"get-expiry", Kind::GetExpiry, {"KEY"}, "Print a record's deadline in Unix milliseconds"},
+      {"get-time-to-live", Kind::GetTimeToLive, {"KEY"}, "Print the milliseconds until expiry"},
       {"clear-expiry", Kind::ExpireAt, {"KEY"}, "Remove a record's deadline"},
       {"require-exists", Kind::RequireExists, {"KEY", "FIELD"}},
       {"require-absent", Kind::RequireAbsent, {"KEY", "FIELD"}},
@@ -130,7 +131,7 @@ void print_results(const DataArguments& arguments, const Request& request, const
     const std::string text = format_result(reply.results[index]);
     const bool is_absent =
         text.empty() && (kind == OperationKind::Get || kind == OperationKind::GetSize ||
-                         kind == OperationKind::GetExpiry);
+                         kind == OperationKind::GetExpiry || kind == OperationKind::GetTimeToLive);
     if (is_absent && operations.size() == 1) {
       fmt::print(stderr, "tandemkv: no such value\n");
       throw CLI::RuntimeError(absent_value_exit_status);

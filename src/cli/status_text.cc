@@ -87,6 +87,16 @@ std::string format_summary(const ClusterStatus& status) {
       pending_count, max_lag);
 }
 
+Lines list_clock_problems(const ClusterStatus& status) {
+  Lines lines;
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.clock_problem.empty()) {
+      lines.push_back(fmt::format("node {}: {}", node.id, node.clock_problem));
+    }
+  }
+  return lines;
+}
+
 Lines list_moves(const ClusterStatus& status) {
   Lines lines;
   if (!status.moves.empty() || status.waiting_move_count > 0) {
@@ -132,6 +142,7 @@ std::string format_status(const ClusterStatus& status) {
                                    key.shard, key.key));
   }
   std::string text = format_summary(status);
+  append_section(text, "Wrong clocks", list_clock_problems(status));
   append_section(text, "Nodes down", down_nodes);
   append_section(text, "Unavailable shards", list_shard_problems(status, false));
   append_section(text, "Degraded shards", list_shard_problems(status, true));

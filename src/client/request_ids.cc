@@ -6,15 +6,20 @@
 
 namespace tandemkv {
 
+bool RequestIds::can_allocate_id(ShardId shard) const {
+  return router_.get_route(shard).has_ready_leader() || router_.get_cluster_time();
+}
+
 RequestId RequestIds::allocate_id(ShardId shard) {
   Identity& identity = identities_[to_integer(shard)];
   const Instant now = context_.get_time();
   const bool is_idle =
       identity.is_resolved.empty() && now - identity.allocation_time > context_.client_expiry / 4;
   if (identity.watermark == 0 || is_idle) {
-    const auto wall_time_us = static_cast<std::uint64_t>(context_.clock.get_wall_time().count());
+    const auto time_us =
+        static_cast<std::uint64_t>(router_.get_cluster_time().value_or(Duration(0)).count());
     const ClientId& floor = router_.get_route(shard).client_floor;
-    identity.client = {std::max(wall_time_us, floor.creation_time_us + 1), context_.random()};
+    identity.client = {std::max(time_us, floor.creation_time_us + 1), context_.random()};
     identity.watermark = 1;
   }
   identity.allocation_time = now;

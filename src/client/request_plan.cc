@@ -1,7 +1,6 @@
 #include "client/request_plan.h"
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 #include "common/check.h"
@@ -94,12 +93,10 @@ Status RequestPlanner::assign_shards(const Request& request, std::optional<Shard
     return fixed_shard ? *fixed_shard : get_key_shard(key, context_.shard_count);
   };
   bool has_many_shards = false;
-  bool has_time_to_live = false;
   shards_.clear();
   for (const Operation& operation : operations_) {
     shards_.push_back(get_shard(operation.key));
     has_many_shards |= shards_.back() != shards_.front();
-    has_time_to_live |= operation.kind == OperationKind::ExpireAfter;
   }
   const std::string& decider = request.get_decider();
   plan.shard = decider.empty() || plan.has_idempotency_key ? shards_.front() : get_shard(decider);
@@ -117,16 +114,14 @@ Status RequestPlanner::assign_shards(const Request& request, std::optional<Shard
   } else {
     plan.kind = plan.has_mutation ? RequestKind::CausalWrite : RequestKind::CausalRead;
   }
-  return has_many_shards || has_time_to_live || plan.has_idempotency_key ? split_operations(plan)
-                                                                         : Status{};
+  return has_many_shards || plan.has_idempotency_key ? split_operations(plan) : Status{};
 }
 
 Status RequestPlanner::split_operations(RequestPlan& plan) {
-  const std::int64_t now_ms = std::max<std::int64_t>(context_.clock.get_wall_time_ms(), 1);
   const auto inserted_count = static_cast<std::uint32_t>(operations_.size() - plan.operation_count);
   plan.parts.push_back({plan.shard});
   for (std::uint32_t index = 0; index < operations_.size(); ++index) {
-    Operation& operation = operations_[index];
+    const Operation& operation = operations_[index];
     const ShardId shard = shards_[index];
     const auto skipped_shards = std::span(shards_).subspan(index + 1, operation.skip_count);
     if (std::any_of(skipped_shards.begin(), skipped_shards.end(),
@@ -134,11 +129,6 @@ Status RequestPlanner::split_operations(RequestPlan& plan) {
       return make_error(ErrorCode::InvalidArgument,
                         "operation {}: skip_count={} covers an operation on another shard",
                         index - inserted_count, operation.skip_count);
-    }
-    if (operation.kind == OperationKind::ExpireAfter) {
-      operation.kind = OperationKind::ExpireAt;
-      operation.integer =
-          now_ms + std::min(operation.integer, std::numeric_limits<std::int64_t>::max() - now_ms);
     }
     const auto found_part = find_part(plan.parts, shard);
     RequestPart& part =

@@ -43,7 +43,7 @@ class RequestPlanner {
   explicit RequestPlanner(const ClientContext& context)
       : context_(context), idempotency_planner_(context.shard_count) {}
 
-  // Returns InvalidArgument if request cannot run. Turns each time to live into a deadline.
+  // Returns InvalidArgument if request cannot run.
   // fixed_shard, if set, is the shard of every key.
   Status plan_request(const Request& request, std::optional<ShardId> fixed_shard,
                       RequestPlan& plan);

@@ -76,6 +76,10 @@ void ShardCaller::start_call(ClientRequest request, Instant deadline, CallCallba
   dispatch_call(call);
 }
 
+void ShardCaller::await_leader(ShardId shard, Instant deadline, CallCallback callback) {
+  start_call({.kind = RequestKind::Probe, .shard = shard}, deadline, std::move(callback));
+}
+
 // Precondition: call is in no list.
 void ShardCaller::dispatch_call(Call& call) {
   const ShardRoute& route = router_.get_route(call.request.shard);
@@ -84,6 +88,10 @@ void ShardCaller::dispatch_call(Call& call) {
   if (!route.has_ready_leader()) {
     call.state = CallState::Held;
     shard.held_calls.push_back(call);
+    return;
+  }
+  if (call.request.kind == RequestKind::Probe) {  // From await_leader.
+    finish_call(call, {});
     return;
   }
   // A request that would mostly wait in the node's socket takes capacity and then times out.
@@ -125,7 +133,6 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
                              !request.waits_for_lock &&
                              witness_policy_.is_fast_path_possible(route, request);
   request.view = call.has_witness_records ? route.view : Position{};
-  request.wall_time_ms = call.has_witness_records ? context_.clock.get_wall_time_ms() : 0;
   links_.send_request(*route.leader, request);
   if (call.has_witness_records || request.kind == RequestKind::StrongRead) {
     call.poll.reset_poll(route.view, route.voters);
@@ -269,7 +276,7 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
     case ReplyKind::ProbeAnswer:
       if (reply.term == call.request.term || IS_MUTATED("S5_ignore_probe_term") ||
           (reply.kind == ReplyKind::Accepted && IS_MUTATED("S1_ignore_term"))) {
-        call.poll.add_answer(sender, reply.trust);
+        call.poll.add_answer(sender, reply.trust, reply.time_ms);
         complete_if_confirmed(call);
       }
       break;
@@ -320,7 +327,8 @@ void ShardCaller::handle_provisional_reply(Call& call, NodeLink& sender, const C
 
 void ShardCaller::complete_if_confirmed(Call& call) {
   if (!call.has_leader_reply ||
-      !(call.has_witness_records ? call.poll.has_superquorum() : call.poll.has_quorum())) {
+      !(call.has_witness_records ? call.poll.has_superquorum(call.leader_reply.time_ms)
+                                 : call.poll.has_quorum())) {
     return;
   }
   const std::string result = std::move(call.leader_result);

@@ -33,6 +33,9 @@ class ShardCaller {
   // that has none. Releases the id of a write or a prepare. request.operations must stay valid
   // until the first result. callback may be empty, and never runs inside this function.
   void start_call(ClientRequest request, Instant deadline, CallCallback callback);
+  // Like start_call, but sends nothing, and succeeds once the shard has a reachable leader.
+  // Precondition: it has none yet.
+  void await_leader(ShardId shard, Instant deadline, CallCallback callback);
   // For an id from RequestIds that no call uses any more. result_bytes is the size of its result.
   void release_id(ShardId shard, const RequestId& id, std::size_t result_bytes = 0);
 

@@ -59,6 +59,13 @@ ShardRouter::ShardRouter(ClientContext& context, NodeLinks& links, RouteListener
   }
 }
 
+std::optional<Duration> ShardRouter::get_cluster_time() const {
+  if (!cluster_time_offset_) {
+    return std::nullopt;
+  }
+  return context_.get_time().time_since_epoch() + *cluster_time_offset_;
+}
+
 std::string ShardRouter::describe_outage(ShardId shard) const {
   const ShardRoute& route = get_route(shard);
   if (route.has_ready_leader()) {
@@ -93,6 +100,10 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
     route.lookup_target = nullptr;
   }
   route.client_floor = std::max(route.client_floor, info.client_floor);
+  if (info.time_ms > 0) {
+    cluster_time_offset_ =
+        std::chrono::milliseconds(info.time_ms) - context_.get_time().time_since_epoch();
+  }
   std::vector<NodeLink*> voters;
   for (const NodeAddress& voter : info.voters) {
     voters.push_back(&links_.add_node(voter.node, voter.address));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -50,6 +51,8 @@ class ShardRouter {
   [[nodiscard]] const ShardRoute& get_route(ShardId shard) const {
     return routes_[to_integer(shard)];
   }
+  // R7: an estimate from the last ShardInfo with a time. Absent before the first.
+  [[nodiscard]] std::optional<Duration> get_cluster_time() const;
   // Returns why shard has not answered, for an error message.
   [[nodiscard]] std::string describe_outage(ShardId shard) const;
 
@@ -73,6 +76,7 @@ class ShardRouter {
   NodeLinks& links_;
   RouteListener& listener_;
   std::vector<ShardRoute> routes_;
+  std::optional<Duration> cluster_time_offset_;  // From the monotonic clock.
 };
 
 }  // namespace tandemkv

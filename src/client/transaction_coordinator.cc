@@ -23,6 +23,16 @@ TransactionCoordinator::TransactionCoordinator(ClientContext& context, ShardCall
 void TransactionCoordinator::start_transaction(const RequestPlan& plan, Reply& reply,
                                                Instant deadline, bool waits_for_locks,
                                                CallCallback callback) {
+  if (!ids_.can_allocate_id(plan.shard)) {
+    caller_.await_leader(plan.shard, deadline, [=, this, &plan, &reply](const CallResult& result) {
+      if (result.status.is_ok()) {
+        start_transaction(plan, reply, deadline, waits_for_locks, callback);
+      } else {
+        callback(result);
+      }
+    });
+    return;
+  }
   const TransactionId id{plan.shard, ids_.allocate_id(plan.shard)};
   const auto transaction = std::make_shared<Transaction>(Transaction{
       plan, reply, deadline, std::move(callback), id, {}, plan.parts.size() - 1, waits_for_locks});

@@ -27,11 +27,13 @@ ListHeader decode_header(std::string_view cell_value) {
 
 Evaluation Evaluator::evaluate_operations(Operations operations, std::span<Record* const> records,
                                           PendingVersions& versions, ReadPoint point,
-                                          bool is_replay) {
+                                          std::int64_t time_ms, bool is_replay) {
   workspace_.begin_request(versions, point);
   result_.clear_contents();
   evaluation_ = {};
   is_replay_ = is_replay;
+  time_ms_ = std::max(time_ms, removal_deadline);
+  has_set_time_to_live_ = false;
   resized_bytes_ = 0;
   scanned_field_count_ = 0;
   absent_field_count_ = 0;
@@ -159,7 +161,17 @@ std::optional<std::int64_t> Evaluator::read_size() {
 }
 
 std::optional<std::int64_t> Evaluator::read_deadline() {
+  evaluation_.depends_on_time |= has_set_time_to_live_;
   return parse_deadline(workspace_.read_cell(record_->find_deadline()));
+}
+
+std::optional<std::int64_t> Evaluator::read_time_to_live() {
+  const std::optional<std::int64_t> deadline_ms = read_deadline();
+  if (!deadline_ms) {
+    return std::nullopt;
+  }
+  evaluation_.depends_on_time = true;
+  return std::max<std::int64_t>(*deadline_ms - time_ms_, 0);
 }
 
 std::optional<std::int64_t> Evaluator::read_integer() {
@@ -254,6 +266,10 @@ bool Evaluator::test_condition() {
       return read_deadline().value_or(INT64_MAX) >= operation_->integer;
     case RequireExpiryAtMost:
       return read_deadline().value_or(INT64_MAX) <= operation_->integer;
+    case RequireTimeToLiveAtLeast:
+      return read_time_to_live().value_or(INT64_MAX) >= operation_->integer;
+    case RequireTimeToLiveAtMost:
+      return read_time_to_live().value_or(INT64_MAX) <= operation_->integer;
     case RequireSizeAtMost:
       return read_size().value_or(0) <= operation_->integer;
     case RequirePrefix:
@@ -297,10 +313,12 @@ void Evaluator::run_mutation(Operations later_operations) {
       delete_record(later_operations);
       break;
     case ExpireAt:
-      write_deadline();
+      write_deadline(operation_->integer);
       break;
     default:
-      fail_request(ErrorCode::InvalidArgument, "the client must turn ExpireAfter into ExpireAt");
+      has_set_time_to_live_ = true;
+      // Conditions take INT64_MAX for the absence of a deadline.
+      write_deadline(time_ms_ + std::min(operation_->integer, INT64_MAX - 1 - time_ms_));
   }
 }
 
@@ -321,12 +339,12 @@ void Evaluator::delete_oldest_elements(const ListHeader& header, std::uint32_t e
   }
 }
 
-void Evaluator::write_deadline() {
-  if (operation_->integer == 0) {
+void Evaluator::write_deadline(std::int64_t deadline_ms) {
+  if (deadline_ms == 0) {
     workspace_.delete_cell(*record_, deadline_cell_name);
   } else if (has_prefix("")) {
     workspace_.write_cell(*record_, deadline_cell_name, bytes_value_tag,
-                          std::to_string(operation_->integer));
+                          std::to_string(deadline_ms));
   } else {
     evaluation_.has_ineffective_mutation = true;
   }
@@ -435,6 +453,9 @@ void Evaluator::run_read() {
       add_integer(field_count);
       break;
     }
+    case GetTimeToLive:
+      add_integer(read_time_to_live());
+      break;
     default:
       add_integer(read_deadline());
   }

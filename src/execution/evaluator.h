@@ -24,16 +24,18 @@ struct Evaluation {
   bool has_ineffective_mutation = false;  // The effects do not cover the write footprint.
   // The outcome or the effects depend on the size of a record, which the footprint does not cover.
   bool has_reached_size_limit = false;
+  // At another time, more could differ than the value of a deadline that it writes.
+  bool depends_on_time = false;
 };
 
-// Computes the result and the effects of operations, and changes nothing. It reads no clock, so a
-// replay gives the same result.
+// Computes the result and the effects of operations, and changes nothing.
 class Evaluator {
  public:
   // records[i] is the complete record of operations[i]. A replay fails at no limit on the size of
   // records, since its first execution may have found them smaller (F2).
+  // A time to live counts from time_ms.
   Evaluation evaluate_operations(Operations operations, std::span<Record* const> records,
-                                 PendingVersions& versions, ReadPoint point,
+                                 PendingVersions& versions, ReadPoint point, std::int64_t time_ms,
                                  bool is_replay = false);
   // Returns the effects of one step, which deletes up to max_cell_count cells from next_name on.
   // next_name is empty before the first step and after the last.
@@ -61,13 +63,14 @@ class Evaluator {
   void resize_list(ListHeader& header, std::uint32_t capacity);
   void delete_elements(std::string_view field);
   void delete_oldest_elements(const ListHeader& header, std::uint32_t element_count);
-  void write_deadline();
+  void write_deadline(std::int64_t deadline_ms);
   void delete_record(Operations later_operations);
   void write_removal_deadline(Record& record);
 
   std::string_view read_field();
   std::optional<std::int64_t> read_size();
   std::optional<std::int64_t> read_deadline();
+  std::optional<std::int64_t> read_time_to_live();
   // These two fail the request if the field has another type.
   std::optional<std::int64_t> read_integer();
   std::optional<ListHeader> read_list();
@@ -91,6 +94,8 @@ class Evaluator {
   Evaluation evaluation_;
   std::optional<Savepoint> savepoint_;
   bool is_replay_ = false;
+  std::int64_t time_ms_ = 0;
+  bool has_set_time_to_live_ = false;
   std::size_t resized_bytes_ = 0;
   std::size_t scanned_field_count_ = 0;
   std::size_t absent_field_count_ = 0;

@@ -10,6 +10,12 @@
 namespace tandemkv {
 namespace {
 
+bool reads_time_to_live(const Operation& operation) {
+  using enum OperationKind;
+  return operation.kind == GetTimeToLive || operation.kind == RequireTimeToLiveAtLeast ||
+         operation.kind == RequireTimeToLiveAtMost;
+}
+
 bool is_written_by(const Operation& operation, const Operation& mutation) {
   using enum OperationKind;
   if (operation.key != mutation.key) {
@@ -18,11 +24,10 @@ bool is_written_by(const Operation& operation, const Operation& mutation) {
   if (is_record_mutation(operation) || is_record_mutation(mutation)) {
     return true;
   }
+  if (reads_deadline(operation)) {
+    return false;
+  }
   switch (operation.kind) {
-    case GetExpiry:
-    case RequireExpiryAtLeast:
-    case RequireExpiryAtMost:
-      return false;
     case RequirePrefix:
     case RequireNoPrefix:
     case GetPrefix:
@@ -85,6 +90,18 @@ bool is_matched_by(std::string_view field, std::string_view pattern) {
 }
 
 }  // namespace
+
+bool reads_deadline(const Operation& operation) {
+  using enum OperationKind;
+  return operation.kind == GetExpiry || operation.kind == RequireExpiryAtLeast ||
+         operation.kind == RequireExpiryAtMost || reads_time_to_live(operation);
+}
+
+bool has_time_to_live(Operations operations) {
+  return std::any_of(operations.begin(), operations.end(), [](const Operation& operation) {
+    return operation.kind == OperationKind::ExpireAfter || reads_time_to_live(operation);
+  });
+}
 
 bool has_conflict(Operations left, Operations right) {
   return has_write_to(left, right) || has_write_to(right, left);

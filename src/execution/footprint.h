@@ -14,6 +14,11 @@ inline bool is_record_mutation(const Operation& operation) {
          operation.kind <= OperationKind::ExpireAfter;
 }
 
+// True for an operation whose result depends on the value of its record's deadline.
+bool reads_deadline(const Operation& operation);
+// True if an operation sets, reads or tests a time to live, and so needs the present time.
+bool has_time_to_live(Operations operations);
+
 // True if one list writes a cell that the other reads or writes.
 bool has_conflict(Operations left, Operations right);
 

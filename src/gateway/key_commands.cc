@@ -53,14 +53,16 @@ void translate_type(Command& command) {
 }
 
 // Calls add_body under the condition that key exists with a deadline in the inclusive range, and
-// replies whether that held.
-void add_deadline_change(Command& command, std::int64_t min_deadline_ms,
+// replies whether that held. Unless is_absolute, the range is of times to live.
+void add_deadline_change(Command& command, bool is_absolute, std::int64_t min_deadline_ms,
                          std::int64_t max_deadline_ms, const auto& add_body) {
+  const OperationKind at_least = is_absolute ? RequireExpiryAtLeast : RequireTimeToLiveAtLeast;
+  const OperationKind at_most = is_absolute ? RequireExpiryAtMost : RequireTimeToLiveAtMost;
   const std::string_view key = command.arguments[1];
   command.add_conditional({RequirePrefix, key}, [&] {
-    command.add_conditional({RequireExpiryAtLeast, key, {}, {}, min_deadline_ms}, [&] {
+    command.add_conditional({at_least, key, {}, {}, min_deadline_ms}, [&] {
       command.reply_with_condition(
-          command.add_conditional({RequireExpiryAtMost, key, {}, {}, max_deadline_ms}, add_body));
+          command.add_conditional({at_most, key, {}, {}, max_deadline_ms}, add_body));
     });
   });
 }
@@ -84,37 +86,34 @@ void translate_expire(Command& command) {
   if (has_option("gt") && has_option("lt")) {
     command.set_error("ERR GT and LT options at the same time are not compatible");
   }
-  const std::int64_t deadline_ms = parse_deadline(command, command.arguments[2], format, false);
+  const Deadline deadline = parse_deadline(command, command.arguments[2], format, false);
   std::int64_t min_deadline_ms = has_option("nx") ? no_deadline : 0;
   std::int64_t max_deadline_ms = has_option("xx") ? no_deadline - 1 : no_deadline;
   if (has_option("gt")) {
-    max_deadline_ms = deadline_ms - 1;
+    max_deadline_ms = deadline.time_ms - 1;
   } else if (has_option("lt")) {
-    min_deadline_ms = deadline_ms + 1;
+    min_deadline_ms = deadline.time_ms + 1;
   }
-  add_deadline_change(command, min_deadline_ms, max_deadline_ms,
-                      [&] { add_deadline(command, command.arguments[1], deadline_ms); });
+  add_deadline_change(command, deadline.is_absolute, min_deadline_ms, max_deadline_ms,
+                      [&] { add_deadline(command, command.arguments[1], deadline); });
 }
 
 void translate_persist(Command& command) {
-  add_deadline_change(command, 0, no_deadline - 1,
+  add_deadline_change(command, /*is_absolute=*/true, 0, no_deadline - 1,
                       [&] { add_deadline_removal(command, command.arguments[1]); });
 }
 
 template <const TimeFormat& format>
 void translate_ttl(Command& command) {
-  add_existence_read(command, command.arguments[1]);
-  command.plan.format_reply = [&clock = command.environment.clock](Results results,
-                                                                   RespWriter& writer) {
-    const std::optional<std::int64_t> deadline_ms = results[1].get_integer();
-    if (!deadline_ms) {
+  add_existence_read(command, command.arguments[1], format.is_absolute ? GetExpiry : GetTimeToLive);
+  command.plan.format_reply = [](Results results, RespWriter& writer) {
+    const std::optional<std::int64_t> time_ms = results[1].get_integer();
+    if (!time_ms) {
       writer.write_integer(results[0].is_skipped ? -2 : -1);
       return;
     }
-    const std::int64_t origin_ms = format.is_absolute ? 0 : clock.get_wall_time_ms();
-    const std::int64_t time_ms = std::max<std::int64_t>(*deadline_ms - origin_ms, 0);
-    const bool rounds_up = 2 * (time_ms % format.unit_ms) >= format.unit_ms;
-    writer.write_integer(time_ms / format.unit_ms + (rounds_up ? 1 : 0));
+    const bool rounds_up = 2 * (*time_ms % format.unit_ms) >= format.unit_ms;
+    writer.write_integer(*time_ms / format.unit_ms + (rounds_up ? 1 : 0));
   };
 }
 

@@ -27,9 +27,10 @@ void require_list(Command& command, std::string_view key) {
   });
 }
 
-std::size_t add_existence_read(Command& command, std::string_view key) {
+std::size_t add_existence_read(Command& command, std::string_view key,
+                               OperationKind deadline_read) {
   return command.add_conditional({RequirePrefix, key}, [&] {
-    command.add_operation({GetExpiry, key});
+    command.add_operation({deadline_read, key});
   });
 }
 
@@ -57,27 +58,34 @@ void add_deadline_removal(Command& command, std::string_view key) {
   }
 }
 
-std::int64_t parse_deadline(Command& command, std::string_view text, TimeFormat format,
-                            bool requires_positive) {
+Deadline parse_deadline(Command& command, std::string_view text, TimeFormat format,
+                        bool requires_positive) {
+  // As in Redis, a time to live is invalid if its deadline could overflow.
+  constexpr std::int64_t max_present_ms = std::int64_t{1} << 43;  // In the year 2248.
   const std::int64_t amount = command.parse_integer_argument(text);
-  std::int64_t deadline_ms = 0;
+  std::int64_t time_ms = 0;
   if ((requires_positive && amount <= 0) ||
-      __builtin_mul_overflow(amount, format.unit_ms, &deadline_ms) ||
-      __builtin_add_overflow(deadline_ms,
-                             format.is_absolute ? 0 : command.environment.clock.get_wall_time_ms(),
-                             &deadline_ms) ||
-      deadline_ms == IntegerLimits::max() || deadline_ms == IntegerLimits::min()) {
+      __builtin_mul_overflow(amount, format.unit_ms, &time_ms) ||
+      time_ms >= IntegerLimits::max() - (format.is_absolute ? 0 : max_present_ms) ||
+      time_ms == IntegerLimits::min()) {
     command.set_error(fmt::format("ERR invalid expire time in '{}' command",
                                   absl::AsciiStrToLower(std::string(command.arguments[0]))));
-    return 0;
+    return {};
   }
-  return deadline_ms;
+  return {time_ms, format.is_absolute};
 }
 
-void add_deadline(Command& command, std::string_view key, std::int64_t deadline_ms) {
-  command.add_operation(deadline_ms <= command.environment.clock.get_wall_time_ms()
-                            ? Operation{DeleteRecord, key}
-                            : Operation{ExpireAt, key, {}, {}, deadline_ms});
+void add_deadline(Command& command, std::string_view key, Deadline deadline) {
+  const auto add_deletion = [&] { command.add_operation({DeleteRecord, key}); };
+  if (deadline.time_ms <= 0) {
+    add_deletion();
+  } else if (deadline.is_absolute) {
+    // Later commands of a transaction must not find a record whose deadline has passed.
+    command.add_operation({ExpireAt, key, {}, {}, deadline.time_ms});
+    command.add_conditional({RequireTimeToLiveAtMost, key}, add_deletion);
+  } else {
+    command.add_operation({ExpireAfter, key, {}, {}, deadline.time_ms});
+  }
 }
 
 }  // namespace tandemkv::gateway

@@ -25,8 +25,10 @@ void require_hash(Command& command, std::string_view key);
 void require_string(Command& command, std::string_view key);
 void require_list(Command& command, std::string_view key);
 
-// Returns the index of a result that is_skipped if key does not exist, followed by its deadline.
-std::size_t add_existence_read(Command& command, std::string_view key);
+// Returns the index of a result that is_skipped if key does not exist, followed by that of
+// deadline_read.
+std::size_t add_existence_read(Command& command, std::string_view key,
+                               OperationKind deadline_read = OperationKind::GetExpiry);
 
 // Returns the index of the sum. non_integer_error must be static.
 std::size_t add_increment(Command& command, std::string_view key, std::string_view field,
@@ -46,10 +48,15 @@ inline constexpr TimeFormat relative_milliseconds{1, false};
 inline constexpr TimeFormat absolute_seconds{1000, true};
 inline constexpr TimeFormat absolute_milliseconds{1, true};
 
-// Returns the Unix time in ms that text denotes.
-std::int64_t parse_deadline(Command& command, std::string_view text, TimeFormat format,
-                            bool requires_positive);
-// Deletes key if deadline_ms has passed.
-void add_deadline(Command& command, std::string_view key, std::int64_t deadline_ms);
+// A Unix time or a time to live. Only the shard's leader compares it with the present.
+struct Deadline {
+  std::int64_t time_ms = 0;
+  bool is_absolute = false;
+};
+
+Deadline parse_deadline(Command& command, std::string_view text, TimeFormat format,
+                        bool requires_positive);
+// Deletes key if deadline has passed.
+void add_deadline(Command& command, std::string_view key, Deadline deadline);
 
 }  // namespace tandemkv::gateway

@@ -16,7 +16,7 @@ struct SetOptions {
   bool returns_old_value = false;
   bool keeps_deadline = false;
   bool removes_deadline = false;
-  std::optional<std::int64_t> deadline_ms;
+  std::optional<Deadline> deadline;
 };
 
 std::optional<TimeFormat> find_time_format(std::string_view option) {
@@ -55,7 +55,7 @@ SetOptions parse_set_options(Command& command, Arguments words, bool is_set) {
     }
   }
   if (time_format) {
-    options.deadline_ms = parse_deadline(command, time_text, *time_format, true);
+    options.deadline = parse_deadline(command, time_text, *time_format, true);
   }
   return options;
 }
@@ -77,8 +77,8 @@ void add_string_write(Command& command, std::string_view key, std::string_view v
     add_deadline_removal(command, key);
   }
   command.add_operation({Set, key, content_field, value});
-  if (options.deadline_ms) {
-    add_deadline(command, key, *options.deadline_ms);
+  if (options.deadline) {
+    add_deadline(command, key, *options.deadline);
   }
 }
 
@@ -114,7 +114,7 @@ void translate_setnx(Command& command) {
 template <const TimeFormat& format>
 void translate_setex(Command& command) {
   add_string_write(command, command.arguments[1], command.arguments[3],
-                   {.deadline_ms = parse_deadline(command, command.arguments[2], format, true)});
+                   {.deadline = parse_deadline(command, command.arguments[2], format, true)});
   command.reply_ok();
 }
 
@@ -133,8 +133,8 @@ void translate_getdel(Command& command) {
 void translate_getex(Command& command) {
   const SetOptions options = parse_set_options(command, command.arguments.subspan(2), false);
   translate_get(command);
-  if (options.deadline_ms) {
-    add_deadline(command, command.arguments[1], *options.deadline_ms);
+  if (options.deadline) {
+    add_deadline(command, command.arguments[1], *options.deadline);
   } else if (options.removes_deadline) {
     add_deadline_removal(command, command.arguments[1]);
   }

@@ -39,6 +39,40 @@ void Node::follow_map(ClusterMap map) {
     set_address(node.id, node.address);
   }
   replicas_.set_map(std::move(map));
+  select_clock_peers();
+}
+
+// X2: without replication no shard needs a link, so a node opens some only to compare clocks.
+void Node::select_clock_peers() {
+  constexpr std::size_t max_clock_peer_count = 4;
+  if (config.replica_count > 1) {
+    return;
+  }
+  clock_peers_.clear();
+  for (const MapNode& node : get_cluster_map().nodes) {
+    const Evacuation* evacuation = get_cluster_map().find_evacuation(node.id);
+    if (node.id != node_id &&
+        (evacuation == nullptr || evacuation->reason != EvacuationReason::Drained)) {
+      clock_peers_.push_back(node.id);
+    }
+  }
+  absl::c_rotate(clock_peers_, absl::c_upper_bound(clock_peers_, node_id));
+  clock_peers_.resize(std::min(clock_peers_.size(), max_clock_peer_count));
+  cluster_clock.set_single_node(clock_peers_.empty());
+}
+
+Instant Node::resume_time_waiters() {
+  if (!cluster_clock.has_sample_request()) {
+    return Instant::max();
+  }
+  cluster_clock.clear_sample_request();
+  cluster_clock.update_bounds();
+  for (const Replica* replica : get_replicas()) {
+    if (Leader* leader = replica->get_leader()) {
+      leader->get_service().handle_time_change();
+    }
+  }
+  return cluster_clock.has_sample_request() ? links_.request_heartbeats() : Instant::max();
 }
 
 void Node::set_cluster_map(ClusterMap map) {
@@ -95,6 +129,7 @@ Instant Node::run_pending_work() {
     }
     wake_time = replicas_.run_timers() ? now : wake_time;
     wake_time = std::min(wake_time, client_.run_pending_work());
+    wake_time = std::min(wake_time, resume_time_waiters());
     spread_epoch();
     wake_time = std::min(wake_time, replicas_.flush_logs());
   }
@@ -130,6 +165,9 @@ void Node::run_timers() {
   // Followers exchange nothing until an election, which should find their links open.
   if (get_time() >= next_link_refresh_time_) {
     next_link_refresh_time_ = get_time() + get_idle_interval();
+    for (const NodeId peer : clock_peers_) {
+      get_peer(peer);
+    }
     for (const Replica* replica : get_replicas()) {
       for (const Member& member : replica->state.get_last_view().members) {
         if (!replica->is_dormant()) {
@@ -139,6 +177,7 @@ void Node::run_timers() {
     }
   }
   links_.run_timers();
+  cluster_clock.run_timers();
   replicas_.start_timers();
   replicas_.trim_logs();
   push_commit_notices();
@@ -197,7 +236,8 @@ void Node::push_commit_notices() {
 }
 
 void Node::send_shard_info(ConnectionId connection, ShardId shard) {
-  ShardInfo info{.shard = shard};
+  const TimeBounds time = cluster_clock.get_bounds();
+  ShardInfo info{.shard = shard, .time_ms = time.is_precise ? time.latest_ms : 0};
   std::vector<NodeId> voters = get_cluster_map().placement[to_integer(shard)];
   if (const Replica* replica = find_replica(shard); replica != nullptr && !replica->is_dormant()) {
     const View& view = replica->state.get_last_view();

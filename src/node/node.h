@@ -121,6 +121,9 @@ class Node final : public TransportHandler, public ReplicaHost {
   void renew_waiter_budget();
   void push_commit_notices();
   void spread_epoch();
+  void select_clock_peers();
+  // Returns the latest time for the next call.
+  Instant resume_time_waiters();
 
   Wal& wal_;
   ReplicaSet replicas_;
@@ -133,6 +136,7 @@ class Node final : public TransportHandler, public ReplicaHost {
   absl::node_hash_map<ConnectionId, Connection> connections_;
   std::pair<ConnectionId, Connection*> recent_connection_{};
   std::deque<std::pair<Instant, ConnectionId>> notice_queue_;
+  std::vector<NodeId> clock_peers_;
   Epoch spread_epoch_ = Epoch::None;
   Instant next_tick_time_;
   Instant active_time_;               // Of the last request, WAL write or change of a link.

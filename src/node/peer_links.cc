@@ -81,14 +81,16 @@ void PeerLinks::close_outbound(Link& link) {
   link.is_heard_by_peer = false;
 }
 
-void PeerLinks::send_heartbeat(Link& link) {
+void PeerLinks::send_heartbeat(Link& link, bool requests_reply) {
   link.has_confirmed_hearing = is_heard(link);
   const Duration now = host_.get_time().time_since_epoch();
   host_.transport.send_message(
       link.state.connection,
       Heartbeat{link.has_confirmed_hearing, is_recent(link.needed_time), host_.is_stopping,
-                host_.highest_epoch, now.count(),
-                link.has_confirmed_hearing ? (now + link.clock_offset).count() : 0});
+                requests_reply, host_.highest_epoch, now.count(),
+                link.has_confirmed_hearing ? (now + link.clock_offset).count() : 0,
+                host_.clock.get_wall_time().count(),
+                host_.cluster_clock.get_steady_time().count()});
 }
 
 void PeerLinks::send_heartbeats() {
@@ -97,9 +99,24 @@ void PeerLinks::send_heartbeats() {
   }
 }
 
+Instant PeerLinks::request_heartbeats() {
+  if (host_.get_time() >= next_request_time_) {
+    next_request_time_ = host_.get_time() + host_.settings.tick_interval / 8;
+    for (auto& [node, link] : links_) {
+      if (link.state.is_alive && !is_link_congested(link)) {
+        send_heartbeat(link, true);
+      }
+    }
+  }
+  return next_request_time_;
+}
+
 void PeerLinks::update_liveness(NodeId node, Link& link) {
   const bool is_alive =
       link.state.connection != ConnectionId::None && link.is_heard_by_peer && is_heard(link);
+  if (!is_alive) {
+    host_.cluster_clock.erase_sample(node);
+  }
   if (std::exchange(link.state.is_alive, is_alive) != is_alive) {
     spdlog::info("node {}: the link to node {} is {}", host_.node_id, node,
                  is_alive ? "up" : "down");
@@ -161,7 +178,14 @@ void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
   link.state.is_stopping = heartbeat.is_stopping;
   link.requested_time = heartbeat.needs_link ? host_.get_time() : link.requested_time;
   host_.highest_epoch = std::max(host_.highest_epoch, heartbeat.epoch);
-  if (!link.has_confirmed_hearing) {
+  if (heartbeat.hears_receiver) {
+    // The cached time precedes the echo if this node was paused within the iteration.
+    const Instant echo_time{Duration(heartbeat.echo_time_us)};
+    host_.cluster_clock.set_sample(
+        node, {Duration(heartbeat.wall_time_us), Duration(heartbeat.steady_time_us), echo_time,
+               std::max(echo_time, host_.get_time())});
+  }
+  if (!link.has_confirmed_hearing || heartbeat.requests_reply) {
     send_heartbeat(link);
   }
   update_liveness(node, link);

@@ -31,6 +31,8 @@ class PeerLinks final : public TransportHandler {
   void handle_heartbeat(NodeId node, const Heartbeat& heartbeat);
   void run_timers();
   void send_heartbeats();
+  // Asks the live peers for heartbeats, at a limited rate. Returns when it can do so again.
+  Instant request_heartbeats();
   // True if frames wait long in queues on most live links, which points to this node's own network.
   [[nodiscard]] bool is_congested() const { return is_congested_; }
 
@@ -58,7 +60,7 @@ class PeerLinks final : public TransportHandler {
   Link& get_link(NodeId node);
   void connect_link(NodeId node, Link& link);
   void close_outbound(Link& link);
-  void send_heartbeat(Link& link);
+  void send_heartbeat(Link& link, bool requests_reply = false);
   void measure_round_trip(Link& link, const Heartbeat& heartbeat);
   void update_liveness(NodeId node, Link& link);
   void report_error(ConnectionId connection, std::string_view message);
@@ -73,6 +75,7 @@ class PeerLinks final : public TransportHandler {
   std::map<NodeId, Link> links_;
   PeerState own_state_;
   Instant next_heartbeat_time_;
+  Instant next_request_time_;
   bool is_congested_ = false;
 };
 

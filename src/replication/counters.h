@@ -21,11 +21,18 @@ enum class SlowReason : std::uint8_t {
   AlreadyResolved,
   PendingDependency,
   PendingWrite,
+  Time,
 };
-inline constexpr std::array slow_reason_names = {
-    "none",         "not_stamped",      "old_view",         "unverified",
-    "capacity",     "witness_conflict", "already_resolved", "pending_dependency",
-    "pending_write"};
+inline constexpr std::array slow_reason_names = {"none",
+                                                 "not_stamped",
+                                                 "old_view",
+                                                 "unverified",
+                                                 "capacity",
+                                                 "witness_conflict",
+                                                 "already_resolved",
+                                                 "pending_dependency",
+                                                 "pending_write",
+                                                 "time"};
 
 struct KeySample {
   std::string key;

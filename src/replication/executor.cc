@@ -118,9 +118,9 @@ void Executor::load_records(const std::vector<Record*>& records, RecordPins& pin
   finish_load();
 }
 
-Evaluation Executor::evaluate_operations(ReadPoint point, bool is_replay) {
+Evaluation Executor::evaluate_operations(std::int64_t time_ms, ReadPoint point, bool is_replay) {
   return host_.evaluator.evaluate_operations(host_.operations, host_.records, versions_, point,
-                                             is_replay);
+                                             time_ms, is_replay);
 }
 
 std::string_view Executor::encode_detail(const auto& detail) {
@@ -129,15 +129,17 @@ std::string_view Executor::encode_detail(const auto& detail) {
   return host_.detail_buffer.get_view();
 }
 
-Evaluation Executor::evaluate_write(const ClientRequest& request, bool is_replay) {
+Evaluation Executor::evaluate_write(const ClientRequest& request, std::int64_t time_ms,
+                                    bool is_replay) {
   const bool is_prepare = request.kind == RequestKind::Prepare;
   const bool has_lock_conflict =
       (is_prepare || !request.participants.empty()) && !IS_MUTATED("T1_ignore_locks") &&
       (latest_.get_locks().find_conflict(host_.operations) != nullptr ||
+       (follows_deadline(time_ms) && !IS_MUTATED("X3_prepare_ignores_deadline")) ||
        (is_prepare && write_intents_.blocks_prepare(host_.operations, host_.clock.get_time())));
   return has_lock_conflict
              ? Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true}
-             : evaluate_operations({}, is_replay);
+             : evaluate_operations(time_ms, {}, is_replay);
 }
 
 void Executor::append_write(const ClientRequest& request, const Evaluation& evaluation,
@@ -187,25 +189,31 @@ std::optional<std::int64_t> Executor::get_deadline(const Record& record, ReadPoi
   return cell == nullptr ? std::nullopt : parse_deadline(versions_.read_cell(*cell, point));
 }
 
-bool Executor::is_overdue(const Record& record, ReadPoint point) const {
-  const std::optional<std::int64_t> deadline = get_deadline(record, point);
-  if (!deadline) {
-    return false;
+std::optional<std::int64_t> Executor::find_first_deadline() const {
+  std::optional<std::int64_t> first_deadline;
+  for (const Record* record : host_.records) {
+    if (const std::optional<std::int64_t> deadline = get_deadline(*record)) {
+      first_deadline = std::min(*deadline, first_deadline.value_or(INT64_MAX));
+    }
   }
-  if (*deadline == removal_deadline) {
-    return true;  // At an earlier point, this holds even if the record has been locked since.
-  }
-  const std::array deletion = {Operation{OperationKind::DeleteRecord, record.get_key()}};
-  return *deadline <= host_.clock.get_wall_time_ms() &&
-         (latest_.get_locks().find_conflict(deletion) == nullptr ||
-          IS_MUTATED("T3_expire_locked_record"));
+  return first_deadline;
 }
 
-bool Executor::follows_deadline(const ClientRequest& request) const {
-  return std::any_of(host_.records.begin(), host_.records.end(), [&](const Record* record) {
-    const std::optional<std::int64_t> deadline = get_deadline(*record, {});
-    return deadline && *deadline <= request.wall_time_ms;
-  });
+bool Executor::follows_deadline(std::int64_t time_ms) const {
+  const std::optional<std::int64_t> deadline = find_first_deadline();
+  return deadline && *deadline <= time_ms;
+}
+
+const TransactionId* Executor::find_lock(const Record& record) const {
+  const std::array deletion = {Operation{OperationKind::DeleteRecord, record.get_key()}};
+  return latest_.get_locks().find_conflict(deletion);
+}
+
+bool Executor::is_overdue(const Record& record) const {
+  const std::optional<std::int64_t> deadline = get_deadline(record);
+  return deadline == removal_deadline ||
+         (deadline && *deadline <= host_.cluster_clock.get_bounds().earliest_ms &&
+          (find_lock(record) == nullptr || IS_MUTATED("T3_expire_locked_record")));
 }
 
 bool Executor::expire_record(Record& record) {

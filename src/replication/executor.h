@@ -37,17 +37,26 @@ class Executor {
   void load_records(const std::vector<Record*>& records, RecordPins& pins,
                     std::function<void()> callback);
 
-  Evaluation evaluate_operations(ReadPoint point = {}, bool is_replay = false);
-  // Evaluates a write or a prepare. Precondition: it conflicts with no lock unless it is a prepare
-  // or a decider's part, which then fail with Conflict.
-  Evaluation evaluate_write(const ClientRequest& request, bool is_replay);
+  Evaluation evaluate_operations(std::int64_t time_ms, ReadPoint point = {},
+                                 bool is_replay = false);
+  // Evaluates a write or a prepare. Precondition: it conflicts with no lock, and no deadline of its
+  // records is at or before time_ms, unless it is a prepare or a decider's part, which then fail
+  // with Conflict.
+  Evaluation evaluate_write(const ClientRequest& request, std::int64_t time_ms, bool is_replay);
   // Precondition: request.id is new, and evaluation is that of the preceding evaluate_write.
   void append_write(const ClientRequest& request, const Evaluation& evaluation, bool is_replay);
   void execute_decision(const TransactionId& transaction, bool is_commit);
-  // True if the record, which is complete, is past its deadline at point and is not locked.
-  [[nodiscard]] bool is_overdue(const Record& record, ReadPoint point = {}) const;
-  // True if one of host.records has a deadline at or before the time in request.
-  [[nodiscard]] bool follows_deadline(const ClientRequest& request) const;
+  // Precondition: the record is complete.
+  [[nodiscard]] std::optional<std::int64_t> get_deadline(const Record& record,
+                                                         ReadPoint point = {}) const;
+  // Returns the lowest deadline of host.records.
+  [[nodiscard]] std::optional<std::int64_t> find_first_deadline() const;
+  // True if one of host.records has a deadline at or before time_ms.
+  [[nodiscard]] bool follows_deadline(std::int64_t time_ms) const;
+  // Returns a transaction that has locked any part of the record, or null.
+  [[nodiscard]] const TransactionId* find_lock(const Record& record) const;
+  // True if the record's deadline has certainly passed, and no lock delays its expiry.
+  [[nodiscard]] bool is_overdue(const Record& record) const;
   // Appends the next step of an overdue record's expiry, unless the previous step is pending.
   // Returns true after the last step, which is the only one for a record of usual size.
   [[nodiscard]] bool expire_record(Record& record);
@@ -63,8 +72,6 @@ class Executor {
   };
 
   void add_pending_entry(const Entry& entry, std::string_view stored_entry, LogIndex index);
-  [[nodiscard]] std::optional<std::int64_t> get_deadline(const Record& record,
-                                                         ReadPoint point) const;
   std::string_view encode_detail(const auto& detail);
 
   ReplicaHost& host_;

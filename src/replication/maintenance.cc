@@ -151,12 +151,12 @@ void Maintenance::scan_deadlines() {
 }
 
 void Maintenance::load_overdue_records(const ScanResult& result) {
-  const std::int64_t wall_time_ms = host_.clock.get_wall_time_ms();
+  const std::int64_t earliest_ms = host_.cluster_clock.get_bounds().earliest_ms;
   std::vector<Record*> records;
   for (Decoder decoder(result.pairs.get_view()); !decoder.is_at_end();) {
     StorePair pair;
     decoder(pair);
-    if (parse_deadline(pair.value) <= wall_time_ms) {
+    if (parse_deadline(pair.value) <= earliest_ms) {
       records.push_back(
           &replica_.state.get_cache().get_record(pair.key.substr(generation_prefix_bytes + 1)));
     }

@@ -13,14 +13,20 @@ Replay::Replay(ReplicaHost& host, Replica& replica, Executor& executor,
   threshold = IS_MUTATED("F2_threshold_one") ? 1 : threshold;
   threshold = IS_MUTATED("F2_threshold_plus_one") ? threshold + 1 : threshold;
   // Voters have sent only the records that are stamped with this log's last view entry.
-  std::map<RequestId, std::size_t> holder_counts;
+  std::map<RequestId, std::vector<std::pair<std::int64_t, std::string_view>>> copies_by_id;
   for (const Vote& vote : votes) {
     for (const std::string& encoded_request : vote.witness_records) {
       const auto request = decode_trusted<ClientRequest>(encoded_request);
-      if (++holder_counts[request.id] == threshold && !IS_MUTATED("F2_skip_replay")) {
-        requests_.push_back(encoded_request);
-        epoch_ = std::max(epoch_, request.epoch);
-      }
+      copies_by_id[request.id].emplace_back(request.witness_time_ms, encoded_request);
+    }
+  }
+  // X5: if the request is complete, threshold of these copies precede its records' deadlines.
+  for (auto& [id, copies] : copies_by_id) {
+    if (copies.size() >= threshold && !IS_MUTATED("F2_skip_replay")) {
+      std::sort(copies.begin(), copies.end());
+      const std::size_t rank = IS_MUTATED("X5_replay_latest_copy") ? copies.size() : threshold;
+      requests_.emplace_back(copies[rank - 1].second);
+      epoch_ = std::max(epoch_, decode_trusted<ClientRequest>(requests_.back()).epoch);
     }
   }
 }
@@ -63,8 +69,9 @@ void Replay::execute_request(const std::string& encoded_request) {
              latest.get_locks().find_conflict(host_.operations) != nullptr &&
              !IS_MUTATED("F2_ignore_lock")) {
     COVER_BRANCH("F2_record_locked");
-  } else if (executor_.follows_deadline(request) && !IS_MUTATED("F2_ignore_deadline")) {
-    // It was not fast. Replayed before the expiry that it follows, it would be deleted by that.
+  } else if (executor_.follows_deadline(request.witness_time_ms) &&
+             !IS_MUTATED("F2_ignore_deadline")) {
+    // It is not complete (X5), and would see a record after its deadline.
     COVER_BRANCH("F2_record_overdue");
   } else {
     COVER_BRANCH("F2_replayed");
@@ -72,7 +79,8 @@ void Replay::execute_request(const std::string& encoded_request) {
       COVER_BRANCH("F2_prepare_replayed");
     }
     ++host_.counters.replayed_writes;
-    executor_.append_write(request, executor_.evaluate_write(request, true), true);
+    executor_.append_write(request,
+                           executor_.evaluate_write(request, request.witness_time_ms, true), true);
   }
 }
 

@@ -111,16 +111,16 @@ void Replica::apply_announced_entries() {
   }
 }
 
-SlowReason Replica::record_request(const ClientRequest& request, std::string_view encoded_request) {
+SlowReason Replica::record_request(const ClientRequest& request) {
   if (leader_) {
     return SlowReason::OldView;  // The leader's own witness decides when it executes (S2).
   }
-  const SlowReason reason = state.record_request(request, encoded_request, host_.operations, 0);
+  const SlowReason reason = state.record_request(request, host_.operations, 0);
   if (reason == SlowReason::None || announced_commit_index_ <= state.get_commit_index()) {
     return reason;
   }
   apply_announced_entries();  // That may drop the record that is in the way.
-  return state.record_request(request, encoded_request, host_.operations, 0);
+  return state.record_request(request, host_.operations, 0);
 }
 
 bool Replica::accept_leader(NodeId sender, Term term) {
@@ -331,11 +331,12 @@ void Replica::handle_request(ConnectionId connection, const ClientRequest& reque
     host_.send_shard_info(connection, shard_);
     reply.kind = ReplyKind::NotLeader;
   } else if (request.kind == RequestKind::Witness) {
-    const SlowReason reason = record_request(request, encoded_request);
+    const SlowReason reason = record_request(request);
     ++host_.counters.witness_verdicts[to_integer(reason)];
     reply.kind = reason == SlowReason::None ? ReplyKind::Accepted : ReplyKind::Rejected;
   }
   if (reply.kind == ReplyKind::Accepted) {
+    reply.time_ms = state.witness.get_records().find_item(request.id)->time_ms;
     host_.group_commit.send_after_sync(connection, reply);
   } else {
     host_.transport.send_message(connection, reply);

@@ -85,7 +85,7 @@ class Replica {
   // Returns false, and tells the sender the current term, if term is earlier.
   bool accept_leader(NodeId sender, Term term);
   void apply_announced_entries();
-  SlowReason record_request(const ClientRequest& request, std::string_view encoded_request);
+  SlowReason record_request(const ClientRequest& request);
   void forget_leader();
   void step_down();
   void report_stale_records();

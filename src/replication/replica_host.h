@@ -13,6 +13,7 @@
 #include "execution/entry.h"
 #include "execution/evaluator.h"
 #include "net/transport.h"
+#include "replication/cluster_clock.h"
 #include "replication/counters.h"
 #include "replication/group_commit.h"
 #include "replication/output_budget.h"
@@ -47,6 +48,7 @@ class ReplicaHost {
         store(record_store),
         group_commit(wal, node_transport),
         output_budget(node_transport, 3 * settings.max_waiting_bytes),
+        cluster_clock(node_clock, config.replica_count, settings.failure_timeout),
         random(seed) {
     cache_account.large_value_bytes = settings.large_value_bytes;
   }
@@ -98,6 +100,7 @@ class ReplicaHost {
   RecordStore& store;
   GroupCommit group_commit;
   OutputBudget output_budget;
+  ClusterClock cluster_clock;
   std::mt19937_64 random;
 
   BootId boot_id = BootId::None;

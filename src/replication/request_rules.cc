@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "execution/footprint.h"
 #include "replication/leader.h"
 #include "replication/request_service.h"
+#include "replication/request_validation.h"
 
 namespace tandemkv {
 namespace {
@@ -35,20 +37,21 @@ void RequestService::run_causal_read(Attempt& attempt) {
     }
     return;
   }
+  if (await_fast_entries(attempt, point)) {
+    return;
+  }
   for (const Record* record : host_.records) {
-    // The latest state is not overdue, so a pending entry has expired the record or renewed it.
-    if (executor_.is_overdue(*record, point)) {
+    // The latest state has no such deadline, so a pending entry has expired or renewed the record.
+    if (const std::optional<std::int64_t> deadline = executor_.get_deadline(*record, point);
+        deadline && *deadline <= attempt.time.latest_ms) {
       COVER_BRANCH("causal_read_waits_for_expiry");
       await_commit(attempt,
                    executor_.get_versions().get_last_write_index(*record->find_deadline()));
       return;
     }
   }
-  if (await_fast_entries(attempt, point)) {
-    return;
-  }
   ++host_.counters.causal_reads;
-  const Evaluation evaluation = executor_.evaluate_operations(point);
+  const Evaluation evaluation = executor_.evaluate_operations(attempt.time.latest_ms, point);
   if (reserve_output(attempt, evaluation.result.size())) {
     send_reply(attempt, make_reply(ReplyKind::Executed, evaluation));
   }
@@ -74,6 +77,10 @@ bool RequestService::await_fast_entries(Attempt& attempt, ReadPoint& point) {
     return true;
   });
   const auto is_complete = [&](LogIndex index) {
+    // X5: a replay of the entry may write a slightly different deadline.
+    if (absl::c_any_of(host_.operations, reads_deadline) && !IS_MUTATED("X5_read_fast_deadline")) {
+      return false;
+    }
     return absl::c_linear_search(completed_indexes_, index) || IS_MUTATED("C3_read_unreported");
   };
   if (absl::c_all_of(visible_indexes_, is_complete)) {
@@ -103,7 +110,7 @@ void RequestService::run_strong_read(Attempt& attempt) {
     return;
   }
   ++host_.counters.strong_reads;
-  const Evaluation evaluation = executor_.evaluate_operations();
+  const Evaluation evaluation = executor_.evaluate_operations(attempt.time.latest_ms);
   if (!reserve_output(attempt, evaluation.result.size())) {
     return;
   }
@@ -130,15 +137,15 @@ void RequestService::run_write(Attempt& attempt) {
   if (request.waits_for_lock) {
     executor_.get_write_intents().add_intents(host_.operations, host_.clock.get_time());
   }
-  if (request.waits_for_lock ||
-      (!is_prepare && request.participants.empty() && !IS_MUTATED("T3_write_ignores_lock"))) {
+  if (waits_for_locks(request) && !IS_MUTATED("T3_write_ignores_lock")) {
     if (const TransactionId* transaction = latest.get_locks().find_conflict(host_.operations)) {
       await_lock(attempt, *transaction);
       return;
     }
   }
-  const bool follows_deadline = request.view.is_set() && executor_.follows_deadline(request);
-  const Evaluation evaluation = executor_.evaluate_write(request, false);
+  const std::int64_t first_deadline_ms =
+      request.view.is_set() ? executor_.find_first_deadline().value_or(0) : 0;
+  const Evaluation evaluation = executor_.evaluate_write(request, attempt.time.latest_ms, false);
   // The entry of a read-only part is small, so B1 does not bound its reply.
   const std::size_t result_bytes = evaluation.result.size();
   if (request.is_read_only ? !(reserve_reply(attempt) && reserve_output(attempt, result_bytes))
@@ -154,13 +161,13 @@ void RequestService::run_write(Attempt& attempt) {
   } else if (is_prepare && IS_MUTATED("T1_vote_before_commit")) {
     send_reply(attempt, make_reply(ReplyKind::Committed, evaluation, index));
   } else {
-    answer_strong_write(attempt, evaluation, follows_deadline);
+    answer_strong_write(attempt, evaluation, first_deadline_ms);
   }
 }
 
 // S2, S3. The leader's witness keeps only the records of fast entries: no other can complete.
 void RequestService::answer_strong_write(const Attempt& attempt, const Evaluation& evaluation,
-                                         bool follows_deadline) {
+                                         std::int64_t first_deadline_ms) {
   const ClientRequest& request = attempt.request;
   const LogIndex index = state_.log.get_last_index();
   const LogIndex commit_index = state_.get_commit_index();
@@ -170,11 +177,12 @@ void RequestService::answer_strong_write(const Attempt& attempt, const Evaluatio
   } else if ((evaluation.last_write_index > commit_index &&
               !IS_MUTATED("S2_ignore_pending_write")) ||
              evaluation.outcome == ErrorCode::Conflict ||
-             (evaluation.has_reached_size_limit && !IS_MUTATED("S2_ignore_size_limit")) ||
-             (follows_deadline && !IS_MUTATED("S2_ignore_deadline"))) {
+             (evaluation.has_reached_size_limit && !IS_MUTATED("S2_ignore_size_limit"))) {
     reason = SlowReason::PendingWrite;
+  } else if (evaluation.depends_on_time && !IS_MUTATED("S2_ignore_time")) {
+    reason = SlowReason::Time;
   } else {
-    reason = state_.record_request(request, attempt.encoded_request, host_.operations, index);
+    reason = state_.record_request(request, host_.operations, index);
   }
   ++(request.kind == RequestKind::Prepare ? host_.counters.prepares : host_.counters.strong_writes);
   ++host_.counters.leader_verdicts[to_integer(reason)];
@@ -196,6 +204,7 @@ void RequestService::answer_strong_write(const Attempt& attempt, const Evaluatio
     reply.kind = ReplyKind::Fast;
     reply.tag = request.tag;
     reply.view = request.view;
+    reply.time_ms = first_deadline_ms;
     complete_reply(reply);
     host_.group_commit.send_after_sync(attempt.connection, reply);
   }

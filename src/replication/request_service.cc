@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "execution/footprint.h"
 #include "replication/leader.h"
 #include "replication/request_validation.h"
 
@@ -147,6 +148,24 @@ void RequestService::await_lock(Attempt& attempt, const TransactionId& transacti
   }
 }
 
+void RequestService::await_time(Attempt& attempt, std::int64_t deadline_ms) {
+  COVER_BRANCH("X3_request_waits_for_time");
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.time_queue.emplace(deadline_ms, waiter->id);
+    host_.cluster_clock.request_samples();
+  }
+}
+
+void RequestService::handle_time_change() {
+  if (!queues_.time_queue.empty()) {
+    queues_.wake_time_queue(host_.cluster_clock.get_bounds());
+    run_ready_waiters();
+  }
+  if (!queues_.time_queue.empty()) {
+    host_.cluster_clock.request_samples();
+  }
+}
+
 bool RequestService::has_room(Room room) const {
   const Settings& settings = host_.settings;
   const auto is_below = [&](std::size_t value, std::size_t capacity) {
@@ -192,7 +211,22 @@ bool RequestService::open_records(Attempt& attempt) {
     }
     return false;
   }
+  return enforce_deadlines(attempt);
+}
+
+// X3: no request runs on a record whose deadline may have passed.
+bool RequestService::enforce_deadlines(Attempt& attempt) {
+  const ClientRequest& request = attempt.request;
+  attempt.time = host_.cluster_clock.get_bounds();
+  if (!attempt.time.is_precise && has_time_to_live(host_.operations)) {
+    await_time(attempt, 0);
+    return false;
+  }
   for (Record* record : host_.records) {
+    const std::optional<std::int64_t> deadline = executor_.get_deadline(*record);
+    if (!deadline || *deadline > attempt.time.latest_ms) {
+      continue;
+    }
     if (executor_.is_overdue(*record)) {
       if (!reserve_entry(attempt, Room::Control)) {
         return false;
@@ -201,6 +235,15 @@ bool RequestService::open_records(Attempt& attempt) {
         await_commit(attempt, state_.log.get_last_index());
         return false;
       }
+    } else if (const TransactionId* transaction = executor_.find_lock(*record)) {
+      // Parts of transactions that waited could deadlock, so evaluate_write gives them Conflict.
+      if (waits_for_locks(request) && !IS_MUTATED("X3_serve_locked_record")) {
+        await_lock(attempt, *transaction);
+        return false;
+      }
+    } else if (!IS_MUTATED("X3_serve_within_bounds")) {
+      await_time(attempt, *deadline);
+      return false;
     }
   }
   return true;

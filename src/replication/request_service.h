@@ -29,6 +29,8 @@ class RequestService {
   // S4.
   void cancel_stale_record(const RequestId& id);
   void handle_commit();
+  // Call after ClusterClock::update_bounds, while samples are requested.
+  void handle_time_change();
   // Call when the leader starts to serve, confirms an epoch or ends a pause.
   void admit_requests();
   // Stops when ReplicaHost::waiter_budget is 0.
@@ -48,6 +50,7 @@ class RequestService {
     std::string_view encoded_request;
     Waiter* waiter = nullptr;
     bool is_waiting = false;
+    TimeBounds time;  // Set by open_records.
   };
   // A reply that waits for a commit.
   struct PendingReply {
@@ -66,10 +69,12 @@ class RequestService {
   void await_admission(Attempt& attempt);
   void await_commit(Attempt& attempt, LogIndex index);
   void await_lock(Attempt& attempt, const TransactionId& transaction);
+  void await_time(Attempt& attempt, std::int64_t deadline_ms);
   [[nodiscard]] bool has_room(Room room) const;
   // These return true if the attempt may go on. Otherwise it waits or has been answered.
   bool reserve_entry(Attempt& attempt, Room room);
   bool open_records(Attempt& attempt);
+  bool enforce_deadlines(Attempt& attempt);
   bool reserve_reply(const Attempt& attempt);
   bool reserve_output(const Attempt& attempt, std::size_t result_bytes);
   bool reserve_stored_result(const Attempt& attempt, std::size_t result_bytes);
@@ -87,7 +92,7 @@ class RequestService {
   void run_strong_read(Attempt& attempt);
   void run_write(Attempt& attempt);
   void answer_strong_write(const Attempt& attempt, const Evaluation& evaluation,
-                           bool follows_deadline);
+                           std::int64_t first_deadline_ms);
   void answer_known_request(const Attempt& attempt, const RequestLookup& lookup);
   void run_flush(Attempt& attempt);
   void run_cancel(Attempt& attempt);

@@ -151,8 +151,7 @@ std::optional<std::string_view> ShardState::apply_entries(LogIndex index) {
   return std::nullopt;
 }
 
-SlowReason ShardState::record_request(const ClientRequest& request,
-                                      std::string_view encoded_request, Operations operations,
+SlowReason ShardState::record_request(const ClientRequest& request, Operations operations,
                                       LogIndex fast_index) {
   if (!request.view.is_set()) {
     return SlowReason::NotStamped;
@@ -175,14 +174,25 @@ SlowReason ShardState::record_request(const ClientRequest& request,
   }
   const SlowReason reason =
       witness.check_record(request, operations, host_.settings.max_shard_witness_records);
-  if (reason == SlowReason::None) {
-    witness.add_record(request, encoded_request,
-                       host_.get_time() + host_.settings.witness_report_delay, fast_index);
-    if (!IS_MUTATED("S1_skip_witness_write")) {
-      host_.group_commit.append_record(WalWitness{hard_state_.shard, encoded_request});
-    }
+  if (reason != SlowReason::None) {
+    return reason;
   }
-  return reason;
+  const TimeBounds time = host_.cluster_clock.get_bounds();
+  if (!time.is_precise && has_time_to_live(operations)) {
+    return SlowReason::Time;
+  }
+  // X5: a replay runs at the time at which the witnesses received the request.
+  ClientRequest timed_request = request;
+  timed_request.witness_time_ms = time.latest_ms;
+  host_.entry_buffer.clear_contents();
+  encode_fields(host_.entry_buffer, timed_request);
+  const std::string_view encoded_request = host_.entry_buffer.get_view();
+  witness.add_record(decode_trusted<ClientRequest>(encoded_request), encoded_request,
+                     host_.get_time() + host_.settings.witness_report_delay, fast_index);
+  if (!IS_MUTATED("S1_skip_witness_write")) {
+    host_.group_commit.append_record(WalWitness{hard_state_.shard, encoded_request});
+  }
+  return SlowReason::None;
 }
 
 ShardMetadata ShardState::get_metadata() const {

@@ -72,8 +72,8 @@ class ShardState {
   std::optional<std::string_view> apply_entries(LogIndex index);
 
   // S1. Accepts the request and writes it to the WAL, or returns the reason for rejecting it.
-  SlowReason record_request(const ClientRequest& request, std::string_view encoded_request,
-                            Operations operations, LogIndex fast_index);
+  SlowReason record_request(const ClientRequest& request, Operations operations,
+                            LogIndex fast_index);
 
   [[nodiscard]] ShardMetadata get_metadata() const;
   // Replaces the log and the committed state. Keeps the hard state and undropped witness records.

@@ -68,6 +68,16 @@ void WaitQueues::wake_lock_queue(const TransactionId& transaction) {
   lock_queue.erase(begin, end);
 }
 
+void WaitQueues::wake_time_queue(const TimeBounds& time) {
+  const auto wake_range = [&](auto begin, auto end) {
+    std::for_each(begin, end, [&](const auto& item) { ready_queue.push_back(item.second); });
+    time_queue.erase(begin, end);
+  };
+  wake_range(time.is_precise ? time_queue.begin() : time_queue.upper_bound(0),
+             time_queue.upper_bound(std::max<std::int64_t>(time.earliest_ms, 0)));
+  wake_range(time_queue.upper_bound(std::max<std::int64_t>(time.latest_ms, 0)), time_queue.end());
+}
+
 Waiter* WaitQueues::pop_waiter(std::deque<WaiterId>& queue) {
   while (!queue.empty()) {
     const auto waiter = waiters_.find(queue.front());
@@ -89,14 +99,15 @@ void WaitQueues::expire_waiters(const std::function<void(const Waiter&)>& handle
       erase_waiter(waiter->first);
     }
   }
-  const std::size_t id_count =
-      admission_queue.size() + room_queue.size() + commit_queue.size() + lock_queue.size();
+  const std::size_t id_count = admission_queue.size() + room_queue.size() + commit_queue.size() +
+                               lock_queue.size() + time_queue.size();
   if (id_count > 2 * waiters_.size()) {
     const auto is_gone = [&](WaiterId id) { return !waiters_.contains(id); };
     const auto is_item_gone = [&](const auto& item) { return is_gone(item.second); };
     std::erase_if(admission_queue, is_gone);
     std::erase_if(room_queue, is_gone);
     absl::erase_if(commit_queue, is_item_gone);
+    absl::erase_if(time_queue, is_item_gone);
     std::erase_if(lock_queue, is_item_gone);
   }
 }

@@ -51,6 +51,7 @@ class WaitQueues {
   void wake_admission_queue();
   void wake_commit_queue(LogIndex commit_index);
   void wake_lock_queue(const TransactionId& transaction);
+  void wake_time_queue(const TimeBounds& time);
 
   // Removes ids from queue until one names a waiter. Returns null if none does.
   Waiter* pop_waiter(std::deque<WaiterId>& queue);
@@ -62,6 +63,8 @@ class WaitQueues {
   std::deque<WaiterId> room_queue;        // B1.
   absl::btree_multimap<LogIndex, WaiterId> commit_queue;
   std::multimap<TransactionId, WaiterId> lock_queue;  // T3.
+  // X3: by the deadline that is within the time bounds, or 0 to wait for precise bounds.
+  absl::btree_multimap<std::int64_t, WaiterId> time_queue;
 
  private:
   using Deadline = std::pair<Instant, WaiterId>;

@@ -41,8 +41,9 @@ void Witness::add_record(const ClientRequest& request, std::string_view encoded_
   drop_record(request.id);
   byte_count_ += encoded_request.size();
   const auto offset = static_cast<std::size_t>(request.operations.data() - encoded_request.data());
-  records_.insert_item(request.id, {std::string(encoded_request), offset, request.operations.size(),
-                                    request.view, report_time, fast_index});
+  records_.insert_item(
+      request.id, {std::string(encoded_request), offset, request.operations.size(), request.view,
+                   request.witness_time_ms, report_time, fast_index});
 }
 
 void Witness::drop_record(const RequestId& id) {

@@ -16,8 +16,9 @@ struct WitnessRecord {
   std::size_t operations_offset = 0;
   std::size_t operations_size = 0;
   Position view;
-  Instant report_time;      // S4: when to report the record to the leader.
-  LogIndex fast_index = 0;  // At the leader, the record's entry.
+  std::int64_t time_ms = 0;  // ClientRequest::witness_time_ms.
+  Instant report_time;       // S4: when to report the record to the leader.
+  LogIndex fast_index = 0;   // At the leader, the record's entry.
 
   [[nodiscard]] std::string_view get_operations() const {
     return std::string_view(request).substr(operations_offset, operations_size);

@@ -117,6 +117,10 @@ void add_replication_metrics(MetricList& list, const Node& node) {
   list.add_gauge("pending_bytes", "Size of the uncommitted entries", node.pending_bytes);
   list.add_gauge("max_follower_lag_entries", "Lag of the slowest live follower", max_lag);
   list.add_gauge("waiting_requests", "Requests that wait at this node", waiting_count);
+  list.add_gauge("clock_error_seconds", "This node's wall clock minus the cluster time",
+                 std::chrono::duration<double>(node.cluster_clock.get_wall_clock_error()).count());
+  list.add_gauge("clock_problem", "1 if status reports this node's clock",
+                 report.clock_problem.empty() ? 0 : 1);
   list.add_gauge("map_version", "Version of the cluster map", report.map_version);
   list.add_gauge("moving_replicas", "Moves in the cluster map",
                  node.get_cluster_map().moves.size());

@@ -99,10 +99,12 @@ struct ShardInfo {
   // is unset and voters is the placement in its cluster map.
   Position view;
   std::vector<NodeAddress> voters;
-  ClientId client_floor;  // R7: a new client id must be greater.
+  ClientId client_floor;     // R7: a new client id must be greater.
+  std::int64_t time_ms = 0;  // R7: the cluster time, or 0 if the sender does not know it.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor);
+    visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
+          self.time_ms);
   }
 };
 
@@ -161,9 +163,8 @@ struct ClientRequest {
   Position view;                // S1: the stamp. Unset if the client skips the witnesses.
   std::vector<ShardId> participants;
   std::vector<TransactionId> transactions;
-  // With a stamp, the client's Unix time. A record whose expiry deadline is not later keeps the
-  // request off the fast path (S2) and out of replay (F2).
-  std::int64_t wall_time_ms = 0;
+  // X5: in a witness record, the upper bound of the cluster time when the witness received it.
+  std::int64_t witness_time_ms = 0;
   // For a prepare, or a decider's part without a stamp: wait for a conflicting lock instead of
   // failing with Conflict. timeout_ms is then short, which also ends any deadlock.
   bool waits_for_lock = false;
@@ -175,7 +176,7 @@ struct ClientRequest {
           self.fast_completion, self.operations);
     if (self.kind != RequestKind::CausalRead && self.kind != RequestKind::StrongRead) {
       visit(self.id, self.watermark, self.view, self.participants, self.transactions,
-            self.wall_time_ms, self.waits_for_lock, self.is_read_only);
+            self.witness_time_ms, self.waits_for_lock, self.is_read_only);
     }
   }
 };
@@ -220,10 +221,16 @@ struct ClientReply {
   bool is_contended = false;  // S3: the request's cells are hot, or the shard is overloaded.
   ErrorCode outcome = ErrorCode::Ok;
   std::string_view result;  // See wire/results.h.
+  // X5. In Accepted, the witness_time_ms of the record. In Fast, the first deadline of the
+  // request's records, or 0 if they have none. Not encoded for other kinds.
+  std::int64_t time_ms = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.kind, self.shard, self.tag, self.term, self.epoch, self.commit_index, self.index,
           self.view, self.trust, self.is_contended, self.outcome, self.result);
+    if (self.kind == ReplyKind::Fast || self.kind == ReplyKind::Accepted) {
+      visit(self.time_ms);
+    }
   }
 };
 

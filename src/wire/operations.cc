@@ -18,7 +18,8 @@ void visit_operation(auto& operation, auto& visit) {
 bool is_known_kind(OperationKind kind) {
   using enum OperationKind;
   return (kind >= RequireExists && kind <= RequireSizeAtMost) ||
-         (kind >= Set && kind <= TrimList) || (kind >= Get && kind <= GetExpiry);
+         (kind >= Set && kind <= TrimList) || (kind >= Get && kind <= GetTimeToLive) ||
+         kind == RequireTimeToLiveAtLeast || kind == RequireTimeToLiveAtMost;
 }
 
 // Returns the reason why operation is invalid, or an empty string.

@@ -103,6 +103,10 @@ Request& Request::get_expiry(std::string_view key) {
   return add_operation({OperationKind::GetExpiry, key});
 }
 
+Request& Request::get_time_to_live(std::string_view key) {
+  return add_operation({OperationKind::GetTimeToLive, key});
+}
+
 Request& Request::set_timeout(std::chrono::milliseconds timeout) {
   timeout_ = timeout;
   return *this;

@@ -31,7 +31,7 @@ class EvaluatorTest : public testing::Test {
       }
     }
     const Evaluation evaluation =
-        evaluator_.evaluate_operations(operations, records, versions_, point);
+        evaluator_.evaluate_operations(operations, records, versions_, point, /*time_ms=*/1000);
     last_write_index_ = evaluation.last_write_index;
     if (has_mutation(operations)) {
       const std::string& effects = log_.emplace_back(evaluation.effects);

@@ -189,7 +189,7 @@ void send_request(FuzzInput& input, NodeHarness& harness) {
   request.dependency = has_field(0) ? take_position() : Position{};
   request.fast_completion = has_field(1) ? take_position() : Position{};
   request.view = has_field(2) ? take_position() : Position{};
-  request.wall_time_ms = has_field(2) ? static_cast<std::int64_t>(take_number(input)) : 0;
+  request.witness_time_ms = has_field(2) ? static_cast<std::int64_t>(take_number(input)) : 0;
   request.watermark = has_field(3) ? take_number(input) : 0;
   request.epoch = Epoch{has_field(4) ? take_number(input) : 0};
   if (has_field(5)) {

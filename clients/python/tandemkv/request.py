@@ -26,6 +26,8 @@ class OperationKind(IntEnum):
     REQUIRE_EXPIRY_AT_LEAST = 8
     REQUIRE_EXPIRY_AT_MOST = 9
     REQUIRE_SIZE_AT_MOST = 10
+    REQUIRE_TIME_TO_LIVE_AT_LEAST = 13
+    REQUIRE_TIME_TO_LIVE_AT_MOST = 14
     SET = 16
     DELETE_FIELD = 17
     INCREMENT = 18
@@ -40,6 +42,7 @@ class OperationKind(IntEnum):
     GET_SIZE = 35
     COUNT_PREFIX = 36
     GET_EXPIRY = 37
+    GET_TIME_TO_LIVE = 38
 
 
 def encode_bytes(name: str, value: Value) -> bytes:
@@ -177,6 +180,9 @@ class Request:
 
     def get_expiry(self, key: Name) -> Self:
         return self.add_operation(OperationKind.GET_EXPIRY, key)
+
+    def get_time_to_live(self, key: Name) -> Self:
+        return self.add_operation(OperationKind.GET_TIME_TO_LIVE, key)
 
     def _make_native_request(self) -> NativeRequest:
         count = len(self._operations)

@@ -163,6 +163,8 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
     item.replica_count = report->replica_count;
     item.leader_count = report->leader_count;
     item.request_count = report->request_count;
+    item.clock_problem = report->clock_problem;
+    status.is_healthy &= item.clock_problem.empty();
     status.hot_keys.insert(status.hot_keys.end(), report->hot_keys.begin(), report->hot_keys.end());
     for (const ReplicaReport& replica : report->replicas) {
       replicas.at(to_integer(replica.shard))[node.id] = &replica;

@@ -22,6 +22,7 @@ struct NodeStatus {
   std::uint64_t leader_count = 0;
   std::uint64_t request_count = 0;
   std::string old_disk_evidence;  // V7. Empty unless a peer knows that the disk is old.
+  std::string clock_problem;      // Empty if its clock agrees with the cluster time.
 };
 
 struct ShardStatus {
@@ -42,7 +43,8 @@ struct ShardStatus {
 };
 
 struct ClusterStatus {
-  bool is_healthy = false;  // No shard has a problem, and every node that is not evacuated is up.
+  // No shard or clock has a problem, and every node that is not evacuated is up.
+  bool is_healthy = false;
   std::uint64_t map_version = 0;
   std::vector<NodeStatus> nodes;
   std::vector<ShardStatus> shards;
@@ -59,7 +61,7 @@ struct ClusterStatus {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, id, address, zone, is_up, error, replica_count,
-                                   leader_count, request_count, old_disk_evidence)
+                                   leader_count, request_count, old_disk_evidence, clock_problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, shard, is_available, leader, term, voters,
                                    commit_index, pending_entry_count, max_follower_lag,
                                    waiting_request_count, problem, vouchable_nodes)

@@ -61,6 +61,7 @@ struct NodeReport {
   std::uint64_t leaderless_count = 0;     // Replicas that know no leader.
   std::uint64_t pending_entry_count = 0;  // Uncommitted, in the shards that the node leads.
   std::uint64_t request_count = 0;        // Reads and writes received since the start.
+  std::string clock_problem;              // Empty if its clock agrees with the cluster time.
   // Both are empty in a summary.
   std::vector<HotKey> hot_keys;
   std::vector<ReplicaReport> replicas;
@@ -76,7 +77,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, term, leader, is_servin
                                    stored_indexes, followers, waiting_request_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, map_version, replica_count, leader_count,
-                                   leaderless_count, pending_entry_count, request_count, hot_keys,
-                                   replicas)
+                                   leaderless_count, pending_entry_count, request_count,
+                                   clock_problem, hot_keys, replicas)
 
 }  // namespace tandemkv

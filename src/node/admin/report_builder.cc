@@ -88,6 +88,10 @@ NodeReport build_node_report(const Node& node, bool is_summary) {
           replica->state.log.get_last_index() - replica->state.get_commit_index();
     }
   }
+  // A node without replicas has no links with which to compare clocks.
+  if (report.replica_count > 0) {
+    report.clock_problem = node.cluster_clock.describe_problem();
+  }
   if (!is_summary) {
     report.hot_keys = find_hot_keys(node);
   }

@@ -115,7 +115,9 @@ void SnapshotService::append_markers(const Request& request) {
       leader.pause_writes(Duration::zero());
     }
   }
-  request.responder.send_json({{"markers", std::move(markers)}});
+  const TimeBounds time = node_.cluster_clock.get_bounds();
+  request.responder.send_json({{"markers", std::move(markers)},
+                               {"time_ms", time.is_precise ? time.latest_ms : time.earliest_ms}});
 }
 
 void SnapshotService::list_snapshots(const Request& request) {

@@ -135,7 +135,7 @@ TEST_F(SessionTest, MultiGetReturnsResultsInOperationOrder) {
   EXPECT_EQ((*reply)->results[1].value, "0");
 }
 
-TEST_F(SessionTest, TurnsTimeToLiveIntoDeadlineThatRetryKeeps) {
+TEST_F(SessionTest, SendsTimeToLiveAsDurationAlsoInRetry) {
   submit_request(Request(Causal).set_expiry("key", 5s));
   const ReceivedRequest first = take_request(RequestKind::CausalWrite);
   crashed_nodes = {NodeId{1}};
@@ -144,8 +144,8 @@ TEST_F(SessionTest, TurnsTimeToLiveIntoDeadlineThatRetryKeeps) {
   EXPECT_EQ(take_request(RequestKind::CausalWrite).operations, first.operations);
   std::vector<Operation> operations;
   ASSERT_TRUE(decode_operations(first.operations, operations).is_ok());
-  EXPECT_EQ(operations[0].kind, OperationKind::ExpireAt);
-  EXPECT_EQ(operations[0].integer, 1005000);
+  EXPECT_EQ(operations[0].kind, OperationKind::ExpireAfter);
+  EXPECT_EQ(operations[0].integer, 5000);
 }
 
 TEST_F(SessionTest, RefusesInvalidRequestsWithoutConnecting) {

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "common/types.h"
+
+namespace tandemkv {
+
+// Unix times in ms. A deadline up to earliest_ms has passed, and one after latest_ms has not.
+struct TimeBounds {
+  std::int64_t earliest_ms = 0;
+  std::int64_t latest_ms = INT64_MAX;
+  bool is_precise = false;  // latest_ms can serve as the present, from which a time to live counts.
+};
+
+// The clocks of a peer in one heartbeat.
+struct ClockSample {
+  Duration wall_time{};
+  Duration steady_time{};
+  // The peer read them between these instants of this node's monotonic clock.
+  Instant min_read_time;
+  Instant max_read_time;
+};
+
+// X1, X2: the time by which records expire, which a minority of wrong clocks cannot move.
+//
+// Each node has a steady time: its monotonic clock plus an offset that only a quorum of wall clocks
+// changes. The bounds come from a quorum of steady times. So a jump of a wall clock has no effect
+// even if too few nodes are up to outvote it, and a wrong monotonic clock is outvoted.
+class ClusterClock {
+ public:
+  ClusterClock(const Clock& clock, std::size_t replica_count, Duration failure_timeout);
+
+  // These take effect with the next update_bounds.
+  void set_sample(NodeId peer, const ClockSample& sample) { samples_[peer] = sample; }
+  void erase_sample(NodeId peer) { samples_.erase(peer); }
+  void set_single_node(bool is_single_node) { is_single_node_ = is_single_node; }
+
+  void update_bounds();
+  // Call once per tick. It includes update_bounds.
+  void run_timers();
+
+  [[nodiscard]] TimeBounds get_bounds() const;
+  [[nodiscard]] Duration get_steady_time() const { return get_monotonic_time() + steady_offset_; }
+  // Positive if this node's wall clock is ahead.
+  [[nodiscard]] Duration get_wall_clock_error() const;
+  // Returns what an operator must correct, or an empty string.
+  [[nodiscard]] std::string describe_problem() const;
+
+  // A request waits for narrower bounds, so the node asks its peers for heartbeats.
+  void request_samples() { has_sample_request_ = true; }
+  void clear_sample_request() { has_sample_request_ = false; }
+  [[nodiscard]] bool has_sample_request() const { return has_sample_request_; }
+
+ private:
+  // Offsets from the monotonic clock. A quorum of clocks is at least at lower. The value that a
+  // quorum does not exceed is between min_upper and max_upper, which differ by message delays.
+  struct OffsetRange {
+    Duration lower{};
+    Duration min_upper{};
+    Duration max_upper{};
+  };
+
+  [[nodiscard]] Duration get_monotonic_time() const { return clock_.get_time().time_since_epoch(); }
+  [[nodiscard]] std::size_t get_quorum_size() const;
+  [[nodiscard]] OffsetRange find_range(Duration ClockSample::*time, Duration own_offset,
+                                       std::size_t quorum_size) const;
+  void adjust_steady_time(std::size_t quorum_size);
+
+  const Clock& clock_;
+  const std::size_t replica_count_;
+  const Duration max_uncertainty_;
+  std::map<NodeId, ClockSample> samples_;
+  Duration steady_offset_;
+  bool is_single_node_ = false;
+  bool is_confirmed_ = false;  // A quorum of wall clocks has agreed since the start.
+  std::size_t isolated_tick_count_ = 0;
+
+  std::optional<OffsetRange> steady_range_;  // Absent without a quorum.
+  Duration latest_offset_{};
+  // The lower bound is this node's steady time, limited to this range by the peers' samples.
+  Duration min_earliest_time_{};
+  Duration max_earliest_time_{};
+  bool has_sample_request_ = false;
+};
+
+}  // namespace tandemkv
