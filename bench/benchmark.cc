@@ -139,7 +139,8 @@ class Worker {
                 has_earlier_data ? checker::InitialState::Distinct : checker::InitialState::Empty,
             .max_clock_error = std::chrono::milliseconds(options_.history_clock_error_ms),
             .sampled_shards = options_.history_shards,
-            .has_delivery_order = true});
+            .has_delivery_order = true,
+            .max_expiry_error = std::chrono::seconds(1)});
   }
 
   std::unique_ptr<Backend> open_backend(BackendOptions options) {

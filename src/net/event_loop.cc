@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <system_error>
+#include <utility>
 
 #include "common/check.h"
 
@@ -14,10 +15,6 @@ namespace {
 constexpr Duration max_sleep = std::chrono::hours(1);
 // Keeps timers and output on schedule when input arrives faster than it is handled.
 constexpr Duration max_dispatch_duration = std::chrono::milliseconds(10);
-
-Instant read_monotonic_time() {
-  return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
-}
 
 }  // namespace
 
@@ -34,6 +31,13 @@ EventLoop::EventLoop(Duration poll_duration)
   }
   subscriptions_.resize(descriptor + 1);
   update_time();
+}
+
+// A step back, as libfaketime or a faulty clock source makes, would otherwise stop every timer.
+Instant EventLoop::read_monotonic_time() {
+  const Instant reading = std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
+  clock_correction_ += std::max(std::exchange(last_clock_reading_, reading) - reading, Duration(0));
+  return reading + clock_correction_;
 }
 
 void EventLoop::update_time() {

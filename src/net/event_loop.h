@@ -88,6 +88,7 @@ class EventLoop final : public Clock {
   int wait_for_events(Instant deadline);
   int collect_events(Duration timeout);
   void dispatch_events();
+  Instant read_monotonic_time();
   void run_tasks();
 
   PollingPolicy polling_policy_;
@@ -95,6 +96,8 @@ class EventLoop final : public Clock {
   FileDescriptor wake_event_;
   Instant time_;
   Duration wall_time_{};
+  Instant last_clock_reading_;
+  Duration clock_correction_{};  // The sum of the backward steps of the monotonic clock.
   Instant hook_deadline_;
   std::array<epoll_event, 256> events_;
   std::span<const epoll_event> unhandled_events_;  // A part of events_.

@@ -57,7 +57,7 @@ class HistoryFixture : public testing::Test {
     time_ += Timestamp(100);
     is_concurrent_ = false;
   }
-  Timestamp advance_time() { return time_ += Timestamp(10); }
+  Timestamp advance_time(Timestamp duration = Timestamp(10)) { return time_ += duration; }
 
   void expect_no_violation() {
     const CheckReport report = check_history(recorder_.get_history());

@@ -195,18 +195,20 @@ TEST_F(ReplayRuleScenario, KeepsWriteWhoseClientsClockIsPastDeadline) {
 }
 
 // The write is then ordered before the expiry, which is sound only if nobody has seen the expiry.
-TEST_F(ReplayRuleScenario, HidesLostExpiryThatWriteOfSlowClientIsReplayedBefore) {
+TEST_F(ReplayRuleScenario, HidesLostExpiryThatEarlierWriteIsReplayedBefore) {
   start_cluster();
   const TestSession reader = open_session(false);
   const TestSession session = open_session();
   const TestSession strong_reader = open_session(false);
   ASSERT_TRUE(execute_request(reader, make_set(Strong, "owner", "old").set_expiry(get_key(), 200ms))
                   .is_ok());
-  session.client->get_process().set_wall_clock_offset(-1h);
-  run_for(250ms);
+  run_for(150ms);
   drop_appends();
+  const FilterId filter = filter_requests(FilterAction::Stall, RequestKind::StrongWrite);
   const PendingReply reply = submit_request(session, make_claim("new"));
   wait_for_witness_records(get_followers(), 1);
+  run_for(100ms);
+  get_network().remove_filter(filter);
   const PendingReply causal_read = submit_request(reader, make_get(Causal, "owner"));
   const PendingReply strong_read = submit_request(strong_reader, make_get(Strong, "owner"));
   run_for(20ms);

@@ -236,9 +236,12 @@ TEST_F(LockScenario, ExpiresLockedRecordOnlyAfterDecision) {
   ASSERT_TRUE(
       execute_request(trader, make_claim("trader").increment_field(key, "coins", 1)).is_ok());
   run_for(150ms);
-  ASSERT_TRUE(execute_request(reader, make_get(Strong, "unlocked", second_shard)).is_ok());
+  const PendingReply reply = submit_request(reader, make_get(Strong, "unlocked", second_shard));
+  run_for(150ms);
+  EXPECT_EQ(wait_for_leader(second_shard).get_counters().expired_records, 0);
   get_network().remove_filter(filter);
 
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
   EXPECT_EQ(read_value("coins", second_shard), "absent");
 }
 

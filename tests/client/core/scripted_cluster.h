@@ -191,6 +191,7 @@ class ScriptedClusterTest : public testing::Test, private Transport, private Clo
     } else if (ShardLookup lookup; type == ShardLookup::type && decode_frame(payload, lookup)) {
       ++lookup_count;
       info.shard = lookup.shard;
+      info.time_ms = get_wall_time_ms();
       deliver_message(id, info);
     } else if (type == MessageType::ClientRequest) {
       ReceivedRequest request{

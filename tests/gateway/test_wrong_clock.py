@@ -1,0 +1,29 @@
+import time
+
+import pytest
+import redis
+
+from fake_time import set_offset, shift_clocks
+from gateway_process import start_gateway
+
+
+@pytest.mark.parametrize("offset", ["-25h", "+25h"])
+def test_expiry_commands_do_not_depend_on_clock_of_gateway(cluster, tmp_path, offset):
+    with shift_clocks(set_offset(tmp_path / "offset", offset)), start_gateway(cluster) as gateway:
+        client = redis.Redis(port=gateway.port)
+        start_time = int(time.time())
+        assert client.set("lock", "owner", ex=600)
+        deadline_ms = client.execute_command("PEXPIRETIME", "lock")
+        assert start_time <= deadline_ms / 1000 - 600 <= time.time()
+        assert 500 < client.ttl("lock") <= 600
+        assert not client.expire("lock", 300, gt=True)
+        assert not client.expire("lock", 900, lt=True)
+        assert client.expire("lock", 900, gt=True)
+        assert client.expire("lock", 300, lt=True)
+        assert 200_000 < client.pttl("lock") <= 300_000
+
+        assert client.expireat("lock", start_time + 3600)
+        assert 3500 < client.ttl("lock") <= 3600
+        transaction = client.pipeline().expireat("lock", start_time - 60).exists("lock")
+        assert transaction.execute() == [True, 0]
+        client.close()

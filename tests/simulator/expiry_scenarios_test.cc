@@ -1,0 +1,315 @@
+// Deadlines under wrong clocks, locks and failovers (X1 to X5).
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using enum Consistency;
+
+class ExpiryScenario : public ScenarioTest {
+ protected:
+  [[nodiscard]] Request make_offer(std::chrono::milliseconds time_to_live,
+                                   ShardId shard = first_shard) const {
+    return make_set(Strong, "owner", "seller", shard).set_expiry(get_key(shard), time_to_live);
+  }
+  [[nodiscard]] Request make_purchase() const {
+    return Request()
+        .increment_field(get_key(), "count", 1)
+        .require_exists(get_key(second_shard), "owner");
+  }
+
+  void write_offer(std::chrono::milliseconds time_to_live, ShardId shard = first_shard) {
+    ASSERT_TRUE(execute_request(open_session(false), make_offer(time_to_live, shard)).is_ok());
+  }
+
+  // Requires that the offer expires within 50 ms of the given time from now.
+  void expect_expiry_after(Duration duration) {
+    run_for(duration - 50ms);
+    EXPECT_EQ(read_value("owner"), "seller");
+    run_for(100ms);
+    EXPECT_EQ(read_value("owner"), "absent");
+  }
+
+  void replace_leader() {
+    wait_for_leader().stop_process(Failure::ProcessCrash);
+    run_for(1ms);  // The leader's last Appends are lost too.
+    get_network().end_faults();
+    wait_for_leader();
+  }
+
+  static void restart_with_offset(SimulatedNode& node, Duration wall_clock_offset) {
+    node.stop_process(Failure::ProcessCrash);
+    node.get_process().set_wall_clock_offset(wall_clock_offset);
+    node.start_process();
+  }
+
+  static std::string get_clock_problem(const SimulatedNode& node) {
+    return node.get_node().cluster_clock.describe_problem();
+  }
+};
+
+struct ClockFault {
+  std::uint32_t node_count = 0;
+  std::uint32_t replica_count = 0;
+  std::uint32_t stopped_count = 0;
+  std::int32_t offset_hours = 0;
+};
+
+class ClockJumpScenario : public ExpiryScenario, public testing::WithParamInterface<ClockFault> {};
+
+TEST_P(ClockJumpScenario, KeepsDeadlinesWhenLeadersClockJumps) {
+  const ClockFault fault = GetParam();
+  options_.replica_count = fault.replica_count;
+  options_.extra_founder_count = fault.node_count - fault.replica_count;
+  start_cluster();
+  run_for(500ms);
+  for (std::uint32_t index = 0; index < fault.stopped_count; ++index) {
+    get_followers().at(index)->stop_process(Failure::ProcessCrash);
+  }
+  write_offer(3s);
+  SimulatedNode& leader = wait_for_leader();
+  leader.get_process().set_wall_clock_offset(std::chrono::hours(fault.offset_hours));
+
+  expect_expiry_after(3s);
+  write_offer(3s);
+  expect_expiry_after(3s);
+  for (const SimulatedNode& node : cluster_->get_nodes()) {
+    EXPECT_EQ(node.is_running() && !get_clock_problem(node).empty(), &node == &leader);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, ClockJumpScenario,
+                         testing::Values(ClockFault{5, 5, 0, 25}, ClockFault{5, 5, 0, -25},
+                                         ClockFault{5, 5, 2, 25}, ClockFault{3, 3, 1, 25},
+                                         ClockFault{3, 3, 1, -25}, ClockFault{3, 1, 0, 25},
+                                         ClockFault{2, 1, 0, 25}, ClockFault{1, 1, 0, 25},
+                                         ClockFault{1, 1, 0, -25}),
+                         [](const testing::TestParamInfo<ClockFault>& test) {
+                           return fmt::format("Nodes{}Replicas{}Stopped{}{}", test.param.node_count,
+                                              test.param.replica_count, test.param.stopped_count,
+                                              test.param.offset_hours > 0 ? "Ahead" : "Behind");
+                         });
+
+TEST_F(ExpiryScenario, ExpiresNothingEarlyAtLeaderWithFastMonotonicClock) {
+  start_cluster();
+  write_offer(10s);
+  wait_for_leader().get_process().set_clock_rate(200);
+  run_for(9s);
+
+  EXPECT_EQ(read_value("owner"), "seller");
+  run_for(1s);
+  EXPECT_EQ(read_value("owner"), "absent");
+}
+
+TEST_F(ExpiryScenario, KeepsDeadlineAtOnlyReplicaThatStartsWithWrongClock) {
+  options_.replica_count = 1;
+  options_.extra_founder_count = 2;
+  start_cluster();
+  write_offer(3s);
+  const Instant deadline = cluster_->get_scheduler().get_time() + 3s;
+  restart_with_offset(wait_for_leader(), 25h);
+
+  EXPECT_EQ(read_value("owner"), "seller");
+  expect_expiry_after(deadline - cluster_->get_scheduler().get_time());
+}
+
+TEST_F(ExpiryScenario, KeepsDeadlineAtOnlyReplicaWhileOtherNodesAreDown) {
+  options_.replica_count = 1;
+  options_.extra_founder_count = 2;
+  start_cluster();
+  run_for(500ms);
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    if (&node != &wait_for_leader()) {
+      node.stop_process(Failure::ProcessCrash);
+    }
+  }
+  run_for(100ms);
+  write_offer(3s);
+
+  expect_expiry_after(3s);
+}
+
+TEST_F(ExpiryScenario, GivesNoAnswerWhileTwoClocksDisagreeOnDeadline) {
+  options_.replica_count = 3;
+  options_.shard_count = 2;
+  start_cluster();
+  write_offer(1h);
+  const std::vector<SimulatedNode*> followers = get_followers();
+  followers[0]->stop_process(Failure::ProcessCrash);
+  restart_with_offset(*followers[1], 25h);
+  run_for(2s);
+
+  SimulatedClient& client = cluster_->create_client({.default_timeout = 1s});
+  const TestSession session{&client, client.open_session()};
+  EXPECT_EQ(execute_request(session, make_get(Causal, "owner")).status.code,
+            ErrorCode::Unavailable);
+  EXPECT_EQ(execute_request(session, make_offer(1s, second_shard)).status.code,
+            ErrorCode::Unavailable);
+  EXPECT_TRUE(execute_request(session, make_set(Strong, "name", "value", second_shard)).is_ok());
+  EXPECT_NE(get_clock_problem(*followers[1]), "");
+  followers[0]->start_process();
+  EXPECT_EQ(read_value("owner"), "seller");
+}
+
+TEST_F(ExpiryScenario, CountsTimeToLiveWithoutClientsClock) {
+  start_cluster();
+  for (const Duration offset : {-120s, 120s}) {
+    const TestSession session = open_session();
+    session.client->get_process().set_wall_clock_offset(offset);
+    run_for(10ms);
+
+    EXPECT_TRUE(execute_request(session, make_offer(60s)).used_fast_path);
+    run_for(1s);
+    EXPECT_TRUE(execute_request(session, make_set(Strong, "price", "5")).used_fast_path);
+    expect_expiry_after(59s);
+  }
+}
+
+TEST_F(ExpiryScenario, HidesRecordBeforeNextHeartbeatShowsItsDeadlinePassed) {
+  start_cluster();
+  const TestSession session = open_session();
+  write_offer(10ms);
+  run_for(10ms);
+
+  EXPECT_EQ(execute_request(session, make_get(Causal, "owner")).results.at(0).value, std::nullopt);
+}
+
+TEST_F(ExpiryScenario, HidesUncommittedFastWriteAfterItsDeadline) {
+  start_cluster();
+  const TestSession session = open_session();
+  const FilterId filter = drop_appends();
+  ASSERT_TRUE(execute_request(session, make_offer(10ms)).used_fast_path);
+  run_for(20ms);
+  const PendingReply reply = submit_request(session, make_get(Causal, "owner"));
+  run_for(20ms);
+  get_network().remove_filter(filter);
+
+  EXPECT_EQ(wait_for_reply(reply).results.at(0).value, std::nullopt);
+}
+
+TEST_F(ExpiryScenario, HidesLockedRecordAfterItsDeadline) {
+  options_.shard_count = 2;
+  start_cluster();
+  const TestSession buyer = open_session();
+  const TestSession reader = open_session();
+  write_offer(100ms, second_shard);
+  const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+  ASSERT_TRUE(execute_request(open_session(), make_purchase()).is_ok());
+  run_for(150ms);
+  const PendingReply purchase = submit_request(buyer, make_purchase());
+  const PendingReply read = submit_request(reader, make_get(Causal, "owner", second_shard));
+  run_for(100ms);
+  ASSERT_EQ(wait_for_leader(second_shard).get_counters().expired_records, 0);
+  get_network().remove_filter(filter);
+
+  EXPECT_EQ(wait_for_reply(purchase).status.code, ErrorCode::ConditionFailed);
+  EXPECT_EQ(wait_for_reply(read).results.at(0).value, std::nullopt);
+}
+
+TEST_F(ExpiryScenario, ReplaysTimeToLiveFromTimeOfRequest) {
+  start_cluster();
+  ASSERT_TRUE(complete_unlogged_write(make_offer(20s)).is_ok());
+  const Instant deadline = cluster_->get_scheduler().get_time() + 20s;
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.stop_process(Failure::PowerLoss);
+  }
+  run_for(10s);
+  cluster_->end_faults();
+
+  ASSERT_EQ(wait_for_leader().get_counters().replayed_writes, 1);
+  expect_expiry_after(deadline - cluster_->get_scheduler().get_time());
+}
+
+TEST_F(ExpiryScenario, ReplaysCompleteWriteThatOneWitnessReceivedAfterDeadline) {
+  start_cluster();
+  const TestSession session = open_session();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  write_offer(100ms);
+  run_for(10ms);
+  drop_appends();
+  get_network().delay_route(session.get_host(), followers[0]->get_host(), 150ms);
+  ASSERT_TRUE(execute_request(session, Request().clear_expiry(get_key())).used_fast_path);
+  wait_for_witness_records(followers, 1);
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+  restrict_elections(nullptr);
+  run_for(1ms);
+  get_network().end_faults();
+  restrict_elections(followers[0]);
+
+  EXPECT_EQ(read_value("owner"), "seller");
+}
+
+TEST_F(ExpiryScenario, DoesNotCompleteWriteThatWitnessesReceivedAfterDeadline) {
+  start_cluster();
+  const TestSession session = open_session();
+  write_offer(100ms);
+  run_for(10ms);
+  drop_appends();
+  for (const SimulatedNode* follower : get_followers()) {
+    get_network().delay_route(session.get_host(), follower->get_host(), 150ms);
+  }
+  const PendingReply reply =
+      submit_request(session, Request().require_record(get_key()).clear_expiry(get_key()));
+  wait_for_witness_records(get_followers(), 1);
+  replace_leader();
+
+  EXPECT_EQ(wait_for_reply(reply).status.code, ErrorCode::ConditionFailed);
+}
+
+TEST_F(ExpiryScenario, DoesNotReplayWriteOfSlowClientIntoExpiredRecord) {
+  start_cluster();
+  const TestSession session = open_session();
+  write_offer(200ms);
+  session.client->get_process().set_wall_clock_offset(-1h);
+  run_for(250ms);
+  drop_appends();
+  const PendingReply reply = submit_request(session, make_claim("buyer"));
+  wait_for_witness_records(get_followers(), 1);
+  replace_leader();
+
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  EXPECT_EQ(read_value("owner"), "buyer");
+}
+
+TEST_F(ExpiryScenario, ReturnsNoDeadlineThatReplayCouldChange) {
+  options_.shard_count = 2;
+  start_cluster();
+  const TestSession reader = open_session();
+  const TestSession writer = open_session();
+  drop_appends(first_shard);
+  drop_appends(second_shard);
+  ASSERT_TRUE(execute_request(reader, make_offer(1h)).used_fast_path);
+  const PendingReply read = submit_request(reader, Request(Causal).get_expiry(get_key()));
+  const PendingReply write =
+      submit_request(writer, make_offer(1h, second_shard).get_expiry(get_key(second_shard)));
+  run_for(50ms);
+
+  EXPECT_FALSE(read->has_value());
+  EXPECT_FALSE(write->has_value());
+}
+
+TEST_F(ExpiryScenario, TakesClientIdsFromClusterTime) {
+  options_.shard_count = 2;
+  start_cluster();
+  run_for(500ms);
+  const Duration start_time = wait_for_leader().get_process().get_wall_time();
+  const auto wrong_id_count =
+      count_messages<ClientRequest>([=](const Envelope&, const ClientRequest& request) {
+        return request.id.sequence != 0 &&
+               abs(Duration(request.id.client.creation_time_us) - start_time) > 1s;
+      });
+  for (const Duration offset : {100000h, -100000h, -1000000h}) {
+    SimulatedClient& client = cluster_->create_client({});
+    client.get_process().set_wall_clock_offset(offset);
+    const Request transaction = Request()
+                                    .increment_field(get_key(), "count", 1)
+                                    .increment_field(get_key(second_shard), "count", 1);
+    EXPECT_TRUE(execute_request({&client, client.open_session()}, transaction).is_ok());
+  }
+
+  EXPECT_EQ(*wrong_id_count, 0);
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
