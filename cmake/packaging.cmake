@@ -24,7 +24,8 @@ install(DIRECTORY docs/ TYPE DOC)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/tandemkv)
 install(EXPORT tandemkv NAMESPACE tandemkv:: FILE tandemkv-config.cmake
   DESTINATION ${package_directory})
-write_basic_package_version_file(tandemkv-config-version.cmake COMPATIBILITY SameMinorVersion)
+# Source code that was written for an earlier release still compiles.
+write_basic_package_version_file(tandemkv-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/tandemkv-config-version.cmake DESTINATION ${package_directory})
 
 # Only the Debian package has the service, which needs the user that postinst creates.

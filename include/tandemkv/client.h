@@ -41,6 +41,11 @@ struct ClientOptions {
   // For callbacks that only queue their replies. If true, a reply that is_interruption() counts as
   // delivered at Session::acknowledge_reply, not in its callback.
   bool defers_delivery = false;
+  // Requests that take this long go to on_warning with their keys, about one per second. 0: none.
+  std::chrono::microseconds slow_request_threshold{0};
+  // Gets one line about a slow request, a certificate that expires soon, or a reload of the
+  // credentials. It is a callback like the others. If empty, the lines go to standard error.
+  std::function<void(std::string_view)> on_warning;
 };
 
 class ClientRuntime;
@@ -105,6 +110,10 @@ class Client {
   // Without use_io_thread: sends, receives and runs callbacks. Waits at most timeout for an event.
   // Must not be called from a callback.
   void poll_events(std::chrono::microseconds timeout);
+
+  // Returns this client's metrics in the Prometheus text format. Waits for the I/O thread, so it
+  // must not be called from a callback of another client.
+  [[nodiscard]] std::string format_metrics() const;
 
   [[nodiscard]] std::uint32_t get_shard_count() const;
   [[nodiscard]] std::uint32_t get_shard(std::string_view key) const;

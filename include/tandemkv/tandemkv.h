@@ -158,6 +158,9 @@ TandemkvClient* tandemkv_open_client(const char* config_path, const TandemkvOpti
 void tandemkv_close_client(TandemkvClient* client);
 /* Closes client and frees it. Its sessions must still be freed. Accepts NULL. */
 void tandemkv_free_client(TandemkvClient* client);
+/* Returns the client's metrics in the Prometheus text format, or an empty string if it is closed.
+ * The text is valid until this thread's next call of this function. */
+const char* tandemkv_format_metrics(TandemkvClient* client);
 
 /* Returns the oldest event. Returns NULL if none arrives within timeout_ms, which is unlimited if
  * negative, or if the client is closed and has no event. */

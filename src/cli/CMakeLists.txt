@@ -1,6 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(tandemkv ${sources})
-target_compile_definitions(tandemkv PRIVATE TANDEMKV_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tandemkv PRIVATE
   CLI11::CLI11
   tandemkv_allocator

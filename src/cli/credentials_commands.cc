@@ -50,6 +50,8 @@ void add_credentials_commands(CLI::App& program) {
   issue->add_option("--role", arguments->role_name, "Rights of the credential")
       ->check(CLI::IsMember(std::vector<std::string>(role_names.begin(), role_names.end())))
       ->required();
+  issue->add_option("--name", arguments->certificate.name,
+                    "The holder, as the nodes' logs name it (at most 64 characters)");
   set_action(*issue, [arguments] {
     const auto* name = std::find(role_names.begin(), role_names.end(), arguments->role_name);
     return issue_credential(arguments->authority_directory,

@@ -26,17 +26,18 @@ struct GatewayArguments {
 };
 
 Status run_gateway(const GatewayArguments& arguments) {
+  ignore_nonfatal_signals();
   start_background_logging();
   const Result<ClusterConfig> config = load_config(arguments.connection.config_path);
   const Result<Security> security =
-      config.is_ok()
-          ? load_security(*config, Role::Gateway, arguments.connection.credentials_directory)
-          : config.get_status();
+      config.is_ok() ? load_security(*config, Role::Gateway,
+                                     arguments.connection.credentials_directory, log_warning)
+                     : config.get_status();
   if (!security.is_ok()) {
     return security.get_status();
   }
   EventLoop loop(config->settings.poll_duration);
-  const SignalWatcher signals(loop);
+  const SignalWatcher signals(loop, security->credentials);
   TcpTransport transport(loop, *security);
   ClientCore client(*config, make_initial_map(*config).placement,
                     {.default_timeout = std::chrono::milliseconds(arguments.timeout_ms)}, loop,
@@ -48,7 +49,7 @@ Status run_gateway(const GatewayArguments& arguments) {
     return port.get_status();
   }
   spdlog::info("gateway listens on {} {} TLS", format_address(arguments.host, *port),
-               security->tls_context ? "with" : "without");
+               security->credentials ? "with" : "without");
   while (signals.get_signal_count() == 0) {
     loop.run_iteration();
   }

@@ -14,6 +14,7 @@ struct NodeOptions {
   std::vector<NodeId> nodes;
   NodeId successor = NodeId::None;
   bool skips_waiting = false;
+  bool allows_reduced_tolerance = false;
 };
 
 // One command that changes the set of nodes.
@@ -63,7 +64,9 @@ class NodeCommand {
   [[nodiscard]] std::vector<MapChange> make_changes(MapChangeKind kind) const {
     std::vector<MapChange> changes;
     for (const NodeId node : options_.nodes) {
-      changes.push_back({kind, node});
+      changes.push_back({.kind = kind,
+                         .node = node,
+                         .allows_reduced_tolerance = options_.allows_reduced_tolerance});
     }
     return changes;
   }
@@ -152,6 +155,11 @@ void add_node_commands(CLI::App& program) {
   replace.add_option("NEW", options->successor, "Id of a running node of the configuration")
       ->required()
       ->check(CLI::Range(1U, UINT32_MAX));
+  for (const char* name : {"drain", "remove", "replace"}) {
+    family.get_subcommand(name)->add_flag(
+        "--allow-reduced-tolerance", options->allows_reduced_tolerance,
+        "Proceed even if one zone or machine gets a majority of a shard");
+  }
   add_command("rebalance", "Even out replicas and leaders", &NodeCommand::rebalance_nodes);
 }
 

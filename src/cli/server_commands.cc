@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "common/config_file.h"
 #include "common/logging.h"
+#include "net/signal_watcher.h"
 #include "server/server.h"
 
 namespace tandemkv {
@@ -26,7 +27,7 @@ void add_server_command(CLI::App& program) {
       ->required();
   command
       ->add_option("--runtime-directory", server.runtime_directory,
-                   "Directory that a reboot clears (default: /dev/shm/tandemkv-UID)")
+                   "Directory on tmpfs (default: /dev/shm/tandemkv-UID)")
       ->type_name("DIR")
       ->envname("TANDEMKV_RUNTIME_DIRECTORY");
   command
@@ -36,6 +37,7 @@ void add_server_command(CLI::App& program) {
   command->add_option("--loop-core", server.loop_core, "Pin the event loop to this core")
       ->type_name("N");
   set_action(*command, [arguments] {
+    ignore_nonfatal_signals();
     start_background_logging();
     const Result<ClusterConfig> config = load_config(arguments->connection.config_path);
     arguments->server.credentials_directory = arguments->connection.credentials_directory;

@@ -97,6 +97,20 @@ Lines list_clock_problems(const ClusterStatus& status) {
   return lines;
 }
 
+// Returns one line for each value of member that is not empty, with the nodes that have it.
+Lines group_nodes(const ClusterStatus& status, std::string NodeStatus::*member) {
+  std::map<std::string_view, std::vector<std::uint32_t>> nodes_by_text;
+  for (const NodeStatus& node : status.nodes) {
+    nodes_by_text[node.*member].push_back(to_integer(node.id));
+  }
+  nodes_by_text.erase("");
+  Lines lines;
+  for (const auto& [text, nodes] : nodes_by_text) {
+    lines.push_back(fmt::format("{} (node {})", text, format_ranges(nodes)));
+  }
+  return lines;
+}
+
 Lines list_moves(const ClusterStatus& status) {
   Lines lines;
   if (!status.moves.empty() || status.waiting_move_count > 0) {
@@ -143,11 +157,13 @@ std::string format_status(const ClusterStatus& status) {
   }
   std::string text = format_summary(status);
   append_section(text, "Wrong clocks", list_clock_problems(status));
+  text += fmt::format("Version  {}\n", fmt::join(group_nodes(status, &NodeStatus::version), ", "));
   append_section(text, "Nodes down", down_nodes);
   append_section(text, "Unavailable shards", list_shard_problems(status, false));
   append_section(text, "Degraded shards", list_shard_problems(status, true));
   append_section(text, "Lagging shards", lagging_shards);
   append_section(text, "Repair and rebalancing", list_moves(status));
+  append_section(text, "Certificates", group_nodes(status, &NodeStatus::certificate_warning));
   append_section(text, "Hot keys", hot_keys);
   return text;
 }

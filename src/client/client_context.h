@@ -6,6 +6,7 @@
 #include <random>
 #include <string>
 
+#include "client/client_metrics.h"
 #include "client/timer_queue.h"
 #include "common/types.h"
 #include "tandemkv/client.h"
@@ -25,6 +26,7 @@ struct ClientContext {
   Epoch epoch = Epoch::None;  // E1: the highest that this client has seen.
   Instant retry_budget_time;  // The earliest time at which the retry budget admits a retry.
   bool is_closed = false;     // No further request may start.
+  ClientMetrics metrics;
 
   [[nodiscard]] Instant get_time() const { return clock.get_time(); }
 

@@ -26,6 +26,8 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
         ids(context, router),
         caller(context, links, router, ids),
         scheduler(context, router, caller, ids) {
+    context.metrics.slow_requests = SlowRequestLog(context.options.slow_request_threshold,
+                                                   get_warning_handler(context.options));
     for (const NodeConfig& node : config.nodes) {
       links.add_node(node.id, node.address);
     }
@@ -134,6 +136,12 @@ void ClientCore::send_control_request(ClientRequest request, Duration timeout,
 
 void ClientCore::set_node_address(NodeId node, const std::string& address) {
   implementation_->links.add_node(node, address);
+}
+
+void ClientCore::add_metrics(MetricList& list) const {
+  implementation_->context.metrics.add_metrics(list);
+  list.add_gauge("client_pending_requests", "Submitted and not answered",
+                 implementation_->scheduler.get_unanswered_count());
 }
 
 Instant ClientCore::run_pending_work() {

@@ -8,12 +8,18 @@
 
 #include "client/interruption.h"
 #include "common/config.h"
+#include "common/metric_list.h"
+#include "common/rate_limited_log.h"
 #include "common/types.h"
 #include "net/transport.h"
 #include "tandemkv/client.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
+
+inline WarningHandler get_warning_handler(const ClientOptions& options) {
+  return options.on_warning ? options.on_warning : print_warning;
+}
 
 // The session logic of a client, without I/O or threads. The client library, the simulator and a
 // node's own requests (T4, the cluster map) all run it. Callbacks run only inside run_pending_work
@@ -54,6 +60,7 @@ class ClientCore {
   void send_control_request(ClientRequest request, Duration timeout,
                             std::function<void(const ClientReply&)> callback);
   void set_node_address(NodeId node, const std::string& address);
+  void add_metrics(MetricList& list) const;
 
   // Call after each batch of events and submissions. Returns the latest time for the next call:
   // the current time if work remains, and Instant::max() if the client is idle.

@@ -139,6 +139,7 @@ void NodeLinks::close_link(NodeLink& link, const Status& reason, bool is_refused
 }
 
 void NodeLinks::record_failure(NodeLink& link, const Status& reason, bool is_refused) {
+  ++context_.metrics.connection_failure_count;
   links_by_connection_.erase(link.connection);
   link.connection = ConnectionId::None;
   link.is_ready = false;

@@ -120,7 +120,8 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
         make_error(ErrorCode::Overloaded, "the client has reached max_pending_request_count={}",
                    context_.options.max_pending_request_count);
   }
-  task.deadline = std::chrono::floor<TimerQueue::Resolution>(context_.get_time() + timeout);
+  task.submission_time = context_.get_time();
+  task.deadline = std::chrono::floor<TimerQueue::Resolution>(task.submission_time + timeout);
   task.retry_deadline = task.deadline - Duration(timeout) / 8;
   return task;
 }
@@ -335,6 +336,25 @@ void SessionScheduler::finish_task(Task& task) {
   release_task(task);
 }
 
+void SessionScheduler::record_reply(const Task& task, const Reply& reply) {
+  const Instant now = context_.get_time();
+  const Duration duration = now - task.submission_time;
+  context_.metrics.record_reply(task.plan.kind, reply, duration);
+  if (context_.metrics.slow_requests.is_slow(duration)) [[unlikely]] {
+    std::string operations = task.request.get_encoded_operations();
+    for (const RequestPart& part : task.plan.parts) {
+      operations += part.operations;
+    }
+    const bool is_read = task.plan.is_transaction() && !task.plan.has_mutation;
+    context_.metrics.slow_requests.record_request(
+        now,
+        {.kind = is_read ? RequestKind::StrongRead : task.plan.kind,
+         .shard = task.plan.shard,
+         .operations = operations},
+        fmt::format("returned {} after", get_error_name(reply.status.code)), duration);
+  }
+}
+
 // Afterward task.session is valid only if task is that session's unresolved_task.
 void SessionScheduler::answer_caller(Task& task, Reply reply) {
   SessionState& session = *task.session;
@@ -363,6 +383,7 @@ void SessionScheduler::answer_caller(Task& task, Reply reply) {
   }
   release_if_idle(session);
   --unanswered_count_;
+  record_reply(task, reply);
   std::exchange(task.callback, nullptr)(std::move(reply));
 }
 
@@ -415,6 +436,7 @@ void SessionScheduler::handle_confirmed_write(ShardId shard, const UnconfirmedWr
 
 void SessionScheduler::handle_lost_writes(SessionId id, const std::vector<RequestNumber>& numbers) {
   SessionState& session = get_session(id);
+  context_.metrics.lost_write_count += numbers.size();
   session.dependency = {};
   session.lost_writes.insert(session.lost_writes.end(), numbers.begin(), numbers.end());
   wake_first_task(session);

@@ -36,6 +36,7 @@ class SessionScheduler final : private WriteListener {
   // Makes every request that has no call in flight run at the next opportunity.
   void wake_waiting_tasks();
   [[nodiscard]] bool has_unanswered_request() const { return unanswered_count_ != 0; }
+  [[nodiscard]] std::size_t get_unanswered_count() const { return unanswered_count_; }
 
  private:
   struct SessionState;
@@ -48,6 +49,7 @@ class SessionScheduler final : private WriteListener {
     RequestPlan plan;
     ReplyCallback callback;  // Empty once the caller has its answer.
     Reply reply;             // An error here before the task starts is its answer.
+    Instant submission_time;
     Instant deadline;
     Instant retry_deadline;  // A later transaction attempt would risk an indeterminate outcome.
     Position dependency;     // As sent to the session's dependency_shard.
@@ -89,6 +91,7 @@ class SessionScheduler final : private WriteListener {
   bool retry_transaction(Task& task);
   void finish_task(Task& task);
   void fail_task(Task& task, Status status);
+  void record_reply(const Task& task, const Reply& reply);
   void answer_caller(Task& task, Reply reply);
   static void interrupt_session(Task& task, ErrorCode code);
   static void mark_follower(Task& task, const Interruption& interruption);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/failure_domains.h"
 #include "cluster/move_planner.h"
 #include "common/check.h"
 #include "common/keys.h"
@@ -122,14 +123,22 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
 
 Status apply_map_changes(ClusterMap& map, const std::vector<MapChange>& changes,
                          const Settings& settings) {
-  const bool had_moves = !map.moves.empty();
+  const ClusterMap previous_map = map;
   for (const MapChange& change : changes) {
     if (Status status = edit_map(map, change); !status.is_ok()) {
       return status;
     }
   }
+  const bool keeps_tolerance =
+      std::any_of(changes.begin(), changes.end(), [](const MapChange& change) {
+        return change.kind == MapChangeKind::DrainNode && !change.allows_reduced_tolerance;
+      });
+  if (Status status = keeps_tolerance ? check_remaining_tolerance(previous_map, map) : Status();
+      !status.is_ok()) {
+    return status;
+  }
   start_moves(map, settings.max_moves_per_node);
-  if (had_moves && map.moves.empty()) {
+  if (!previous_map.moves.empty() && map.moves.empty()) {
     balance_leaders(map);
   }
   return {};

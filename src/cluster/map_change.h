@@ -27,6 +27,7 @@ struct MapChange {
   ShardId shard{};
   MapNode new_node;
   std::vector<NodeId> members;
+  bool allows_reduced_tolerance = false;  // Of DrainNode. See check_remaining_tolerance.
 };
 
 // Applies changes and starts the moves that the limits allow; does not advance map.version. Every

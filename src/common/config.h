@@ -68,6 +68,7 @@ struct Settings {
   std::size_t wal_segment_bytes = 32 * mebibyte;
 
   // Event loop.
+  Duration slow_request_threshold = std::chrono::milliseconds(50);  // 0: none is logged.
   Duration poll_duration = std::chrono::microseconds(50);
 };
 

@@ -113,6 +113,9 @@ void visit_settings_keys(auto& settings, auto&& visit) {
   visit("wal_segment_bytes", settings.wal_segment_bytes, "Size of one WAL file.",
         ValueRange{64 * kibibyte, 1024 * mebibyte});
 
+  visit("slow_request_threshold", settings.slow_request_threshold,
+        "Time after which a node or gateway logs a request with its keys. 0: never.",
+        duration_or_zero_range);
   visit("poll_duration", settings.poll_duration,
         "Longest time that a busy node polls for input before it sleeps. 0: never polls.",
         ValueRange{0, 1000000});

@@ -43,8 +43,7 @@ std::optional<std::int64_t> parse_integer(std::string_view text) {
   return value;
 }
 
-std::string quote_bytes(std::string_view bytes) {
-  constexpr std::size_t max_quoted_bytes = 80;
+std::string quote_bytes(std::string_view bytes, std::size_t max_quoted_bytes) {
   const std::size_t size = std::min(bytes.size(), max_quoted_bytes);
   return '"' + absl::CHexEscape({bytes.data(), size}) + (size < bytes.size() ? "\"..." : "\"");
 }

@@ -23,6 +23,6 @@ std::vector<std::string> make_key_per_shard(std::uint32_t shard_count);
 std::optional<std::int64_t> parse_integer(std::string_view text);
 
 // Returns a short quoted form of user bytes, with control characters escaped, for messages.
-std::string quote_bytes(std::string_view bytes);
+std::string quote_bytes(std::string_view bytes, std::size_t max_quoted_bytes = 80);
 
 }  // namespace tandemkv

@@ -31,8 +31,9 @@ bool add_name_entry(X509* certificate, int field, std::string_view text) {
 }
 
 // A null issuer makes the certificate self-signed.
-Result<Identity> create_identity(std::string_view unit, std::int32_t validity_days,
-                                 Extensions extensions, const Identity* issuer) {
+Result<Identity> create_identity(std::string_view unit, const std::string& name,
+                                 std::int32_t validity_days, Extensions extensions,
+                                 const Identity* issuer) {
   Identity identity;
   identity.key.reset(EVP_EC_gen("P-256"));
   identity.certificate.reset(X509_new());
@@ -49,7 +50,8 @@ Result<Identity> create_identity(std::string_view unit, std::int32_t validity_da
       X509_time_adj_ex(X509_getm_notAfter(certificate), validity_days, 0, nullptr) != nullptr &&
       X509_set_pubkey(certificate, identity.key.get()) == 1 &&
       add_name_entry(certificate, NID_organizationalUnitName, unit) &&
-      add_name_entry(certificate, NID_commonName, fmt::format("tandemkv {}", unit)) &&
+      add_name_entry(certificate, NID_commonName,
+                     name.empty() ? fmt::format("tandemkv {}", unit) : name) &&
       X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate.get())) == 1;
 
   X509V3_CTX context{};
@@ -134,7 +136,7 @@ Status create_credentials(const std::filesystem::path& output_directory,
     return names.get_status();
   }
   const Result<Identity> authority =
-      create_identity("authority", std::max(options.validity_days, min_authority_validity_days),
+      create_identity("authority", "", std::max(options.validity_days, min_authority_validity_days),
                       {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                        {NID_key_usage, "critical,keyCertSign,cRLSign"}},
                       nullptr);
@@ -163,8 +165,8 @@ Status issue_credential(const std::filesystem::path& authority_directory, Role r
   if (role == Role::Gateway) {
     extensions.emplace_back(NID_subject_alt_name, *names);
   }
-  const Result<Identity> identity = create_identity(get_role_name(role), options.validity_days,
-                                                    std::move(extensions), &*authority);
+  const Result<Identity> identity = create_identity(
+      get_role_name(role), options.name, options.validity_days, std::move(extensions), &*authority);
   const Status status =
       identity.is_ok() ? write_identity(output_directory, "tls", *identity) : identity.get_status();
   return status.is_ok() ? write_certificate(output_directory / "ca.crt", *authority) : status;

@@ -13,6 +13,7 @@ struct CertificateOptions {
   std::int32_t validity_days = 1825;
   // Host names and IP addresses of a gateway certificate, besides those of loopback.
   std::vector<std::string> gateway_hosts;
+  std::string name;  // Of the holder, for logs. Empty: "tandemkv" and the role.
 };
 
 // Writes a new authority (ca.crt, ca.key) and one subdirectory per role. Fails unless

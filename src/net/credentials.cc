@@ -1,68 +1,157 @@
 #include "net/credentials.h"
 
-#include <unistd.h>
+#include <fmt/chrono.h>
+
+#include <ctime>
+#include <utility>
 
 #include "common/files.h"
-#include "net/tls.h"
+#include "common/keys.h"
+#include "common/metric_list.h"
+#include "net/tls_context.h"
 
 namespace tandemkv {
 namespace {
 
-Result<std::shared_ptr<const TlsContext>> load_tls_context(const std::filesystem::path& directory) {
-  const std::filesystem::path authority_path = directory / "ca.crt";
-  const std::filesystem::path certificate_path = directory / "tls.crt";
-  const std::filesystem::path key_path = directory / "tls.key";
-  for (const auto& path : {authority_path, certificate_path, key_path}) {
-    if (::access(path.c_str(), R_OK) != 0) {
-      return Status{ErrorCode::Unauthorized, make_file_error("cannot read", path).message};
-    }
-  }
-  const auto make_load_error = [](const std::filesystem::path& path) {
-    return take_openssl_error(ErrorCode::Unauthorized, "cannot load " + path.native());
-  };
-
-  auto context = std::make_shared<TlsContext>();
-  context->handle.reset(SSL_CTX_new(TLS_method()));
-  SSL_CTX* handle = context->handle.get();
-  if (handle == nullptr || SSL_CTX_load_verify_file(handle, authority_path.c_str()) != 1) {
-    return make_load_error(authority_path);
-  }
-  if (SSL_CTX_use_certificate_chain_file(handle, certificate_path.c_str()) != 1) {
-    return make_load_error(certificate_path);
-  }
-  if (SSL_CTX_use_PrivateKey_file(handle, key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(handle) != 1) {
-    return make_load_error(key_path);
-  }
-  if (X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(handle))) < 0) {
-    return make_error(ErrorCode::Unauthorized, "{} has expired", certificate_path.native());
-  }
-  SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(
-      handle, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  // Idle connections hold no record buffers, and the other side already has the authority.
-  SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_num_tickets(handle, 0);
-  SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
-  return std::shared_ptr<const TlsContext>(std::move(context));
-}
+constexpr Duration poll_interval = std::chrono::seconds(1);
+// Changed files are loaded once they have been stable for this long, so not in the middle of a
+// copy.
+constexpr Duration settle_delay = std::chrono::milliseconds(100);
+constexpr std::chrono::days expiry_warning_period{30};
 
 }  // namespace
 
-Result<Security> load_security(const ClusterConfig& config, Role role,
-                               const std::filesystem::path& role_directory) {
-  if (role_directory.empty() && config.credentials_directory.empty()) {
-    return Security{nullptr, config.is_network_trusted};
-  }
-  const auto context = load_tls_context(role_directory.empty()
-                                            ? std::filesystem::path(config.credentials_directory) /
-                                                  get_role_name(role)
-                                            : role_directory);
+Credentials::Credentials(std::filesystem::path directory, WarningHandler warning_handler)
+    : directory_(std::move(directory)),
+      warning_handler_(std::move(warning_handler)),
+      rejection_log_(warning_handler_) {}
+
+Result<std::shared_ptr<Credentials>> Credentials::open_directory(
+    const std::filesystem::path& directory, WarningHandler warning_handler) {
+  // The application may change its working directory later. Links are resolved at each poll.
+  std::error_code ignored_error;
+  std::shared_ptr<Credentials> credentials(new Credentials(
+      std::filesystem::current_path(ignored_error) / directory, std::move(warning_handler)));
+  credentials->loaded_hash_ = credentials->hash_files();
+  const auto context = TlsContext::load_directory(directory);
   if (!context.is_ok()) {
     return context.get_status();
   }
-  return Security{*context, config.is_network_trusted};
+  credentials->context_ = *context;
+  return credentials;
+}
+
+// Unlike a modification time or inotify, the contents show every way of replacing the files.
+std::uint64_t Credentials::hash_files() const {
+  std::string contents;
+  for (const char* name : {"ca.crt", "tls.crt", "tls.key"}) {
+    const Result<std::string> text = read_file(directory_ / name, mebibyte);
+    contents += text.is_ok() ? *text : text.get_status().message;
+  }
+  return hash_bytes(contents);
+}
+
+Instant Credentials::poll_files(Instant now) {
+  const std::lock_guard lock(mutex_);
+  if (now < next_poll_time_) {
+    return next_poll_time_;
+  }
+  next_poll_time_ = now + poll_interval;
+  const std::uint64_t previous_hash = std::exchange(polled_hash_, hash_files());
+  if (polled_hash_ == loaded_hash_) {
+    reload_error_ = {};
+  } else if (polled_hash_ == previous_hash) {
+    reload_files();
+  } else {
+    next_poll_time_ = now + settle_delay;
+  }
+  report_new_warning();
+  return next_poll_time_;
+}
+
+void Credentials::reload_files() {
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t hash = hash_files();
+  const auto context = TlsContext::load_directory(directory_);
+  reload_error_ = context.is_ok() ? (*context)->check_replacement(*context_) : context.get_status();
+  if (reload_error_.is_ok()) {
+    context_ = *context;
+    loaded_hash_ = hash;
+    ++reload_count_;
+    warning_handler_(
+        fmt::format("reloaded the credentials in {}: {}", directory_.native(),
+                    describe_certificate(SSL_CTX_get0_certificate(context_->get_handle()))));
+  }
+  report_new_warning();
+}
+
+// The text of an expiry warning changes, and is therefore repeated, once a day.
+void Credentials::report_new_warning() {
+  const std::string warning = get_status().warning;
+  if (std::exchange(reported_warning_, warning) != warning && !warning.empty()) {
+    warning_handler_(fmt::format("credentials in {}: {}", directory_.native(), warning));
+  }
+}
+
+void Credentials::record_rejection(Instant now, std::string_view remote, const Status& reason) {
+  const std::lock_guard lock(mutex_);
+  ++rejection_count_;
+  rejection_log_.write_line(now,
+                            [&] { return fmt::format("refused {}: {}", remote, reason.message); });
+}
+
+std::shared_ptr<const TlsContext> Credentials::get_context() const {
+  const std::lock_guard lock(mutex_);
+  return context_;
+}
+
+CredentialStatus Credentials::get_status() const {
+  const std::lock_guard lock(mutex_);
+  CredentialStatus status{.expiry_time = context_->get_expiry_time()};
+  const std::chrono::seconds remaining_time(status.expiry_time - std::time(nullptr));
+  status.is_expired = remaining_time.count() <= 0;
+  if (remaining_time <= expiry_warning_period) {
+    const std::string date = fmt::format("{:%F %T} UTC", fmt::gmtime(status.expiry_time));
+    status.warning =
+        status.is_expired
+            ? fmt::format("the certificate expired at {}, so new connections fail", date)
+            : fmt::format("the certificate expires within {} days, at {}",
+                          std::chrono::ceil<std::chrono::days>(remaining_time).count(), date);
+  }
+  if (!reload_error_.is_ok()) {
+    status.warning += fmt::format("{}the changed files are not in use: {}",
+                                  status.warning.empty() ? "" : "; ", reload_error_.message);
+  }
+  return status;
+}
+
+void Credentials::add_metrics(MetricList& list) const {
+  const std::lock_guard lock(mutex_);
+  list.add_gauge("certificate_expiry_timestamp_seconds",
+                 "When the certificate in use, or its authority, expires",
+                 context_->get_expiry_time());
+  list.add_gauge("credentials_reload_failed", "1 while changed credential files cannot be used",
+                 !reload_error_.is_ok());
+  list.add_counter("credentials_reloads_total", "Successful reloads", reload_count_);
+  list.add_counter("refused_certificates_total", "Inbound connections that failed to authenticate",
+                   rejection_count_);
+}
+
+Result<Security> load_security(const ClusterConfig& config, Role role,
+                               const std::filesystem::path& role_directory,
+                               WarningHandler warning_handler) {
+  if (role_directory.empty() && config.credentials_directory.empty()) {
+    return Security{nullptr, config.is_network_trusted};
+  }
+  const auto credentials = Credentials::open_directory(
+      role_directory.empty()
+          ? std::filesystem::path(config.credentials_directory) / get_role_name(role)
+          : role_directory,
+      std::move(warning_handler));
+  if (!credentials.is_ok()) {
+    return credentials.get_status();
+  }
+  return Security{*credentials, config.is_network_trusted};
 }
 
 }  // namespace tandemkv

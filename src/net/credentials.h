@@ -1,36 +1,88 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <mutex>
+#include <string>
 #include <string_view>
 
 #include "common/config.h"
+#include "common/rate_limited_log.h"
 #include "tandemkv/status.h"
 
 namespace tandemkv {
 
 // Each role has one subdirectory of the credentials directory, with ca.crt, tls.crt and tls.key.
-enum class Role : std::uint8_t { Client, Gateway, Operator, Peer };
+enum class Role : std::uint8_t { Client, Gateway, Operator, Peer, Reader };
 
-inline constexpr std::array<std::string_view, 4> role_names = {"client", "gateway", "operator",
-                                                               "peer"};
+inline constexpr std::array<std::string_view, 5> role_names = {"client", "gateway", "operator",
+                                                               "peer", "reader"};
 
 inline std::string_view get_role_name(Role role) { return role_names[to_integer(role)]; }
 
-// A loaded certificate, key and certificate authority. Immutable, so threads may share it.
+class MetricList;
 class TlsContext;
+
+struct CredentialStatus {
+  // Unix time in seconds at which the certificate in use, or its authority, expires.
+  std::int64_t expiry_time = 0;
+  bool is_expired = false;
+  // That the certificate expires within 30 days, or that changed files were not loaded.
+  std::string warning;
+};
+
+// The certificate, key and authorities in one role's directory, reloaded when the files change.
+// Thread-safe.
+class Credentials {
+ public:
+  static Result<std::shared_ptr<Credentials>> open_directory(const std::filesystem::path& directory,
+                                                             WarningHandler warning_handler);
+
+  // Reloads and warns if that is due. Returns the latest time for the next call.
+  Instant poll_files(Instant now);
+  // Reloads the files even if they have not changed.
+  void reload_files();
+  // remote describes the other side of an inbound connection that failed to authenticate.
+  void record_rejection(Instant now, std::string_view remote, const Status& reason);
+
+  [[nodiscard]] std::shared_ptr<const TlsContext> get_context() const;
+  [[nodiscard]] CredentialStatus get_status() const;
+  void add_metrics(MetricList& list) const;
+
+ private:
+  Credentials(std::filesystem::path directory, WarningHandler warning_handler);
+
+  [[nodiscard]] std::uint64_t hash_files() const;
+  void report_new_warning();
+
+  const std::filesystem::path directory_;
+  const WarningHandler warning_handler_;
+  // Guards the rest. Recursive, because the warning handler may read the metrics.
+  mutable std::recursive_mutex mutex_;
+  std::shared_ptr<const TlsContext> context_;
+  std::uint64_t loaded_hash_ = 0;  // Of the files that context_ is from.
+  std::uint64_t polled_hash_ = 0;  // Of the files at the last poll.
+  Instant next_poll_time_;
+  Status reload_error_;
+  std::string reported_warning_;
+  std::uint64_t reload_count_ = 0;
+  std::uint64_t rejection_count_ = 0;
+  RateLimitedLog rejection_log_;
+};
 
 // How a process secures its connections. The default value is plain TCP on loopback.
 struct Security {
-  std::shared_ptr<const TlsContext> tls_context;  // Null: no TLS.
-  bool is_network_trusted = false;                // Permits listening beyond loopback without TLS.
+  std::shared_ptr<Credentials> credentials;  // Null: no TLS.
+  bool is_network_trusted = false;           // Permits listening beyond loopback without TLS.
 };
 
 // Loads role_directory, or if that is empty, role's subdirectory of config.credentials_directory.
 // If both are empty, the result has no TLS.
 Result<Security> load_security(const ClusterConfig& config, Role role,
-                               const std::filesystem::path& role_directory = {});
+                               const std::filesystem::path& role_directory = {},
+                               WarningHandler warning_handler = print_warning);
 
 }  // namespace tandemkv

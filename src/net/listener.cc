@@ -23,7 +23,7 @@ Result<FileDescriptor> open_guarded_listener(const std::string& address, const S
   if (!endpoint.is_ok()) {
     return endpoint.get_status();
   }
-  if (!endpoint->is_loopback() && !security.tls_context && !security.is_network_trusted) {
+  if (!endpoint->is_loopback() && !security.credentials && !security.is_network_trusted) {
     return make_error(ErrorCode::InvalidArgument,
                       "refusing to listen on {}, which is not a loopback address, without TLS; set "
                       "credentials_directory in the configuration, or trusted_network = true",

@@ -1,5 +1,6 @@
 #include "net/signal_watcher.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 
 #include <cerrno>
@@ -9,11 +10,20 @@
 
 namespace tandemkv {
 
-SignalWatcher::SignalWatcher(EventLoop& loop) : loop_(loop) {
+// Linux still queues an ignored signal while it is blocked, so a SignalWatcher receives SIGHUP.
+void ignore_nonfatal_signals() {
+  for (const int signal_number : {SIGHUP, SIGPIPE, SIGUSR1, SIGUSR2}) {
+    std::signal(signal_number, SIG_IGN);
+  }
+}
+
+SignalWatcher::SignalWatcher(EventLoop& loop, std::shared_ptr<Credentials> credentials)
+    : loop_(loop), credentials_(std::move(credentials)) {
   sigset_t mask;
   ::sigemptyset(&mask);
   ::sigaddset(&mask, SIGTERM);
   ::sigaddset(&mask, SIGINT);
+  ::sigaddset(&mask, SIGHUP);
   ::pthread_sigmask(SIG_BLOCK, &mask, nullptr);
   signals_ = FileDescriptor(::signalfd(-1, &mask, SFD_NONBLOCK | SFD_CLOEXEC));
   const bool is_watched =
@@ -26,7 +36,15 @@ SignalWatcher::~SignalWatcher() { loop_.unwatch_descriptor(signals_.get_number()
 void SignalWatcher::handle_events(int descriptor, std::uint32_t /*events*/) {
   signalfd_siginfo signal{};
   while (::read(descriptor, &signal, sizeof signal) > 0) {
-    ++signal_count_;
+    if (signal.ssi_signo != SIGHUP) {
+      spdlog::info("received {}", signal.ssi_signo == SIGINT ? "SIGINT" : "SIGTERM");
+      ++signal_count_;
+    } else if (credentials_) {
+      spdlog::info("received SIGHUP: reloading the credentials");
+      credentials_->reload_files();
+    } else {
+      spdlog::info("received SIGHUP: there are no credentials to reload");
+    }
   }
 }
 

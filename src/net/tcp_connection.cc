@@ -11,7 +11,8 @@ namespace {
 
 // Moves output to the empty wire_output. Returns false if there is nothing to send.
 bool refill_wire_output(TcpConnection& connection, BufferPool& pool) {
-  if (connection.phase != TcpConnection::Phase::Open) {
+  if (connection.phase != TcpConnection::Phase::Open ||
+      (connection.tls && !connection.tls->can_encrypt())) {
     return false;
   }
   if (!connection.tls) {
@@ -31,6 +32,13 @@ bool refill_wire_output(TcpConnection& connection, BufferPool& pool) {
 }
 
 }  // namespace
+
+std::string TcpConnection::describe_remote() const {
+  return fmt::format(
+      "{} at {}",
+      tls && tls->is_established() ? tls->describe_remote() : "an unauthenticated client",
+      get_remote_host(socket));
+}
 
 Status TcpConnection::read_socket(ByteBuffer& plaintext, ByteBuffer& scratch) {
   // The limit grows with a long message, which takes no time before it is complete.

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "common/config.h"
 #include "net/buffer_pool.h"
 #include "net/file_descriptor.h"
 #include "net/tls.h"
@@ -23,6 +24,8 @@ struct TcpConnection {
     return phase != Phase::Failed && !is_paused &&
            !(is_inbound && get_queued_bytes() > max_output_bytes);
   }
+  // See Transport::describe_remote.
+  [[nodiscard]] std::string describe_remote() const;
 
   // Appends the plaintext of one recv call to plaintext. TLS uses scratch and may add wire_output.
   Status read_socket(ByteBuffer& plaintext, ByteBuffer& scratch);

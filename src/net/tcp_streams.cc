@@ -12,6 +12,7 @@
 #include "net/resolver.h"
 #include "net/socket.h"
 #include "net/tcp_connection.h"
+#include "net/tls_rotation.h"
 
 namespace tandemkv {
 namespace {
@@ -31,6 +32,9 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
  public:
   Implementation(EventLoop& loop, Security security)
       : loop_(loop), security_(std::move(security)), resolver_(loop) {
+    if (security_.credentials) {
+      rotation_ = std::make_unique<TlsRotation>(*security_.credentials, slots_);
+    }
     loop_.add_io_hook(*this);
   }
 
@@ -91,6 +95,10 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
 
   // The slot stays allocated until run_deferred_work has called handle_close.
   void fail_connection(Connection& connection, Status reason) {
+    if (rotation_ && connection.is_inbound && reason.code == ErrorCode::Unauthorized) {
+      security_.credentials->record_rejection(loop_.get_time(), connection.describe_remote(),
+                                              reason);
+    }
     connection.send_output(buffer_pool_);
     if (connection.handler == nullptr ||
         (connection.is_inbound && connection.phase != Phase::Open)) {
@@ -130,7 +138,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     priority_connections_.push_back(id);
   }
 
-  [[nodiscard]] bool has_tls() const { return security_.tls_context != nullptr; }
+  [[nodiscard]] bool has_tls() const { return rotation_ != nullptr; }
 
  private:
   [[nodiscard]] Connection* find_slot(ConnectionId id) const {
@@ -204,12 +212,12 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   }
 
   void start_session(Connection& connection) {
-    if (!has_tls()) {
+    if (!rotation_) {
       report_open(connection);
       return;
     }
     connection.phase = Phase::Handshaking;
-    connection.tls = std::make_unique<TlsSession>(*security_.tls_context, connection.is_inbound);
+    connection.tls = std::make_unique<TlsSession>(rotation_->get_context(), connection.is_inbound);
     mark_dirty(connection);
     if (Status status = connection.tls->decrypt_input({}, shared_input_, connection.wire_output);
         !status.is_ok()) {
@@ -265,10 +273,11 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
 
     const ConnectionId id = connection.id;
     const Status status = connection.read_socket(input, shared_wire_input_);
-    if (!connection.wire_output.is_empty()) {
+    if (connection.get_queued_bytes() > 0) {
       mark_dirty(connection);
     }
     if (connection.phase == Phase::Handshaking && connection.tls->is_established()) {
+      rotation_->update_connection(connection);
       report_open(connection);
     }
     if (find_connection(id) != nullptr) {
@@ -313,7 +322,8 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
         !waiting_handshakes_.empty()) {
       return Instant();
     }
-    return setup_deadlines_.empty() ? Instant::max() : setup_deadlines_.front().second;
+    return std::min(setup_deadlines_.empty() ? Instant::max() : setup_deadlines_.front().second,
+                    rotation_ ? rotation_->get_deadline() : Instant::max());
   }
 
   void run_deferred_work() override {
@@ -321,6 +331,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       read_priority_connections();
     }
     expire_setups();
+    follow_credentials();
     continue_one_handshake();
     for (const ConnectionId id : std::exchange(resumed_connections_, {})) {
       Connection* connection = find_connection(id);
@@ -358,6 +369,17 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       connection->is_paused = false;
       mark_dirty(*connection);
       receive_input(*connection);
+    }
+  }
+
+  void follow_credentials() {
+    if (!rotation_ || loop_.get_time() < rotation_->get_deadline()) {
+      return;
+    }
+    if (auto [connection, error] = rotation_->run_pending_work(loop_.get_time()); !error.is_ok()) {
+      fail_connection(*connection, std::move(error));
+    } else if (connection != nullptr) {
+      mark_dirty(*connection);
     }
   }
 
@@ -411,7 +433,8 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   ByteBuffer shared_input_;       // The plaintext of the connection that is being read.
   ByteBuffer shared_wire_input_;  // Its TLS records.
   std::vector<std::unique_ptr<Connection>> slots_;
-  std::vector<ConnectionId> free_ids_;  // The last id of each free slot.
+  std::unique_ptr<TlsRotation> rotation_;  // Null without TLS.
+  std::vector<ConnectionId> free_ids_;     // The last id of each free slot.
   std::vector<Connection*> connections_by_descriptor_;
   std::vector<ConnectionId> dirty_connections_;
   std::vector<ConnectionId> resumed_connections_;
@@ -466,12 +489,17 @@ Rights TcpStreams::get_rights(ConnectionId connection) const {
     return {};
   }
   const Connection* state = implementation_->find_connection(connection);
-  return state != nullptr && state->tls ? state->tls->get_rights() : Rights{false, false, false};
+  return state != nullptr && state->tls ? state->tls->get_rights() : no_rights;
 }
 
 std::string TcpStreams::get_remote_host(ConnectionId connection) const {
   const Connection* state = implementation_->find_connection(connection);
   return state != nullptr ? tandemkv::get_remote_host(state->socket) : std::string();
+}
+
+std::string TcpStreams::describe_remote(ConnectionId connection) const {
+  const Connection* state = implementation_->find_connection(connection);
+  return state != nullptr ? state->describe_remote() : "a closed connection";
 }
 
 bool TcpStreams::is_readable(ConnectionId connection) const {

@@ -29,7 +29,7 @@ class StreamHandler {
   virtual void handle_close(ConnectionId connection, const Status& reason) = 0;
 };
 
-// Unframed byte streams over TCP, with mutual TLS if security has a context. Addresses are
+// Unframed byte streams over TCP, with mutual TLS if security has credentials. Addresses are
 // "host:port" or "[ipv6]:port". Functions without a comment behave as those of Transport. An
 // inbound connection is not read while its queued output is large. Not thread-safe.
 class TcpStreams {
@@ -53,6 +53,7 @@ class TcpStreams {
   ByteBuffer* get_output(ConnectionId connection);
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const;
   [[nodiscard]] Rights get_rights(ConnectionId connection) const;
+  [[nodiscard]] std::string describe_remote(ConnectionId connection) const;
   // Returns the numeric host of the other side, or an empty string if the connection is closed.
   [[nodiscard]] std::string get_remote_host(ConnectionId connection) const;
   // False if the connection is closed, paused or has too much queued output. handle_input should

@@ -37,6 +37,10 @@ Rights TcpTransport::get_rights(ConnectionId connection) const {
   return streams_.get_rights(connection);
 }
 
+std::string TcpTransport::describe_remote(ConnectionId connection) const {
+  return streams_.describe_remote(connection);
+}
+
 void TcpTransport::set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) {
   if (Framing& framing = get_framing(connection); framing.connection == connection) {
     framing.max_payload_bytes = max_payload_bytes;

@@ -28,6 +28,7 @@ class TcpTransport final : public Transport, private StreamHandler {
   ByteBuffer* get_output(ConnectionId connection) override;
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const override;
   [[nodiscard]] Rights get_rights(ConnectionId connection) const override;
+  [[nodiscard]] std::string describe_remote(ConnectionId connection) const override;
   void set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) override;
 
  private:

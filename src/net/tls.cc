@@ -1,24 +1,6 @@
 #include "net/tls.h"
 
-#include <array>
-
 namespace tandemkv {
-namespace {
-
-// The organizational unit of the subject is the role. An unknown role has no rights.
-Rights get_certificate_rights(const X509* certificate) {
-  std::array<char, 32> unit{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_organizationalUnitName,
-                            unit.data(), unit.size());
-  const auto has_role = [&](Role role) { return get_role_name(role) == unit.data(); };
-  Rights rights;
-  rights.is_peer = has_role(Role::Peer);
-  rights.is_operator = rights.is_peer || has_role(Role::Operator);
-  rights.is_client = rights.is_operator || has_role(Role::Client) || has_role(Role::Gateway);
-  return rights;
-}
-
-}  // namespace
 
 // A BIO over wire_input_ and wire_output_. It saves the copy through a memory BIO in each
 // direction.
@@ -50,13 +32,69 @@ const BIO_METHOD* TlsSession::get_buffer_method() {
 }
 
 TlsSession::TlsSession(const TlsContext& context, bool is_inbound)
-    : handle_(SSL_new(context.handle.get())) {
+    : handle_(SSL_new(context.get_handle())) {
   BIO* bio = BIO_new(get_buffer_method());
   CHECK_INVARIANT(handle_ && bio != nullptr, "cannot allocate a TLS session");
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(handle_.get(), bio, bio);
+  SSL_set_app_data(handle_.get(), this);
+  SSL_set_verify(handle_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                 verify_certificate);
+  SSL_set_post_handshake_auth(handle_.get(), 1);
   (is_inbound ? SSL_set_accept_state : SSL_set_connect_state)(handle_.get());
+}
+
+// The owner of a connection reads its rights once, so a later certificate must have the same.
+int TlsSession::verify_certificate(int is_valid, X509_STORE_CTX* verification) {
+  const auto* handle = static_cast<SSL*>(
+      X509_STORE_CTX_get_ex_data(verification, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  const auto* session = static_cast<TlsSession*>(SSL_get_app_data(handle));
+  if (is_valid != 0 && session->is_established_ &&
+      get_certificate_rights(X509_STORE_CTX_get0_cert(verification)) != session->rights_) {
+    X509_STORE_CTX_set_error(verification, X509_V_ERR_INVALID_PURPOSE);
+    return 0;
+  }
+  return is_valid;
+}
+
+// OpenSSL's own message does not say why a certificate failed its verification.
+Status TlsSession::take_error(ErrorCode code, std::string_view action) {
+  Status status = take_openssl_error(code, action);
+  if (const auto result = SSL_get_verify_result(handle_.get()); result != X509_V_OK) {
+    return make_error(ErrorCode::Unauthorized, "{} (the other side's: {})", status.message,
+                      X509_verify_cert_error_string(result));
+  }
+  return status;
+}
+
+bool TlsSession::replace_context(const TlsContext& context) {
+  if (SSL_get_SSL_CTX(handle_.get()) == context.get_handle()) {
+    return false;
+  }
+  CHECK_INVARIANT(SSL_set_SSL_CTX(handle_.get(), context.get_handle()) != nullptr,
+                  "cannot allocate the certificate of a TLS session");
+  return true;
+}
+
+bool TlsSession::is_trusted_by(const TlsContext& context) const {
+  return can_encrypt() && context.is_trusted(SSL_get0_peer_certificate(handle_.get()),
+                                             SSL_get_peer_cert_chain(handle_.get()));
+}
+
+bool TlsSession::request_certificate(ByteBuffer& wire_output) {
+  wire_output_ = &wire_output;
+  ERR_clear_error();
+  if (SSL_verify_client_post_handshake(handle_.get()) == 1) {
+    return SSL_do_handshake(handle_.get()) == 1;
+  }
+  // The answer to an earlier request serves as well.
+  const int reason = ERR_GET_REASON(ERR_get_error());
+  return reason == SSL_R_REQUEST_SENT || reason == SSL_R_STILL_IN_INIT;
+}
+
+std::string TlsSession::describe_remote() const {
+  return describe_certificate(SSL_get0_peer_certificate(handle_.get()));
 }
 
 Status TlsSession::continue_handshake() {
@@ -64,7 +102,7 @@ Status TlsSession::continue_handshake() {
   if (const int result = SSL_do_handshake(handle_.get()); result != 1) {
     return SSL_get_error(handle_.get(), result) == SSL_ERROR_WANT_READ
                ? Status()
-               : take_openssl_error(ErrorCode::Unauthorized, "TLS handshake failed");
+               : take_error(ErrorCode::Unauthorized, "TLS handshake failed");
   }
   const Rights rights = get_certificate_rights(SSL_get0_peer_certificate(handle_.get()));
   if (SSL_is_server(handle_.get()) == 0 && !rights.is_peer) {
@@ -99,8 +137,8 @@ Status TlsSession::decrypt_input(std::string_view wire_input, ByteBuffer& plaint
       const bool is_rejection =
           (alert >= SSL_AD_BAD_CERTIFICATE && alert <= SSL_AD_CERTIFICATE_UNKNOWN) ||
           alert == SSL_AD_UNKNOWN_CA || alert == SSL_AD_DECRYPT_ERROR;
-      return take_openssl_error(is_rejection ? ErrorCode::Unauthorized : ErrorCode::IoError,
-                                "the TLS session ended");
+      return take_error(is_rejection ? ErrorCode::Unauthorized : ErrorCode::IoError,
+                        "the TLS session ended");
     }
   }
   return {};

@@ -5,16 +5,9 @@
 #include <string_view>
 
 #include "common/byte_buffer.h"
-#include "net/credentials.h"
-#include "net/openssl_support.h"
-#include "net/transport.h"
+#include "net/tls_context.h"
 
 namespace tandemkv {
-
-class TlsContext {
- public:
-  OpensslPointer<SSL_CTX, SSL_CTX_free> handle;
-};
 
 // One side of a mutually authenticated TLS 1.3 connection, between memory buffers. Functions append
 // the bytes to send to wire_output, also when they fail. After a failure the session is unusable.
@@ -25,21 +18,36 @@ class TlsSession {
   // Consumes all of wire_input. The first call of an outbound session has no input and starts the
   // handshake, which fails with Unauthorized unless the other side holds a peer certificate.
   Status decrypt_input(std::string_view wire_input, ByteBuffer& plaintext, ByteBuffer& wire_output);
-  // Precondition: is_established().
+  // Precondition: can_encrypt().
   Status encrypt_output(std::string_view plaintext, ByteBuffer& wire_output);
 
+  // Later exchanges of certificates use the certificate and the authorities of context.
+  // Returns false if they already did. Precondition: is_established().
+  bool replace_context(const TlsContext& context);
+  // False while the other side has not proved that it holds a certificate which context trusts.
+  [[nodiscard]] bool is_trusted_by(const TlsContext& context) const;
+  // Asks the client for its current certificate, while data continues to flow (RFC 8446, 4.6.2).
+  // Returns false if the client does not support that. Precondition: the session is inbound.
+  bool request_certificate(ByteBuffer& wire_output);
+
   [[nodiscard]] bool is_established() const { return is_established_; }
+  // False during the handshake, and while a part of a requested certificate is still to arrive.
+  [[nodiscard]] bool can_encrypt() const { return SSL_in_init(handle_.get()) == 0; }
+  // Precondition: is_established().
+  [[nodiscard]] std::string describe_remote() const;
   // Those of the other side. None until the session is established.
   [[nodiscard]] Rights get_rights() const { return rights_; }
 
  private:
   static const BIO_METHOD* get_buffer_method();
+  static int verify_certificate(int is_valid, X509_STORE_CTX* verification);
   Status continue_handshake();
+  Status take_error(ErrorCode code, std::string_view action);
 
   OpensslPointer<SSL, SSL_free> handle_;
   std::string_view wire_input_;        // Set during a call.
   ByteBuffer* wire_output_ = nullptr;  // Set during a call.
-  Rights rights_{false, false, false};
+  Rights rights_ = no_rights;
   bool is_established_ = false;
 };
 

@@ -14,10 +14,15 @@ namespace tandemkv {
 
 // What the other side of a connection has proved. Without TLS every connection has all rights.
 struct Rights {
-  bool is_client = true;
+  bool is_client = true;  // Reads and writes records.
   bool is_operator = true;
   bool is_peer = true;
+  bool is_reader = true;  // Reads records and the status of the cluster.
+
+  bool operator==(const Rights&) const = default;
 };
+
+inline constexpr Rights no_rights{false, false, false, false};
 
 // Runs on the event-loop thread, and never from inside a Transport function.
 class TransportHandler {
@@ -46,6 +51,10 @@ class Transport {
   virtual ByteBuffer* get_output(ConnectionId connection) = 0;
   [[nodiscard]] virtual std::size_t get_queued_bytes(ConnectionId connection) const = 0;
   [[nodiscard]] virtual Rights get_rights(ConnectionId connection) const = 0;
+  // For logs: the certificate and the host of the other side, as one line of printable text.
+  [[nodiscard]] virtual std::string describe_remote(ConnectionId /*connection*/) const {
+    return {};
+  }
   // A larger incoming payload closes the connection. The initial limit is max_hello_frame_bytes
   // on an inbound connection and max_node_frame_bytes on an outbound one.
   virtual void set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) = 0;

@@ -52,7 +52,7 @@ void Node::handle_frame(ConnectionId connection, std::string_view payload) {
 Status Node::check_hello(const Hello& hello, Rights rights) const {
   constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
   const bool is_link = hello.sender != NodeId::None;
-  if (is_link ? !rights.is_peer : !rights.is_client && !rights.is_operator && !rights.is_peer) {
+  if (is_link ? !rights.is_peer : rights == no_rights) {
     return make_error(ErrorCode::Unauthorized, "the credentials do not permit this connection");
   }
   if (hello.cluster_name != config.name || hello.shard_count != config.shard_count ||
@@ -127,12 +127,7 @@ bool Node::handle_client_frame(ConnectionId connection, Connection& state,
   }
   if (AdminRequest request;
       type == AdminRequest::type && decode_frame(payload, request) && admin_handler) {
-    if (state.rights.is_operator) {
-      admin_handler(connection, request);
-    } else {
-      transport.send_message(connection, AdminReply{request.tag, ErrorCode::Unauthorized,
-                                                    "this command needs operator credentials"});
-    }
+    admin_handler(connection, request);
     return true;
   }
   return false;

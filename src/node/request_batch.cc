@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "execution/cells.h"
+#include "execution/footprint.h"
 #include "replication/leader.h"
 #include "replication/request_validation.h"
 
@@ -41,6 +42,10 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
       request.shard != config_.get_metadata_shard() || rights.is_operator || rights.is_peer
           ? validate_request(request, config_, item.operations)
           : make_error(ErrorCode::Unauthorized, "the metadata shard needs operator credentials");
+  if (!rights.is_client && item.status.is_ok() && has_operations(request.kind) &&
+      has_mutation(item.operations)) {
+    item.status = {ErrorCode::Unauthorized, "reader credentials do not permit a write"};
+  }
   add_prefetch_targets(item);
   if (++request_count_ == requests_.size() || !is_copied || prefetcher_.is_full()) {
     run_requests();

@@ -7,6 +7,7 @@
 
 #include "common/latency_histogram.h"
 #include "common/types.h"
+#include "wire/slow_request_log.h"
 
 namespace tandemkv {
 
@@ -66,6 +67,9 @@ struct Counters {
 
   LatencyHistogram commit_wait_time;  // From execution to the reply that waited for a commit.
   LatencyHistogram queue_wait_time;   // From arrival to execution, of requests that waited.
+  SlowRequestLog slow_requests;
+  // Times each request for slow_requests. The server sets it; a simulated request takes no time.
+  Duration (*read_coarse_clock)() = [] { return Duration::zero(); };
   // A ring with the first key of every key_sample_period-th request.
   std::array<KeySample, 512> key_samples;
   std::uint64_t keyed_requests = 0;

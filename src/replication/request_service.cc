@@ -42,7 +42,7 @@ RequestService::~RequestService() {
 void RequestService::handle_request(ConnectionId connection, const ClientRequest& request,
                                     std::string_view encoded_request) {
   Attempt attempt{connection, request, encoded_request};
-  run_attempt(attempt);
+  run_timed_attempt(attempt);
   if (!queues_.ready_queue.empty()) {
     run_ready_waiters();
   }
@@ -88,13 +88,28 @@ void RequestService::run_attempt(Attempt& attempt) {
   }
 }
 
+// The cached time does not advance while a request runs.
+void RequestService::run_timed_attempt(Attempt& attempt) {
+  SlowRequestLog& log = host_.counters.slow_requests;
+  const Duration start_time = host_.counters.read_coarse_clock();
+  run_attempt(attempt);
+  const Duration run_time = host_.counters.read_coarse_clock() - start_time;
+  const Instant now = host_.get_time();
+  if (log.is_slow(run_time)) [[unlikely]] {
+    log.record_request(now, attempt.request, "ran for", run_time);
+  } else if (attempt.waiter != nullptr && !attempt.is_waiting &&
+             log.is_slow(now - attempt.waiter->arrival_time)) {
+    log.record_request(now, attempt.request, "waited for", now - attempt.waiter->arrival_time);
+  }
+}
+
 void RequestService::resume_waiter(Waiter& waiter) {
   const auto request = decode_trusted<ClientRequest>(waiter.encoded_request);
   if (has_operations(request.kind)) {
     decode_trusted_operations(request.operations, host_.operations);
   }
   Attempt attempt{waiter.connection, request, waiter.encoded_request, &waiter};
-  run_attempt(attempt);
+  run_timed_attempt(attempt);
   if (!attempt.is_waiting) {
     host_.counters.queue_wait_time.record_duration(host_.get_time() - waiter.arrival_time);
     queues_.erase_waiter(waiter.id);
@@ -352,6 +367,11 @@ void RequestService::admit_requests() {
 void RequestService::run_timers() {
   queues_.expire_waiters([&](const Waiter& waiter) {
     COVER_BRANCH("B2_waiter_timed_out");
+    SlowRequestLog& log = host_.counters.slow_requests;
+    if (const Instant now = host_.get_time(); log.is_slow(now - waiter.arrival_time)) {
+      log.record_request(now, decode_trusted<ClientRequest>(waiter.encoded_request),
+                         "timed out after", now - waiter.arrival_time);
+    }
     send_reply(waiter.connection, {.kind = ReplyKind::TimedOut, .tag = waiter.tag});
   });
   run_ready_waiters();

@@ -63,6 +63,7 @@ class RequestService {
   enum class Room : std::uint8_t { Causal = 8, Strong = 10, Control = 12 };
 
   void run_attempt(Attempt& attempt);
+  void run_timed_attempt(Attempt& attempt);
   void resume_waiter(Waiter& waiter);
   // Returns the waiter, which the caller puts in a queue, or null after an Overloaded reply.
   Waiter* suspend_attempt(Attempt& attempt);

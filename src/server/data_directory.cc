@@ -1,7 +1,9 @@
 #include "server/data_directory.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <cerrno>
 
@@ -64,6 +66,16 @@ Result<std::filesystem::path> prepare_marker_path(std::filesystem::path runtime_
                       "runtime directory {} must be a directory, not a link, that only user {} can "
                       "write; correct it or pass --runtime-directory",
                       runtime_directory.native(), ::geteuid());
+  }
+  // On a disk, the marker could be restored together with an old copy of the data directory.
+  struct statfs file_system = {};
+  if (::statfs(runtime_directory.c_str(), &file_system) != 0 ||
+      (file_system.f_type != TMPFS_MAGIC && file_system.f_type != RAMFS_MAGIC)) {
+    return make_error(
+        ErrorCode::InvalidArgument,
+        "runtime directory {} is not on tmpfs or ramfs, so a reboot would not clear it; pass a "
+        "--runtime-directory in /run or /dev/shm",
+        runtime_directory.native());
   }
   const std::string key =
       fmt::format("{}\n{}", std::filesystem::canonical(data_directory).native(), identity);

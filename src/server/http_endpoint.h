@@ -1,18 +1,20 @@
 #pragma once
 
-#include <deque>
 #include <functional>
+#include <map>
 #include <string>
+#include <string_view>
+#include <utility>
 
+#include "net/credentials.h"
 #include "net/event_loop.h"
 #include "tandemkv/status.h"
 
-struct mg_connection;
-struct mg_context;
+struct MHD_Daemon;
 
 namespace tandemkv {
 
-// Serves a few text pages from threads of its own. The pages are computed on the event loop, and
+// Serves a few text pages from a thread of its own. The pages are computed on the event loop, and
 // the status is 503 if the loop does not answer within a second.
 class HttpEndpoint {
  public:
@@ -25,21 +27,23 @@ class HttpEndpoint {
   HttpEndpoint(const HttpEndpoint&) = delete;
   ~HttpEndpoint();
 
-  Status start_listening(const std::string& address);
-  // Precondition: start_listening has succeeded.
-  void add_page(const std::string& path, std::function<Page()> make_page);
+  // Call before start_listening.
+  void add_page(const std::string& path, std::function<Page()> make_page) {
+    pages_[path] = std::move(make_page);
+  }
+  // The pages have no TLS. security only decides whether address may be beyond loopback.
+  Status start_listening(const std::string& address, const Security& security);
+  // Blocks. Not callable on the thread of the event loop.
+  [[nodiscard]] Page fetch_page(std::string_view path) const;
 
  private:
-  struct Route {
-    EventLoop& loop;
-    std::function<Page()> make_page;
-  };
-
-  static int handle_request(mg_connection* connection, void* route);
-
   EventLoop& loop_;
-  std::deque<Route> routes_;
-  mg_context* context_ = nullptr;
+  std::map<std::string, std::function<Page()>, std::less<>> pages_;
+  MHD_Daemon* daemon_ = nullptr;
 };
+
+// The health of a process that has no other problem. It cannot accept a connection once its
+// certificate has expired.
+HttpEndpoint::Page make_credentials_health_page(const Security& security);
 
 }  // namespace tandemkv

@@ -1,64 +1,14 @@
 #include "server/metrics.h"
 
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
-
 #include <algorithm>
-#include <chrono>
-#include <limits>
-#include <vector>
 
+#include "cluster/failure_domains.h"
+#include "common/metric_list.h"
 #include "node/admin/report_builder.h"
+#include "server/version.h"
 
 namespace tandemkv {
 namespace {
-
-using prometheus::MetricType;
-
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
-class MetricList {
- public:
-  using Labels = std::vector<prometheus::ClientMetric::Label>;
-
-  void add_counter(std::string_view name, const char* help, auto value, Labels labels = {}) {
-    add_metric(name, help, MetricType::Counter, std::move(labels)).counter.value =
-        static_cast<double>(value);
-  }
-  void add_gauge(std::string_view name, const char* help, auto value) {
-    add_metric(name, help, MetricType::Gauge, {}).gauge.value = static_cast<double>(value);
-  }
-  // Exports one bucket per power of two.
-  void add_histogram(std::string_view name, const char* help, const LatencyHistogram& source) {
-    auto& histogram = add_metric(name, help, MetricType::Histogram, {}).histogram;
-    for (std::size_t bucket = 0; bucket < source.counts.size(); ++bucket) {
-      histogram.sample_count += source.counts[bucket];
-      if (bucket % 8 == 7 && bucket + 1 < source.counts.size()) {
-        histogram.bucket.push_back(
-            {histogram.sample_count, to_seconds(LatencyHistogram::get_upper_bound(bucket))});
-      }
-    }
-    histogram.bucket.push_back({histogram.sample_count, std::numeric_limits<double>::infinity()});
-    histogram.sample_sum = to_seconds(Duration(source.total_us));
-  }
-
-  [[nodiscard]] std::string format_text() const {
-    return prometheus::TextSerializer().Serialize(families_);
-  }
-
- private:
-  // Adjacent calls with one name add to one family.
-  prometheus::ClientMetric& add_metric(std::string_view name, const char* help, MetricType type,
-                                       Labels labels) {
-    std::string full_name = "tandemkv_" + std::string(name);
-    if (families_.empty() || families_.back().name != full_name) {
-      families_.push_back({std::move(full_name), help, type});
-    }
-    return families_.back().metric.emplace_back(prometheus::ClientMetric{std::move(labels)});
-  }
-
-  std::vector<prometheus::MetricFamily> families_;
-};
 
 void add_request_metrics(MetricList& list, const Counters& counters) {
   for (const auto& [kind, count] : {std::pair("causal_read", counters.causal_reads),
@@ -84,6 +34,8 @@ void add_request_metrics(MetricList& list, const Counters& counters) {
   list.add_counter("overloaded_replies_total", "Requests refused", counters.overloaded_replies);
   list.add_counter("rolled_back_replies_total", "Reports of lost writes to sessions",
                    counters.rolled_back_replies);
+  list.add_counter("slow_requests_total", "Requests that ran or waited for slow_request_threshold",
+                   counters.slow_requests.get_slow_count());
   list.add_counter("lock_timeouts_total", "Locks that outlasted lock_timeout",
                    counters.lock_timeouts);
   list.add_counter("expired_records_total", "Records that expired", counters.expired_records);
@@ -108,6 +60,10 @@ void add_replication_metrics(MetricList& list, const Node& node) {
     waiting_count += replica.waiting_request_count;
   }
   list.add_gauge("cluster_shards", "Data shards in the cluster", node.config.shard_count);
+  list.add_gauge("cluster_replicas_per_shard", "The setting replica_count",
+                 node.config.replica_count);
+  list.add_gauge("concentrated_shards", "Shards with an avoidable majority in one zone or machine",
+                 FailureDomains(node.get_cluster_map()).count_concentrated_shards());
   list.add_gauge("replicas", "Replicas of data shards", report.replica_count);
   list.add_gauge("leaders", "Data shards led", report.leader_count);
   list.add_gauge("leaderless_replicas", "Replicas that know no leader", report.leaderless_count);
@@ -150,8 +106,13 @@ void add_storage_metrics(MetricList& list, const Node& node, const Wal& wal) {
 
 }  // namespace
 
-std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonitor& monitor) {
+std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonitor& monitor,
+                           const Security& security) {
   MetricList list;
+  add_version_metric(list);
+  if (security.credentials) {
+    security.credentials->add_metrics(list);
+  }
   add_request_metrics(list, node.counters);
   add_replication_metrics(list, node);
   add_storage_metrics(list, node, wal);
@@ -165,7 +126,7 @@ std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonito
   const std::filesystem::space_info space = monitor.get_disk_space();
   list.add_gauge("disk_available_bytes", "Free space for the data directory", space.available);
   list.add_gauge("disk_capacity_bytes", "Size of its file system", space.capacity);
-  return list.format_text();
+  return list.get_text();
 }
 
 }  // namespace tandemkv

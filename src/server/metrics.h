@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "net/credentials.h"
 #include "node/node.h"
 #include "server/process_monitor.h"
 
@@ -9,6 +10,7 @@ namespace tandemkv {
 
 // Returns the Prometheus text format. docs/monitoring.md lists the metrics. None contains user
 // data.
-std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonitor& monitor);
+std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonitor& monitor,
+                           const Security& security);
 
 }  // namespace tandemkv

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ctime>
 
 #include "common/check.h"
 #include "net/core_affinity.h"
@@ -18,6 +19,7 @@
 #include "server/heap_reserve.h"
 #include "server/http_endpoint.h"
 #include "server/metrics.h"
+#include "server/version.h"
 #include "storage/posix/posix_wal.h"
 #include "storage/posix/rocksdb_store.h"
 
@@ -69,7 +71,7 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   return Storage{std::move(*lock), std::move(*wal), std::move(*store)};
 }
 
-HttpEndpoint::Page make_health_page(const Node& node) {
+HttpEndpoint::Page make_health_page(const Node& node, const Security& security) {
   const std::uint64_t leaderless_count =
       build_node_report(node, /*is_summary=*/true).leaderless_count;
   if (!node.is_ready() || node.is_stopping) {
@@ -78,7 +80,24 @@ HttpEndpoint::Page make_health_page(const Node& node) {
   if (leaderless_count > 0) {
     return {503, fmt::format("{} replicas know no leader\n", leaderless_count)};
   }
-  return {200, "ok\n"};
+  return make_credentials_health_page(security);
+}
+
+void add_process_report(const Security& security, NodeReport& report) {
+  report.process.version = get_version();
+  if (security.credentials) {
+    const CredentialStatus status = security.credentials->get_status();
+    report.process.certificate_expiry_time = status.expiry_time;
+    report.process.certificate_warning = status.warning;
+  }
+}
+
+// A fraction of the cost of the precise clock, which matters once per request. It ticks every few
+// ms.
+Duration read_coarse_clock() {
+  timespec time{};
+  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
 }
 
 // Returns when a planned stop is complete or has timed out, or at a second signal.
@@ -108,7 +127,7 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   const std::string& address =
       options.listen_address.empty() ? self->address : options.listen_address;
   const Result<Security> security =
-      load_security(config, Role::Peer, options.credentials_directory);
+      load_security(config, Role::Peer, options.credentials_directory, log_warning);
   if (!security.is_ok()) {
     return security.get_status();
   }
@@ -124,7 +143,7 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
     return status;
   }
   EventLoop loop(config.settings.poll_duration);
-  SignalWatcher signals(loop);
+  SignalWatcher signals(loop, security->credentials);
   TcpTransport transport(loop, *security);
   Result<Storage> storage = open_storage(config, options, loop);
   if (!storage.is_ok()) {
@@ -137,7 +156,11 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   if (!node.is_ok()) {
     return node.get_status();
   }
+  (*node)->counters.read_coarse_clock = read_coarse_clock;
+  (*node)->counters.slow_requests =
+      SlowRequestLog(config.settings.slow_request_threshold, log_warning);
   AdminService admin(**node);
+  admin.complete_report = std::bind_front(add_process_report, *security);
   ProcessMonitor monitor(**node, *storage->wal, options.data_directory);
   admin.add_command("process", [&](const nlohmann::json&, const AdminResponder& responder) {
     responder.send_json(monitor.get_usage());
@@ -152,15 +175,14 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   });
   HttpEndpoint endpoint(loop);
   if (!self->metrics_address.empty()) {
-    Status status = open_guarded_listener(self->metrics_address, *security).get_status();
-    if (status = status.is_ok() ? endpoint.start_listening(self->metrics_address) : status;
+    endpoint.add_page("/health", [&] { return make_health_page(**node, *security); });
+    endpoint.add_page("/metrics", [&] {
+      return HttpEndpoint::Page{.text = format_metrics(**node, *storage->wal, monitor, *security)};
+    });
+    if (Status status = endpoint.start_listening(self->metrics_address, *security);
         !status.is_ok()) {
       return status;
     }
-    endpoint.add_page("/health", [&] { return make_health_page(**node); });
-    endpoint.add_page("/metrics", [&] {
-      return HttpEndpoint::Page{.text = format_metrics(**node, *storage->wal, monitor)};
-    });
   }
   while (!(*node)->is_ready()) {
     loop.run_iteration();
@@ -169,7 +191,7 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
     return port.get_status();
   }
   spdlog::info("node {} listens on {} {} TLS", options.node_id, address,
-               security->tls_context ? "with" : "without");
+               security->credentials ? "with" : "without");
   serve_until_signal(loop, signals, **node);
   return {};
 }

@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
+#include "cluster/failure_domains.h"
 #include "cluster/move_planner.h"
 #include "tests/cluster/placement_support.h"
 
@@ -135,6 +138,40 @@ TEST_F(MapChangeTest, RedirectsMoveWhoseTargetIsLost) {
   apply_change({.kind = MapChangeKind::CompleteMove, .members = stale_members});
   EXPECT_EQ(complete_all_moves(), 4);
   EXPECT_EQ(count_replicas(map, NodeId{7}), 4);
+}
+
+TEST_F(MapChangeTest, RefusesADrainThatGivesOneMachineAMajority) {
+  create_map({.host_count = 3, .nodes_per_host = 3, .shard_count = 8});
+  apply_change({MapChangeKind::DrainNode, NodeId{1}});
+  apply_change({MapChangeKind::DrainNode, NodeId{2}});
+  EXPECT_THAT(get_error({MapChangeKind::DrainNode, NodeId{3}}), HasSubstr("one machine would get"));
+}
+
+// Drains node after node, in each topology, and forces the first drain that is refused.
+TEST_F(MapChangeTest, RefusesExactlyTheDrainsThatConcentrateAShard) {
+  std::size_t refusal_count = 0;
+  for (std::size_t index = 0; index < 120; ++index) {
+    SCOPED_TRACE(index);
+    create_map({5 + index % 10, 1 + index / 10 % 2, 3 + index / 20 % 3, 8});
+    std::vector<MapNode> nodes = map.nodes;
+    std::shuffle(nodes.begin(), nodes.end(), std::mt19937(index));
+    for (const MapNode& node : nodes) {
+      ASSERT_EQ(FailureDomains(map).count_concentrated_shards(), 0);
+      const std::string error = get_error({MapChangeKind::DrainNode, node.id});
+      if (error.find("replica_count") != std::string::npos) {
+        break;
+      }
+      apply_change(
+          {.kind = MapChangeKind::DrainNode, .node = node.id, .allows_reduced_tolerance = true});
+      complete_all_moves();
+      if (!error.empty()) {
+        EXPECT_GT(FailureDomains(map).count_concentrated_shards(), 0);
+        ++refusal_count;
+        break;
+      }
+    }
+  }
+  EXPECT_GT(refusal_count, 20);
 }
 
 TEST_F(MapChangeTest, RefusesInvalidChanges) {

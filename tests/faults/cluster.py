@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -49,6 +50,7 @@ class Cluster:
         self.bin_directory = bin_directory
         self.directory = directory
         self.network = network
+        self.runtime_root = tempfile.TemporaryDirectory(prefix="tandemkv-faults-", dir="/dev/shm")
         self.config_path = directory / "cluster.toml"
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         lines = [f'name = "faults-{os.getpid()}"', f"shard_count = {SHARD_COUNT}",
@@ -72,7 +74,8 @@ class Cluster:
                   time.monotonic_ns(), text, file=log)
 
     def get_path(self, node_id: int, name: str) -> Path:
-        return self.directory / f"node-{node_id}.{name}"
+        parent = Path(self.runtime_root.name) if name == "runtime" else self.directory
+        return parent / f"node-{node_id}.{name}"
 
     def start_nodes(self, node_ids: Iterable[int]) -> None:
         for node_id in node_ids:

@@ -17,7 +17,9 @@ using testing::HasSubstr;
 
 class ClusterCommandTest : public testing::Test {
  protected:
-  ClusterCommandTest() { ::setenv("TANDEMKV_RUNTIME_DIRECTORY", (root / "runtime").c_str(), 1); }
+  ClusterCommandTest() {
+    ::setenv("TANDEMKV_RUNTIME_DIRECTORY", runtime_directory.get_path().c_str(), 1);
+  }
   ~ClusterCommandTest() override { run_cluster_command("stop"); }
 
   ProgramResult run_cluster_command(const std::string& verb,
@@ -37,6 +39,7 @@ class ClusterCommandTest : public testing::Test {
   pid_t read_pid(const std::string& node) { return std::stoi(*read_file(root / node / "pid", 16)); }
 
   TemporaryDirectory directory;
+  TemporaryDirectory runtime_directory{memory_directory};
   fs::path root = directory.get_path() / "a cluster";
   std::string port = std::to_string(reserve_ports(3));
 };
@@ -134,8 +137,7 @@ TEST_F(ClusterCommandTest, CreatesNothingForBadOptionsOrABusyPort) {
 }
 
 TEST_F(ClusterCommandTest, ReportsWhyANodeExited) {
-  fs::create_directories(root / "runtime");
-  fs::permissions(root / "runtime", fs::perms::all);
+  fs::permissions(runtime_directory.get_path(), fs::perms::all);
   const ProgramResult result = create_cluster();
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.error_output, HasSubstr("that only user"));
@@ -148,7 +150,7 @@ TEST(ServerTest, RefusesAWrongNodeAddressOrDataDirectory) {
   const auto get_error = [&](const char* node, const fs::path& data, const std::string& address) {
     return cluster
         .run_command({"server", "--node-id", node, "--data-directory", data, "--listen-address",
-                      address, "--runtime-directory", cluster.get_directory() / "runtime"})
+                      address, "--runtime-directory", cluster.get_runtime_directory()})
         .error_output;
   };
   const std::string free_address = fmt::format("127.0.0.1:{}", reserve_ports());

@@ -2,7 +2,11 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <atomic>
@@ -50,6 +54,43 @@ class PosixWalTest : public testing::Test {
   std::string cursor_;
   std::uint64_t boot_count_ = 0;
 };
+
+// Makes fallocate fail in this process, as it does on a file system without it.
+void disable_fallocate() {
+  std::array<sock_filter, 4> filter = {
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fallocate, 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EOPNOTSUPP),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{filter.size(), filter.data()};
+  CHECK_INVARIANT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+                      prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0,
+                  "cannot install the filter: errno={}", errno);
+}
+
+TEST(PosixWalWithoutFallocateTest, CreatesSegmentsAndKeepsCommits) {
+  const TemporaryDirectory directory;
+  const PosixWalOptions options = {directory.get_path() / "wal", directory.get_path() / "marker",
+                                   64 * kibibyte};
+  const std::vector<std::string> payloads(20, std::string(20 * kibibyte, 'p'));
+  const auto commit_and_recover = [&] {
+    disable_fallocate();
+    EventLoop loop;
+    std::unique_ptr<Wal> wal = std::move(*open_posix_wal(options, loop));
+    recover_payloads(*wal, "", BootId{1});
+    const std::string cursor = wal->start_checkpoint();
+    for (const std::string& payload : payloads) {
+      append_payload(*wal, payload);
+      for (wal->start_write(); wal->is_writing();) {
+        loop.run_iteration();
+      }
+    }
+    wal.reset();
+    wal = std::move(*open_posix_wal(options, loop));
+    std::_Exit(recover_payloads(*wal, cursor, BootId{2}).payloads == payloads ? 0 : 1);
+  };
+  EXPECT_EXIT(commit_and_recover(), testing::ExitedWithCode(0), "");
+}
 
 TEST_F(PosixWalTest, MarkerDecidesWhetherBootIdIsKept) {
   RecoveredWal recovered = restart_process();

@@ -29,8 +29,11 @@ def reserve_ports(port_count):
 class Cluster:
     def __init__(self, directory):
         self.directory = directory
+        # It must be on tmpfs, and is deleted with this object.
+        self._runtime_owner = tempfile.TemporaryDirectory(prefix="tandemkv-test-", dir="/dev/shm")
+        self.runtime_directory = pathlib.Path(self._runtime_owner.name)
         self.config_path = directory / "cluster.toml"
-        self.environment = {**os.environ, "TANDEMKV_RUNTIME_DIRECTORY": str(directory / "runtime")}
+        self.environment = {**os.environ, "TANDEMKV_RUNTIME_DIRECTORY": str(self.runtime_directory)}
 
     def run_tandemkv(self, *arguments):
         """Returns stdout, or raises CalledProcessError."""

@@ -8,11 +8,15 @@
 
 namespace tandemkv {
 
+// On tmpfs, as the runtime directory of a node must be.
+inline constexpr const char* memory_directory = "/dev/shm";
+
 // An empty directory that is removed, with its contents, on destruction.
 class TemporaryDirectory {
  public:
-  TemporaryDirectory() {
-    std::string pattern = std::filesystem::temp_directory_path() / "tandemkv-test-XXXXXX";
+  TemporaryDirectory() : TemporaryDirectory(std::filesystem::temp_directory_path()) {}
+  explicit TemporaryDirectory(const std::filesystem::path& parent) {
+    std::string pattern = parent / "tandemkv-test-XXXXXX";
     CHECK_INVARIANT(::mkdtemp(pattern.data()) != nullptr, "cannot create {}", pattern);
     path_ = pattern;
   }

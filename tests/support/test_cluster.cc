@@ -44,7 +44,7 @@ TestCluster::TestCluster(const TestClusterOptions& options)
   throw_on_error(write_config(get_config_path(), config));
   processes_.reset(new LocalCluster(
       get_directory(), config,
-      {TANDEMKV_PROGRAM_PATH, "server", "--runtime-directory", get_directory() / "runtime"}));
+      {TANDEMKV_PROGRAM_PATH, "server", "--runtime-directory", get_runtime_directory()}));
   start_all_nodes();
 }
 
@@ -123,7 +123,7 @@ void TestCluster::wait_until_serving() {
 }
 
 void TestCluster::clear_runtime_directory() {
-  std::filesystem::remove_all(get_directory() / "runtime");
+  std::filesystem::remove_all(get_runtime_directory());
 }
 
 }  // namespace tandemkv

@@ -33,6 +33,9 @@ class TestCluster {
   [[nodiscard]] const ClusterConfig& get_config() const { return processes_->get_config(); }
   [[nodiscard]] std::filesystem::path get_config_path() const;
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_.get_path(); }
+  [[nodiscard]] const std::filesystem::path& get_runtime_directory() const {
+    return runtime_directory_.get_path();
+  }
   // Holds log and data.
   [[nodiscard]] std::filesystem::path get_node_directory(NodeId node) const;
   [[nodiscard]] bool is_running(NodeId node) const;
@@ -58,6 +61,7 @@ class TestCluster {
   };
 
   TemporaryDirectory directory_;
+  TemporaryDirectory runtime_directory_{memory_directory};
   // Input of a shell that stops the nodes when it is closed, so also if the test crashes.
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> watchdog_;
   std::unique_ptr<LocalCluster, ProcessKiller> processes_;

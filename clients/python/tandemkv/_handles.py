@@ -85,6 +85,11 @@ class ClientHandle(NativeHandle):
         self._on_resolved = on_resolved
         self._start_event_delivery()
 
+    def format_metrics(self) -> str:
+        """Return this client's metrics in the Prometheus text format."""
+        text: bytes = _native.format_metrics(self._get_address())
+        return text.decode()
+
     def _start_event_delivery(self) -> None:
         raise NotImplementedError
 

@@ -59,6 +59,7 @@ get_last_error_message = _bind_function("get_last_error_message", c_char_p)
 open_client = _bind_function("open_client", c_void_p, c_char_p, POINTER(NativeOptions), blocks=True)
 close_client = _bind_function("close_client", None, c_void_p, blocks=True)
 free_client = _bind_function("free_client", None, c_void_p, blocks=True)
+format_metrics = _bind_function("format_metrics", c_char_p, c_void_p, blocks=True)
 take_event = _bind_function("take_event", c_void_p, c_void_p, c_int64)
 take_matching_event = _bind_function(
     "take_matching_event", c_void_p, c_void_p, c_uint64, c_int64, blocks=True)

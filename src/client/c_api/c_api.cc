@@ -143,6 +143,13 @@ void tandemkv_close_client(TandemkvClient* client) {
 
 void tandemkv_free_client(TandemkvClient* client) { delete client; }
 
+const char* tandemkv_format_metrics(TandemkvClient* client) {
+  thread_local std::string text;
+  const std::lock_guard lock(client->mutex);
+  text = client->client ? client->client->format_metrics() : "";
+  return text.c_str();
+}
+
 TandemkvEvent* tandemkv_take_event(TandemkvClient* client, int64_t timeout_ms) {
   return deliver_event(*client, std::nullopt, timeout_ms);
 }

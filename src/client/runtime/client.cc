@@ -145,7 +145,8 @@ Result<Client> Client::open_cluster(const std::filesystem::path& config_path,
   if (!config.is_ok()) {
     return config.get_status();
   }
-  Result<Security> security = load_security(*config, Role::Client, options.credentials_directory);
+  Result<Security> security = load_security(*config, Role::Client, options.credentials_directory,
+                                            get_warning_handler(options));
   if (!security.is_ok()) {
     return security.get_status();
   }
@@ -194,6 +195,8 @@ Result<Session> Client::import_session(std::string_view token) {
 }
 
 void Client::poll_events(std::chrono::microseconds timeout) { runtime_->poll_events(timeout); }
+
+std::string Client::format_metrics() const { return runtime_->format_metrics(); }
 
 std::uint32_t Client::get_shard_count() const { return runtime_->get_host()->config.shard_count; }
 

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <future>
+
 #include "cluster/cluster_map.h"
 #include "common/check.h"
 #include "net/random_seed.h"
@@ -26,6 +28,7 @@ template <typename Value>
 ClientHost::ClientHost(ClusterConfig cluster_config, Security security)
     : config(std::move(cluster_config)),
       placement(make_initial_map(config).placement),
+      credentials(security.credentials),
       loop(config.settings.poll_duration),
       transport(loop, std::move(security)) {
   loop.add_work_hook([this] { return core_timers.run_due_timers(loop.get_time()); });
@@ -155,6 +158,24 @@ void ClientRuntime::raise_epoch(Epoch epoch) {
   if (const std::unique_lock lock = lock_state(); !is_closed_) {
     run_on_loop([this, epoch] { core_->raise_epoch(epoch); });
   }
+}
+
+std::string ClientRuntime::format_metrics() {
+  const auto task = std::make_shared<std::packaged_task<std::string()>>([this] {
+    MetricList list;
+    core_->add_metrics(list);
+    if (host_->credentials) {
+      host_->credentials->add_metrics(list);
+    }
+    return list.get_text();
+  });
+  std::future<std::string> text = task->get_future();
+  if (running_host == host_.get()) {
+    (*task)();
+  } else {
+    run_on_loop([task] { (*task)(); });
+  }
+  return text.get();
 }
 
 void ClientRuntime::poll_events(Duration timeout) {

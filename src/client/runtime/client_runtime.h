@@ -22,7 +22,8 @@ struct ClientHost {
 
   const ClusterConfig config;
   const std::vector<std::vector<NodeId>> placement;
-  TimerQueue core_timers;  // One timer per ClientCore that has work.
+  const std::shared_ptr<Credentials> credentials;  // Null without TLS.
+  TimerQueue core_timers;                          // One timer per ClientCore that has work.
   EventLoop loop;
   TcpTransport transport;
 };
@@ -49,6 +50,7 @@ class ClientRuntime {
   // Callable only from the callback of a successful request.
   [[nodiscard]] Epoch get_epoch() const { return core_->get_epoch(); }
 
+  std::string format_metrics();
   void poll_events(Duration timeout);
   // Answers every request, closes the connections and ends the I/O thread.
   void close_client();

@@ -6,6 +6,7 @@
 
 #include "cluster/admin/map_client.h"
 #include "cluster/admin/old_disks.h"
+#include "cluster/failure_domains.h"
 #include "cluster/move_planner.h"
 #include "common/check.h"
 
@@ -160,6 +161,9 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
       status.is_healthy &= map.find_evacuation(node.id) != nullptr;
       continue;
     }
+    item.version = report->process.version;
+    item.certificate_expiry_time = report->process.certificate_expiry_time;
+    item.certificate_warning = report->process.certificate_warning;
     item.replica_count = report->replica_count;
     item.leader_count = report->leader_count;
     item.request_count = report->request_count;
@@ -174,9 +178,13 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
   for (NodeStatus& node : status.nodes) {
     node.old_disk_evidence = old_disks.contains(node.id) ? old_disks.at(node.id) : "";
   }
+  const FailureDomains domains(map);
   for (std::uint32_t shard = 0; shard < replicas.size(); ++shard) {
     status.shards.push_back(
         merge_replicas(ShardId{shard}, map.placement[shard], replicas[shard], old_disks));
+    if (ShardStatus& item = status.shards.back(); item.problem.empty()) {
+      item.problem = domains.describe_concentration(item.voters);
+    }
     status.is_healthy &= status.shards.back().problem.empty();
   }
   status.metadata_shard = status.shards.back();

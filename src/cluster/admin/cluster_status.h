@@ -22,7 +22,11 @@ struct NodeStatus {
   std::uint64_t leader_count = 0;
   std::uint64_t request_count = 0;
   std::string old_disk_evidence;  // V7. Empty unless a peer knows that the disk is old.
-  std::string clock_problem;      // Empty if its clock agrees with the cluster time.
+  // As in ProcessReport.
+  std::string version;
+  std::int64_t certificate_expiry_time = 0;
+  std::string certificate_warning;
+  std::string clock_problem;  // Empty if its clock agrees with the cluster time.
 };
 
 struct ShardStatus {
@@ -60,8 +64,9 @@ struct ClusterStatus {
   }
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, id, address, zone, is_up, error, replica_count,
-                                   leader_count, request_count, old_disk_evidence, clock_problem)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, id, address, zone, version, certificate_expiry_time,
+                                   certificate_warning, is_up, error, replica_count, leader_count,
+                                   request_count, old_disk_evidence, clock_problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, shard, is_available, leader, term, voters,
                                    commit_index, pending_entry_count, max_follower_lag,
                                    waiting_request_count, problem, vouchable_nodes)

@@ -53,6 +53,14 @@ inline void keep_hottest_keys(std::vector<HotKey>& keys, std::size_t max_count) 
   keys.resize(std::min(keys.size(), max_count));
 }
 
+struct ProcessReport {
+  std::string version;
+  std::int64_t certificate_expiry_time = 0;  // Unix time in seconds. 0 without TLS.
+  std::string certificate_warning;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessReport, version, certificate_expiry_time,
+                                   certificate_warning)
+
 // The counts leave out the metadata shard.
 struct NodeReport {
   std::uint64_t map_version = 0;
@@ -62,6 +70,7 @@ struct NodeReport {
   std::uint64_t pending_entry_count = 0;  // Uncommitted, in the shards that the node leads.
   std::uint64_t request_count = 0;        // Reads and writes received since the start.
   std::string clock_problem;              // Empty if its clock agrees with the cluster time.
+  ProcessReport process;
   // Both are empty in a summary.
   std::vector<HotKey> hot_keys;
   std::vector<ReplicaReport> replicas;
@@ -76,7 +85,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, term, leader, is_servin
                                    commit_index, last_index, last_term, view_index, voters,
                                    stored_indexes, followers, waiting_request_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, map_version, replica_count, leader_count,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, process, map_version, replica_count, leader_count,
                                    leaderless_count, pending_entry_count, request_count,
                                    clock_problem, hot_keys, replicas)
 

@@ -10,15 +10,20 @@
 
 namespace tandemkv {
 
+inline constexpr std::size_t max_logged_text_bytes = 2048;
+
 // Answers one AdminRequest, at once or later. Call one function, once.
 class AdminResponder {
  public:
-  AdminResponder(Transport& transport, ConnectionId connection, std::uint64_t tag)
-      : transport_(&transport), connection_(connection), tag_(tag) {}
+  // Unless log_prefix is empty, it is logged with the result.
+  AdminResponder(Transport& transport, ConnectionId connection, std::uint64_t tag,
+                 std::string log_prefix = {})
+      : transport_(&transport),
+        connection_(connection),
+        tag_(tag),
+        log_prefix_(std::move(log_prefix)) {}
 
-  void send_bytes(std::string_view body, ErrorCode code = ErrorCode::Ok) const {
-    transport_->send_message(connection_, AdminReply{tag_, code, body});
-  }
+  void send_bytes(std::string_view body, ErrorCode code = ErrorCode::Ok) const;
   void send_json(const nlohmann::json& body = nlohmann::json::object()) const {
     send_bytes(body.dump());
   }
@@ -28,6 +33,7 @@ class AdminResponder {
   Transport* transport_;
   ConnectionId connection_;
   std::uint64_t tag_;
+  std::string log_prefix_;
 };
 
 // A handler reads its arguments before it has any effect; a nlohmann::json::exception becomes an

@@ -6,6 +6,7 @@
 
 #include "cluster/admin/map_json.h"
 #include "common/keys.h"
+#include "node/admin/command_policy.h"
 #include "node/admin/report_builder.h"
 #include "replication/leader.h"
 
@@ -70,6 +71,13 @@ void vouch_for_disk(Node& node, const Json& arguments, const AdminResponder& res
   responder.send_json({{"vouched_count", vouched_count}, {"excluded_count", excluded_count}});
 }
 
+std::string describe_request(const Transport& transport, ConnectionId connection,
+                             const AdminRequest& request) {
+  return fmt::format("operator command {} by {}: arguments={}", quote_bytes(request.command),
+                     transport.describe_remote(connection),
+                     quote_bytes(request.arguments, max_logged_text_bytes));
+}
+
 }  // namespace
 
 AdminService::AdminService(Node& node)
@@ -78,8 +86,12 @@ AdminService::AdminService(Node& node)
   add_command("throttle", std::bind_front(throttle_replication, std::ref(node)));
   add_command("transfer_leadership", std::bind_front(transfer_leadership, std::ref(node)));
   add_command("vouch", std::bind_front(vouch_for_disk, std::ref(node)));
-  add_command("status", [&node](const Json& arguments, const AdminResponder& responder) {
-    responder.send_json(build_node_report(node, arguments.value("summary", false)));
+  add_command("status", [this](const Json& arguments, const AdminResponder& responder) {
+    NodeReport report = build_node_report(node_, arguments.value("summary", false));
+    if (complete_report) {
+      complete_report(report);
+    }
+    responder.send_json(report);
   });
   add_command("get_map", [&node](const Json&, const AdminResponder& responder) {
     responder.send_json(node.get_cluster_map());
@@ -105,8 +117,28 @@ void AdminService::add_command(const std::string& name, AdminHandler handler) {
   handlers_[name] = std::move(handler);
 }
 
+bool AdminService::authorize_request(ConnectionId connection, const AdminRequest& request) {
+  const Rights rights = node_.transport.get_rights(connection);
+  if (rights.is_operator || (rights.is_reader && is_status_command(request.command))) {
+    return true;
+  }
+  refusal_log_.write_line(node_.get_time(), [&] {
+    return describe_request(node_.transport, connection, request) + " result=unauthorized";
+  });
+  AdminResponder(node_.transport, connection, request.tag)
+      .send_error(make_error(ErrorCode::Unauthorized, "this command needs {}operator credentials",
+                             is_status_command(request.command) ? "reader or " : ""));
+  return false;
+}
+
 void AdminService::handle_request(ConnectionId connection, const AdminRequest& request) {
-  const AdminResponder responder(node_.transport, connection, request.tag);
+  if (!authorize_request(connection, request)) {
+    return;
+  }
+  const AdminResponder responder(node_.transport, connection, request.tag,
+                                 is_logged_command(request.command)
+                                     ? describe_request(node_.transport, connection, request)
+                                     : "");
   const auto handler = handlers_.find(request.command);
   if (handler == handlers_.end() || request.arguments.size() > max_argument_bytes) {
     responder.send_error(make_error(ErrorCode::InvalidArgument,

@@ -2,6 +2,8 @@
 
 #include <string>
 
+#include "cluster/admin/node_report.h"
+#include "common/rate_limited_log.h"
 #include "node/admin/admin_command.h"
 #include "node/admin/map_controller.h"
 #include "node/admin/snapshot_service.h"
@@ -21,10 +23,16 @@ class AdminService {
   void add_command(const std::string& name, AdminHandler handler);
   [[nodiscard]] MapStore& get_map_store() { return map_controller_.get_store(); }
 
+  // Adds to the reply to "status" what only the process knows. May be empty.
+  std::function<void(NodeReport&)> complete_report;
+
  private:
+  // Sends the refusal if it returns false.
+  bool authorize_request(ConnectionId connection, const AdminRequest& request);
   void handle_request(ConnectionId connection, const AdminRequest& request);
 
   Node& node_;
+  RateLimitedLog refusal_log_;
   AdminHandlers handlers_;
   MapController map_controller_;
   SnapshotService snapshot_service_;

@@ -36,8 +36,9 @@ Result<MarkerFile> MarkerFile::open_file(const std::filesystem::path& path) {
     return make_file_error("cannot open the runtime marker", path);
   }
   // Without an allocated page, a store to the mapping raises SIGBUS if the file system is full.
-  errno = posix_fallocate(file.get_number(), 0, sizeof(Contents));
-  if (errno != 0) {
+  std::array<char, sizeof(Contents)> bytes{};
+  if (pread(file.get_number(), bytes.data(), bytes.size(), 0) < 0 ||
+      pwrite(file.get_number(), bytes.data(), bytes.size(), 0) != std::ssize(bytes)) {
     return make_file_error("cannot allocate the runtime marker", path);
   }
   void* const address =

@@ -75,9 +75,13 @@ class SegmentFile {
     return contents;
   }
 
-  void allocate_space(std::size_t byte_count) const {
-    errno = posix_fallocate(file_.get_number(), 0, static_cast<off_t>(byte_count));
-    check_call(errno == 0, "cannot allocate", path_);
+  // Returns false if the file system cannot allocate space without writing it. The emulation in
+  // posix_fallocate writes single bytes, which direct I/O refuses.
+  [[nodiscard]] bool allocate_space(std::size_t byte_count) const {
+    const bool is_allocated = TEMP_FAILURE_RETRY(fallocate(file_.get_number(), 0, 0,
+                                                           static_cast<off_t>(byte_count))) == 0;
+    check_call(is_allocated || errno == EOPNOTSUPP || errno == ENOSYS, "cannot allocate", path_);
+    return is_allocated;
   }
 
   void remove_gradually() const {
@@ -150,9 +154,9 @@ class PosixWalDisk final : public WalDisk {
   void create_segment(SegmentNumber segment, std::uint32_t byte_count, bool is_urgent) override {
     const std::filesystem::path temporary_path = directory_ / "segment.tmp";
     const SegmentFile file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
-    file.allocate_space(byte_count);
+    const bool needs_fill = !file.allocate_space(byte_count) || !is_urgent;
     const auto zeros = std::make_unique<FillChunk>();
-    for (std::size_t offset = 0; !is_urgent && offset < byte_count; offset += fill_chunk_bytes) {
+    for (std::size_t offset = 0; needs_fill && offset < byte_count; offset += fill_chunk_bytes) {
       file.write_bytes(offset,
                        {zeros->bytes.data(), std::min(fill_chunk_bytes, byte_count - offset)});
     }

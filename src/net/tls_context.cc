@@ -1,0 +1,139 @@
+#include "net/tls_context.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <ctime>
+#include <span>
+
+#include "common/files.h"
+#include "common/keys.h"
+#include "net/credentials.h"
+
+namespace tandemkv {
+namespace {
+
+std::string get_subject_entry(const X509* certificate, int field) {
+  std::array<char, 257> text{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), field, text.data(), text.size());
+  return text.data();
+}
+
+std::int64_t get_end_time(const X509* certificate) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+  return ::timegm(&time);
+}
+
+}  // namespace
+
+Rights get_certificate_rights(const X509* certificate) {
+  const std::string unit = get_subject_entry(certificate, NID_organizationalUnitName);
+  const auto has_role = [&](Role role) { return get_role_name(role) == unit; };
+  Rights rights;
+  rights.is_peer = has_role(Role::Peer);
+  rights.is_operator = rights.is_peer || has_role(Role::Operator);
+  rights.is_client = rights.is_operator || has_role(Role::Client) || has_role(Role::Gateway);
+  rights.is_reader = rights.is_operator || has_role(Role::Reader);
+  return rights;
+}
+
+std::string describe_certificate(const X509* certificate) {
+  const ASN1_INTEGER* serial = X509_get0_serialNumber(certificate);
+  return fmt::format(
+      "{} (role {}, serial {:02X})", quote_bytes(get_subject_entry(certificate, NID_commonName)),
+      quote_bytes(get_subject_entry(certificate, NID_organizationalUnitName)),
+      fmt::join(std::span(ASN1_STRING_get0_data(serial), ASN1_STRING_length(serial)), ""));
+}
+
+Result<std::shared_ptr<const TlsContext>> TlsContext::load_directory(
+    const std::filesystem::path& directory) {
+  const std::filesystem::path authority_path = directory / "ca.crt";
+  const std::filesystem::path certificate_path = directory / "tls.crt";
+  const std::filesystem::path key_path = directory / "tls.key";
+  for (const auto& path : {authority_path, certificate_path, key_path}) {
+    if (::access(path.c_str(), R_OK) != 0) {
+      return Status{ErrorCode::Unauthorized, make_file_error("cannot read", path).message};
+    }
+  }
+  const auto make_load_error = [](const std::filesystem::path& path) {
+    return take_openssl_error(ErrorCode::Unauthorized, "cannot load " + path.native());
+  };
+
+  auto context = std::make_shared<TlsContext>();
+  context->handle_.reset(SSL_CTX_new(TLS_method()));
+  SSL_CTX* handle = context->handle_.get();
+  if (handle == nullptr || SSL_CTX_load_verify_file(handle, authority_path.c_str()) != 1) {
+    return make_load_error(authority_path);
+  }
+  if (SSL_CTX_use_certificate_chain_file(handle, certificate_path.c_str()) != 1) {
+    return make_load_error(certificate_path);
+  }
+  if (SSL_CTX_use_PrivateKey_file(handle, key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(handle) != 1) {
+    return make_load_error(key_path);
+  }
+  if (X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(handle))) < 0) {
+    return make_error(ErrorCode::Unauthorized, "{} has expired", certificate_path.native());
+  }
+  SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(
+      handle, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  // Idle connections hold no record buffers, and the other side already has the authority.
+  SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_num_tickets(handle, 0);
+  SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
+  context->inspect_certificate();
+  return std::shared_ptr<const TlsContext>(std::move(context));
+}
+
+TlsContext::Verification TlsContext::build_chain(X509* certificate,
+                                                 STACK_OF(X509) * intermediates) const {
+  Verification verification(X509_STORE_CTX_new());
+  CHECK_INVARIANT(
+      verification && X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(get_handle()),
+                                          certificate, intermediates) == 1,
+      "cannot allocate a certificate verification");
+  X509_STORE_CTX_set_flags(verification.get(), X509_V_FLAG_NO_CHECK_TIME);
+  if (X509_verify_cert(verification.get()) != 1) {
+    ERR_clear_error();
+    verification.reset();
+  }
+  return verification;
+}
+
+bool TlsContext::is_trusted(X509* certificate, STACK_OF(X509) * intermediates) const {
+  return certificate != nullptr && build_chain(certificate, intermediates) != nullptr;
+}
+
+void TlsContext::inspect_certificate() {
+  X509* certificate = SSL_CTX_get0_certificate(get_handle());
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(get_handle(), &intermediates);
+  expiry_time_ = get_end_time(certificate);
+  if (const Verification verification = build_chain(certificate, intermediates)) {
+    trusts_own_certificate_ = true;
+    const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verification.get());
+    for (int index = 0; index < sk_X509_num(chain); ++index) {
+      expiry_time_ = std::min(expiry_time_, get_end_time(sk_X509_value(chain, index)));
+    }
+  }
+}
+
+Status TlsContext::check_replacement(const TlsContext& previous) const {
+  const X509* certificate = SSL_CTX_get0_certificate(get_handle());
+  if (X509_cmp_current_time(X509_get0_notBefore(certificate)) > 0) {
+    return {ErrorCode::Unauthorized, "tls.crt is not valid yet"};
+  }
+  if (previous.trusts_own_certificate_ && !trusts_own_certificate_) {
+    return {ErrorCode::Unauthorized, "ca.crt lacks the authority that issued tls.crt"};
+  }
+  if (get_certificate_rights(certificate) !=
+      get_certificate_rights(SSL_CTX_get0_certificate(previous.get_handle()))) {
+    return {ErrorCode::Unauthorized, "tls.crt has another role than the certificate in use"};
+  }
+  return {};
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "net/openssl_support.h"
+#include "net/transport.h"
+
+namespace tandemkv {
+
+// The organizational unit of the subject is the role. An unknown role has no rights.
+Rights get_certificate_rights(const X509* certificate);
+// Returns the name, role and serial number as one line of printable text.
+std::string describe_certificate(const X509* certificate);
+
+// A loaded certificate, key and list of authorities. Immutable, so threads may share it.
+class TlsContext {
+ public:
+  static Result<std::shared_ptr<const TlsContext>> load_directory(
+      const std::filesystem::path& directory);
+
+  [[nodiscard]] SSL_CTX* get_handle() const { return handle_.get(); }
+  // See CredentialStatus::expiry_time.
+  [[nodiscard]] std::int64_t get_expiry_time() const { return expiry_time_; }
+  // True if one of the authorities has issued certificate, whether or not it has expired since.
+  [[nodiscard]] bool is_trusted(X509* certificate, STACK_OF(X509) * intermediates) const;
+  // Fails if a running process that replaced previous by this context would lose its connections.
+  [[nodiscard]] Status check_replacement(const TlsContext& previous) const;
+
+ private:
+  using Verification = OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free>;
+
+  // Returns null unless is_trusted.
+  [[nodiscard]] Verification build_chain(X509* certificate, STACK_OF(X509) * intermediates) const;
+  void inspect_certificate();
+
+  OpensslPointer<SSL_CTX, SSL_CTX_free> handle_;
+  std::int64_t expiry_time_ = 0;
+  bool trusts_own_certificate_ = false;
+};
+
+}  // namespace tandemkv

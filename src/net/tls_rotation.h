@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "net/credentials.h"
+#include "net/tcp_connection.h"
+
+namespace tandemkv {
+
+// Applies reloaded credentials to the open connections of one TcpStreams. An inbound connection
+// whose authority has been removed must present another certificate. Closing it instead would look
+// like the failure of a node, and lose causal writes (journal/certificate-rotation.md).
+class TlsRotation {
+ public:
+  using Slots = std::vector<std::unique_ptr<TcpConnection>>;
+
+  // What the caller must do: fail connection with error, or if that is Ok, send its output.
+  struct Action {
+    TcpConnection* connection = nullptr;
+    Status error;
+  };
+
+  TlsRotation(Credentials& credentials, const Slots& slots)
+      : credentials_(credentials), slots_(slots), context_(credentials.get_context()) {}
+
+  [[nodiscard]] const TlsContext& get_context() const { return *context_; }
+  // Call at the end of a handshake, which may have begun before the last reload.
+  void update_connection(TcpConnection& connection);
+  // Checks at most one connection.
+  [[nodiscard]] Action run_pending_work(Instant now);
+  [[nodiscard]] Instant get_deadline() const;
+
+ private:
+  [[nodiscard]] TcpConnection* find_open_connection(ConnectionId id) const;
+  Action check_connection(TcpConnection& connection, Instant now);
+  Action check_answer(TcpConnection& connection);
+
+  Credentials& credentials_;
+  const Slots& slots_;
+  std::shared_ptr<const TlsContext> context_;
+  Instant poll_time_;
+  Instant check_time_;  // The earliest for the next check of a connection.
+  std::deque<ConnectionId> unchecked_connections_;
+  std::deque<std::pair<ConnectionId, Instant>> answer_deadlines_;  // In ascending order.
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,27 @@
+#pragma once
+
+// Who may send an admin command, and whether it is logged. A command that is not listed here needs
+// operator credentials and is logged.
+
+#include <absl/algorithm/container.h>
+
+#include <array>
+#include <string_view>
+
+namespace tandemkv {
+
+// These change nothing, so reader credentials suffice.
+inline bool is_status_command(std::string_view command) {
+  constexpr std::array names = {"get_identity", "get_map", "process", "status"};
+  return absl::c_linear_search(names, command);
+}
+
+// A backup or scan repeats these many times. Its pause_writes, append_markers and release_snapshots
+// stand for them in the log.
+inline bool is_logged_command(std::string_view command) {
+  constexpr std::array names = {"hash_snapshots", "list_snapshots", "prepare_snapshots",
+                                "read_cells", "read_transactions"};
+  return !is_status_command(command) && !absl::c_linear_search(names, command);
+}
+
+}  // namespace tandemkv

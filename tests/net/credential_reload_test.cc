@@ -1,0 +1,133 @@
+#include "common/files.h"
+#include "net/certificate_authority.h"
+#include "tests/net/transport_fixture.h"
+#include "tests/support/temporary_directory.h"
+
+namespace tandemkv {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class CredentialReloadTest : public testing::Test {
+ protected:
+  static fs::path create_authority(const fs::path& path) {
+    EXPECT_EQ(create_credentials(path).message, "");
+    return path;
+  }
+
+  Security load_role(Role role) {
+    return *load_security({.credentials_directory = old_root}, role, {},
+                          [this](std::string_view line) { warnings += line; });
+  }
+
+  static void install_certificate(const fs::path& source, const fs::path& target) {
+    for (const char* name : {"tls.crt", "tls.key"}) {
+      fs::copy_file(source / name, target / name, fs::copy_options::overwrite_existing);
+    }
+  }
+
+  void trust_authorities(const char* role, const std::vector<fs::path>& roots) const {
+    std::string bundle;
+    for (const fs::path& root : roots) {
+      bundle += *read_file(root / "ca.crt", mebibyte);
+    }
+    ASSERT_EQ(replace_file(old_root / role / "ca.crt", bundle).message, "");
+  }
+
+  // Opens a connection under the old authority, which the server then replaces by the new one.
+  ConnectionId replace_server_authority(const fs::path& next_client_certificate) {
+    pair.enable_echo();
+    const ConnectionId connection = pair.open_connection();
+    EXPECT_TRUE(run_until(pair.loop, [&] { return !pair.server_handler.opened.empty(); }));
+    trust_authorities("client", {old_root, new_root});
+    if (!next_client_certificate.empty()) {
+      install_certificate(next_client_certificate, old_root / "client");
+    }
+    client.credentials->reload_files();
+    install_certificate(new_root / "peer", old_root / "peer");
+    trust_authorities("peer", {new_root});
+    return connection;
+  }
+
+  bool wait_for_warning(const std::string& text) {
+    return run_until(pair.loop, [&] { return warnings.find(text) != std::string::npos; });
+  }
+
+  TemporaryDirectory directory;
+  fs::path old_root = create_authority(directory.get_path() / "old");
+  fs::path new_root = create_authority(directory.get_path() / "new");
+  std::string warnings;
+  Security server = load_role(Role::Peer);
+  Security client = load_role(Role::Client);
+  TransportPair pair{server, client};
+};
+
+TEST_F(CredentialReloadTest, BusyConnectionPresentsItsNewCertificateAndLosesNoFrame) {
+  ASSERT_EQ(
+      issue_credential(new_root, Role::Client, new_root / "named", {.name = "renewed"}).message,
+      "");
+  const ConnectionId connection = replace_server_authority(new_root / "named");
+  // Frames of this size make the server's reads end inside the client's answer.
+  const auto make_payload = [](std::size_t index) {
+    return std::to_string(index) + std::string(15000 + index % 1400, 'x');
+  };
+  std::size_t sent_count = 0;
+  std::size_t received_count = 0;
+  pair.client_handler.on_frame = [&](ConnectionId, std::string_view payload) {
+    EXPECT_TRUE(payload == make_payload(received_count++));
+    pair.client_handler.frames.clear();
+    pair.server_handler.frames.clear();
+  };
+  ASSERT_TRUE(run_until(pair.loop, [&] {
+    send_payload(pair.client, connection, make_payload(sent_count++));
+    return pair.server.describe_remote(pair.server_handler.opened[0]).starts_with("\"renewed\"");
+  }));
+  EXPECT_TRUE(run_until(pair.loop, [&] { return received_count == sent_count; }));
+  EXPECT_THAT(pair.client_handler.close_reasons, IsEmpty());
+}
+
+TEST_F(CredentialReloadTest, ClosesConnectionThatKeepsACertificateOfTheRemovedAuthority) {
+  replace_server_authority({});
+  ASSERT_TRUE(run_until(pair.loop, [&] { return !pair.client_handler.close_reasons.empty(); }));
+  EXPECT_EQ(pair.client_handler.close_reasons[0].code, ErrorCode::Unauthorized);
+  EXPECT_THAT(warnings, HasSubstr("refused \"tandemkv client\""));
+}
+
+TEST_F(CredentialReloadTest, ClosesConnectionThatDoesNotAnswerTheCertificateRequest) {
+  EventLoop stalled_loop;
+  TcpTransport stalled_client(stalled_loop, client);
+  stalled_client.open_connection(fmt::format("127.0.0.1:{}", pair.port), pair.client_handler);
+  ASSERT_TRUE(run_until(pair.loop, [&] {
+    stalled_loop.run_iteration(Duration::zero());
+    return !pair.server_handler.opened.empty();
+  }));
+  install_certificate(new_root / "peer", old_root / "peer");
+  trust_authorities("peer", {new_root});
+  EXPECT_TRUE(run_until(pair.loop, [&] { return !pair.server_handler.close_reasons.empty(); }));
+  EXPECT_THAT(warnings, HasSubstr("has been removed from ca.crt"));
+}
+
+TEST_F(CredentialReloadTest, KeepsServingWhileTheChangedFilesAreUnusable) {
+  const fs::path peer = old_root / "peer";
+  fs::copy_file(new_root / "peer/tls.key", peer / "tls.key", fs::copy_options::overwrite_existing);
+  EXPECT_TRUE(wait_for_warning("not in use: cannot load " + (peer / "tls.key").native()));
+  install_certificate(new_root / "peer", peer);
+  EXPECT_TRUE(wait_for_warning("ca.crt lacks the authority"));
+  install_certificate(old_root / "client", peer);
+  EXPECT_TRUE(wait_for_warning("another role"));
+  fs::remove(peer / "ca.crt");
+  EXPECT_TRUE(wait_for_warning("ca.crt: No such file"));
+  pair.open_connection();
+  EXPECT_TRUE(run_until(pair.loop, [&] { return !pair.server_handler.opened.empty(); }));
+
+  ASSERT_EQ(issue_credential(old_root, Role::Peer, old_root / "renewed").message, "");
+  install_certificate(old_root / "renewed", peer);
+  trust_authorities("peer", {old_root});
+  EXPECT_TRUE(wait_for_warning("reloaded the credentials"));
+  EXPECT_EQ(server.credentials->get_status().warning, "");
+}
+
+}  // namespace
+}  // namespace tandemkv
