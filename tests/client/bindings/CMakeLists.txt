@@ -1,7 +1,9 @@
-add_executable(c_trade trade.c)
-set_target_properties(c_trade PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF)
-target_link_libraries(c_trade PRIVATE tandemkv_c)
-set_target_properties(c_trade PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
+foreach(name payment trade)
+  add_executable(c_${name} ${name}.c)
+  set_target_properties(c_${name} PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF
+    RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
+  target_link_libraries(c_${name} PRIVATE tandemkv_c)
+endforeach()
 
 # The interpreter cannot load a library that needs a sanitizer's runtime.
 if(NOT TANDEMKV_SANITIZERS)

@@ -35,3 +35,10 @@ def test_c_program_makes_a_trade(config_path):
     program = pathlib.Path(os.environ["TANDEMKV_BIN_DIRECTORY"]).parent / "test_bin" / "c_trade"
     assert subprocess.check_output([program, config_path], text=True).splitlines() == [
         "request 0: code 0", "request 1: code 0", "request 2: code 1", "coins=50", "item:7=axe"]
+
+
+def test_c_program_applies_a_payment_once(config_path):
+    program = pathlib.Path(os.environ["TANDEMKV_BIN_DIRECTORY"]).parent / "test_bin" / "c_payment"
+    assert subprocess.check_output([program, config_path], text=True).splitlines() == [
+        "code=0 is_repeat=0 coins=500", "code=0 is_repeat=1 coins=500",
+        "code=10 is_repeat=0 coins="]
