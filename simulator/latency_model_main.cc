@@ -109,6 +109,9 @@ class LatencyModel {
       steps = {Request(Causal).get_field(draw_key(), "state")};
     } else if (name == "hop") {
       std::generate_n(std::back_inserter(steps), 4, [&] { return make_write(Causal, draw_key()); });
+    } else if (name == "keyed" || name == "keyed_with_tag") {
+      const std::string prefix = name == "keyed" ? own_key : '{' + own_key + '}';
+      steps = {make_write(Strong, own_key).set_idempotency_key(prefix + ":order")};
     } else if (name == "trade" || name == "trade_and_read") {
       const std::string other_key = draw_key();
       steps = {make_write(Strong, own_key).set_field(other_key, "state", own_key)};
@@ -219,7 +222,8 @@ int main(int argument_count, char** argument_values) try {
   CLI::App app("Measures a workload on 5 replicas in simulated time. Exits 1 on a failure.");
   app.option_defaults()->always_capture_default();
   app.add_option("--workload", arguments.workload, "The action that each arrival starts")
-      ->check(CLI::IsMember({"game", "write", "read", "strong", "hop", "trade", "trade_and_read"}));
+      ->check(CLI::IsMember({"game", "write", "read", "strong", "hop", "trade", "trade_and_read",
+                             "keyed", "keyed_with_tag"}));
   app.add_option("--rate", arguments.rate, "Actions per second")->check(CLI::Range(1, 500'000));
   app.add_option("--duration-ms", arguments.duration_ms)->check(CLI::Range(1, 600'000));
   app.add_option("--round-trip-us", arguments.round_trip_us)->check(CLI::Range(2, 100'000));

@@ -44,7 +44,7 @@ def test_c_api_fails_requests_until_the_event_is_taken(lossy_cluster):
     session = _native.open_session(client, None)
 
     def run_request(request, user_data):
-        _native.submit_request(session, request._make_native_request(), user_data)
+        _native.submit_request(session, request._make_native_request(), None, user_data)
         return consume_event(_native.take_matching_event(client, user_data, -1)).outcome
 
     assert isinstance(run_request(STEP, 1), tandemkv.Reply)
