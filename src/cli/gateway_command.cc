@@ -56,12 +56,12 @@ Status run_gateway(const GatewayArguments& arguments) {
   gateway.begin_shutdown();
   loop.wake_up();
   const Instant deadline = loop.get_time() + shutdown_timeout;
-  while (gateway.has_connections() && loop.get_time() < deadline) {
+  while (!gateway.is_drained() && loop.get_time() < deadline) {
     loop.run_iteration(deadline - loop.get_time());
   }
-  return gateway.has_connections()
-             ? Status{ErrorCode::Indeterminate, "stopped before all sessions were flushed"}
-             : Status();
+  return gateway.is_drained() ? Status()
+                              : Status{ErrorCode::Indeterminate,
+                                       "stopped before all replies were delivered and recorded"};
 }
 
 void add_gateway_command(CLI::App& program) {

@@ -10,6 +10,13 @@
 
 namespace tandemkv {
 
+// The gateways' records of recent writes have keys with this prefix. They hold no user data.
+inline constexpr std::string_view gateway_record_prefix = "tandemkv:gateway:v1:";
+
+inline bool is_gateway_record(std::string_view key) {
+  return key.starts_with(gateway_record_prefix);
+}
+
 // Stable across releases and machines.
 std::uint64_t hash_bytes(std::string_view bytes);
 

@@ -1,6 +1,5 @@
 #include "gateway/command.h"
 
-#include <absl/hash/hash.h>
 #include <absl/strings/ascii.h>
 
 #include "common/keys.h"
@@ -77,9 +76,6 @@ void Command::finish_plan() {
         operation.key != first_key && get_key_shard(operation.key, shard_count) != plan.shard;
   }
   plan.byte_count += plan.request.get_encoded_operations().size();
-  if (plan.has_mutation && (!plan.is_idempotent || state.transaction)) {
-    plan.fingerprint = absl::HashOf(absl::MakeConstSpan(arguments.data(), arguments.size()));
-  }
 }
 
 void write_value(const OperationResult& result, RespWriter& writer) {

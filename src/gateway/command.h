@@ -12,6 +12,7 @@
 
 #include "common/config.h"
 #include "common/types.h"
+#include "gateway/client_library.h"
 #include "gateway/plan.h"
 #include "gateway/resp_parser.h"
 
@@ -51,6 +52,7 @@ struct ConnectionState {
   Protocol protocol = Protocol::Resp2;
   Consistency default_consistency = Consistency::Strong;
   std::string name;
+  const ClientLibrary* library = &find_client_library({});
   std::optional<OpenTransaction> transaction;
 };
 

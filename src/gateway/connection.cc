@@ -1,12 +1,8 @@
 #include "gateway/connection.h"
 
-#include <absl/hash/hash.h>
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <utility>
 
-#include "client/client_core.h"
 #include "gateway/command_table.h"
 #include "gateway/pipeline_merge.h"
 
@@ -16,13 +12,17 @@ namespace {
 // Beyond either limit, the connection is not read.
 constexpr std::size_t max_queued_plan_count = 256;
 constexpr std::size_t max_queued_plan_bytes = mebibyte;
-constexpr std::size_t max_fingerprint_count = 256;
+// An interrupted plan holds no request. The whole pipeline should fit, so that its end is seen.
+constexpr std::size_t max_interrupted_plan_count = 16384;
 // After a merged transaction fails, a connection merges only within shards for this long.
 constexpr Duration transaction_merge_pause = std::chrono::seconds(1);
 
-constexpr std::string_view resent_error =
-    "RESENT this command was not executed, because an identical one was sent on a connection that "
-    "closed before its reply and may have been applied";
+constexpr std::string_view interrupted_error =
+    "ABORTED not executed; an earlier pipelined command failed";
+constexpr std::string_view lookup_error =
+    "INDETERMINATE not executed, but an earlier send may have been applied: ";
+constexpr std::string_view stale_write_error =
+    "TRYAGAIN the gateway was paused, so the client may have sent this command again elsewhere";
 
 // The request was executed and had no effect.
 bool is_rejected(const Reply& reply) {
@@ -36,77 +36,76 @@ bool is_transient(const Reply& reply) {
          reply.status.code == ErrorCode::Overloaded;
 }
 
-std::string format_loss(std::uint64_t lost_count, std::string_view owner) {
-  return fmt::format("ROLLEDBACK {} causal writes, the last ones of {}, were lost in a failover",
-                     lost_count, owner);
-}
-
-std::string format_unexecuted(std::string_view error) {
-  return fmt::format("{}; this command was not executed", error);
-}
-
 }  // namespace
 
 Connection::Connection(ConnectionId id, std::uint64_t session_id, ConnectionServices& services)
     : id_(id),
       services_(services),
-      client_(services.environment.client),
-      peer_host_(services.streams.get_remote_host(id)),
-      state_{.id = session_id} {}
+      clock_(services.environment.clock),
+      state_{.id = session_id},
+      guard_(services.histories, services.streams.get_remote_host(id), state_, activity_, clock_),
+      session_(session_id, services.environment.config.shard_count, services.environment.client) {}
 
 std::size_t Connection::handle_input(std::string_view input) {
+  update_interruption();
+  update_backlog(false);
+  guard_.begin_input(!has_unanswered_input() && services_.streams.get_queued_bytes(id_) == 0);
+  activity_.input_time = clock_.get_time();
+  const std::size_t byte_count = translate_input(input);
+  has_unqueued_input_ = byte_count < input.size();
+  run_plans();
+  return close_cause_ == CloseCause::None ? byte_count : input.size();
+}
+
+std::size_t Connection::translate_input(std::string_view input) {
   std::size_t offset = 0;
-  while (offset < input.size() && !is_closing_) {
+  while (offset < input.size() && close_cause_ == CloseCause::None) {
     if (is_queue_full()) {
+      update_backlog(true);
       run_plans();
     }
     if (is_queue_full()) {
       is_input_paused_ = true;
       services_.streams.set_input_paused(id_, true);
-      return offset;
+      break;
     }
+    update_backlog(false);
     const Result<std::size_t> byte_count = services_.parser.parse_command(input.substr(offset));
     if (!byte_count.is_ok()) {
       Plan plan = make_error_plan("ERR Protocol error: " + byte_count.get_status().message);
       plan.action = Plan::Action::Close;
+      close_cause_ = CloseCause::ProtocolError;
       queue_plan(std::move(plan));
     } else if (*byte_count == 0) {
       break;
     } else {
-      offset += *byte_count;
       if (const Arguments arguments = services_.parser.get_arguments(); !arguments.empty()) {
-        queue_plan(translate_command(arguments, state_, services_.environment));
+        Plan plan = translate_command(arguments, state_, services_.environment);
+        guard_.add_command(input.substr(offset, *byte_count), plan);
+        close_cause_ = plan.action == Plan::Action::Close ? CloseCause::Quit : CloseCause::None;
+        queue_plan(std::move(plan));
       }
+      offset += *byte_count;
     }
   }
-  run_plans();
-  return is_closing_ ? input.size() : offset;
+  return offset;
 }
 
 void Connection::handle_close() {
   is_closed_ = true;
-  const ReconnectTracker::Identity identity = get_identity();
-  if (!plans_.empty()) {
-    for (const std::uint64_t fingerprint : fingerprints_) {
-      services_.tracker.add_fingerprint(identity, fingerprint);
-    }
-  }
+  const bool is_delivered = !has_unanswered_input() && (state_.library->closes_with_reset ||
+                                                        services_.streams.is_output_delivered(id_));
   discard_waiting_plans();
-  if (has_unflushed_writes_ || running_count_ > 0) {
-    own_flush_number_ = services_.tracker.begin_flush(identity);
-  }
+  guard_.handle_close(close_cause_, is_delivered);
   run_plans();
 }
 
 void Connection::begin_shutdown() {
-  if (is_closed_) {
-    return;
+  if (!is_closed_) {
+    close_cause_ = CloseCause::Shutdown;
+    discard_waiting_plans();
+    run_plans();
   }
-  discard_waiting_plans();
-  Plan plan(Consistency::Strong);
-  plan.action = Plan::Action::Close;
-  queue_plan(std::move(plan));
-  run_plans();
 }
 
 void Connection::resume_after_stall() {
@@ -116,36 +115,139 @@ void Connection::resume_after_stall() {
   }
 }
 
-bool Connection::is_stream_open() const { return services_.streams.get_output(id_) != nullptr; }
-
-bool Connection::is_queue_full() const {
-  return plans_.size() >= max_queued_plan_count || queued_bytes_ >= max_queued_plan_bytes;
+void Connection::run_maintenance() {
+  if (!is_stream_open()) {
+    return;
+  }
+  update_backlog(!services_.streams.is_readable(id_));
+  update_interruption();
+  const auto is_delivered = [this] {
+    return plans_.empty() && services_.streams.is_output_delivered(id_);
+  };
+  guard_.run_maintenance(is_delivered);
+  if (close_cause_ == CloseCause::Shutdown && !guard_.has_pending_reply() && is_delivered()) {
+    services_.streams.fail_connection(id_, {});
+  }
 }
 
-ReconnectTracker::Identity Connection::get_identity() const {
-  return absl::HashOf(peer_host_, state_.name);
+// The client may have resent a write to another gateway, which found no record of it. This
+// connection can still look open then: its close may be behind unread input, or held by a proxy.
+void Connection::handle_process_pause() {
+  if (!state_.library->waits_for_replies()) {
+    return;
+  }
+  stale_input_time_ = clock_.get_time() + pipeline_gap;
+  for (std::size_t index = running_count_; index < plans_.size(); ++index) {
+    if (Plan& plan = plans_[index]; plan.needs_resend_guard() && plan.refusal.empty()) {
+      plan.refusal = stale_write_error;
+    }
+  }
+}
+
+bool Connection::is_stream_open() const { return services_.streams.is_open(id_); }
+
+bool Connection::is_queue_full() const {
+  return plans_.size() >=
+             (interruption_time_ ? max_interrupted_plan_count : max_queued_plan_count) ||
+         queued_bytes_ >= max_queued_plan_bytes;
+}
+
+bool Connection::has_unanswered_input() const {
+  return !plans_.empty() || has_unqueued_input_ || state_.transaction;
+}
+
+void Connection::update_backlog(bool is_backlogged) {
+  if (std::exchange(activity_.is_backlogged, is_backlogged)) {
+    activity_.backlog_time = clock_.get_time();
+  }
 }
 
 void Connection::queue_plan(Plan plan) {
-  is_closing_ |= plan.action == Plan::Action::Close;
+  const Instant time = clock_.get_time();
   queued_bytes_ += plan.byte_count;
+  if (interruption_time_ || time < interruption_end_time_) {
+    mark_interrupted(plan);
+  } else if (time < stale_input_time_ && plan.needs_resend_guard()) {
+    plan.refusal = stale_write_error;
+    stale_input_time_ = {};
+  }
   plans_.push_back(std::move(plan));
 }
 
 void Connection::discard_waiting_plans() {
-  while (plans_.size() > running_count_) {
-    queued_bytes_ -= plans_.back().byte_count;
-    plans_.pop_back();
+  for (; plans_.size() > running_count_ && !plans_.back().may_be_applied; plans_.pop_back()) {
+    const Plan& plan = plans_.back();
+    if (plan.history_index) {
+      guard_.discard_writes_from(*plan.history_index);
+    }
+    queued_bytes_ -= plan.byte_count;
+    has_unqueued_input_ = true;
+  }
+  recorded_count_ = plans_.size();
+}
+
+void Connection::record_writes() {
+  Status failure;
+  for (; recorded_count_ < plans_.size(); ++recorded_count_) {
+    Plan& plan = plans_[recorded_count_];
+    if (!plan.needs_resend_guard()) {
+      continue;
+    }
+    if (failure.is_ok()) {
+      std::optional<Status> status = guard_.record_write(plan);
+      if (!status) {
+        return;
+      }
+      failure = std::move(*status);
+    }
+    if (!failure.is_ok()) {
+      plan.refusal = is_transient({failure}) ? std::string(lookup_error) + failure.message
+                                             : format_status(failure, true);
+    }
+  }
+}
+
+// L2. The errors are withheld until the pipeline has ended, so a command that the client sends in
+// response to them is not mistaken for a part of it.
+void Connection::interrupt_pipeline() {
+  interruption_time_ = clock_.get_time();
+  for (Plan& plan : plans_) {
+    mark_interrupted(plan);
+  }
+}
+
+void Connection::mark_interrupted(Plan& plan) {
+  if (plan.uses_session()) {
+    plan.is_interrupted = true;
+    queued_bytes_ -= std::exchange(plan.byte_count, 0);
+    const Request released = std::move(plan.request);
+    plan.format_reply = nullptr;
+  }
+}
+
+void Connection::update_interruption() {
+  if (!interruption_time_ || activity_.is_backlogged || guard_.is_receiving_resend()) {
+    return;
+  }
+  const Instant time = clock_.get_time();
+  if (guard_.is_pipeline_complete() || activity_.is_idle_for(pipeline_gap, time)) {
+    interruption_time_.reset();
+  } else if (time >= std::max(*interruption_time_, activity_.backlog_time) + 2 * pipeline_gap) {
+    // The client never pauses, so more commands are on their way while the errors are.
+    interruption_time_.reset();
+    interruption_end_time_ = time + pipeline_gap;
   }
 }
 
 void Connection::run_plans() {
   if (is_closed_) {
     if (running_count_ == 0) {
-      finish_session();
+      session_.close_session();
+      services_.finished_connections.push_back(id_);
     }
     return;
   }
+  record_writes();
   while (running_count_ == 0 && !plans_.empty() && !is_stalled_) {
     if (!start_first_plan()) {
       is_stalled_ = true;
@@ -153,50 +255,46 @@ void Connection::run_plans() {
     }
   }
   // Resuming at half the limit spreads its cost over many commands.
-  if (is_input_paused_ && !is_queue_full() && plans_.size() <= max_queued_plan_count / 2) {
+  if (is_input_paused_ && !is_queue_full() &&
+      (interruption_time_ || plans_.size() <= max_queued_plan_count / 2)) {
     is_input_paused_ = false;
     services_.streams.set_input_paused(id_, false);
-  }
-  if (plans_.empty() && !is_input_paused_) {
-    fingerprints_.clear();
   }
 }
 
 bool Connection::start_first_plan() {
-  const Plan& first = plans_.front();
+  Plan& first = plans_.front();
   const bool is_close = first.action == Plan::Action::Close;
   // If the stream has failed, handle_close follows.
-  if (!is_stream_open() ||
+  if (!is_stream_open() || recorded_count_ == 0 ||
       services_.streams.get_queued_bytes(id_) > (is_close ? 0 : max_output_bytes)) {
     return false;
   }
-  if (is_close || first.action == Plan::Action::WriteReply) {
+  if (!first.uses_session()) {
     answer_first_plan([](const Plan& plan, RespWriter& writer) { plan.write_success({}, writer); });
     if (is_close) {
       services_.streams.fail_connection(id_, {});
     }
     return true;
   }
-  if (!predecessor_flush_number_) {
-    predecessor_flush_number_ = services_.tracker.get_last_flush_number();
-  }
-  const ReconnectTracker::Identity identity = get_identity();
-  if (services_.tracker.has_flush(identity, *predecessor_flush_number_)) {
+  if (first.history_index && (first.may_be_applied || !first.is_interrupted) &&
+      !guard_.poll_storage(first)) {
     return false;
   }
-  std::optional<std::string> error = services_.tracker.take_notice(identity);
-  if (first.is_unsafe_to_resend() && unmerged_count_ == 0 &&
-      services_.tracker.take_fingerprint(identity, first.fingerprint)) {
-    error = error ? *error + "; " + std::string(resent_error) : std::string(resent_error);
+  if (!first.refusal.empty() && !first.is_interrupted) {
+    interrupt_pipeline();
   }
-  if (error) {
-    answer_first_plan([&](const Plan&, RespWriter& writer) { writer.write_error(*error); });
+  if (first.is_interrupted) {
+    update_interruption();
+    if (interruption_time_ && !is_queue_full() && plans_.size() <= max_interrupted_plan_count / 2) {
+      return false;
+    }
+    answer_first_plan([](const Plan& plan, RespWriter& writer) {
+      writer.write_error(plan.refusal.empty() ? interrupted_error : plan.refusal);
+    });
   } else if (first.action == Plan::Action::FlushSession) {
     running_count_ = 1;
-    client_.submit_flush(state_.id, causal_write_count_ + 1, [this](const Reply& reply) {
-      has_unflushed_writes_ &= !reply.is_ok();
-      handle_reply(reply);
-    });
+    session_.submit_flush([this](const Reply& reply) { handle_reply(reply); });
   } else {
     submit_plans();
   }
@@ -204,90 +302,62 @@ bool Connection::start_first_plan() {
 }
 
 void Connection::submit_plans() {
-  const Clock& clock = services_.environment.clock;
   const Merge merge =
       unmerged_count_ > 0
           ? Merge()
           : select_merge(plans_,
-                         {.permits_transaction = clock.get_time() >= transaction_merge_time_,
-                          .permits_unsafe_plans = !services_.tracker.has_fingerprints()});
+                         {.permits_transaction = clock_.get_time() >= transaction_merge_time_,
+                          .stored_end_index = guard_.get_stored_end_index()});
   running_count_ = merge.plan_count;
-  Request request(plans_.front().request.get_consistency());
-  request.set_conflict_retry(!merge.is_transaction);
-  for (std::size_t index = 0; index < merge.plan_count; ++index) {
-    Plan& plan = plans_[index];
-    if (merge.plan_count == 1) {
-      std::swap(request, plan.request);
-    } else {
-      append_operations(request, plan.request);
-    }
-    if (plan.is_unsafe_to_resend() && unmerged_count_ == 0) {
-      if (fingerprints_.size() == max_fingerprint_count) {
-        fingerprints_.pop_front();
-      }
-      fingerprints_.push_back(plan.fingerprint);
+  Plan& first = plans_.front();
+  Request request(first.request.get_consistency());
+  if (merge.plan_count == 1) {
+    std::swap(request, first.request);
+  } else {
+    for (std::size_t index = 0; index < merge.plan_count; ++index) {
+      append_operations(request, plans_[index].request);
     }
   }
-  submit_request(std::move(request), [this,
-                                      is_transaction = merge.is_transaction](const Reply& reply) {
-    if (is_transaction && is_transient(reply)) {
-      transaction_merge_time_ = services_.environment.clock.get_time() + transaction_merge_pause;
-      unmerge_plans();
-    } else if (is_rejected(reply) && running_count_ > 1) {
-      unmerge_plans();
-    } else {
-      handle_reply(reply);
-    }
-  });
-}
-
-void Connection::unmerge_plans() {
-  unmerged_count_ = std::exchange(running_count_, 0);
-  run_plans();
-}
-
-void Connection::submit_request(Request request, ReplyCallback callback) {
-  client_.submit_request(state_.id, causal_write_count_ + 1, std::move(request),
-                         std::move(callback));
+  request.set_conflict_retry(!merge.is_transaction);
+  session_.submit_request(std::move(request),
+                          [this, is_transaction = merge.is_transaction](const Reply& reply) {
+                            const bool is_contended = is_transaction && is_transient(reply);
+                            if (is_contended) {
+                              transaction_merge_time_ = clock_.get_time() + transaction_merge_pause;
+                            }
+                            if (is_contended || (is_rejected(reply) && running_count_ > 1)) {
+                              unmerged_count_ = std::exchange(running_count_, 0);
+                              run_plans();
+                            } else {
+                              handle_reply(reply);
+                            }
+                          });
 }
 
 void Connection::handle_reply(const Reply& reply) {
-  if (reply.status.code == ErrorCode::RolledBack) {
-    if (!is_stream_open()) {
-      add_loss_notice(reply);
+  const std::size_t plan_count = std::exchange(running_count_, 0);
+  if (reply.is_interruption() || reply.status.code == ErrorCode::Indeterminate ||
+      (is_transient(reply) && state_.library->resends_after_tryagain)) {
+    for (std::size_t index = 0; index < plan_count; ++index) {
+      plans_[index].refusal = format_status(reply.status, plans_[index].has_mutation);
+      plans_[index].may_be_applied = reply.status.code == ErrorCode::Indeterminate;
     }
-    answer_first_plan([&](const Plan&, RespWriter& writer) {
-      writer.write_error(
-          format_unexecuted(format_loss(count_lost_writes(reply), "this connection")));
-    });
-    unmerged_count_ = std::max(unmerged_count_, running_count_ - 1);
   } else {
-    answer_plans(reply);
-  }
-  running_count_ = 0;
-  run_plans();
-}
-
-void Connection::answer_plans(const Reply& reply) {
-  Results results = reply.results;
-  for (std::size_t index = 0; index < running_count_; ++index) {
-    if (const Plan& plan = plans_.front();
-        plan.is_causal() && plan.has_mutation &&
-        (reply.is_ok() || reply.status.code == ErrorCode::ConditionFailed)) {
-      ++causal_write_count_;
-      has_unflushed_writes_ = true;
+    Results results = reply.results;
+    for (std::size_t index = 0; index < plan_count; ++index) {
+      answer_first_plan([&](const Plan& plan, RespWriter& writer) {
+        if (reply.is_ok() && reply.is_repeat && plan.refuses_repeat) {
+          plan.write_failure({{ErrorCode::Duplicate, "this command was already applied"}}, writer);
+        } else if (reply.is_ok()) {
+          plan.write_success(results.first(plan.operation_count), writer);
+          results = results.subspan(plan.operation_count);
+        } else {
+          plan.write_failure(reply, writer);
+        }
+      });
     }
-    answer_first_plan([&](const Plan& plan, RespWriter& writer) {
-      if (reply.is_ok() && reply.is_repeat && plan.refuses_repeat) {
-        plan.write_failure({{ErrorCode::Duplicate, "this command was already applied"}}, writer);
-      } else if (reply.is_ok()) {
-        plan.write_success(results.first(plan.operation_count), writer);
-        results = results.subspan(plan.operation_count);
-      } else {
-        plan.write_failure(reply, writer);
-      }
-    });
   }
+  run_plans();
 }
 
 void Connection::answer_first_plan(const auto& write_reply) {
@@ -295,41 +365,14 @@ void Connection::answer_first_plan(const auto& write_reply) {
   if (ByteBuffer* output = services_.streams.get_output(id_)) {
     RespWriter writer(*output, plan.protocol);
     write_reply(plan, writer);
+    guard_.handle_reply(plan);
+  } else {
+    has_unqueued_input_ = true;
   }
   queued_bytes_ -= plan.byte_count;
   unmerged_count_ -= unmerged_count_ > 0 ? 1 : 0;
+  --recorded_count_;
   plans_.pop_front();
-}
-
-std::uint64_t Connection::count_lost_writes(const Reply& reply) const {
-  return reply.lost_writes.empty() ? 0 : causal_write_count_ + 1 - reply.lost_writes.front();
-}
-
-void Connection::add_loss_notice(const Reply& reply) {
-  const std::string owner = fmt::format("closed connection {} of this client", state_.id);
-  const std::string error =
-      reply.status.code == ErrorCode::RolledBack
-          ? format_loss(count_lost_writes(reply), owner)
-          : fmt::format("UNCONFIRMED the last causal writes of {} may be lost", owner);
-  spdlog::warn("client at {}: {}", peer_host_, error);
-  services_.tracker.add_notice(get_identity(), format_unexecuted(error));
-}
-
-void Connection::finish_session() {
-  if (std::exchange(has_unflushed_writes_, false)) {
-    client_.submit_flush(state_.id, causal_write_count_ + 1, [this](const Reply& reply) {
-      if (!reply.is_ok()) {
-        add_loss_notice(reply);
-      }
-      finish_session();
-    });
-    return;
-  }
-  if (own_flush_number_) {
-    services_.tracker.end_flush(get_identity(), *own_flush_number_);
-  }
-  client_.close_session(state_.id);
-  services_.finished_connections.push_back(id_);
 }
 
 }  // namespace tandemkv::gateway

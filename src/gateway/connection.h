@@ -9,8 +9,11 @@
 #include <vector>
 
 #include "gateway/command.h"
+#include "gateway/committing_session.h"
+#include "gateway/history_store.h"
+#include "gateway/input_activity.h"
 #include "gateway/plan.h"
-#include "gateway/reconnect_tracker.h"
+#include "gateway/resend_guard.h"
 #include "gateway/resp_parser.h"
 #include "net/tcp_streams.h"
 #include "tandemkv/client.h"
@@ -24,7 +27,7 @@ inline constexpr std::size_t max_output_bytes = 64 * mebibyte;
 struct ConnectionServices {
   const Environment& environment;
   TcpStreams& streams;
-  ReconnectTracker tracker;
+  HistoryStore histories;
   RespParser parser;
   // The gateway calls Connection::resume_after_stall on these soon.
   std::vector<ConnectionId> stalled_connections;
@@ -41,57 +44,61 @@ class Connection {
   std::size_t handle_input(std::string_view input);
   // Discards the plans that have not started, since the client may resend them.
   void handle_close();
-  // Closes the connection after the reply to the running request.
+  // Closes the connection once the client has the reply to the running request.
   void begin_shutdown();
   void resume_after_stall();
+  // Call it periodically.
+  void run_maintenance();
+  // The gateway process did not run for longer than a client's timeout.
+  void handle_process_pause();
 
  private:
   [[nodiscard]] bool is_stream_open() const;
   [[nodiscard]] bool is_queue_full() const;
-  [[nodiscard]] ReconnectTracker::Identity get_identity() const;
+  [[nodiscard]] bool has_unanswered_input() const;
+  void update_backlog(bool is_backlogged);
+  std::size_t translate_input(std::string_view input);
   void queue_plan(Plan plan);
   void discard_waiting_plans();
+  void record_writes();
+
+  void interrupt_pipeline();
+  void mark_interrupted(Plan& plan);
+  void update_interruption();
+
   void run_plans();
   // Returns false if the first plan must wait.
   bool start_first_plan();
   void submit_plans();
-  // Runs the plans of a failed merged request one by one.
-  void unmerge_plans();
-  void submit_request(Request request, ReplyCallback callback);
   void handle_reply(const Reply& reply);
-  void answer_plans(const Reply& reply);
   // Calls write_reply(plan, writer) for the first plan, unless the connection is closed, and
   // removes that plan.
   void answer_first_plan(const auto& write_reply);
-  [[nodiscard]] std::uint64_t count_lost_writes(const Reply& reply) const;
-  void add_loss_notice(const Reply& reply);
-  void finish_session();
 
   const ConnectionId id_;
   ConnectionServices& services_;
-  ClientCore& client_;
-  const std::string peer_host_;
+  const Clock& clock_;
   ConnectionState state_;
+  InputActivity activity_;
+  ResendGuard guard_;
+  CommittingSession session_;
 
   std::deque<Plan> plans_;
   std::size_t queued_bytes_ = 0;    // Of plans_.
   std::size_t running_count_ = 0;   // The first plans_, which the session is executing.
   std::size_t unmerged_count_ = 0;  // The first plans_, which failed as one request.
+  std::size_t recorded_count_ = 0;  // The first plans_, which have passed guard_.
   Instant transaction_merge_time_;  // The earliest time to merge plans across shards.
 
-  // Answered causal write commands. A request's number is this count at submission plus one, so
-  // the number of a lost request tells how many commands were lost.
-  std::uint64_t causal_write_count_ = 0;
-  bool has_unflushed_writes_ = false;
-  // Of the plans that are unsafe to resend and started since plans_ was last empty.
-  std::deque<std::uint64_t> fingerprints_;
-  // Set by the first data command, which waits for its predecessors' flushes up to this number.
-  std::optional<ReconnectTracker::FlushNumber> predecessor_flush_number_;
-  std::optional<ReconnectTracker::FlushNumber> own_flush_number_;
+  // Set from the failure of a write until the rest of its pipeline has arrived.
+  std::optional<Instant> interruption_time_;
+  Instant interruption_end_time_;  // Commands that arrive before it belong to that pipeline too.
+  Instant stale_input_time_;       // Input that is read before it may have arrived during a pause.
 
+  CloseCause close_cause_ = CloseCause::None;  // Once it is set, no input is translated.
+  bool has_unqueued_input_ = false;  // Unanswered input outside plans_: incomplete or discarded.
   bool is_stalled_ = false;
   bool is_input_paused_ = false;
-  bool is_closing_ = false;  // No more input is translated.
   bool is_closed_ = false;
 };
 

@@ -8,6 +8,9 @@ namespace tandemkv::gateway {
 namespace {
 
 constexpr Duration stall_retry_interval = std::chrono::milliseconds(5);
+constexpr Duration maintenance_interval = std::chrono::milliseconds(50);
+// Below the default socket timeout of every stock client that resends.
+constexpr Duration min_process_pause = std::chrono::seconds(2);
 
 std::string make_run_id() {
   std::random_device random;
@@ -23,7 +26,7 @@ Gateway::Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop&
       loop_(loop),
       streams_(loop, std::move(security)),
       environment_{config, loop, client, options.requires_idempotency_key, make_run_id()},
-      services_{environment_, streams_, ReconnectTracker(loop)} {
+      services_{environment_, streams_, HistoryStore(environment_.run_id, client, loop)} {
   loop.add_work_hook([this] { return run_pending_work(); });
 }
 
@@ -43,13 +46,20 @@ void Gateway::begin_shutdown() {
   }
 }
 
+bool Gateway::is_drained() const {
+  return connections_.empty() && !services_.histories.has_pending_request();
+}
+
 void Gateway::handle_open(ConnectionId id) {
+  detect_process_pause();
   std::string error;
   if (!streams_.get_rights(id).is_client) {
     error = "NOPERM the certificate has no client right";
   } else if (connections_.size() >= options_.max_connection_count) {
     error = "ERR max number of clients reached";
   } else if (!is_shutting_down_) {
+    // A reset would make a client that is slow to read resend its commands.
+    streams_.disable_send_timeout(id);
     streams_.set_output_limit(id, max_output_bytes);
     connections_.try_emplace(id, id, ++last_session_id_, services_);
     environment_.connection_count = connections_.size();
@@ -62,6 +72,7 @@ void Gateway::handle_open(ConnectionId id) {
 }
 
 std::size_t Gateway::handle_input(ConnectionId id, std::string_view input) {
+  detect_process_pause();
   return connections_.at(id).handle_input(input);
 }
 
@@ -69,20 +80,44 @@ void Gateway::handle_close(ConnectionId id, const Status& /*reason*/) {
   connections_.at(id).handle_close();
 }
 
+// While there are connections, maintenance makes the loop iterate.
+void Gateway::detect_process_pause() {
+  const Instant time = loop_.get_time();
+  if (time - std::exchange(iteration_time_, time) >= min_process_pause) {
+    for (auto& [id, connection] : connections_) {
+      connection.handle_process_pause();
+    }
+  }
+}
+
 Instant Gateway::run_pending_work() {
+  detect_process_pause();
+  const Instant time = loop_.get_time();
+  if (time >= maintenance_time_) {
+    maintenance_time_ = time + maintenance_interval;
+    for (auto& [id, connection] : connections_) {
+      connection.run_maintenance();
+    }
+    services_.histories.run_maintenance();
+  }
   for (const ConnectionId id : std::exchange(services_.stalled_connections, {})) {
     if (const auto entry = connections_.find(id); entry != connections_.end()) {
       entry->second.resume_after_stall();
     }
   }
-  const Instant deadline = environment_.client.run_pending_work();
+  services_.histories.submit_requests();
+  Instant deadline = environment_.client.run_pending_work();
   for (const ConnectionId id : std::exchange(services_.finished_connections, {})) {
     connections_.erase(id);
   }
   environment_.connection_count = connections_.size();
-  return services_.stalled_connections.empty()
-             ? deadline
-             : std::min(deadline, loop_.get_time() + stall_retry_interval);
+  if (services_.histories.has_records()) {
+    deadline = std::min(deadline, maintenance_time_);
+  }
+  if (!services_.stalled_connections.empty()) {
+    deadline = std::min(deadline, time + stall_retry_interval);
+  }
+  return services_.histories.has_scheduled_request() ? time : deadline;
 }
 
 }  // namespace tandemkv::gateway

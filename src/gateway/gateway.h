@@ -28,24 +28,27 @@ class Gateway final : private StreamHandler {
 
   // See TcpStreams::start_listening.
   Result<std::uint16_t> start_listening(const std::string& address);
-  // Answers the running requests, closes all connections and flushes their sessions.
+  // Answers the running requests, closes all connections and stores their histories.
   void begin_shutdown();
-  [[nodiscard]] bool has_connections() const { return !connections_.empty(); }
+  [[nodiscard]] bool is_drained() const;
 
  private:
   void handle_open(ConnectionId id) override;
   std::size_t handle_input(ConnectionId id, std::string_view input) override;
   void handle_close(ConnectionId id, const Status& reason) override;
   Instant run_pending_work();
+  void detect_process_pause();
 
   const GatewayOptions options_;
   EventLoop& loop_;
   TcpStreams streams_;
   Environment environment_;
   ConnectionServices services_;
-  // Includes closed connections until their sessions are flushed.
+  // Includes closed connections until their requests have finished.
   absl::node_hash_map<ConnectionId, Connection> connections_;
   SessionId last_session_id_ = 0;
+  Instant maintenance_time_;  // When maintenance is next due.
+  Instant iteration_time_;    // Of the last loop iteration.
   bool is_shutting_down_ = false;
 };
 

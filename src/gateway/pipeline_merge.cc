@@ -28,16 +28,13 @@ Merge select_merge(const std::deque<Plan>& plans, MergePolicy policy) {
     byte_count += plan.byte_count;
     const bool is_single_shard =
         single_shard_count == plan_count && plan.shard == first.shard && !plan.spans_shards;
-    // C2. A write executes on the latest state, where an earlier causal read in its request would
-    // see pending writes of other sessions.
-    const bool exposes_pending_writes =
-        first.is_causal() && !first.has_mutation && plan.has_mutation;
+    const bool is_ready = plan.refusal.empty() && !plan.is_interrupted &&
+                          (!plan.needs_resend_guard() ||
+                           plan.history_index.value_or(UINT64_MAX) < policy.stored_end_index);
     // An idempotency key covers its whole request, so its plan is submitted alone.
-    if (exposes_pending_writes || plan.has_idempotency_key ||
-        plan.action != Plan::Action::SubmitRequest || plan.is_causal() != first.is_causal() ||
-        operation_count > max_merged_operation_count || byte_count > max_merged_bytes ||
-        (plan.is_unsafe_to_resend() && !policy.permits_unsafe_plans) ||
-        (!is_single_shard && !permits_transaction)) {
+    if (!is_ready || plan.has_idempotency_key || plan.action != Plan::Action::SubmitRequest ||
+        plan.is_causal() != first.is_causal() || operation_count > max_merged_operation_count ||
+        byte_count > max_merged_bytes || (!is_single_shard && !permits_transaction)) {
       break;
     }
     ++plan_count;

@@ -4,6 +4,7 @@
 // journal/gateway-pipelines.md has the measurements behind this policy.
 
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 
 #include "gateway/plan.h"
@@ -12,7 +13,8 @@ namespace tandemkv::gateway {
 
 struct MergePolicy {
   bool permits_transaction = true;
-  bool permits_unsafe_plans = true;  // See Plan::is_unsafe_to_resend.
+  // Plans from this Plan::history_index on are not yet stored, and may not run.
+  std::uint64_t stored_end_index = UINT64_MAX;
 };
 
 struct Merge {

@@ -1,13 +1,10 @@
 #include "gateway/plan.h"
 
-#include <absl/hash/hash.h>
-
 #include <algorithm>
 #include <memory>
 #include <utility>
 
 namespace tandemkv::gateway {
-namespace {
 
 // Stock clients retry TRYAGAIN, so it is used only for a request that certainly had no effect.
 std::string format_status(const Status& status, bool has_mutation) {
@@ -30,12 +27,16 @@ std::string format_status(const Status& status, bool has_mutation) {
       return fmt::format("INDETERMINATE the command may have been applied: {}", message);
     case ErrorCode::Duplicate:
       return fmt::format("DUPLICATE {}", message);
+    case ErrorCode::RolledBack:
+      return "ROLLEDBACK 0 acknowledged writes were lost, but a failover undid this command";
     case ErrorCode::Unauthorized:
       return fmt::format("NOPERM {}", message);
     default:
       return fmt::format("ERR {}", message);
   }
 }
+
+namespace {
 
 const FailureRule* find_failure_rule(const Plan& plan, const Reply& reply) {
   for (const FailureRule& rule : plan.failure_rules) {
@@ -112,7 +113,6 @@ Plan combine_transaction(std::vector<Plan> plans) {
     combined.spans_shards |= plan.spans_shards || plan.shard != combined.shard;
     combined.has_mutation |= plan.has_mutation;
     combined.is_idempotent &= plan.is_idempotent;
-    combined.fingerprint = absl::HashOf(combined.fingerprint, plan.fingerprint);
     combined.has_idempotency_key |= plan.has_idempotency_key;
     combined.refuses_repeat |= plan.refuses_repeat;
   }

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -40,7 +41,13 @@ struct Plan {
   explicit Plan(Consistency consistency) : request(consistency) {}
 
   [[nodiscard]] bool is_causal() const { return request.get_consistency() == Consistency::Causal; }
-  // Whether the gateway must guard against a client that sends this plan twice.
+  [[nodiscard]] bool uses_session() const {
+    return action == Action::SubmitRequest || action == Action::FlushSession;
+  }
+  // False for the commands with which a client library sets up a connection.
+  [[nodiscard]] bool is_from_application() const { return uses_session() || is_ping; }
+  [[nodiscard]] bool needs_resend_guard() const { return has_mutation && !has_idempotency_key; }
+  // Whether --require-idempotency-key refuses this plan.
   [[nodiscard]] bool is_unsafe_to_resend() const { return !is_idempotent && !has_idempotency_key; }
 
   void write_success(Results results, RespWriter& writer) const;
@@ -60,10 +67,21 @@ struct Plan {
   bool has_mutation = false;
   bool is_idempotent = true;
   bool is_multi_block = false;
-  std::uint64_t fingerprint = 0;  // Hash of the command, unless is_idempotent.
+  bool is_ping = false;
   bool has_idempotency_key = false;
   bool refuses_repeat = false;  // APPLY ID key NX: a repeat of a success gets DUPLICATE.
+
+  // Set by the connection and its ResendGuard.
+  std::uint64_t fingerprint = 0;
+  std::optional<std::uint64_t> history_index;
+  bool is_in_first_pipeline = false;
+  bool may_be_applied = false;  // Despite its refusal.
+  bool is_interrupted = false;  // It was sent before the client could read the error of a write.
+  std::string refusal;          // If not empty, the error that is sent instead of running the plan.
 };
+
+// Returns the error reply for a request that failed with status.
+std::string format_status(const Status& status, bool has_mutation);
 
 // Appends the idempotency keys too.
 void append_operations(Request& destination, const Request& source);

@@ -69,6 +69,7 @@ void translate_hello(Command& command) {
 }
 
 void translate_ping(Command& command) {
+  command.plan.is_ping = true;
   if (command.arguments.size() == 1) {
     command.get_writer().write_status("PONG");
   } else if (command.arguments.size() == 2) {
@@ -104,6 +105,9 @@ void translate_client(Command& command) {
   } else if (is_subcommand("id", 2)) {
     command.get_writer().write_integer(static_cast<std::int64_t>(command.state.id));
   } else if (is_subcommand("setinfo", 4)) {
+    if (is_keyword(command.arguments[2], "lib-name")) {
+      command.state.library = &find_client_library(command.arguments[3]);
+    }
     command.reply_ok();
   } else {
     reject_subcommand(command);

@@ -1,9 +1,11 @@
 #include "net/socket.h"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -131,6 +133,21 @@ std::string get_remote_host(const FileDescriptor& socket) {
                   nullptr, 0, NI_NUMERICHOST);
   }
   return host.data();
+}
+
+void disable_send_timeout(const FileDescriptor& socket) {
+  const int timeout_ms = 0;
+  ::setsockopt(socket.get_number(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof timeout_ms);
+}
+
+bool is_output_acknowledged(const FileDescriptor& socket) {
+  int unacknowledged_bytes = 0;
+  tcp_info info{};
+  socklen_t info_bytes = sizeof info;
+  return ::ioctl(socket.get_number(), SIOCOUTQ, &unacknowledged_bytes) == 0 &&
+         unacknowledged_bytes == 0 &&
+         ::getsockopt(socket.get_number(), IPPROTO_TCP, TCP_INFO, &info, &info_bytes) == 0 &&
+         info.tcpi_state != TCP_CLOSE;
 }
 
 int take_socket_error(const FileDescriptor& socket) {

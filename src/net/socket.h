@@ -32,6 +32,11 @@ Result<FileDescriptor> start_connecting(const Endpoint& endpoint);
 std::uint16_t get_local_port(const FileDescriptor& socket);
 // Returns an empty string if socket is not connected.
 std::string get_remote_host(const FileDescriptor& socket);
+// Keeps the connection for as long as the other side's kernel responds, even if its process does
+// not read.
+void disable_send_timeout(const FileDescriptor& socket);
+// Whether the other side has acknowledged every byte written to socket, and has sent no reset.
+bool is_output_acknowledged(const FileDescriptor& socket);
 // Returns and clears the pending errno value of socket, or 0.
 int take_socket_error(const FileDescriptor& socket);
 

@@ -40,6 +40,11 @@ std::string TcpConnection::describe_remote() const {
       get_remote_host(socket));
 }
 
+bool TcpConnection::is_output_delivered() const {
+  return phase == Phase::Failed ? was_output_delivered
+                                : get_queued_bytes() == 0 && is_output_acknowledged(socket);
+}
+
 Status TcpConnection::read_socket(ByteBuffer& plaintext, ByteBuffer& scratch) {
   // The limit grows with a long message, which takes no time before it is complete.
   const std::size_t read_bytes = std::max(max_read_bytes, std::min(plaintext.get_size(), mebibyte));

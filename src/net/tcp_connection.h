@@ -26,6 +26,7 @@ struct TcpConnection {
   }
   // See Transport::describe_remote.
   [[nodiscard]] std::string describe_remote() const;
+  [[nodiscard]] bool is_output_delivered() const;
 
   // Appends the plaintext of one recv call to plaintext. TLS uses scratch and may add wire_output.
   Status read_socket(ByteBuffer& plaintext, ByteBuffer& scratch);
@@ -37,8 +38,9 @@ struct TcpConnection {
   Phase phase = Phase::Connecting;
   bool is_inbound = false;
   bool is_paused = false;
-  bool is_dirty = false;            // A send and an update of the subscription are scheduled.
-  bool has_deferred_input = false;  // input is to be delivered again once it is readable.
+  bool is_dirty = false;              // A send and an update of the subscription are scheduled.
+  bool has_deferred_input = false;    // input is to be delivered again once it is readable.
+  bool was_output_delivered = false;  // When the connection failed.
   std::uint32_t watched_events = 0;
   FileDescriptor socket;
   StreamHandler* handler = nullptr;  // Null after close_after_flush.

@@ -105,6 +105,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       free_connection(connection);
       return;
     }
+    connection.was_output_delivered = connection.is_output_delivered();
     close_socket(connection);
     connection.phase = Phase::Failed;
     failures_.emplace_back(connection.id, std::move(reason));
@@ -140,7 +141,6 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
 
   [[nodiscard]] bool has_tls() const { return rotation_ != nullptr; }
 
- private:
   [[nodiscard]] Connection* find_slot(ConnectionId id) const {
     const std::size_t index = get_slot_index(id);
     return id != ConnectionId::None && index < slots_.size() && slots_[index]->id == id
@@ -148,6 +148,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
                : nullptr;
   }
 
+ private:
   Connection& allocate_connection(StreamHandler& handler) {
     if (free_ids_.empty()) {
       free_ids_.push_back(ConnectionId{slots_.size()});
@@ -479,6 +480,10 @@ ByteBuffer* TcpStreams::get_output(ConnectionId connection) {
   return state != nullptr ? &implementation_->get_output(*state) : nullptr;
 }
 
+bool TcpStreams::is_open(ConnectionId connection) const {
+  return implementation_->find_connection(connection) != nullptr;
+}
+
 std::size_t TcpStreams::get_queued_bytes(ConnectionId connection) const {
   const Connection* state = implementation_->find_connection(connection);
   return state != nullptr ? state->get_queued_bytes() : 0;
@@ -505,6 +510,17 @@ std::string TcpStreams::describe_remote(ConnectionId connection) const {
 bool TcpStreams::is_readable(ConnectionId connection) const {
   const Connection* state = implementation_->find_connection(connection);
   return state != nullptr && state->is_readable();
+}
+
+bool TcpStreams::is_output_delivered(ConnectionId connection) const {
+  const Connection* state = implementation_->find_slot(connection);
+  return state != nullptr && state->is_output_delivered();
+}
+
+void TcpStreams::disable_send_timeout(ConnectionId connection) {
+  if (const auto* state = implementation_->find_connection(connection)) {
+    tandemkv::disable_send_timeout(state->socket);
+  }
 }
 
 void TcpStreams::set_read_limit(ConnectionId connection, std::size_t max_read_bytes) {

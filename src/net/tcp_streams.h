@@ -51,6 +51,8 @@ class TcpStreams {
   // Closes the connection and delivers reason to handle_close later.
   void fail_connection(ConnectionId connection, Status reason);
   ByteBuffer* get_output(ConnectionId connection);
+  // False once the connection is closed or has failed.
+  [[nodiscard]] bool is_open(ConnectionId connection) const;
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const;
   [[nodiscard]] Rights get_rights(ConnectionId connection) const;
   [[nodiscard]] std::string describe_remote(ConnectionId connection) const;
@@ -59,7 +61,12 @@ class TcpStreams {
   // False if the connection is closed, paused or has too much queued output. handle_input should
   // then return; it gets the unconsumed input again when the connection is readable.
   [[nodiscard]] bool is_readable(ConnectionId connection) const;
+  // Whether the other side's kernel has acknowledged all output, and has sent no reset. Inside
+  // handle_close, it refers to the moment of the failure.
+  [[nodiscard]] bool is_output_delivered(ConnectionId connection) const;
 
+  // By default a connection fails once the other side has accepted no output for 10 s.
+  void disable_send_timeout(ConnectionId connection);
   // Replaces the default of 4 MiB of queued output, beyond which an inbound connection is not read.
   void set_output_limit(ConnectionId connection, std::size_t max_output_bytes);
   // Replaces the default of 256 KiB that the connection is read in one iteration.

@@ -29,8 +29,9 @@ SESSION_COUNT = 12  # Of each interface.
 MODEL_SESSION_COUNT = 6
 LIST_CAPACITY = 20
 PYTHON_CLIENT, GATEWAY_CLIENT = 1, 2
+# No reply reports a loss, so the checker requires every acknowledged write to survive.
 GATEWAY_STATUSES = {"TRYAGAIN": "unavailable", "INDETERMINATE": "indeterminate",
-                    "ROLLEDBACK": "rolled_back"}
+                    "ROLLEDBACK": "unavailable", "ABORTED": "unavailable"}
 
 
 def make_operation(kind: str, key: str, generator: random.Random) -> Json:
@@ -134,7 +135,6 @@ class InterfaceLoad:
             self.record_python_outcome("complete", session.id, outcome)
 
     def run_gateway_session(self, port: int, session: int) -> None:
-        causal_writes: list[int] = []
         with RespConnection(port) as connection:
             for batch in self.generate_batches(GATEWAY_CLIENT, session):
                 for number, request in batch:
@@ -142,24 +142,16 @@ class InterfaceLoad:
                 connection.send_commands(*(make_command(request) for _, request in batch))
                 for number, request in batch:
                     outcome = self.convert_reply(connection.read_reply(), request)
-                    kind = request["operations"][0]["kind"]
-                    if lost_count := outcome.pop("lost_count", 0):
-                        outcome["lost"] = causal_writes[-lost_count:]
-                        del causal_writes[-lost_count:]
-                    elif ("results" in outcome and request["consistency"] == "causal"
-                          and not kind.startswith("get")):
-                        causal_writes.append(number)
                     self.record_event("complete", GATEWAY_CLIENT, session, request=number,
                                       **outcome)
 
     @staticmethod
     def convert_reply(reply: Any, request: Json) -> Json:
         if isinstance(reply, Error):
-            prefix, argument = reply.split()[:2]
+            prefix = reply.split()[0]
             if prefix not in GATEWAY_STATUSES:
                 raise ScenarioError(f"the gateway answered {request} with {reply}")
-            return {"status": GATEWAY_STATUSES[prefix],
-                    "lost_count": int(argument) if prefix == "ROLLEDBACK" else 0}
+            return {"status": GATEWAY_STATUSES[prefix]}
         values = reply if make_command(request)[1] == "APPLY" else [reply]
         return {"results": [{} if operation["kind"] == "set" else make_result(value) for
                             operation, value in zip(request["operations"], values, strict=True)]}

@@ -159,14 +159,12 @@ class ModelSession:
 
 def run_require_session(connect: Callable[[], Any], seed: int,
                         is_running: Callable[[], bool]) -> Counter[str]:
-    """SESSION REQUIRE succeeds only if each earlier causal write survived or was reported."""
+    """SESSION REQUIRE succeeds only if each earlier causal write survived."""
     generator = random.Random(f"require {seed}")
     counts: Counter[str] = Counter()
     for number in itertools.takewhile(lambda _: is_running(), itertools.count()):
         key = f"require:{seed}:{number}"
         with connect() as connection, connect() as other_connection:
-            # The gateway reports a closed connection's writes to others of the same name.
-            connection.run_command(["CLIENT", "SETNAME", key])
             session_id = connection.run_command("SESSION ID")
             block = ["MULTI", ["SESSION", "REQUIRE", session_id], ["HINCRBY", key, "n", 0], "EXEC"]
             expected_count = 0
@@ -175,7 +173,6 @@ def run_require_session(connect: Callable[[], Any], seed: int,
                 if str(reply).startswith("INDETERMINATE"):
                     break
                 if str(reply).startswith("ROLLEDBACK"):
-                    expected_count -= int(reply.split()[1])
                     counts["require_rollback"] += 1
                 expected_count += isinstance(reply, int)
                 time.sleep(0.002)

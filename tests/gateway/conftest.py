@@ -1,3 +1,7 @@
+import fcntl
+import pathlib
+import subprocess
+
 import pytest
 
 from gateway_process import start_gateway
@@ -20,3 +24,15 @@ def gateway(cluster):
 def connection(gateway):
     with RespConnection(gateway.port) as opened:
         yield opened
+
+
+@pytest.fixture(scope="module")
+def node_directory():
+    directory = pathlib.Path(__file__).parent
+    with (directory / "package.json").open() as lock_file:
+        # Test files run in parallel.
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if subprocess.run(["npm", "ls"], cwd=directory, check=False).returncode != 0:
+            subprocess.run(["npm", "ci", "--ignore-scripts", "--no-audit"], cwd=directory,
+                           check=True)
+    return directory

@@ -13,11 +13,11 @@ class Gateway:
 
 
 @contextlib.contextmanager
-def start_gateway(cluster, *options, expected_status=0):
-    """Runs a gateway on a free port, then sends it SIGTERM and checks its exit status."""
+def start_gateway(cluster, *options, port=0, expected_status=0):
+    """Runs a gateway, then sends it SIGTERM and checks its exit status."""
     timeout_options = [] if "--timeout-ms" in options else ["--timeout-ms", "20000"]
     with subprocess.Popen([BIN_DIRECTORY / "tandemkv", "gateway", "--config", cluster.config_path,
-                           "--port", "0", *timeout_options, *options],
+                           "--port", str(port), *timeout_options, *options],
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
         try:
             line = process.stdout.readline()

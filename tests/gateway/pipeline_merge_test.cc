@@ -18,6 +18,7 @@ std::deque<Plan> make_plans(std::string_view shards,
     plan.action = Plan::Action::SubmitRequest;
     plan.shard = static_cast<ShardId>(std::tolower(letter));
     plan.has_mutation = std::isupper(letter) != 0;
+    plan.history_index = plans.size() - 1;
   }
   return plans;
 }
@@ -35,8 +36,8 @@ TEST(PipelineMergeTest, UsesATransactionOnlyForSeveralStrongWrites) {
   EXPECT_EQ(get_merge(make_plans("AaBCdAB"), {.permits_transaction = false}), std::pair(2, false));
 }
 
-TEST(PipelineMergeTest, KeepsLeadingCausalReadsOutOfAWrite) {
-  EXPECT_EQ(get_merge(make_plans("aaAa", Consistency::Causal)).first, 2);
+TEST(PipelineMergeTest, MergesReadsAndWritesOfOneShard) {
+  EXPECT_EQ(get_merge(make_plans("aaAa", Consistency::Causal)).first, 4);
   EXPECT_EQ(get_merge(make_plans("AaaA", Consistency::Causal)).first, 4);
   EXPECT_EQ(get_merge(make_plans("aaAa")).first, 4);
 }
@@ -47,8 +48,7 @@ TEST(PipelineMergeTest, StopsAtAPlanThatCannotShareTheRequest) {
   EXPECT_EQ(get_merge(plans).first, 5);
   plans[4].request = Request(Consistency::Causal);
   EXPECT_EQ(get_merge(plans).first, 4);
-  plans[3].is_idempotent = false;
-  EXPECT_EQ(get_merge(plans, {.permits_unsafe_plans = false}).first, 3);
+  EXPECT_EQ(get_merge(plans, {.stored_end_index = 3}).first, 3);
   plans[2].operation_count = max_operation_count;
   EXPECT_EQ(get_merge(plans).first, 2);
   plans[0].byte_count = max_value_bytes;

@@ -1,13 +1,17 @@
 """Failovers, and clients that reconnect and resend."""
 
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
+from cutting_proxy import CuttingProxy
 from gateway_process import start_gateway
+from increment_load import make_redis_py
 from resp_connection import RespConnection
 
 
@@ -22,57 +26,59 @@ def gateway(cluster):
         yield process
 
 
-def write_uncommitted_positions(connection):
+def write_positions(connection):
     assert connection.run_pipeline(
-        "CLIENT SETNAME game", "CAUSAL HSET player position 0", "SESSION FLUSH",
-        "CAUSAL HSET player position 1", "CAUSAL HSET player position 2") == ["OK", 1, "OK", 0, 0]
+        *(f"CAUSAL HSET player position {index}" for index in range(3))) == [1, 0, 0]
     assert connection.run_command("CAUSAL HSET player position 3") == 0
 
 
-def test_crash_reports_lost_causal_writes(cluster, connection):
-    connection.run_command("HSET player coins 10")
-    write_uncommitted_positions(connection)
+def test_acknowledged_causal_writes_survive_a_node_crash(cluster, connection):
+    write_positions(connection)
     cluster.restart_node(1)
-    error, coins = connection.run_pipeline("HINCRBY player coins -1", "HINCRBY player coins -2")
-    assert error.startswith("ROLLEDBACK 3 causal writes")
-    assert coins == 8
-    assert connection.run_command("HGET player position") == b"0"
+    assert connection.run_command("HGET player position") == b"3"
 
 
-def test_successor_connection_learns_of_lost_writes(cluster, gateway):
-    with RespConnection(gateway.port) as closed:
-        write_uncommitted_positions(closed)
+def test_acknowledged_causal_writes_survive_a_reset_and_a_node_crash(cluster, gateway, connection):
+    with CuttingProxy(gateway.port) as proxy, RespConnection(proxy.port) as writer:
+        write_positions(writer)
         cluster.signal_nodes(signal.SIGSTOP)
+        proxy.cut_connections("rst", "rst")
     cluster.restart_node(1)
-    with RespConnection(gateway.port) as unrelated, RespConnection(gateway.port) as successor:
-        assert unrelated.run_command("HGET player position") == b"0"
-        replies = successor.run_pipeline("CLIENT SETNAME game", *["HGET player position"] * 2)
-    assert replies[1].startswith("ROLLEDBACK 3 causal writes, the last ones of closed connection")
-    assert replies[2] == b"0"
+    assert connection.run_pipeline("SESSION FLUSH", "HGET player position") == ["OK", b"3"]
 
 
-def test_successor_connection_reads_the_causal_writes_of_a_closed_one(gateway):
-    with RespConnection(gateway.port) as closed:
-        write_uncommitted_positions(closed)
-    with RespConnection(gateway.port) as successor:
-        assert successor.run_pipeline(
-            "CLIENT SETNAME game", "CAUSAL HGET player position") == ["OK", b"3"]
-
-
-def test_shutdown_commits_causal_writes(cluster, gateway, connection):
-    write_uncommitted_positions(connection)
-    gateway.process.terminate()
-    assert gateway.process.wait() == 0
+@pytest.mark.parametrize("signal_number, status", [(signal.SIGKILL, -signal.SIGKILL),
+                                                   (signal.SIGTERM, 0)])
+def test_acknowledged_causal_writes_survive_the_gateway_and_a_node_crash(cluster, connection,
+                                                                         signal_number, status):
+    with (start_gateway(cluster, expected_status=status) as stopped,
+          RespConnection(stopped.port) as writer):
+        write_positions(writer)
+        stopped.process.send_signal(signal_number)
+        stopped.process.wait()
     cluster.restart_node(1)
-    assert cluster.run_client_command("get", "player", "position") == "3\n"
+    assert connection.run_pipeline("SESSION FLUSH", "HGET player position") == ["OK", b"3"]
 
 
-@pytest.mark.parametrize("purchase, expected_error", [
-    ("HINCRBY player coins -3", "RESENT"),
-    ("APPLY ID order:1 INCREMENT player coins -3", None),
+def test_pool_reads_its_own_causal_writes(cluster, gateway):
+    def write_and_read(field):
+        for value in range(100):
+            clients[0].execute_command("CAUSAL", "HSET", "player", field, value)
+            time.sleep(0.0005)
+            assert clients[value % 2].execute_command(
+                "CAUSAL", "HGET", "player", field) == b"%d" % value
+
+    with start_gateway(cluster) as other, ThreadPoolExecutor(8) as pool:
+        clients = [make_redis_py(gateway.port), make_redis_py(other.port)]
+        list(pool.map(write_and_read, range(8)))
+
+
+@pytest.mark.parametrize("purchase, expected_reply", [
+    ("HINCRBY player coins -3", 7),
+    ("APPLY ID order:1 INCREMENT player coins -3", [7]),
 ])
 def test_silent_resend_does_not_repeat_a_purchase(cluster, gateway, connection, purchase,
-                                                  expected_error):
+                                                  expected_reply):
     class ResumingBackoff(NoBackoff):
         """Runs between redis-py's timeout and its resend."""
 
@@ -91,11 +97,7 @@ def test_silent_resend_does_not_repeat_a_purchase(cluster, gateway, connection, 
     client.connection.disconnect()
     client.connection.socket_timeout = 0.2
     cluster.signal_nodes(signal.SIGSTOP)
-    if expected_error is None:
-        assert client.execute_command(*purchase.split()) == [7]
-    else:
-        with pytest.raises(redis.ResponseError, match=expected_error):
-            client.execute_command(*purchase.split())
+    assert client.execute_command(*purchase.split()) == expected_reply
     assert client.hget("player", "coins") == b"7"
 
 
@@ -103,12 +105,12 @@ def test_closed_connection_does_not_run_its_waiting_commands(cluster, gateway, c
     cluster.signal_nodes(signal.SIGSTOP)
     with RespConnection(gateway.port) as closed:
         assert closed.run_command("PING") == "PONG"
-        closed.send_commands("SET started 1", "PING", "SET waiting 1")
+        closed.send_commands("APPLY ID 1 SET started a 1", "PING", "SET waiting 1")
     # Each round trip is an iteration of the gateway's loop: to read the commands, then the close.
     for _ in range(3):
         connection.run_command("PING")
     cluster.signal_nodes(signal.SIGCONT)
-    assert connection.run_command("MGET started waiting") == [b"1", None]
+    assert connection.run_pipeline("EXISTS started", "EXISTS waiting") == [1, 0]
 
 
 def test_resend_of_a_pipeline_longer_than_the_queue_applies_each_command_once(cluster, gateway,
@@ -127,23 +129,21 @@ def test_resend_of_a_pipeline_longer_than_the_queue_applies_each_command_once(cl
         cluster.signal_nodes(signal.SIGCONT)
         replies = [successor.read_reply() for _ in commands]
     assert connection.run_command("HGET player coins") == b"300"
-    assert replies[0].startswith("RESENT")
+    assert replies == list(range(1, 301))
 
 
-def test_session_id_exposes_a_loss_that_follows_a_gateway_crash(cluster, gateway):
+def test_session_require_refuses_a_resend_after_a_gateway_crash(cluster, gateway):
     with start_gateway(cluster, expected_status=-signal.SIGKILL) as crashed:
         with RespConnection(crashed.port) as first:
             session_id = first.run_command("SESSION ID")
             purchase = ["MULTI", ["SESSION", "REQUIRE", session_id], "HINCRBY player coins -3",
                         "EXEC"]
             assert first.run_pipeline(*purchase)[-1] == ["OK", -3]
-            write_uncommitted_positions(first)
             assert first.run_command(purchase[1]) == "OK"
             crashed.process.kill()
             crashed.process.wait()
     cluster.restart_node(1)
     with RespConnection(gateway.port) as successor:
-        assert successor.run_pipeline("CLIENT SETNAME game", "HGET player position") == ["OK", b"0"]
         replies = successor.run_pipeline(*purchase)
         assert replies[1].startswith("UNCONFIRMED")
         assert replies[-1].startswith("EXECABORT")
@@ -153,12 +153,19 @@ def test_session_id_exposes_a_loss_that_follows_a_gateway_crash(cluster, gateway
 def test_errors_during_an_outage_tell_whether_a_retry_is_safe(cluster):
     with (start_gateway(cluster, "--timeout-ms", "500") as gateway,
           RespConnection(gateway.port) as connection):
-        connection.run_command("GET counter")
+        connection.run_command("INCR counter")
         cluster.signal_nodes(signal.SIGSTOP)
+        assert connection.run_command("GET counter").startswith("TRYAGAIN")
         write, read, pong = connection.run_pipeline("INCR counter", "GET counter", "PING")
-        assert write.startswith("INDETERMINATE")
-        assert read.startswith("TRYAGAIN")
+        assert write.startswith("TRYAGAIN")
+        assert read.startswith("ABORTED")
         assert pong == "PONG"
+        assert connection.run_command("APPLY ID 1 SET a b c").startswith("INDETERMINATE")
+        # This one could be the resend of a write that was applied.
+        with RespConnection(gateway.port) as successor:
+            assert successor.run_command("INCR counter").startswith("INDETERMINATE")
+        cluster.signal_nodes(signal.SIGCONT)
+        assert cluster.run_client_command("get", "counter", "") == "1\n"
 
 
 def test_purchases_apply_once_while_each_node_crashes(make_cluster):

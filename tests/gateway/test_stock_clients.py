@@ -1,7 +1,6 @@
 """Runs unmodified Redis clients with their default options."""
 
 import csv
-import pathlib
 import subprocess
 
 import pytest
@@ -63,15 +62,7 @@ def test_redis_py(gateway, protocol):
     client.close()
 
 
-@pytest.fixture(scope="module")
-def node_script():
-    directory = pathlib.Path(__file__).parent
-    if subprocess.run(["npm", "ls"], cwd=directory, check=False).returncode != 0:
-        subprocess.run(["npm", "ci", "--ignore-scripts", "--no-audit"], cwd=directory, check=True)
-    return directory / "node_clients.js"
-
-
 @pytest.mark.parametrize("protocol", [2, 3])
 @pytest.mark.parametrize("library", ["ioredis", "node-redis"])
-def test_node_client(gateway, node_script, library, protocol):
-    run_program("node", node_script, library, protocol, gateway.port)
+def test_node_client(gateway, node_directory, library, protocol):
+    run_program("node", node_directory / "node_clients.js", library, protocol, gateway.port)

@@ -1,0 +1,98 @@
+"""A TCP proxy on loopback that loses replies and cuts connections."""
+
+import contextlib
+import selectors
+import socket
+import struct
+import threading
+
+
+class CuttingProxy:
+    """Forwards each new connection to target_port."""
+
+    def __init__(self, target_port):
+        self.target_port = target_port
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.port = self.listener.getsockname()[1]
+        self.selector = selectors.DefaultSelector()
+        self.selector.register(self.listener, selectors.EVENT_READ)
+        self.server_sockets = {}  # By client socket.
+        self.muted_sockets = set()
+        self.abandoned_sockets = []
+        self.reply_trigger = None
+        self.dropped_count = 0
+        self.requested_cut = None
+        self.cut_finished = threading.Event()
+        self.is_running = True
+        self.thread = threading.Thread(target=self.forward_data)
+
+    def __enter__(self):
+        self.thread.start()
+        return self
+
+    def __exit__(self, *exception):
+        self.cut_connections()
+        self.is_running = False
+        self.thread.join()
+        for resource in [self.listener, self.selector, *self.abandoned_sockets]:
+            resource.close()
+
+    def drop_replies_after(self, request_bytes):
+        """Until the next cut, a connection that has sent request_bytes gets no reply."""
+        self.dropped_count = 0
+        self.reply_trigger = request_bytes
+
+    def cut_connections(self, client_side="fin", server_side="fin"):
+        """Each side gets "fin" or "rst", or stays "open"."""
+        self.cut_finished.clear()
+        self.requested_cut = (client_side, server_side)
+        assert self.cut_finished.wait(60)
+
+    def forward_data(self):
+        while self.is_running:
+            for key, _ in self.selector.select(0.005):
+                if key.fileobj is self.listener:
+                    self.accept_connection()
+                elif key.fileobj.fileno() >= 0:
+                    self.forward_segment(key.fileobj, key.data)
+            if self.requested_cut:
+                for client in list(self.server_sockets):
+                    self.close_pair(client, *self.requested_cut)
+                self.requested_cut = self.reply_trigger = None
+                self.cut_finished.set()
+
+    def accept_connection(self):
+        client = self.listener.accept()[0]
+        try:
+            server = socket.create_connection(("127.0.0.1", self.target_port))
+        except OSError:
+            client.close()
+            return
+        self.server_sockets[client] = server
+        for endpoint in (client, server):
+            endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self.selector.register(endpoint, selectors.EVENT_READ, client)
+
+    def forward_segment(self, source, client):
+        server = self.server_sockets[client]
+        with contextlib.suppress(OSError):
+            if data := source.recv(1 << 16):
+                if source in self.muted_sockets:
+                    self.dropped_count += data.count(b"\r\n")
+                    return
+                if source is client and self.reply_trigger and self.reply_trigger in data.upper():
+                    self.muted_sockets.add(server)
+                (server if source is client else client).sendall(data)
+                return
+        self.close_pair(client, "fin", "fin")
+
+    def close_pair(self, client, client_side, server_side):
+        server = self.server_sockets.pop(client)
+        for endpoint, action in [(client, client_side), (server, server_side)]:
+            self.selector.unregister(endpoint)
+            if action == "rst":
+                endpoint.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            if action == "open":
+                self.abandoned_sockets.append(endpoint)
+            else:
+                endpoint.close()
