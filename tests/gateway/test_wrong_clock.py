@@ -1,3 +1,5 @@
+import os
+import pathlib
 import time
 
 import pytest
@@ -9,7 +11,9 @@ from gateway_process import start_gateway
 
 @pytest.mark.parametrize("offset", ["-25h", "+25h"])
 def test_expiry_commands_do_not_depend_on_clock_of_gateway(cluster, tmp_path, offset):
-    with shift_clocks(set_offset(tmp_path / "offset", offset)), start_gateway(cluster) as gateway:
+    offset_path = set_offset(tmp_path / "offset", offset)
+    with shift_clocks(os.environ, offset_path), start_gateway(cluster) as gateway:
+        assert "libfaketime" in pathlib.Path(f"/proc/{gateway.process.pid}/maps").read_text()
         client = redis.Redis(port=gateway.port)
         start_time = int(time.time())
         assert client.set("lock", "owner", ex=600)

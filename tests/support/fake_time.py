@@ -1,20 +1,20 @@
 """Gives single processes a wrong wall clock, through libfaketime."""
 
 import glob
-import os
 import unittest.mock
 
 
-def shift_clocks(offset_path, shifts_monotonic_clock=False):
-    """Processes that start in this context add the offset in the file, such as "+25h".
+def shift_clocks(environment, offset_path, shifts_monotonic_clock=False):
+    """Processes that start with environment add the offset in the file, such as "+25h".
 
     They read the file whenever they read the clock, so set_offset makes their clocks jump.
+    Returns a context manager that restores environment.
     """
     libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     assert libraries, "libfaketime is missing; run scripts/install-packages test"
-    sanitizer_options = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+    sanitizer_options = environment.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
     return unittest.mock.patch.dict(
-        os.environ, LD_PRELOAD=libraries[0], FAKETIME_TIMESTAMP_FILE=str(offset_path),
+        environment, LD_PRELOAD=libraries[0], FAKETIME_TIMESTAMP_FILE=str(offset_path),
         FAKETIME_NO_CACHE="1", FAKETIME_FORCE_MONOTONIC_FIX="0", ASAN_OPTIONS=sanitizer_options,
         FAKETIME_DONT_FAKE_MONOTONIC="0" if shifts_monotonic_clock else "1")
 

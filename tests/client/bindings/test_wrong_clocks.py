@@ -24,7 +24,7 @@ def wait_for_clock_problems(cluster, expected_problems):
                 and not any(shard["problem"] for shard in status["shards"])
                 and all(node["leader_count"] > 0 for node in status["nodes"])):
             return
-        assert time.monotonic() < deadline, status
+        assert time.monotonic() < deadline, json.dumps(status)
         time.sleep(0.1)
 
 
@@ -57,7 +57,7 @@ def test_node_with_wrong_clock_keeps_deadlines_and_is_reported(
         start_time = time.time()
         write_records(session, old_keys, DAY_SECONDS)
         offset_path = set_offset(tmp_path / "offset", offset if is_wrong_at_start else "+0")
-        with shift_clocks(offset_path, shifts_monotonic_clock):
+        with shift_clocks(cluster.environment, offset_path, shifts_monotonic_clock):
             cluster.restart_node(2)
         set_offset(offset_path, offset)
         problem = f"its clock is 90000.0 s {direction} the cluster time"
@@ -87,7 +87,7 @@ def test_node_with_wrong_clock_keeps_deadlines_and_is_reported(
 def test_time_to_live_does_not_depend_on_clock_of_client(make_cluster, tmp_path, offset):
     cluster = make_cluster("--nodes", "1", "--shards", "2")
     start_time = time.time()
-    with shift_clocks(set_offset(tmp_path / "offset", offset)):
+    with shift_clocks(cluster.environment, set_offset(tmp_path / "offset", offset)):
         cluster.run_client_command("set", "lock", "owner", "server:1")
         cluster.run_client_command("set-expiry", "lock", "60000")
         deadline_ms = int(cluster.run_client_command("get-expiry", "lock"))
