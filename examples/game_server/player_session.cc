@@ -78,10 +78,13 @@ Status PlayerSession::flush_writes() {
 
 Reply PlayerSession::retry_call(bool is_repeatable, const std::function<Reply()>& execute) {
   for (int attempt = 1;; ++attempt) {
-    Reply reply = execute();
+    Reply reply = restore_lost_writes();
+    if (reply.is_ok()) {
+      reply = execute();
+    }
     const ErrorCode code = reply.status.code;
     if (code == ErrorCode::RolledBack) {
-      restore_lost_writes(reply);
+      queue_lost_writes(reply);
     }
     if (attempt == max_attempt_count ||
         !(is_transient(code) || (is_repeatable && code == ErrorCode::Indeterminate))) {
@@ -91,17 +94,29 @@ Reply PlayerSession::retry_call(bool is_repeatable, const std::function<Reply()>
   }
 }
 
-// Lost writes never reappear, so applying them again cannot duplicate them.
-void PlayerSession::restore_lost_writes(const Reply& reply) {
+void PlayerSession::queue_lost_writes(const Reply& reply) {
   std::cerr << "rolled_back: restoring " << reply.lost_writes.size() << " causal writes\n";
-  auto writes = std::exchange(uncommitted_writes_, {});
-  for (const tandemkv::RequestNumber number : reply.lost_writes) {
-    if (const auto write = writes.find(number); write != writes.end()) {
-      if (const Status status = run_causal_write(write->second).status; !status.is_ok()) {
-        std::cerr << "cannot restore a causal write: " << status.message << '\n';
-      }
+  for (auto number = reply.lost_writes.rbegin(); number != reply.lost_writes.rend(); ++number) {
+    if (auto write = uncommitted_writes_.extract(*number)) {
+      lost_writes_.push_front(std::move(write.mapped()));
     }
   }
+}
+
+// Lost writes never reappear, so applying them again cannot duplicate them.
+Reply PlayerSession::restore_lost_writes() {
+  for (; !lost_writes_.empty(); lost_writes_.pop_front()) {
+    Reply reply = session_.execute_request(lost_writes_.front());
+    if (is_transient(reply.status.code)) {
+      return reply;
+    }
+    if (reply.is_ok()) {
+      uncommitted_writes_.emplace(reply.request_number, lost_writes_.front());
+    } else {
+      std::cerr << "cannot restore a causal write: " << reply.status.message << '\n';
+    }
+  }
+  return {};
 }
 
 }  // namespace game

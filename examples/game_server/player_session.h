@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <string>
@@ -32,13 +33,16 @@ class PlayerSession {
  private:
   // Calls execute until it returns a reply that is not worth another attempt.
   tandemkv::Reply retry_call(bool is_repeatable, const std::function<tandemkv::Reply()>& execute);
-  void restore_lost_writes(const tandemkv::Reply& reply);
+  void queue_lost_writes(const tandemkv::Reply& reply);
+  // Returns the transient error that stopped it, if any.
+  tandemkv::Reply restore_lost_writes();
 
   tandemkv::Session session_;
   std::string token_;
   std::string player_key_;
   std::uint64_t write_count_ = 0;
   std::map<tandemkv::RequestNumber, tandemkv::Request> uncommitted_writes_;
+  std::deque<tandemkv::Request> lost_writes_;  // No other request runs before these.
 };
 
 }  // namespace game

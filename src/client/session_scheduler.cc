@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "client/condition_message.h"
 #include "common/check.h"
 #include "common/instrumentation.h"
 
@@ -78,7 +79,7 @@ void SessionScheduler::submit_request(SessionId session, RequestNumber number, R
   if (Status status = planner_.plan_request(request, fixed_shard, task.plan); !status.is_ok()) {
     task.reply.status = std::move(status);
   }
-  if (task.reply.is_ok() && task.plan.parts.empty()) {
+  if (task.reply.is_ok()) {
     task.request = std::move(request);
   }
   enqueue_task(task);
@@ -309,6 +310,9 @@ void SessionScheduler::finish_task(Task& task) {
   Reply reply = std::exchange(task.reply, {});
   if (!reply.is_ok()) {
     reply.results = {};
+  }
+  if (reply.status.code == ErrorCode::ConditionFailed) {
+    describe_false_condition(task.request, reply);
   }
   const bool is_indeterminate = reply.status.code == ErrorCode::Indeterminate;
   if (task.callback && !(is_indeterminate && task.plan.has_mutation)) {

@@ -1,5 +1,6 @@
 """Records a history of sessions that use the Python client and the Redis gateway."""
 
+import asyncio
 import contextlib
 import itertools
 import json
@@ -28,7 +29,10 @@ KEYS = [f"interface:{index}" for index in range(12)]
 SESSION_COUNT = 12  # Of each interface.
 MODEL_SESSION_COUNT = 6
 LIST_CAPACITY = 20
-PYTHON_CLIENT, GATEWAY_CLIENT = 1, 2
+PYTHON_CLIENT, GATEWAY_CLIENT, ASYNCIO_CLIENT = 1, 2, 3
+CLIENT_NAMES = {PYTHON_CLIENT: "python", GATEWAY_CLIENT: "gateway", ASYNCIO_CLIENT: "asyncio"}
+GAME_LOOP_COUNT = 6
+FRAME_SECONDS = 1 / 30
 # No reply reports a loss, so the checker requires every acknowledged write to survive.
 GATEWAY_STATUSES = {"TRYAGAIN": "unavailable", "INDETERMINATE": "indeterminate",
                     "ROLLEDBACK": "unavailable", "ABORTED": "unavailable"}
@@ -109,7 +113,8 @@ class InterfaceLoad:
                 {"kind": "get", "key": key, "field": "count"},
                 make_operation("get_list_tail", key, generator)]})]
 
-    def record_python_outcome(self, event_type: str, session: int, outcome: Any) -> None:
+    def record_python_outcome(self, event_type: str, session: int, outcome: Any,
+                              client: int = PYTHON_CLIENT) -> None:
         if isinstance(outcome, self.package.Reply):
             members = {"results": [make_result(list(result.elements) or result.value)
                                    for result in outcome.results]}
@@ -117,19 +122,54 @@ class InterfaceLoad:
             name = type(outcome).__name__.removesuffix("Error")
             members = {"status": re.sub("(?<=.)(?=[A-Z])", "_", name).lower(),
                        "lost": list(getattr(outcome, "lost_writes", []))}
-        self.record_event(event_type, PYTHON_CLIENT, session, request=outcome.request_number,
-                          **members)
+        self.record_event(event_type, client, session, request=outcome.request_number, **members)
+
+    def convert_request(self, request: Json) -> Any:
+        native_request = self.package.Request(request["consistency"])
+        for operation in request["operations"]:
+            kind = self.package.OperationKind[operation["kind"].upper()]
+            native_request.add_operation(**operation | {"kind": kind})
+        return native_request
+
+    async def run_game_loop(self, session: Any) -> None:
+        """Submits requests in every frame, without waiting for any reply."""
+        async def record_reply(call: Any) -> None:
+            try:
+                outcome = await call
+            except self.package.TandemKVError as error:
+                outcome = error
+            self.record_python_outcome("complete", session.id, outcome, ASYNCIO_CLIENT)
+
+        def submit_request(request: Json) -> Any:
+            self.record_event("invoke", ASYNCIO_CLIENT, session.id, request=next(numbers),
+                              **request)
+            return record_reply(session.execute_request(self.convert_request(request)))
+
+        generator = random.Random(f"{self.seed} {ASYNCIO_CLIENT} {session.id}")
+        numbers = itertools.count(1)
+        async with asyncio.TaskGroup() as tasks:
+            while self.is_running:
+                for key in generator.sample(KEYS, generator.randint(1, 3)):
+                    tasks.create_task(submit_request(make_request(generator, key)))
+                await asyncio.sleep(FRAME_SECONDS)
+        # A strong read confirms the session's writes, or reports their loss.
+        await submit_request({"consistency": "strong",
+                              "operations": [make_operation("get", KEYS[0], generator)]})
+
+    async def run_game_loops(self) -> None:
+        async with self.package.AsyncClient(
+                self.cluster.config_path,
+                on_resolved=lambda session, outcome: self.record_python_outcome(
+                    "resolve", session, outcome, ASYNCIO_CLIENT)) as client:
+            await asyncio.gather(*(self.run_game_loop(client.open_session())
+                                   for _ in range(GAME_LOOP_COUNT)))
 
     def run_python_session(self, session: Any) -> None:
         for number, request in itertools.chain.from_iterable(
                 self.generate_batches(PYTHON_CLIENT, session.id)):
-            native_request = self.package.Request(request["consistency"])
-            for operation in request["operations"]:
-                kind = self.package.OperationKind[operation["kind"].upper()]
-                native_request.add_operation(**operation | {"kind": kind})
             self.record_event("invoke", PYTHON_CLIENT, session.id, request=number, **request)
             try:
-                outcome = session.execute_request(native_request)
+                outcome = session.execute_request(self.convert_request(request))
             except self.package.TandemKVError as error:
                 outcome = error
             self.record_python_outcome("complete", session.id, outcome)
@@ -195,8 +235,8 @@ class InterfaceLoad:
                     "lost_writes", PYTHON_CLIENT, session, lost=lost),
                 on_resolved=lambda session, outcome: self.record_python_outcome(
                     "resolve", session, outcome)) as client, \
-                ThreadPoolExecutor(2 * SESSION_COUNT) as pool, self.run_model_sessions(port):
-            futures = []
+                ThreadPoolExecutor(2 * SESSION_COUNT + 1) as pool, self.run_model_sessions(port):
+            futures = [pool.submit(asyncio.run, self.run_game_loops())]
             for session in range(1, SESSION_COUNT + 1):
                 futures += [pool.submit(self.run_python_session, client.open_session()),
                             pool.submit(self.run_gateway_session, port, session)]
@@ -211,11 +251,11 @@ class InterfaceLoad:
         """Requires a passed history check, and returns figures."""
         path = self.cluster.directory / "interface_history.jsonl"
         header = {"type": "tandemkv_history", "version": 1, "shard_count": SHARD_COUNT,
-                  "initial_state": "empty"}
+                  "initial_state": "empty", "has_delivery_order": True}
         path.write_text("".join(json.dumps(event) + "\n" for event in [header, *self.events]))
         counts = check_history(self.cluster, path)
         statuses = Counter(
-            ("python" if event["client"] == PYTHON_CLIENT else "gateway", event.get("status", "ok"))
+            (CLIENT_NAMES[event["client"]], event.get("status", "ok"))
             for event in self.events if event["type"] == "complete")
         return {"interface_exact_observation_count": counts["exact_observation_count"]} | {
             f"{client}_{status}_count": count for (client, status), count in sorted(

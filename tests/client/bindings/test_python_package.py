@@ -42,6 +42,13 @@ def test_false_condition_raises_with_its_index(client):
         client.open_session().execute_request(
             Request().set_field("a", "field", 1).require_record("absent"))
     assert (error.value.failed_operation_index, error.value.request_number) == (1, 1)
+    assert str(error.value).endswith('expected key "absent" to have a field')
+
+
+def test_false_condition_names_key_field_and_value(client):
+    with pytest.raises(tandemkv.ConditionFailedError,
+                       match='expected field "coins" of key "poor" to be at least 80$'):
+        client.open_session().execute_request(Request().require_at_least("poor", "coins", 80))
 
 
 @pytest.mark.parametrize("build_request, error_class, message", [
