@@ -85,7 +85,8 @@ def consume_event(address: int) -> Event:
     try:
         (kind, code, used_fast_path, is_repeat, session_id, request_number, user_data, message,
          message_size, results, result_count, failed_operation_index, lost_address, lost_count,
-         interrupted_by) = _native.EVENT_LAYOUT.unpack(string_at(address, _native.EVENT_LAYOUT.size))
+         interrupted_by
+         ) = _native.EVENT_LAYOUT.unpack(string_at(address, _native.EVENT_LAYOUT.size))
         lost_writes = (c_uint64 * lost_count).from_address(lost_address)[:] if lost_count else ()
         if code == 0:
             reply = Reply(request_number, _read_results(results, result_count), used_fast_path,
