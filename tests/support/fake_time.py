@@ -12,9 +12,13 @@ def shift_clocks(environment, offset_path, shifts_monotonic_clock=False):
     """
     libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     assert libraries, "libfaketime is missing; run scripts/install-packages test"
+    # libfaketime allocates while it holds a lock, and mimalloc reads the monotonic clock, which
+    # would deadlock. Preloading the standard libraries selects their allocator.
+    allocators = " libc.so.6 libstdc++.so.6" if shifts_monotonic_clock else ""
+    preload = libraries[0] + allocators
     sanitizer_options = environment.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
     return unittest.mock.patch.dict(
-        environment, LD_PRELOAD=libraries[0], FAKETIME_TIMESTAMP_FILE=str(offset_path),
+        environment, LD_PRELOAD=preload, FAKETIME_TIMESTAMP_FILE=str(offset_path),
         FAKETIME_NO_CACHE="1", FAKETIME_FORCE_MONOTONIC_FIX="0", ASAN_OPTIONS=sanitizer_options,
         FAKETIME_DONT_FAKE_MONOTONIC="0" if shifts_monotonic_clock else "1")
 

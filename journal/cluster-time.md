@@ -1,0 +1,47 @@
+# Deadlines that no single clock can move
+
+## Problem
+
+Version 0.1.0 used three clocks: the client's for the deadline, the leader's for the expiry, and the
+client's again for replay. A lock also suspended expiry, and new shared locks could join it.
+One run of each version on 5 node processes with 16 shards, with libfaketime and a Python client:
+
+| Steps | 0.1.0 | Now |
+|---|---|---|
+| 500 records have 24 h to live, and one node jumps 25 h ahead | 87 deleted; `status` healthy | 0 deleted; `status` degraded |
+| A client that is 120 s behind sets 60 s to live | Gone at once | Present |
+| 64 sessions loop over a transaction that requires an offer with 1 s to live | 217 successes began after the deadline | 0 of 16,644 |
+| Of the 500 writes with a time to live, on the fast path | 488 | 495 |
+
+## The time
+
+| Option | Verdict |
+|---|---|
+| The median of the peers' wall clocks, extrapolated by the own monotonic clock | One clock then moves every sample, and libfaketime shifts the monotonic clock too. Two of three nodes have no median |
+| A lower bound from reported times alone, and an extrapolated upper bound | Chosen. The lower bound trails by a heartbeat interval, so a request in that gap asks for heartbeats |
+| Serve a record until the lower bound passes its deadline | Late by that gap. The checker rejects it in seed 4 (`X3_serve_within_bounds`) |
+| Bounds directly from wall clocks | With one of three nodes down, one jump would block every record with a deadline. So nodes compare steady times, which only a quorum of wall clocks adjusts |
+| Add the round trip to every deadline | Strictly never early, but late in every healthy cluster. A node uses its own steady time if that is within the measured range |
+| If two clocks disagree from the start, take the later deadline and the earlier present | A lock of 60 s could last 25 h. Such requests time out instead |
+
+## Replay
+
+A replay must execute a write that completed before a deadline, and must not put a later write into the expired record.
+
+| Option | Verdict |
+|---|---|
+| The client stamps its estimate of the cluster time | Depends on the client's monotonic clock, which stops in a suspended VM |
+| The new leader's time | Changes results, and restarts a time to live after a long outage |
+| Each witness's time | Rejected in simulator-findings.md, since a fast clock would skip a complete write. Chosen now: the client learns each witness's time and the deadline, and does not count a late witness. Both sides decide from the same numbers |
+
+The time has the field and the meaning of the client's time in 0.1.0, so old witness records need no conversion.
+A fast write that only the witnesses of 0.1.0 held was replayed after an upgrade, with its deadline.
+The price is one more encoding of the request per witness record, which has not been timed.
+
+## Other findings
+
+- A causal read tested deadlines before it added the session's complete fast entries, so it could see an uncommitted record after its deadline.
+- A client that was years ahead raised a shard's floor beyond all other ids. Ids now come from the cluster time, so a client's first transaction waits for a lookup.
+- `scan` hid records by the caller's clock.
+- libfaketime deadlocks with mimalloc if it shifts the monotonic clock: each calls the other. Those tests preload the standard allocator.
+- Random seeds catch `X2_trust_own_clock`, the three X3 mutations and `F2_ignore_deadline` within 500 seeds. 3,000 seeds miss those of X1 and X5, which scenarios catch.
