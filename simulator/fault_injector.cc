@@ -31,6 +31,12 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
     faults_.insert(faults_.end(), random_.draw_item({0, 0, 1, 1, 4}), fault);
   }
   faults_.push_back(&FaultInjector::fail_leader_with_backlog);
+  // The simulator takes the first id that it sees after an upgrade for that of the cluster.
+  if (disk_damage_probability_ > 0 && cluster.get_map().cluster_id != ClusterId::Legacy &&
+      random_.draw_boolean(0.3)) {
+    const int election_count = random_.draw_item({1, 3, 6});
+    foreign_disks_ = make_foreign_disks(cluster.get_config(), random_.draw_bits(), election_count);
+  }
   const auto branch_names = get_branch_names();
   for (int count = random_.draw_item({0, 2, 8}); count > 0; --count) {
     const char* const name = branch_names[random_.draw_index(branch_names.size())];
@@ -255,10 +261,6 @@ void FaultInjector::submit_map_change() {
 // Replaces one replica or changes the preferred leader. Each node learns of it at another time.
 void FaultInjector::change_placement() {
   const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
-  // Only its initial voters can create a shard, and only while the map lists them.
-  if (!cluster_.is_created(shard)) {
-    return;
-  }
   std::vector<NodeId> placement = cluster_.get_map().placement[to_integer(shard)];
   random_.shuffle_items(placement);
   for (const SimulatedNode& node : cluster_.get_nodes()) {
@@ -284,6 +286,8 @@ void FaultInjector::crash_node(SimulatedNode& node, Failure failure) {
       damage_disk(node);
     }
     node.start_process();
+    // A boot script that repeats `cluster create` must be harmless.
+    schedule_action(random_.draw_duration(100us, 10ms), [this] { cluster_.create_cluster(); });
   });
 }
 
@@ -305,7 +309,12 @@ void FaultInjector::damage_disk(SimulatedNode& node) {
   SimulatedStorage& storage = node.get_storage();
   const auto& images = disk_images_[node.get_id()];
   std::string_view damage;
-  if (random_.draw_boolean(0.35)) {
+  if (!foreign_disks_.empty() && random_.draw_boolean(0.4)) {
+    damage = "a disk of another cluster";
+    storage.restore_disk(*foreign_disks_.at(node.get_id()));
+    schedule_action(2 * draw_fault_duration(),
+                    [this, &node] { cluster_.replace_foreign_disk(node); });
+  } else if (random_.draw_boolean(0.35)) {
     if (random_.draw_boolean(0.7)) {
       damage = "an empty disk";
       storage.wipe_disk();

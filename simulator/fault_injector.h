@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/instrumentation.h"
+#include "simulator/cluster/foreign_disks.h"
 #include "simulator/cluster/simulated_cluster.h"
 #include "simulator/network_faults.h"
 #include "simulator/workload.h"
@@ -75,6 +76,7 @@ class FaultInjector {
   std::vector<Fault> faults_;  // A fault occurs as often as its weight.
   std::vector<Trigger> triggers_;
   std::map<NodeId, std::vector<std::shared_ptr<const DiskImage>>> disk_images_;
+  DiskImages foreign_disks_;  // Empty in most seeds.
   std::set<NodeId> state_losses_;
 };
 

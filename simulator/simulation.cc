@@ -69,6 +69,7 @@ ClusterOptions draw_options(std::uint64_t seed) {
   options.extra_founder_count = random.draw_item({0U, 0U, 0U, 1U});
   options.spare_node_count = random.draw_item({0U, 0U, 1U, 2U});
   options.has_admin_service = random.draw_boolean(0.3);
+  options.is_legacy = options.has_admin_service && random.draw_boolean(0.25);
   options.settings = draw_settings(random);
   if (random.draw_boolean(0.05)) {
     options.strong_only_fields = {"coins", "item:*"};
@@ -105,8 +106,7 @@ SimulationResult run_simulation(std::uint64_t seed, bool is_tracing) {
   options.is_tracing = is_tracing;
   SimulatedCluster cluster(options);
   Random& random = cluster.get_random();
-  // A shard whose replica moves before its creation needs an operator (V3).
-  if (options.has_admin_service || random.draw_boolean(0.8)) {
+  if (random.draw_boolean(0.8)) {
     cluster.check_convergence(liveness_timeout);
   }
   const Duration period = options.settings.failure_timeout * random.draw_item({6, 15, 30});

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "checker/checker.h"
+#include "common/cluster_id.h"
 #include "replication/leader.h"
 
 namespace tandemkv::simulator {
@@ -36,14 +37,59 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       network_(scheduler_),
       config_(make_config(options)),
       has_admin_service_(options.has_admin_service),
+      initial_cluster_id_(options.is_legacy ? ClusterId::Legacy
+                                            : make_cluster_id(get_random().draw_bits())),
       map_(make_initial_map(config_)),
       recorder_({.shard_count = options.shard_count, .has_delivery_order = true}) {
   spdlog::set_level(spdlog::level::off);
+  map_.cluster_id = initial_cluster_id_;
   for (const NodeConfig& node_config : config_.nodes) {
     nodes_.emplace_back(scheduler_, network_, config_, node_config, has_admin_service_,
                         [this](SimulatedNode& node) { observe_node(node); });
   }
   for (SimulatedNode& node : nodes_) {
+    node.start_process();
+  }
+  run_operator();
+}
+
+void SimulatedCluster::run_operator() {
+  const bool exists = is_created(config_.get_metadata_shard());
+  if (!exists) {
+    create_cluster();
+  }
+  if (replaces_foreign_disks_) {
+    for (SimulatedNode& node : nodes_) {
+      replace_foreign_disk(node);
+    }
+  }
+  scheduler_.schedule_action(exists ? 500ms : 10ms, [this] { run_operator(); });
+}
+
+void SimulatedCluster::create_cluster() {
+  IdentityReports reports;
+  for (const SimulatedNode& node : nodes_) {
+    if (node.is_running() && node.get_node().is_ready()) {
+      reports.emplace(node.get_id(), node.get_node().get_identity().make_report());
+    } else {
+      reports.emplace(node.get_id(), Status{ErrorCode::Unavailable, "the node is down"});
+    }
+  }
+  if (const Result<ClusterMap> map = plan_creation(config_, reports, initial_cluster_id_);
+      map.is_ok()) {
+    get_node(map->nodes.front().id).send_initial_map(*map);
+  }
+}
+
+bool SimulatedCluster::has_foreign_disk(const SimulatedNode& node) const {
+  return node.is_running() && node.get_node().has_cluster() &&
+         !map_.accepts_node(node.get_id(), node.get_node().get_cluster_map().cluster_id);
+}
+
+void SimulatedCluster::replace_foreign_disk(SimulatedNode& node) const {
+  if (has_foreign_disk(node)) {
+    node.stop_process(Failure::PowerLoss);
+    node.get_storage().wipe_disk();
     node.start_process();
   }
 }
@@ -97,7 +143,7 @@ bool SimulatedCluster::is_verified_everywhere(const SimulatedNode& node) {
       return false;
     }
   }
-  return node.is_running();
+  return node.is_running() && node.get_node().has_cluster() && !has_foreign_disk(node);
 }
 
 void SimulatedCluster::set_placement(ShardId shard, std::vector<NodeId> placement) {
@@ -107,6 +153,7 @@ void SimulatedCluster::set_placement(ShardId shard, std::vector<NodeId> placemen
 }
 
 void SimulatedCluster::end_faults() {
+  replaces_foreign_disks_ = true;
   network_.end_faults();
   const auto restore_process = [](Process& process) {
     process.set_paused(false);
@@ -261,9 +308,19 @@ void SimulatedCluster::report_violation(std::string description) {
 void SimulatedCluster::observe_node(SimulatedNode& node) {
   record_majority_loss();
   if (node.is_running()) {
-    report_violation(invariants_.check_node(node.get_node()));
-    if (const ClusterMap& map = node.get_node().get_cluster_map(); map.version > map_.version) {
+    if (const ClusterMap& map = node.get_node().get_cluster_map();
+        map.version > map_.version &&
+        (map.cluster_id == map_.cluster_id || map_.cluster_id == ClusterId::Legacy)) {
       map_ = map;
+    }
+    if (!has_foreign_disk(node)) {
+      report_violation(invariants_.check_node(node.get_node()));
+    } else if (config_.replica_count > 1 &&
+               node.get_node().get_cluster_map().cluster_id != ClusterId::Legacy &&
+               absl::c_any_of(node.get_node().get_replicas(), [](const Replica* replica) {
+                 return replica->get_leader_node() != NodeId::None;
+               })) {
+      report_violation(fmt::format("node {} has a leader on a foreign disk", node.get_id()));
     }
   }
   if (observer_) {

@@ -24,6 +24,8 @@ struct ClusterOptions {
   // If true, the nodes keep the cluster map in the metadata shard and replace silent nodes.
   // Otherwise the map changes only by set_placement.
   bool has_admin_service = false;
+  // The cluster starts without an id, as after an upgrade (I5). Needs has_admin_service.
+  bool is_legacy = false;
   std::vector<std::string> strong_only_fields;
   Settings settings;
 };
@@ -32,7 +34,7 @@ struct ClusterOptions {
 // only in run_for, wait_until and the checks, and stops at the first violation.
 class SimulatedCluster {
  public:
-  // Starts every node.
+  // Starts every node, and repeats create_cluster until a node has committed an entry.
   explicit SimulatedCluster(const ClusterOptions& options);
 
   Scheduler& get_scheduler() { return scheduler_; }
@@ -51,6 +53,12 @@ class SimulatedCluster {
   // Returns the serving leader with the highest term, or null.
   SimulatedNode* find_leader(ShardId shard);
   bool is_created(ShardId shard) { return invariants_.get_commit_index(shard) > 0; }
+  // One attempt of `tandemkv cluster create`.
+  void create_cluster();
+  // True if node runs on a disk that the cluster refuses.
+  [[nodiscard]] bool has_foreign_disk(const SimulatedNode& node) const;
+  // Restarts such a node on an empty disk, as an operator does.
+  void replace_foreign_disk(SimulatedNode& node) const;
   // True if node runs, and is verified in every shard whose view may list it.
   bool is_verified_everywhere(const SimulatedNode& node);
   [[nodiscard]] bool has_admin_service() const { return has_admin_service_; }
@@ -59,6 +67,7 @@ class SimulatedCluster {
   // Creates the next version of the cluster map. The caller passes it to the nodes.
   void set_placement(ShardId shard, std::vector<NodeId> placement);
   // Restores the network, the clocks and the disks, and starts every node with the latest map.
+  // From then on, foreign disks are replaced.
   void end_faults();
 
   // Requires that every shard reaches its placement with verified replicas that have equal state
@@ -75,6 +84,7 @@ class SimulatedCluster {
   [[nodiscard]] const std::string& get_violation() const { return violation_; }
 
  private:
+  void run_operator();
   void observe_node(SimulatedNode& node);
   void record_majority_loss();
   [[nodiscard]] std::optional<checker::Timestamp> get_max_expiry_error() const;
@@ -86,6 +96,8 @@ class SimulatedCluster {
   Network network_;
   ClusterConfig config_;
   const bool has_admin_service_;
+  const ClusterId initial_cluster_id_;
+  bool replaces_foreign_disks_ = false;
   ClusterMap map_;
   checker::HistoryRecorder recorder_;
   ReplicaInvariants invariants_;

@@ -88,6 +88,15 @@ void SimulatedNode::set_cluster_map(const ClusterMap& map) {
   }
 }
 
+void SimulatedNode::send_initial_map(const ClusterMap& map) {
+  scheduler_.write_trace("fault: {} gets the initial map", get_name());
+  process_.post_event([this, map] {
+    if (node_->get_identity().is_founder_of(map)) {
+      node_->get_identity().join_cluster(map);
+    }
+  });
+}
+
 void SimulatedNode::submit_map_change(const MapChange& change) {
   if (is_running()) {
     scheduler_.write_trace("fault: {} changes the map: kind={} node={}", get_name(), change.kind,
@@ -126,6 +135,9 @@ const ShardState& SimulatedNode::get_state(ShardId shard) const {
 }
 
 Instant SimulatedNode::run_loop_body() {
+  if (map_.version > node_->get_cluster_map().version) {
+    node_->set_cluster_map(map_);  // An empty node has ignored it.
+  }
   Instant deadline = admin_service_ ? admin_service_->run_pending_work() : Instant::max();
   deadline = std::min(deadline, node_->run_pending_work());
   host_.flush_output();

@@ -7,6 +7,7 @@
 
 #include "checker/format_names.h"
 #include "execution/entry.h"
+#include "node/identity_poll.h"
 #include "replication/messages.h"
 #include "wire/frame.h"
 #include "wire/operations.h"
@@ -27,8 +28,8 @@ constexpr std::array reply_names = {"Executed",  "Fast",       "Committed",  "Ca
 constexpr std::array entry_names = {"Causal",   "Strong",  "Prepare",      "Cancel",
                                     "Decision", "Discard", "ExpireRecord", "ExpireClients",
                                     "View",     "Marker"};
-constexpr std::array signal_names = {"AskTerm", "ReportTerm", "Campaign",
-                                     "Resign",  "Retire",     "Erase"};
+constexpr std::array signal_names = {"Unused", "ReportTerm", "Campaign",
+                                     "Resign", "Retire",     "Erase"};
 
 std::string get_enumerator_name(const auto& names, auto enumerator) {
   const std::size_t index = to_integer(enumerator) - 1U;
@@ -145,6 +146,12 @@ std::string describe_frame(std::string_view payload) {
       return FieldPrinter::describe_message<StaleRecord>("StaleRecord", body);
     case MessageType::StoredIndexes:
       return FieldPrinter::describe_message<StoredIndexes>("StoredIndexes", body);
+    case MessageType::Refusal:
+      return fmt::format("Refusal {}", decode_trusted<Refusal>(body).message);
+    case MessageType::IdentityLookup:
+      return FieldPrinter::describe_message<IdentityLookup>("IdentityLookup", body);
+    case MessageType::IdentityReply:
+      return FieldPrinter::describe_message<IdentityReply>("IdentityReply", body);
     default:
       return fmt::format("type={} <{}B>", type, body.size());
   }

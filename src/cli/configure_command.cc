@@ -102,6 +102,8 @@ Status run_configure(ConfigureOptions& options) {
                     [](const MapNode& node) { return !node.zone.empty(); })) {
       print_failure_domain(map, "zone", &MapNode::zone);
     }
+    fmt::print("Start every node, and then run: tandemkv cluster create --config {}\n",
+               options.output_path.string());
   }
   return status;
 }

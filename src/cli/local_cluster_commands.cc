@@ -3,8 +3,10 @@
 #include <numeric>
 #include <optional>
 
-#include "cli/command.h"
+#include "cli/admin_support.h"
+#include "cluster/admin/cluster_creator.h"
 #include "common/check.h"
+#include "common/cluster_id.h"
 #include "common/config_file.h"
 #include "net/certificate_authority.h"
 #include "net/listener.h"
@@ -118,6 +120,9 @@ Status start_cluster(const ClusterArguments& arguments) {
   }
   status = cluster->start_nodes(cluster->get_node_ids());
   if (status.is_ok()) {
+    status = cluster->create_if_empty(serving_timeout);
+  }
+  if (status.is_ok()) {
     status = cluster->wait_until_serving(serving_timeout);
   }
   if (!status.is_ok()) {
@@ -136,10 +141,31 @@ Status stop_cluster(const ClusterArguments& arguments) {
                          : cluster.get_status();
 }
 
+void add_create_command(CLI::App& family) {
+  const auto timeout_seconds = std::make_shared<unsigned>(10);
+  CLI::App& command = add_admin_command(
+      family, "create", "Create the cluster on started, empty nodes; safe to repeat",
+      [timeout_seconds](AdminClient& admin, const auto&) {
+        const auto outcome = create_cluster(admin, std::chrono::seconds(*timeout_seconds));
+        if (outcome.is_ok() && outcome->is_new) {
+          fmt::print("Created {}.\n", describe_cluster(outcome->cluster_id));
+        } else if (outcome.is_ok()) {
+          fmt::print("The nodes already belong to {}; nothing was changed.\n",
+                     describe_cluster(outcome->cluster_id));
+        }
+        return outcome.get_status();
+      });
+  command.add_option("--wait-seconds", *timeout_seconds, "Time for the nodes to start and to join")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 3600));
+}
+
 void add_local_cluster_commands(CLI::App& program) {
   const auto arguments = std::make_shared<ClusterArguments>();
-  CLI::App* family = program.add_subcommand("cluster", "Start or stop a cluster on this machine");
+  CLI::App* family =
+      program.add_subcommand("cluster", "Create a cluster, or start or stop one on this machine");
   family->require_subcommand(1);
+  add_create_command(*family);
   CLI::App* start = family->add_subcommand(
       "start", "Start the nodes that are not running, and wait until every shard serves");
   CLI::App* stop = family->add_subcommand("stop", "Stop all nodes and keep their data");

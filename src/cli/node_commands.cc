@@ -77,7 +77,7 @@ class NodeCommand {
       return make_error(ErrorCode::InvalidArgument,
                         "node {} is not in the configuration; list it with founder = false", id);
     }
-    const Result<nlohmann::json> reply = admin_.execute_call({id, "status", {{"summary", true}}});
+    const Result<nlohmann::json> reply = admin_.execute_call({id, "get_identity"});
     if (!reply.is_ok()) {
       return make_error(reply.get_status().code, "start node {} first ({})", id,
                         reply.get_status().message);

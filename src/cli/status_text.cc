@@ -79,10 +79,11 @@ std::string format_summary(const ClusterStatus& status) {
   }
   const char* fault_name = available_count < status.shards.size() ? "UNAVAILABLE" : "DEGRADED";
   return fmt::format(
-      "Cluster  {}, map version {}\nNodes    {} of {} up, each leading {} to {} shards\n"
+      "Cluster  {}, map version {}, id {}\nNodes    {} of {} up, each leading {} to {} shards\n"
       "Shards   {} of {} available\nLag      {} pending entries, slowest follower {} behind\n",
-      status.is_healthy ? "healthy" : fault_name, status.map_version, leader_counts.size(),
-      status.nodes.size(), leader_counts.empty() ? 0 : leader_counts.front(),
+      status.is_healthy ? "healthy" : fault_name, status.map_version,
+      format_cluster_id(status.cluster_id), leader_counts.size(), status.nodes.size(),
+      leader_counts.empty() ? 0 : leader_counts.front(),
       leader_counts.empty() ? 0 : leader_counts.back(), available_count, status.shards.size(),
       pending_count, max_lag);
 }

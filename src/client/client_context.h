@@ -23,7 +23,8 @@ struct ClientContext {
   const Clock& clock;
   std::mt19937_64 random;
   TimerQueue timers;
-  Epoch epoch = Epoch::None;  // E1: the highest that this client has seen.
+  ClusterId cluster_id = ClusterId::None;  // I4: None until a node has named a leader.
+  Epoch epoch = Epoch::None;               // E1: the highest that this client has seen.
   Instant retry_budget_time;  // The earliest time at which the retry budget admits a retry.
   bool is_closed = false;     // No further request may start.
   ClientMetrics metrics;

@@ -55,7 +55,7 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
     } else if (CommitNotice notice; decode_message(payload, notice)) {
       scheduler.get_write_tracker().confirm_writes(notice.shard, notice.commit);
     } else if (ShardInfo info; decode_message(payload, info)) {
-      router.handle_shard_info(link, info);
+      router.handle_shard_info(link, links.learn_cluster_id(link, std::move(info)));
     } else {
       return false;
     }
@@ -132,6 +132,10 @@ void ClientCore::send_control_request(ClientRequest request, Duration timeout,
                                          callback(result.reply);
                                        }
                                      });
+}
+
+void ClientCore::set_cluster_id(ClusterId cluster_id) {
+  implementation_->context.cluster_id = cluster_id;
 }
 
 void ClientCore::set_node_address(NodeId node, const std::string& address) {

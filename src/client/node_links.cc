@@ -60,7 +60,9 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
     links_by_connection_[link.connection] = &link;
     transport_.send_message(link.connection, Hello{.cluster_name = context_.cluster_name,
                                                    .shard_count = context_.shard_count,
-                                                   .target = link.node});
+                                                   .target = link.node,
+                                                   .cluster_id = context_.cluster_id});
+    link.has_sent_cluster_id = context_.cluster_id != ClusterId::None;
   }
   transport_.send_message(link.connection, ShardLookup{shard});
   link.lookup_time = std::min(link.lookup_time, context_.get_time());
@@ -112,25 +114,81 @@ void NodeLinks::handle_frame(ConnectionId connection, std::string_view payload) 
   link.unanswered_time = link.lookup_time = Instant::max();
   if (Refusal refusal; get_frame_type<MessageType>(payload) == MessageType::Refusal &&
                        decode_frame(payload, refusal)) {
+    link.is_foreign = refusal.is_other_cluster;
     const bool is_unauthorized = refusal.code == ErrorCode::Unauthorized;
     close_link(link,
                {is_unauthorized ? ErrorCode::Unauthorized : ErrorCode::InvalidArgument,
                 std::string(refusal.message)},
-               true);
+               refusal.code != ErrorCode::Unavailable && !refusal.is_other_cluster);
   } else if (!listener_.handle_message(link, payload)) {
     close_link(link, {ErrorCode::Unavailable, "received a malformed frame"}, false);
   } else if (!link.is_ready) {
     link.is_ready = true;
-    link.is_refused = false;
+    link.is_refused = link.is_foreign = false;
     link.failure_count = 0;
     link.last_error = {};
     listener_.handle_link_ready(link);
   }
+  if (has_unchecked_links_) [[unlikely]] {
+    close_foreign_links();
+  }
+}
+
+// A leader was elected by a quorum, which the leftovers of a deleted cluster do not have.
+ShardInfo NodeLinks::learn_cluster_id(NodeLink& link, ShardInfo info) {
+  if (link.has_sent_cluster_id) {
+    return info;
+  }
+  link.cluster_id = info.cluster_id;
+  if (info.cluster_id == context_.cluster_id) {
+    return info;
+  }
+  if (context_.cluster_id == ClusterId::None &&
+      (info.leader != NodeId::None || IS_MUTATED("I4_trust_first_node"))) {
+    context_.cluster_id = info.cluster_id;
+  }
+  has_unchecked_links_ = context_.cluster_id != ClusterId::None;
+  // The terms and views of another cluster would hide those of the right one for ever.
+  return info.cluster_id == context_.cluster_id
+             ? std::move(info)
+             : ShardInfo{.shard = info.shard, .voters = std::move(info.voters)};
+}
+
+// Their next Hello has the cluster id, so the node's Refusal supplies the error.
+void NodeLinks::close_foreign_links() {
+  has_unchecked_links_ = false;
+  for (const auto& link : links_) {
+    if (link->cluster_id != ClusterId::None && link->cluster_id != context_.cluster_id) {
+      COVER_BRANCH("I4_foreign_link_closed");
+      close_link(*link, {ErrorCode::Unavailable, "it belongs to another cluster"}, false);
+    }
+  }
+}
+
+// A minority of foreign nodes is no verdict: the others may only be restarting.
+Status NodeLinks::check_cluster_exists() const {
+  std::vector<const NodeLink*> foreign_links;
+  for (const auto& link : links_) {
+    if (link->is_ready) {
+      return {};
+    }
+    if (link->is_foreign) {
+      foreign_links.push_back(link.get());
+    }
+  }
+  if (foreign_links.size() <= context_.replica_count / 2) {
+    return {};
+  }
+  return make_error(ErrorCode::InvalidArgument,
+                    "the cluster was replaced by another, which may lack any earlier write; open a "
+                    "new client, or restart the gateway ({})",
+                    foreign_links.front()->last_error.message);
 }
 
 void NodeLinks::handle_close(ConnectionId connection, const Status& reason) {
-  record_failure(*links_by_connection_.at(connection), reason,
-                 reason.code == ErrorCode::Unauthorized);
+  NodeLink& link = *links_by_connection_.at(connection);
+  link.is_foreign = false;
+  record_failure(link, reason, reason.code == ErrorCode::Unauthorized);
 }
 
 void NodeLinks::close_link(NodeLink& link, const Status& reason, bool is_refused) {
@@ -143,6 +201,7 @@ void NodeLinks::record_failure(NodeLink& link, const Status& reason, bool is_ref
   links_by_connection_.erase(link.connection);
   link.connection = ConnectionId::None;
   link.is_ready = false;
+  link.cluster_id = ClusterId::None;
   link.is_refused = is_refused;
   link.last_error =
       make_error(reason.code, "node {} at {}: {}", link.node, link.address, reason.message);

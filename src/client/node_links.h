@@ -25,8 +25,11 @@ struct NodeLink {
   ConnectionId connection = ConnectionId::None;
   // The node has answered on this connection, so it runs and has accepted the Hello.
   bool is_ready = false;
-  bool is_refused = false;          // last_error is a Refusal or an authentication failure.
-  std::uint32_t failure_count = 0;  // Connections that ended since the node last answered.
+  bool is_refused = false;           // last_error is about credentials or the configuration.
+  bool is_foreign = false;           // last_error says that the node belongs to another cluster.
+  bool has_sent_cluster_id = false;  // In the Hello, so the node has checked it.
+  ClusterId cluster_id = ClusterId::None;  // Otherwise, what the node has reported.
+  std::uint32_t failure_count = 0;         // Connections that ended since the node last answered.
   Status last_error;
   Instant reconnect_time;
   Instant frame_time;  // Of the last frame from the node.
@@ -70,11 +73,18 @@ class NodeLinks final : private TransportHandler {
   // Precondition: link has a connection.
   void send_request(NodeLink& link, const ClientRequest& request);
 
+  // I4. Takes the cluster id from the first ShardInfo that names a leader. Returns the part of
+  // info that the client may use.
+  ShardInfo learn_cluster_id(NodeLink& link, ShardInfo info);
+  // Returns an error if another cluster has taken the place of the client's.
+  [[nodiscard]] Status check_cluster_exists() const;
+
  private:
   void handle_open(ConnectionId /*connection*/) override {}
   void handle_frame(ConnectionId connection, std::string_view payload) override;
   void handle_close(ConnectionId connection, const Status& reason) override;
 
+  void close_foreign_links();
   void expect_answer(NodeLink& link);
   void check_silence(NodeLink& link);
   void close_link(NodeLink& link, const Status& reason, bool is_refused);
@@ -83,6 +93,7 @@ class NodeLinks final : private TransportHandler {
   ClientContext& context_;
   Transport& transport_;
   LinkListener& listener_;
+  bool has_unchecked_links_ = false;  // A link may have reported another cluster.
   std::vector<std::unique_ptr<NodeLink>> links_;
   absl::flat_hash_map<NodeId, NodeLink*> links_by_node_;
   absl::flat_hash_map<ConnectionId, NodeLink*> links_by_connection_;

@@ -241,8 +241,10 @@ void ShardRouter::report_refusal(ShardId shard) {
     }
     refusing_replica = replica->is_refused ? replica : refusing_replica;
   }
-  if (refusing_replica != nullptr) {
-    listener_.handle_shard_refusal(shard, refusing_replica->last_error);
+  if (const Status reason = refusing_replica != nullptr ? refusing_replica->last_error
+                                                        : links_.check_cluster_exists();
+      !reason.is_ok()) {
+    listener_.handle_shard_refusal(shard, reason);
   }
 }
 

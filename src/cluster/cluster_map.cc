@@ -28,6 +28,15 @@ const ReplicaMove* ClusterMap::find_move(ShardId shard) const {
   return find_item(moves, &ReplicaMove::shard, shard);
 }
 
+bool ClusterMap::is_legacy_node(NodeId node) const {
+  return std::find(legacy_nodes.begin(), legacy_nodes.end(), node) != legacy_nodes.end();
+}
+
+bool ClusterMap::accepts_node(NodeId node, ClusterId node_cluster_id) const {
+  return node_cluster_id == cluster_id ||
+         (node_cluster_id == ClusterId::Legacy && is_legacy_node(node));
+}
+
 MapNode make_map_node(const NodeConfig& node) {
   const std::string host = node.address.substr(0, node.address.rfind(':'));
   const bool is_loopback = host.starts_with("127.") || host == "localhost" || host == "[::1]";

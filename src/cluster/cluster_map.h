@@ -59,23 +59,33 @@ struct ClusterMap {
   // Moves that placement includes, and whose completion the shard's leader has not yet reported.
   // At most one per shard.
   std::vector<ReplicaMove> moves;
+  ClusterId cluster_id = ClusterId::None;
+  // I1: the disks on which the cluster was created. Never changes.
+  std::vector<DiskId> founding_disks;
+  // I5: the nodes that may still hold a disk of this cluster that lacks cluster_id.
+  std::vector<NodeId> legacy_nodes;
 
   // These return null if there is no such item.
   [[nodiscard]] const MapNode* find_node(NodeId id) const;
   [[nodiscard]] const Evacuation* find_evacuation(NodeId id) const;
   [[nodiscard]] const ReplicaMove* find_move(ShardId shard) const;
 
+  [[nodiscard]] bool is_legacy_node(NodeId node) const;
+  // True if a disk of node that has node_cluster_id is a disk of this cluster.
+  [[nodiscard]] bool accepts_node(NodeId node, ClusterId node_cluster_id) const;
+
   bool operator==(const ClusterMap&) const = default;
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.nodes, self.placement, self.evacuations, self.moves);
+    visit.visit_added(self.cluster_id, self.founding_disks, self.legacy_nodes);
   }
 };
 
 MapNode make_map_node(const NodeConfig& node);
 
-// Deterministic. Lists the founders only. The placement depends only on the counts, on the
-// founders' ids, and on which founders share a zone or a host; not on names or addresses.
-// Precondition: config has at least replica_count founders.
+// Deterministic. Lists the founders only, and has no cluster_id. The placement depends only on the
+// counts, on the founders' ids, and on which founders share a zone or a host; not on names or
+// addresses. Precondition: config has at least replica_count founders.
 ClusterMap make_initial_map(const ClusterConfig& config);
 
 }  // namespace tandemkv

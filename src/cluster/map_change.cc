@@ -58,6 +58,7 @@ Status remove_node(ClusterMap& map, NodeId node) {
                       node, replica_count);
   }
   erase_evacuation(map, node);
+  std::erase(map.legacy_nodes, node);
   std::erase_if(map.nodes, [&](const MapNode& item) { return item.id == node; });
   return {};
 }
@@ -75,6 +76,16 @@ Status prefer_leader(ClusterMap& map, ShardId shard, NodeId node) {
   }
   std::iter_swap(members.begin(), position);
   return {};
+}
+
+void assign_id(ClusterMap& map, ClusterId cluster_id) {
+  if (map.cluster_id != ClusterId::Legacy || cluster_id <= ClusterId::Legacy) {
+    return;
+  }
+  map.cluster_id = cluster_id;
+  for (const MapNode& node : map.nodes) {
+    map.legacy_nodes.push_back(node.id);
+  }
 }
 
 Status edit_map(ClusterMap& map, const MapChange& change) {
@@ -107,6 +118,12 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
       if (evacuation != nullptr && evacuation->reason == EvacuationReason::Lost) {
         erase_evacuation(map, change.node);
       }
+      break;
+    case MapChangeKind::AssignId:
+      assign_id(map, change.cluster_id);
+      break;
+    case MapChangeKind::ReportUpgraded:
+      std::erase(map.legacy_nodes, change.node);
       break;
     case MapChangeKind::CompleteMove:
       if (map.find_move(change.shard) != nullptr &&

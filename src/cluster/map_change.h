@@ -19,6 +19,8 @@ enum class MapChangeKind : std::uint8_t {
   ReportLost,      // node has been silent for repair_delay.
   ReportReturned,  // node is running.
   CompleteMove,    // The voters of shard are members.
+  AssignId,        // I5: gives cluster_id to a cluster that has none.
+  ReportUpgraded,  // node has stored the id.
 };
 
 struct MapChange {
@@ -28,6 +30,7 @@ struct MapChange {
   MapNode new_node;
   std::vector<NodeId> members;
   bool allows_reduced_tolerance = false;  // Of DrainNode. See check_remaining_tolerance.
+  ClusterId cluster_id = ClusterId::None;
 };
 
 // Applies changes and starts the moves that the limits allow; does not advance map.version. Every

@@ -4,9 +4,7 @@
 
 #include <algorithm>
 
-#include "common/keys.h"
 #include "replication/leader.h"
-#include "storage/store_keys.h"
 
 namespace tandemkv {
 
@@ -15,9 +13,10 @@ Node::Node(ClusterConfig cluster_config, NodeId id, NodeEnvironment environment)
                   environment.wal, environment.store, environment.random_seed),
       wal_(environment.wal),
       replicas_(*this),
-      placement_hash_(hash_bytes(encode_to_string(replicas_.get_map().placement))),
+      placement_hash_(hash_placement(replicas_.get_initial_placement())),
+      identity_(id, store, group_commit, replicas_, std::bind_front(&Node::follow_map, this)),
       request_batch_(config, replicas_, [this](DecodedRequest& item) { handle_request(item); }),
-      links_(*this, placement_hash_,
+      links_(*this, replicas_.get_map(), placement_hash_,
              [this](NodeId node) {
                active_time_ = get_time();
                for (Replica* replica : get_replicas()) {
@@ -38,6 +37,7 @@ void Node::follow_map(ClusterMap map) {
   for (const NodeConfig& node : config.nodes) {
     set_address(node.id, node.address);
   }
+  client_.set_cluster_id(map.cluster_id);
   replicas_.set_map(std::move(map));
   select_clock_peers();
 }
@@ -75,17 +75,6 @@ Instant Node::resume_time_waiters() {
   return cluster_clock.has_sample_request() ? links_.request_heartbeats() : Instant::max();
 }
 
-void Node::set_cluster_map(ClusterMap map) {
-  if (map.version <= get_cluster_map().version ||
-      map.placement.size() != get_cluster_map().placement.size()) {
-    return;
-  }
-  StoreBatch batch;
-  encode_fields(batch.pairs, StorePair{cluster_map_store_key, encode_to_string(map)});
-  store.write_batch(std::move(batch), [] {});
-  follow_map(std::move(map));
-}
-
 void Node::begin_shutdown() {
   is_stopping = true;
   links_.send_heartbeats();
@@ -116,6 +105,10 @@ void Node::renew_waiter_budget() {
 }
 
 Instant Node::run_pending_work() {
+  // No WAL record of the current format may precede the version that announces it.
+  if (is_writing_startup_batch_) {
+    return Instant::max();
+  }
   const Instant now = get_time();
   Instant wake_time = Instant::max();
   renew_waiter_budget();
@@ -124,6 +117,10 @@ Instant Node::run_pending_work() {
       [this](std::string_view payload) { handle_peer_frame(node_id, payload); });
   const bool is_tick_due = schedule_tick();
   if (is_ready()) {
+    wake_time = identity_poll_->run_pending_work();
+    identity_.run_pending_work();
+  }
+  if (is_ready() && has_cluster()) {
     if (is_tick_due) {
       run_timers();
     }
@@ -237,7 +234,9 @@ void Node::push_commit_notices() {
 
 void Node::send_shard_info(ConnectionId connection, ShardId shard) {
   const TimeBounds time = cluster_clock.get_bounds();
-  ShardInfo info{.shard = shard, .time_ms = time.is_precise ? time.latest_ms : 0};
+  ShardInfo info{.shard = shard,
+                 .time_ms = time.is_precise ? time.latest_ms : 0,
+                 .cluster_id = identity_.get_cluster_id()};
   std::vector<NodeId> voters = get_cluster_map().placement[to_integer(shard)];
   if (const Replica* replica = find_replica(shard); replica != nullptr && !replica->is_dormant()) {
     const View& view = replica->state.get_last_view();

@@ -18,6 +18,8 @@
 #include "node/checkpointer.h"
 #include "node/commit_notices.h"
 #include "node/frozen_shard.h"
+#include "node/identity_poll.h"
+#include "node/node_identity.h"
 #include "node/peer_links.h"
 #include "node/replica_set.h"
 #include "node/request_batch.h"
@@ -34,6 +36,10 @@ struct NodeEnvironment {
   RecordStore& store;
   std::uint64_t random_seed = 0;  // Must differ at every start: it yields the boot id.
 };
+
+// Why an empty node refuses requests and commands.
+inline constexpr std::string_view empty_node_message =
+    "belongs to no cluster yet; it joins a running one, or `tandemkv cluster create` creates one";
 
 // All replicas of one process, without I/O or threads. The server and the simulator both run it.
 // It is the handler of inbound connections. The environment must outlive it, and must make no call
@@ -55,8 +61,12 @@ class Node final : public TransportHandler, public ReplicaHost {
 
   // False until a node with an empty or damaged disk has persisted its exclusion (V3).
   [[nodiscard]] bool is_ready() const {
-    return !needs_first_checkpoint_ || counters.checkpoints > 0;
+    return !is_writing_startup_batch_ && (!needs_first_checkpoint_ || counters.checkpoints > 0);
   }
+  // False while the node is empty. It then only answers operators and looks for its cluster.
+  [[nodiscard]] bool has_cluster() const { return identity_.get_cluster_id() != ClusterId::None; }
+  [[nodiscard]] NodeIdentity& get_identity() { return identity_; }
+  [[nodiscard]] const NodeIdentity& get_identity() const { return identity_; }
   [[nodiscard]] const std::vector<Replica*>& get_replicas() const {
     return replicas_.get_replicas();
   }
@@ -64,7 +74,7 @@ class Node final : public TransportHandler, public ReplicaHost {
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
   [[nodiscard]] const ClusterMap& get_cluster_map() const { return replicas_.get_map(); }
   // Stores and follows map if its version is later than the current one.
-  void set_cluster_map(ClusterMap map);
+  void set_cluster_map(ClusterMap map) { identity_.update_map(std::move(map)); }
   // For the node's own requests.
   [[nodiscard]] ClientCore& get_client() { return client_; }
 
@@ -94,6 +104,8 @@ class Node final : public TransportHandler, public ReplicaHost {
   struct Connection {
     bool has_hello = false;
     bool has_lookup = false;
+    bool is_admitted = false;                // May send lookups and requests.
+    ClusterId cluster_id = ClusterId::None;  // Of the Hello.
     Rights rights;
     NodeId peer = NodeId::None;  // Set on a replication link.
     NoticeList notices;
@@ -109,6 +121,8 @@ class Node final : public TransportHandler, public ReplicaHost {
   [[nodiscard]] Status check_hello(const Hello& hello, Rights rights) const;
   // These return false if the frame is malformed or not allowed.
   bool handle_hello(ConnectionId connection, Connection& state, std::string_view payload);
+  bool check_cluster_id(ConnectionId connection, const Hello& hello);
+  bool admit_client(ConnectionId connection, Connection& state);
   bool handle_client_frame(ConnectionId connection, Connection& state, std::string_view payload);
   bool handle_peer_frame(NodeId sender, std::string_view payload);
   template <typename Message>
@@ -128,11 +142,14 @@ class Node final : public TransportHandler, public ReplicaHost {
   Wal& wal_;
   ReplicaSet replicas_;
   const std::uint64_t placement_hash_;
+  NodeIdentity identity_;
+  std::optional<IdentityPoll> identity_poll_;
   RequestBatch request_batch_;
   PeerLinks links_;
   ClientCore client_;
   std::optional<Checkpointer> checkpointer_;
   bool needs_first_checkpoint_ = false;
+  bool is_writing_startup_batch_ = false;
   absl::node_hash_map<ConnectionId, Connection> connections_;
   std::pair<ConnectionId, Connection*> recent_connection_{};
   std::deque<std::pair<Instant, ConnectionId>> notice_queue_;

@@ -1,5 +1,6 @@
 // The part of Node that authorizes inbound frames and passes them to replicas.
 
+#include "common/cluster_id.h"
 #include "common/keys.h"
 #include "node/node.h"
 #include "replication/request_validation.h"
@@ -64,13 +65,46 @@ Status Node::check_hello(const Hello& hello, Rights rights) const {
         hello.target, quote_bytes(hello.cluster_name), hello.shard_count, node_id,
         quote_bytes(config.name), config.shard_count);
   }
-  if (is_link && hello.placement_hash != placement_hash_) {
+  if ((is_link || hello.placement_hash != 0) && hello.placement_hash != placement_hash_) {
     return make_error(invalid,
-                      "the configurations of nodes {} and {} differ in replica_count or in "
-                      "the founding nodes",
-                      hello.sender, node_id);
+                      "the configurations of the two nodes differ in replica_count or in the "
+                      "founding nodes");
   }
   return {};
+}
+
+bool Node::check_cluster_id(ConnectionId connection, const Hello& hello) {
+  if (!identity_.is_other_cluster(hello)) {
+    return true;
+  }
+  COVER_BRANCH("I3_other_cluster_refused");
+  const std::string message =
+      fmt::format("its data directory belongs to {}, not to {}",
+                  describe_cluster(identity_.get_cluster_id()), describe_cluster(hello.cluster_id));
+  // During an upgrade, a side without an id may belong to the same cluster.
+  const bool is_certain =
+      std::min(hello.cluster_id, identity_.get_cluster_id()) > ClusterId::Legacy;
+  transport.send_message(connection, Refusal{ErrorCode::InvalidArgument, message, is_certain});
+  return false;
+}
+
+bool Node::admit_client(ConnectionId connection, Connection& state) {
+  std::string_view reason;
+  if (!has_cluster()) {
+    reason = empty_node_message;
+  } else if (identity_.get_cluster_id() == ClusterId::Legacy &&
+             state.cluster_id != ClusterId::Legacy) {
+    reason = "its upgrade from version 0.1.0 waits for the metadata shard";
+  } else if (state.cluster_id == ClusterId::None && !identity_poll_->may_serve_new_clients()) {
+    reason = "it is starting, or more nodes belong to another cluster than to its own";
+  }
+  if (!reason.empty()) {
+    transport.send_message(connection, Refusal{ErrorCode::Unavailable, reason});
+    return false;
+  }
+  // The node may have joined a cluster since the Hello.
+  state.is_admitted = check_cluster_id(connection, {.cluster_id = state.cluster_id});
+  return state.is_admitted;
 }
 
 bool Node::handle_hello(ConnectionId connection, Connection& state, std::string_view payload) {
@@ -88,7 +122,16 @@ bool Node::handle_hello(ConnectionId connection, Connection& state, std::string_
     transport.send_message(connection, Refusal{status.code, status.message});
     return false;
   }
+  if (!has_cluster() && hello.sender != NodeId::None) {
+    identity_poll_->record_claim(hello.sender, hello.sender_address, hello.cluster_id);
+    transport.send_message(connection, Refusal{ErrorCode::Unavailable, empty_node_message});
+    return false;
+  }
+  if (!check_cluster_id(connection, hello)) {
+    return false;
+  }
   state.has_hello = true;
+  state.cluster_id = hello.cluster_id;
   state.peer = hello.sender;
   transport.set_frame_limit(
       connection, state.peer == NodeId::None ? max_client_frame_bytes : max_node_frame_bytes);
@@ -106,6 +149,10 @@ bool Node::handle_hello(ConnectionId connection, Connection& state, std::string_
 bool Node::handle_client_frame(ConnectionId connection, Connection& state,
                                std::string_view payload) {
   const auto type = get_frame_type<MessageType>(payload);
+  if (!state.is_admitted && (type == ClientRequest::type || type == ShardLookup::type) &&
+      !admit_client(connection, state)) {
+    return false;
+  }
   if (type == ClientRequest::type) {
     if (!state.notices.writes.empty() && get_time() >= state.notices.piggyback_time) {
       send_notices(state.notices, connection, *this, replicas_);
@@ -123,6 +170,13 @@ bool Node::handle_client_frame(ConnectionId connection, Connection& state,
         }
       }
     }
+    return true;
+  }
+  if (IdentityLookup lookup;
+      type == IdentityLookup::type && state.rights.is_peer && decode_frame(payload, lookup)) {
+    identity_poll_->record_claim(lookup.sender, lookup.sender_address, lookup.cluster_id);
+    transport.send_message(connection,
+                           IdentityReply{has_cluster() ? get_cluster_map() : ClusterMap{}});
     return true;
   }
   if (AdminRequest request;

@@ -9,7 +9,9 @@
 namespace tandemkv {
 
 // Covers the store's values and the WAL's records.
-inline constexpr std::uint32_t data_format_version = 2;
+inline constexpr std::uint32_t data_format_version = 3;
+// Has no cluster id. A node upgrades such a directory when it opens it.
+inline constexpr std::uint32_t legacy_data_format_version = 2;
 
 // The value of node_metadata_key. Writing it completes a checkpoint.
 struct NodeMetadata {

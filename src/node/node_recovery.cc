@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/cluster_id.h"
 #include "common/keys.h"
 #include "node/node.h"
 #include "storage/store_keys.h"
@@ -9,13 +10,16 @@
 namespace tandemkv {
 namespace {
 
+// Gives expected the stored version and WAL cursor.
 Status check_metadata(std::string_view bytes, NodeMetadata& expected) {
   constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
   NodeMetadata stored;
   const bool is_decoded = decode_fields(bytes, stored);
-  if (!is_decoded || stored.version != expected.version) {
-    return make_error(invalid, "the data directory has format version {}; this program reads {}",
-                      stored.version, expected.version);
+  if (!is_decoded || stored.version < legacy_data_format_version ||
+      stored.version > data_format_version) {
+    return make_error(invalid,
+                      "the data directory has format version {}; this program reads {} and {}",
+                      stored.version, legacy_data_format_version, data_format_version);
   }
   if (stored.cluster_name != expected.cluster_name || stored.node != expected.node) {
     return make_error(invalid,
@@ -33,6 +37,7 @@ Status check_metadata(std::string_view bytes, NodeMetadata& expected) {
         "replica_count, or the ids, zones or hosts of the founding nodes, differ from "
         "those that the data directory was created with");
   }
+  expected.version = stored.version;
   expected.wal_cursor = stored.wal_cursor;
   return {};
 }
@@ -73,6 +78,12 @@ Status Node::recover_state() {
     return recovery.get_status();
   }
   boot_id = recovery->boot_id;
+  StoreBatch startup_batch;
+  const bool is_upgrade =
+      std::exchange(metadata.version, data_format_version) != data_format_version;
+  if (is_upgrade) {
+    encode_fields(startup_batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata)});
+  }
   checkpointer_.emplace(*this, wal_, replicas_, std::move(metadata));
   for (Replica* replica : get_replicas()) {
     replica->newest_cell_index = replica->state.log.get_last_index();
@@ -97,6 +108,19 @@ Status Node::recover_state() {
                                  replica->state.log.get_position(replica->newest_cell_index).term);
       replica->state.set_hard_state(hard_state);
     }
+  }
+
+  if (is_upgrade) {
+    identity_.upgrade_directory(startup_batch);
+  }
+  identity_.recover_disk_id(DiskId{random() | 1}, needs_first_checkpoint_, startup_batch);
+  identity_poll_.emplace(config, node_id, clock, transport, identity_, random());
+  spdlog::info("node {} {}", node_id,
+               has_cluster() ? "belongs to " + describe_cluster(identity_.get_cluster_id())
+                             : std::string(empty_node_message));
+  is_writing_startup_batch_ = !startup_batch.pairs.is_empty();
+  if (is_writing_startup_batch_) {
+    store.write_batch(std::move(startup_batch), [this] { is_writing_startup_batch_ = false; });
   }
   return {};
 }

@@ -14,9 +14,10 @@ constexpr Duration max_congestion_duration = std::chrono::seconds(30);
 
 }  // namespace
 
-PeerLinks::PeerLinks(ReplicaHost& host, std::uint64_t placement_hash,
+PeerLinks::PeerLinks(ReplicaHost& host, const ClusterMap& map, std::uint64_t placement_hash,
                      std::function<void(NodeId)> handle_change)
     : host_(host),
+      map_(map),
       placement_hash_(placement_hash),
       handle_change_(std::move(handle_change)),
       own_state_{.connection = GroupCommit::own_connection, .is_alive = true} {}
@@ -68,9 +69,9 @@ void PeerLinks::connect_link(NodeId node, Link& link) {
   link.connect_time = host_.get_time();
   link.state.connection = host_.transport.open_connection(address, *this);
   host_.transport.send_message(
-      link.state.connection,
-      Hello{wire_version, host_.config.name, host_.config.shard_count, node, host_.node_id,
-            host_.boot_id, placement_hash_, get_address(host_.node_id)});
+      link.state.connection, Hello{wire_version, host_.config.name, host_.config.shard_count, node,
+                                   map_.cluster_id, map_.is_legacy_node(node), host_.node_id,
+                                   host_.boot_id, placement_hash_, get_address(host_.node_id)});
   send_heartbeat(link);
 }
 
@@ -235,7 +236,9 @@ void PeerLinks::report_error(ConnectionId connection, std::string_view message) 
 
 void PeerLinks::handle_frame(ConnectionId connection, std::string_view payload) {
   Refusal refusal;
-  if (get_frame_type<MessageType>(payload) == Refusal::type && decode_frame(payload, refusal)) {
+  // Unavailable comes from an empty node, which is about to join.
+  if (get_frame_type<MessageType>(payload) == Refusal::type && decode_frame(payload, refusal) &&
+      refusal.code != ErrorCode::Unavailable) {
     report_error(connection, refusal.message);
   }
 }

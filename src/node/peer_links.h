@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "cluster/cluster_map.h"
 #include "replication/messages.h"
 #include "replication/replica_host.h"
 
@@ -14,7 +15,8 @@ namespace tandemkv {
 class PeerLinks final : public TransportHandler {
  public:
   // handle_change runs when a link comes up or goes down, never inside get_peer.
-  PeerLinks(ReplicaHost& host, std::uint64_t placement_hash,
+  // map refers to the node's current cluster map.
+  PeerLinks(ReplicaHost& host, const ClusterMap& map, std::uint64_t placement_hash,
             std::function<void(NodeId)> handle_change);
 
   void set_address(NodeId node, std::string address) { addresses_[node] = std::move(address); }
@@ -69,6 +71,7 @@ class PeerLinks final : public TransportHandler {
   [[nodiscard]] bool is_recent(Instant time) const;
 
   ReplicaHost& host_;
+  const ClusterMap& map_;
   const std::uint64_t placement_hash_;
   const std::function<void(NodeId)> handle_change_;
   std::map<NodeId, std::string> addresses_;

@@ -25,6 +25,7 @@ class ReplicaSet {
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   void set_map(ClusterMap map);
+  [[nodiscard]] const Placement& get_initial_placement() const { return initial_placement_; }
 
   // A tick runs the timers of a few replicas per call, so that requests pass in between.
   void start_timers() { timer_count_ = replicas_.size(); }

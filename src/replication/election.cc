@@ -48,6 +48,12 @@ void Election::restart_timer() {
   campaign_time_ = host_.get_time() + rank * host_.settings.heartbeat_interval;
 }
 
+void Election::schedule_first_campaign() {
+  const bool is_preferred = get_leader_priority(replica_, host_.node_id) == 0;
+  campaign_time_ =
+      host_.get_time() + (is_preferred || !is_eligible() ? Duration(0) : host_.get_idle_interval());
+}
+
 void Election::postpone_campaign() {
   is_pre_candidate_ = false;
   is_candidate_ = false;
@@ -233,11 +239,7 @@ void Election::grant_pre_vote(NodeId candidate, Term term) {
   const VoteReply reply{
       replica_.get_shard(),      term, true, true, host_.get_peer(candidate).boot_id,
       replica_.state.get_trust()};
-  // V3. Once any replica is in term 1, no other can be created. So that term may begin only when
-  // every founder, the candidate included, has persisted its creation.
-  if (replica_.get_term() == Term::None) {
-    host_.send_after_sync(candidate, reply);
-  } else if (candidate == host_.node_id) {
+  if (candidate == host_.node_id) {
     handle_reply(candidate, reply);
   } else {
     host_.send_to_peer(candidate, reply);
@@ -254,10 +256,8 @@ void Election::handle_reply(NodeId sender, const VoteReply& reply) {
       reply.is_pre_vote ? is_pre_candidate_ && reply.term == get_successor(replica_.get_term())
                         : is_candidate_ && reply.term == replica_.get_term();
   std::vector<Vote>& votes = reply.is_pre_vote ? pre_votes_ : votes_;
-  const bool needs_all_founders =
-      replica_.get_term() == Term::None && !IS_MUTATED("V3_elect_without_all");
-  if (!is_expected || !is_eligible() || (needs_all_founders && reply.trust == Trust::Excluded) ||
-      reply.candidate_boot_id != host_.boot_id || !view.has_voter(sender) ||
+  if (!is_expected || !is_eligible() || reply.candidate_boot_id != host_.boot_id ||
+      !view.has_voter(sender) ||
       absl::c_any_of(votes, [&](const Vote& vote) { return vote.node == sender; })) {
     return;
   }
@@ -269,8 +269,7 @@ void Election::handle_reply(NodeId sender, const VoteReply& reply) {
   for (const Vote& vote : votes) {
     counter.add_voter(vote.trust);
   }
-  if (needs_all_founders ? votes.size() < view.get_voter_count()
-                         : !counter.has_quorum(view.get_voter_count())) {
+  if (!counter.has_quorum(view.get_voter_count())) {
     return;
   }
   if (reply.is_pre_vote) {

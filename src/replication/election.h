@@ -35,6 +35,8 @@ class Election {
 
   // Schedules a campaign after the live voters with a lower priority have had their turn.
   void restart_timer();
+  // For a new shard, whose links are not up yet: the preferred leader goes first.
+  void schedule_first_campaign();
   // Ends any campaign, and leaves another candidate the time to win.
   void postpone_campaign();
   void stop_campaign();

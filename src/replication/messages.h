@@ -143,20 +143,18 @@ struct SnapshotReply {
 };
 
 enum class SignalKind : std::uint8_t {
-  AskTerm = 1,       // V3: from an empty replica that is ready to create the shard.
-  ReportTerm = 2,    // The answer. Term 0 means that the sender is empty too.
-  Campaign = 3,      // The leader has drained its log and hands over to the receiver.
-  Resign = 4,        // The sender no longer leads term.
-  Retire = 5,        // The committed view at (term, index) does not list the receiver.
-  Erase = 6,         // To itself, once its exclusion is durable.
-  ReportDamage = 7,  // ReportTerm from a replica whose HardState::is_damaged is set.
+  ReportTerm = 2,  // From a candidate whose vote requests wait for its disk.
+  Campaign = 3,    // The leader has drained its log and hands over to the receiver.
+  Resign = 4,      // The sender no longer leads term.
+  Retire = 5,      // The committed view at (term, index) does not list the receiver.
+  Erase = 6,       // To itself, once its exclusion is durable.
 };
 
 struct ShardSignal {
   static constexpr MessageType type = MessageType::ShardSignal;
   ShardId shard{};
   Term term = Term::None;
-  SignalKind kind = SignalKind::AskTerm;
+  SignalKind kind = SignalKind::ReportTerm;
   LogIndex index = 0;
 
   static void visit_fields(auto& self, auto& visit) {

@@ -13,11 +13,7 @@
 namespace tandemkv {
 
 Replica::Replica(ReplicaHost& host, ShardId shard, const std::vector<NodeId>& initial_voters)
-    : state(host, shard, initial_voters),
-      host_(host),
-      shard_(shard),
-      creation_(host, *this),
-      election_(host, *this) {}
+    : state(host, shard, initial_voters), host_(host), shard_(shard), election_(host, *this) {}
 
 Replica::~Replica() = default;
 
@@ -39,6 +35,15 @@ void Replica::vouch_for_disk() {
   hard_state.verified_boot_id = host_.boot_id;
   state.set_hard_state(hard_state);
   election_.restart_timer();
+}
+
+void Replica::set_initial_trust(Trust trust) {
+  HardState hard_state = state.get_hard_state();
+  hard_state.is_excluded = trust == Trust::Excluded;
+  hard_state.is_damaged &= hard_state.is_excluded;
+  hard_state.verified_boot_id = trust == Trust::Verified ? host_.boot_id : BootId::None;
+  state.set_hard_state(hard_state);
+  election_.schedule_first_campaign();
 }
 
 void Replica::observe_term(Term term) {
@@ -252,10 +257,8 @@ void Replica::replace_state(StoreBatch batch, ShardMetadata metadata) {
 void Replica::handle_message(NodeId sender, const ShardSignal& message) {
   const bool is_from_leader = message.term == get_term() && sender == leader_node_;
   switch (message.kind) {
-    case SignalKind::AskTerm:
     case SignalKind::ReportTerm:
-    case SignalKind::ReportDamage:
-      creation_.handle_signal(sender, message);
+      observe_term(message.term);
       break;
     case SignalKind::Campaign:
       if (is_from_leader && election_.is_eligible()) {
@@ -384,16 +387,13 @@ void Replica::run_timers() {
     }
   } else if (is_dormant()) {
     return;
-  } else if (get_term() != Term::None || state.get_trust() == Trust::Verified) {
-    election_.run_timers();
   } else {
-    creation_.poll_founders();
+    election_.run_timers();
   }
   if (announced_commit_index_ > state.get_commit_index() &&
       now - leader_contact_time_ >= host_.settings.tick_interval) {
     apply_announced_entries();  // The batch will not fill soon.
   }
-  creation_.notify_former_founder();
   if (now >= next_background_time_) {
     next_background_time_ = now + host_.add_jitter(host_.settings.witness_report_delay / 2);
     apply_announced_entries();

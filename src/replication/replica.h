@@ -5,7 +5,6 @@
 #include <string_view>
 #include <vector>
 
-#include "replication/creation.h"
 #include "replication/election.h"
 #include "replication/messages.h"
 #include "replication/replica_host.h"
@@ -44,6 +43,8 @@ class Replica {
   [[nodiscard]] const std::vector<NodeId>& get_placement() const { return placement_; }
   // V2: the operator declares this replica's disk current.
   void vouch_for_disk();
+  // I1, I2: call when the node joins a cluster. Precondition: the replica is in no term.
+  void set_initial_trust(Trust trust);
 
   [[nodiscard]] ShardId get_shard() const { return shard_; }
   [[nodiscard]] Term get_term() const { return state.get_hard_state().term; }
@@ -51,8 +52,10 @@ class Replica {
   [[nodiscard]] NodeId get_leader_node() const { return leader_node_; }
   // Null unless this replica leads.
   [[nodiscard]] Leader* get_leader() const { return leader_.get(); }
-  // True if it holds no log and the cluster map does not list it. It then sends nothing unasked.
-  [[nodiscard]] bool is_dormant() const { return !is_placed_ && state.log.get_last_index() == 0; }
+  // True if it holds no state and the cluster map does not list it. It then sends nothing unasked.
+  [[nodiscard]] bool is_dormant() const {
+    return !is_placed_ && state.log.get_last_index() == 0 && state.get_hard_state().is_excluded;
+  }
   // True if no view is pending, and the members are exactly the placement, all as voters.
   [[nodiscard]] bool is_view_settled() const;
   // True while new metadata is being written to the store, and the log must not change.
@@ -101,7 +104,6 @@ class Replica {
   std::unique_ptr<Leader> leader_;
   bool is_replacing_state_ = false;
   bool is_placed_ = false;
-  Creation creation_;
   Election election_;
   std::unique_ptr<SnapshotReceiver> snapshot_receiver_;
   std::vector<NodeId> placement_;

@@ -105,8 +105,6 @@ class ReplicaHost {
 
   BootId boot_id = BootId::None;
   bool is_stopping = false;
-  // V3: false while the metadata shard may hold a map that is newer than this node's at its start.
-  bool is_map_confirmed = true;
   // Dirty records fill the cache, so the node takes no entries until a checkpoint makes room.
   bool is_cache_exhausted = false;
   Epoch highest_epoch = Epoch::None;  // In any shard that this node has heard of.

@@ -50,7 +50,6 @@ class ShardState {
 
   [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
   [[nodiscard]] const ControlState& get_committed() const { return committed_; }
-  [[nodiscard]] const View& get_initial_view() const { return initial_view_; }
   [[nodiscard]] const View& get_committed_view() const {
     return committed_.get_view().position.is_set() ? committed_.get_view() : initial_view_;
   }

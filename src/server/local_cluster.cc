@@ -14,6 +14,7 @@
 #include <random>
 #include <thread>
 
+#include "cluster/admin/cluster_creator.h"
 #include "common/check.h"
 #include "common/files.h"
 #include "common/keys.h"
@@ -192,6 +193,19 @@ Status LocalCluster::stop_nodes(const std::vector<NodeId>& nodes, int signal_num
     std::filesystem::remove(get_node_directory(node) / "pid");
   }
   return {};
+}
+
+Status LocalCluster::create_if_empty(Duration timeout) const {
+  const auto admin = AdminClient::open_cluster(config_);
+  if (!admin.is_ok()) {
+    return admin.get_status();
+  }
+  for (const auto& [node, report] : (*admin)->fetch_identities()) {
+    if (report.is_ok() && report->cluster_id != ClusterId::None) {
+      return {};
+    }
+  }
+  return create_cluster(**admin, timeout).get_status();
 }
 
 Status LocalCluster::wait_until_serving(Duration timeout) const {

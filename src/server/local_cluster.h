@@ -36,6 +36,8 @@ class LocalCluster {
   // Sends signal_number to those of nodes that are running, and waits until they have exited.
   // After a timeout it sends SIGKILL.
   Status stop_nodes(const std::vector<NodeId>& nodes, int signal_number) const;
+  // Creates the cluster if all nodes are running and empty.
+  Status create_if_empty(Duration timeout) const;
   // Waits until every data shard has answered a strong read.
   Status wait_until_serving(Duration timeout) const;
 

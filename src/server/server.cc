@@ -77,6 +77,9 @@ HttpEndpoint::Page make_health_page(const Node& node, const Security& security) 
   if (!node.is_ready() || node.is_stopping) {
     return {503, node.is_stopping ? "stopping\n" : "starting\n"};
   }
+  if (!node.has_cluster()) {
+    return {503, fmt::format("{}\n", empty_node_message)};
+  }
   if (leaderless_count > 0) {
     return {503, fmt::format("{} replicas know no leader\n", leaderless_count)};
   }

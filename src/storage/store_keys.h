@@ -7,6 +7,7 @@
 //   shard metadata  0xFF 0xFF 's' shard:2
 //   node metadata   0xFF 0xFF 'n'
 //   cluster map     0xFF 0xFF 'm'
+//   disk id         0xFF 0xFF 'u'
 //
 // escaped_key has 0x00 0xFF for each 0x00, which keeps the cells of a record adjacent and records
 // in key order. A snapshot is installed into the next generation of its shard.
@@ -26,6 +27,7 @@ inline constexpr char cell_section = 'c';
 inline constexpr char expiry_section = 'x';
 inline constexpr std::string_view node_metadata_key = "\xFF\xFFn";
 inline constexpr std::string_view cluster_map_store_key = "\xFF\xFFm";
+inline constexpr std::string_view disk_id_store_key = "\xFF\xFFu";
 
 std::string get_shard_metadata_key(ShardId shard);
 std::string get_generation_prefix(ShardId shard, std::uint32_t generation);

@@ -42,6 +42,9 @@ enum class MessageType : std::uint8_t {
   ShardSignal = 39,
   StaleRecord = 40,
   StoredIndexes = 41,
+  // Between nodes, outside replication links; see node/identity_poll.h.
+  IdentityLookup = 64,
+  IdentityReply = 65,
 };
 
 // The first frame of the connecting side, which need not wait for an answer. There is none unless
@@ -51,26 +54,33 @@ struct Hello {
   std::uint32_t version = wire_version;
   std::string_view cluster_name;
   std::uint32_t shard_count = 0;
-  NodeId target = NodeId::None;  // The node that the sender expects at this address.
-  // The remaining fields are set only on a replication link.
-  NodeId sender = NodeId::None;
+  NodeId target = NodeId::None;            // The node that the sender expects at this address.
+  ClusterId cluster_id = ClusterId::None;  // None if the sender does not know it yet.
+  bool accepts_legacy_target = false;  // I5: the sender's map has target among its legacy_nodes.
+  // The remaining fields are set only by nodes.
+  NodeId sender = NodeId::None;  // Makes the connection a replication link.
   BootId boot_id = BootId::None;
   std::uint64_t placement_hash = 0;  // Of the initial placement, on which all nodes must agree.
   std::string_view sender_address;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.version, self.cluster_name, self.shard_count, self.target, self.sender, self.boot_id,
-          self.placement_hash, self.sender_address);
+    visit(self.version, self.cluster_name, self.shard_count, self.target, self.cluster_id,
+          self.accepts_legacy_target, self.sender, self.boot_id, self.placement_hash,
+          self.sender_address);
   }
 };
 
-// The answer to an unacceptable Hello. The node handles no frame of this connection and closes it.
+// The answer to an unacceptable Hello, or to the first lookup or request at a node that serves no
+// client. The node has executed no request of this connection, and closes it.
 struct Refusal {
   static constexpr MessageType type = MessageType::Refusal;
   ErrorCode code = ErrorCode::InvalidArgument;
   std::string_view message;
+  bool is_other_cluster = false;  // The Hello and the node have two different ids.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.code, self.message); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.code, self.message, self.is_other_cluster);
+  }
 };
 
 // Any node answers at once with a ShardInfo.
@@ -101,10 +111,11 @@ struct ShardInfo {
   std::vector<NodeAddress> voters;
   ClientId client_floor;     // R7: a new client id must be greater.
   std::int64_t time_ms = 0;  // R7: the cluster time, or 0 if the sender does not know it.
+  ClusterId cluster_id = ClusterId::None;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
-          self.time_ms);
+          self.time_ms, self.cluster_id);
   }
 };
 

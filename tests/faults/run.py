@@ -47,6 +47,7 @@ class Run:
 
     def start_cluster(self) -> None:
         self.cluster.start_nodes(NODE_IDS)
+        self.cluster.get_output("cluster", "create", "--wait-seconds=30")
         self.cluster.wait_until_healthy()
 
     def start_load(self, duration_seconds: float | None = None, workload: Path = DEFAULT_WORKLOAD,

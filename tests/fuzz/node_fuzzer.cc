@@ -46,6 +46,11 @@ class NodeHarness final : public Clock, public Transport {
     for (int step = 0; std::count(terms_.begin(), terms_.end(), Term::None) > 0; ++step) {
       CHECK_INVARIANT(step < 200, "a shard has no leader after {} steps", step);
       advance_time(time_step);
+      NodeIdentity& identity = node_->get_identity();
+      if (node_->is_ready() && !node_->has_cluster()) {
+        identity.join_cluster(
+            *plan_creation(config, {{node_id, identity.make_report()}}, make_cluster_id(0)));
+      }
       for (std::uint32_t shard = 0; shard <= shard_count; ++shard) {
         send_client_message(ShardLookup{ShardId{shard}});
       }

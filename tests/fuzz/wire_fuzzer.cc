@@ -3,6 +3,7 @@
 #include "cluster/cluster_map.h"
 #include "common/check.h"
 #include "execution/entry.h"
+#include "node/identity_poll.h"
 #include "replication/messages.h"
 #include "wire/frame.h"
 #include "wire/operations.h"
@@ -34,7 +35,8 @@ void check_message(std::string_view payload) {
 void check_payload(std::string_view payload) {
   check_message<Hello, Refusal, ShardLookup, ShardInfo, ClientRequest, ClientReply, CommitNotice,
                 AdminRequest, AdminReply, Heartbeat, Append, AppendReply, VoteRequest, VoteReply,
-                SnapshotChunk, SnapshotReply, ShardSignal, StaleRecord, StoredIndexes>(payload);
+                SnapshotChunk, SnapshotReply, ShardSignal, StaleRecord, StoredIndexes,
+                IdentityLookup>(payload);
 }
 
 void check_operations(std::string_view input) {

@@ -1,4 +1,4 @@
-// V3: when the founders of a shard create it, and when they must not.
+// I1, I2: when empty nodes create a cluster, and when they must not.
 
 #include <absl/algorithm/container.h>
 
@@ -44,16 +44,43 @@ class CreationScenario : public ScenarioTest {
     return founders;
   }
 
+  // Starts the founders, which reach only each other.
   void expect_no_second_copy(const std::vector<SimulatedNode*>& founders) {
+    for (const SimulatedNode& node : cluster_->get_nodes()) {
+      for (const SimulatedNode* founder : founders) {
+        if (!absl::c_linear_search(founders, &node)) {
+          get_network().block_both_routes(founder->get_host(), node.get_host());
+        }
+      }
+    }
     for (SimulatedNode* founder : founders) {
       founder->start_process();
     }
+    run_for(5ms);
+    cluster_->create_cluster();
     run_for(10s);
     for (const SimulatedNode* founder : founders) {
       EXPECT_EQ(founder->get_state(first_shard).get_trust(), Trust::Excluded);
     }
     get_network().end_faults();
     EXPECT_EQ(read_value("owner"), "player:42");
+  }
+
+  // Returns when only the first founder has joined, and keeps the others from joining.
+  void interrupt_creation() {
+    start_nodes();
+    filter_messages<IdentityReply>(FilterAction::Drop,
+                                   [](const auto&, const auto&) { return true; });
+    run_for(100ms);
+    for (const SimulatedNode& node : cluster_->get_nodes()) {
+      ASSERT_EQ(node.get_node().has_cluster(), node.get_id() == NodeId{1});
+    }
+  }
+
+  static void wipe_disk(SimulatedNode& node) {
+    node.stop_process(Failure::PowerLoss);
+    node.get_storage().wipe_disk();
+    node.start_process();
   }
 
   static void corrupt_disk(SimulatedNode& node) {
@@ -67,29 +94,11 @@ TEST_F(CreationScenario, DoesNotRecreateDataShardWhoseWipedFoundersReachOnlyEach
   options_.extra_founder_count = 3;
   const auto founders = remove_founders();
   ASSERT_FALSE(absl::c_is_permutation(founders, get_founders(ShardId{1})));
-  for (const SimulatedNode& node : cluster_->get_nodes()) {
-    for (const SimulatedNode* founder : founders) {
-      if (!absl::c_linear_search(founders, &node)) {
-        get_network().block_both_routes(founder->get_host(), node.get_host());
-      }
-    }
-  }
   expect_no_second_copy(founders);
 }
 
 TEST_F(CreationScenario, DoesNotRecreateClusterWhoseFoundersWereAllRemovedAndWiped) {
   const auto founders = remove_founders();
-  // As with a configuration that lists only the founders, they cannot read the current map.
-  filter_messages<ClientRequest>(FilterAction::Drop, [=](const Envelope& envelope, const auto&) {
-    return absl::c_any_of(founders,
-                          [&](auto* node) { return envelope.source == &node->get_host(); });
-  });
-  // The first 300 ms of the founders' uptime pass without a frame from the current nodes.
-  const Instant end_time = cluster_->get_scheduler().get_time() + 300ms;
-  filter_messages<ShardSignal>(
-      FilterAction::Drop, [this, end_time](const Envelope&, const ShardSignal& signal) {
-        return signal.term != Term::None && cluster_->get_scheduler().get_time() < end_time;
-      });
   expect_no_second_copy(founders);
 }
 
@@ -100,49 +109,102 @@ TEST_F(CreationScenario, CreatesShardAlthoughDiskIsCorruptedBeforeCreation) {
   run_for(1s);
   corrupt_disk(*founders[1]);
   run_for(1s);
-  ASSERT_TRUE(founders[1]->get_state(first_shard).get_hard_state().is_damaged);
+  ASSERT_FALSE(founders[1]->get_node().has_cluster());
   founders[0]->start_process();
 
   write_value("owner", "player:42");
 }
 
 TEST_F(CreationScenario, SurvivesWipeOfOneFounderWhileAnotherIsNotCreated) {
-  start_nodes();
-  const auto founders = get_founders(first_shard);
-  filter_messages<ShardSignal>(FilterAction::Drop,
-                               [=](const Envelope& envelope, const ShardSignal& signal) {
-                                 return signal.kind == SignalKind::ReportTerm &&
-                                        envelope.destination == &founders[0]->get_host();
-                               });
-  drop_appends();
-  run_for(2s);
-  ASSERT_EQ(founders[0]->get_state(first_shard).get_trust(), Trust::Excluded);
-  ASSERT_EQ(founders[1]->get_state(first_shard).get_trust(), Trust::Verified);
-  founders[1]->stop_process(Failure::PowerLoss);
-  founders[1]->get_storage().wipe_disk();
-  founders[2]->stop_process(Failure::ProcessCrash);
+  interrupt_creation();
+  wipe_disk(cluster_->get_node(NodeId{2}));
+  cluster_->get_node(NodeId{3}).stop_process(Failure::ProcessCrash);
+  cluster_->end_faults();
+
+  write_value("owner", "player:42");
+}
+
+TEST_F(CreationScenario, CompletesAfterPowerLossOfAllNodes) {
+  interrupt_creation();
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.stop_process(Failure::PowerLoss);
+  }
+  cluster_->end_faults();
+
+  write_value("owner", "player:42");
+}
+
+TEST_F(CreationScenario, StartsAgainAfterWipeOfTheOnlyMember) {
+  interrupt_creation();
+  wipe_disk(cluster_->get_node(NodeId{1}));
   cluster_->end_faults();
 
   write_value("owner", "player:42");
 }
 
 TEST_F(CreationScenario, DoesNotCreateShardOnDamagedMajority) {
-  start_nodes();
-  const auto founders = get_founders(first_shard);
-  founders[0]->stop_process(Failure::PowerLoss);
-  run_for(1s);
-  corrupt_disk(*founders[1]);
-  corrupt_disk(*founders[2]);
-  run_for(1s);
-  founders[1]->stop_process(Failure::PowerLoss);  // The damage is remembered.
-  cluster_->end_faults();
-  run_for(5s);
-  EXPECT_FALSE(cluster_->is_created(first_shard));
-
-  for (SimulatedNode* founder : {founders[1], founders[2]}) {
-    founder->stop_process(Failure::PowerLoss);
-    founder->get_storage().wipe_disk();
+  start_cluster();
+  write_value("owner", "player:42");
+  const std::array nodes = {&cluster_->get_node(NodeId{1}), &cluster_->get_node(NodeId{2})};
+  nodes[1]->stop_process(Failure::PowerLoss);
+  const auto image = nodes[1]->get_storage().copy_disk();
+  for (SimulatedNode* node : nodes) {
+    corrupt_disk(*node);
   }
+  run_for(1s);
+  cluster_->create_cluster();
+  run_for(5s);
+  for (const SimulatedNode* node : nodes) {
+    EXPECT_EQ(node->get_state(first_shard).get_trust(), Trust::Excluded);
+  }
+  EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
+
+  nodes[1]->stop_process(Failure::PowerLoss);
+  nodes[1]->get_storage().restore_disk(*image);
+  nodes[1]->start_process();
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+TEST_F(CreationScenario, DoesNotVerifyCopyOfFoundingDiskFromBeforeCreation) {
+  interrupt_creation();
+  SimulatedNode& node = cluster_->get_node(NodeId{2});
+  const auto image = node.get_storage().copy_disk();
+  cluster_->end_faults();
+  cluster_->check_convergence(20s);
+  cluster_->get_node(NodeId{3}).stop_process(Failure::ProcessCrash);
+  write_value("owner", "player:42");
+  cluster_->get_node(NodeId{1}).stop_process(Failure::ProcessCrash);
+  node.stop_process(Failure::PowerLoss);
+  node.get_storage().restore_disk(*image);
+  node.start_process();
+  cluster_->get_node(NodeId{3}).start_process();
+  run_for(5s);
+
+  ASSERT_TRUE(node.get_node().has_cluster());
+  EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
+  cluster_->end_faults();
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+TEST_F(CreationScenario, KeepsSoleReplicaWhenItsWipedFounderReturnsDuringPartition) {
+  options_.replica_count = 1;
+  options_.spare_node_count = 1;
+  start_cluster();
+  write_value("owner", "player:42");
+  SimulatedNode& founder = cluster_->get_node(NodeId{1});
+  SimulatedNode& spare = cluster_->get_node(NodeId{2});
+  replace_node(founder, spare);
+  wipe_disk(founder);
+  wait_until("the founder has joined", [&] { return founder.get_node().has_cluster(); });
+  get_network().block_both_routes(founder.get_host(), spare.get_host());
+  cluster_->set_placement(first_shard, {founder.get_id()});
+  founder.set_cluster_map(cluster_->get_map());
+  run_for(3s);
+  EXPECT_FALSE(founder.is_leader(first_shard));
+
+  cluster_->end_faults();
+  wait_until("the founder leads", [&] { return founder.is_serving(first_shard); });
+  EXPECT_EQ(read_value("owner"), "player:42");
 }
 
 }  // namespace

@@ -19,11 +19,6 @@ TEST(SimulationTest, ReproducesRunFromItsSeed) {
   }
 }
 
-// In this run, a founder that has left the metadata shard is itself the founder to notify.
-TEST(SimulationTest, SendsNoNoticeToOwnNode) {
-  EXPECT_EQ(run_simulation(70367592, false).violation, "");
-}
-
 TEST(SeedRunnerTest, PrintsAbortedSeedAndContinues) {
   testing::internal::CaptureStdout();
   const SeedSummary summary =

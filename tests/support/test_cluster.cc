@@ -45,7 +45,7 @@ TestCluster::TestCluster(const TestClusterOptions& options)
   processes_.reset(new LocalCluster(
       get_directory(), config,
       {TANDEMKV_PROGRAM_PATH, "server", "--runtime-directory", get_runtime_directory()}));
-  start_all_nodes();
+  create_cluster();
 }
 
 void TestCluster::ProcessKiller::operator()(LocalCluster* processes) const {
@@ -115,6 +115,12 @@ void TestCluster::kill_all_nodes() {
 
 void TestCluster::start_all_nodes() {
   throw_on_error(processes_->start_nodes(processes_->get_node_ids()));
+  wait_until_serving();
+}
+
+void TestCluster::create_cluster() {
+  throw_on_error(processes_->start_nodes(processes_->get_node_ids()));
+  throw_on_error(processes_->create_if_empty(std::chrono::seconds(30)));
   wait_until_serving();
 }
 

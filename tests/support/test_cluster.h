@@ -51,6 +51,7 @@ class TestCluster {
   void start_node(NodeId node);  // Waits until it accepts connections.
   void kill_all_nodes();
   void start_all_nodes();  // Starts those that are not running, and waits until all shards serve.
+  void create_cluster();   // Like start_all_nodes, for nodes that are all empty.
   void wait_until_serving();
   // Deletes the V4 markers, as a reboot does. Call while no node is running.
   void clear_runtime_directory();

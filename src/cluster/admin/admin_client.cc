@@ -1,11 +1,22 @@
 #include "cluster/admin/admin_client.h"
 
+#include <absl/algorithm/container.h>
+
 #include <utility>
 
+#include "cluster/admin/map_json.h"
 #include "common/check.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
+namespace {
+
+Result<IdentityReport> parse_identity(const Result<std::string>& body) {
+  const Result<nlohmann::json> reply = parse_admin_reply(body);
+  return reply.is_ok() ? Result<IdentityReport>(reply->get<IdentityReport>()) : reply.get_status();
+}
+
+}  // namespace
 
 Result<nlohmann::json> parse_admin_reply(const Result<std::string>& body) {
   if (!body.is_ok()) {
@@ -34,8 +45,65 @@ AdminClient::AdminClient(ClusterConfig config, Security security)
   }
 }
 
+ClusterId AdminClient::find_cluster_id(Duration timeout) {
+  if (identity_.cluster_id != ClusterId::None) {
+    return identity_.cluster_id;
+  }
+  std::map<ClusterId, std::size_t> node_counts;
+  const std::vector<AdminCall> calls = make_calls("get_identity");
+  const Replies bodies = send_calls(calls, timeout, [&](std::string_view body) {
+    if (const Result<IdentityReport> report = parse_identity(std::string(body));
+        report.is_ok() && report->cluster_id > ClusterId::Legacy) {
+      const std::size_t node_count = ++node_counts[report->cluster_id];
+      identity_ = node_count > node_counts[identity_.cluster_id] ? *report : identity_;
+    }
+    return 2 * node_counts[identity_.cluster_id] > calls.size();
+  });
+  // The other nodes get a new Hello, with the id.
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    const Result<IdentityReport> report = parse_identity(bodies[index]);
+    const auto connection = node_connections_.find(calls[index].node);
+    if (connection != node_connections_.end() &&
+        (!report.is_ok() || report->cluster_id != identity_.cluster_id)) {
+      drop_connection(connection->second, ErrorCode::Unavailable, {});
+    }
+  }
+  return identity_.cluster_id;
+}
+
+IdentityReports AdminClient::fetch_identities() {
+  const std::vector<AdminCall> calls = make_calls("get_identity");
+  const Replies bodies = send_calls(calls, default_admin_timeout);
+  IdentityReports reports;
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    reports.emplace(calls[index].node, parse_identity(bodies[index]));
+  }
+  return reports;
+}
+
+Status AdminClient::send_initial_map(const ClusterMap& map) {
+  const AdminCall call{map.nodes.front().id, "create_cluster", {{"map", map}}};
+  return send_calls({call}, default_admin_timeout).front().get_status();
+}
+
 std::vector<Result<std::string>> AdminClient::execute_calls(const std::vector<AdminCall>& calls,
                                                             Duration timeout) {
+  find_cluster_id(std::min(timeout, default_admin_timeout));
+  return send_calls(calls, timeout);
+}
+
+std::vector<AdminCall> AdminClient::make_calls(const std::string& command,
+                                               const nlohmann::json& arguments) const {
+  std::vector<AdminCall> calls;
+  for (const auto& [node, address] : addresses_) {
+    calls.push_back({node, command, arguments});
+  }
+  return calls;
+}
+
+AdminClient::Replies AdminClient::send_calls(const std::vector<AdminCall>& calls, Duration timeout,
+                                             std::function<bool(std::string_view)> handle_reply) {
+  reply_handler_ = std::move(handle_reply);
   loop_.run_iteration(Duration::zero());  // Detects connections that closed since the last call.
   const Instant deadline = loop_.get_time() + timeout;
   std::vector<Result<std::string>> results;
@@ -58,6 +126,7 @@ std::vector<Result<std::string>> AdminClient::execute_calls(const std::vector<Ad
     drop_connection(pending_calls_.begin()->second.connection, ErrorCode::Indeterminate,
                     fmt::format("no reply within {} ms", timeout.count() / 1000));
   }
+  reply_handler_ = nullptr;
   return results;
 }
 
@@ -67,10 +136,7 @@ Result<nlohmann::json> AdminClient::execute_call(const AdminCall& call, Duration
 
 std::map<NodeId, Result<nlohmann::json>> AdminClient::execute_on_all(
     const std::string& command, const nlohmann::json& arguments, Duration timeout) {
-  std::vector<AdminCall> calls;
-  for (const auto& [node, address] : addresses_) {
-    calls.push_back({node, command, arguments});
-  }
+  const std::vector<AdminCall> calls = make_calls(command, arguments);
   const std::vector<Result<std::string>> bodies = execute_calls(calls, timeout);
   std::map<NodeId, Result<nlohmann::json>> replies;
   for (std::size_t index = 0; index < calls.size(); ++index) {
@@ -110,9 +176,12 @@ ConnectionId AdminClient::get_connection(NodeId node) {
   if (is_new) {
     position->second = transport_.open_connection(addresses_.at(node), *this);
     connections_[position->second].node = node;
-    transport_.send_message(
-        position->second,
-        Hello{.cluster_name = config_.name, .shard_count = config_.shard_count, .target = node});
+    transport_.send_message(position->second, Hello{.cluster_name = config_.name,
+                                                    .shard_count = config_.shard_count,
+                                                    .target = node,
+                                                    .cluster_id = identity_.cluster_id,
+                                                    .accepts_legacy_target = absl::c_linear_search(
+                                                        identity_.legacy_nodes, node)});
   }
   return position->second;
 }
@@ -132,6 +201,9 @@ void AdminClient::handle_frame(ConnectionId connection, std::string_view payload
         reply.code == ErrorCode::Ok
             ? Result<std::string>(std::string(reply.body))
             : make_error(reply.code, "node {}: {}", connections_.at(connection).node, reply.body);
+    if (reply.code == ErrorCode::Ok && reply_handler_ && reply_handler_(reply.body)) {
+      pending_calls_.clear();
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "cluster/admin/process_usage.h"
+#include "cluster/cluster_creation.h"
 #include "common/config.h"
 #include "net/tcp_transport.h"
 #include "tandemkv/status.h"
@@ -28,6 +30,8 @@ struct AdminCall {
 // Sends an operator's commands to many nodes in parallel, and blocks for the replies. It keeps its
 // connections and reconnects on demand. Not thread-safe. A node that cannot be reached yields
 // Unavailable, and one that does not answer yields Indeterminate.
+//
+// Its first command finds the cluster to which most nodes belong. Nodes of any other refuse it.
 class AdminClient final : private TransportHandler {
  public:
   // An empty credentials_directory selects the operator's credentials of config.
@@ -39,6 +43,12 @@ class AdminClient final : private TransportHandler {
   // The nodes of the configuration and of add_address, which keeps a known address.
   [[nodiscard]] const std::map<NodeId, std::string>& get_addresses() const { return addresses_; }
   void add_address(NodeId node, const std::string& address) { addresses_.emplace(node, address); }
+
+  // None if no node that answers has an id.
+  ClusterId find_cluster_id(Duration timeout = default_admin_timeout);
+  // These two look for no cluster, so nodes of any cluster answer unless one has been found.
+  IdentityReports fetch_identities();
+  Status send_initial_map(const ClusterMap& map);
 
   // Returns the reply bodies in the order of calls.
   std::vector<Result<std::string>> execute_calls(const std::vector<AdminCall>& calls,
@@ -66,6 +76,13 @@ class AdminClient final : private TransportHandler {
     Result<std::string>* result = nullptr;
   };
 
+  using Replies = std::vector<Result<std::string>>;
+
+  // Stops waiting once handle_reply, which may be empty, returns true for a successful reply.
+  Replies send_calls(const std::vector<AdminCall>& calls, Duration timeout,
+                     std::function<bool(std::string_view body)> handle_reply = {});
+  [[nodiscard]] std::vector<AdminCall> make_calls(
+      const std::string& command, const nlohmann::json& arguments = nlohmann::json::object()) const;
   ConnectionId get_connection(NodeId node);
   void handle_open(ConnectionId connection) override;
   void handle_frame(ConnectionId connection, std::string_view payload) override;
@@ -80,6 +97,8 @@ class AdminClient final : private TransportHandler {
   std::map<ConnectionId, Connection> connections_;
   std::map<std::uint64_t, PendingCall> pending_calls_;  // By tag.
   std::uint64_t last_tag_ = 0;
+  std::function<bool(std::string_view)> reply_handler_;
+  IdentityReport identity_;  // Of a node of the cluster that was found.
 };
 
 // Fails unless body is a JSON object.

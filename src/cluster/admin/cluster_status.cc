@@ -43,6 +43,7 @@ std::string explain_outage(const ReplicaReport& newest, const ShardStatus& statu
   ProblemList problems;
   QuorumCounter quorum;
   std::size_t up_count = 0;
+  std::size_t excluded_count = 0;
   for (const NodeId voter : voters) {
     const auto replica = replicas.find(voter);
     if (replica == replicas.end()) {
@@ -50,8 +51,9 @@ std::string explain_outage(const ReplicaReport& newest, const ShardStatus& statu
       continue;
     }
     ++up_count;
+    excluded_count += replica->second->trust == Trust::Excluded ? 1 : 0;
     quorum.add_voter(replica->second->trust);
-    if (replica->second->trust != Trust::Verified && newest.term != Term::None) {
+    if (replica->second->trust != Trust::Verified) {
       problems.add_node(
           old_disks.contains(voter) ? "old disk" : describe_trust(replica->second->trust), voter);
     }
@@ -59,8 +61,10 @@ std::string explain_outage(const ReplicaReport& newest, const ShardStatus& statu
   std::string reason = "electing a leader, or the voters cannot reach each other";
   if (up_count <= voters.size() / 2) {
     reason = fmt::format("no majority, with {} of {} voters up", up_count, voters.size());
-  } else if (newest.term == Term::None) {
-    reason = "not created yet, which needs every replica up and the metadata shard available";
+  } else if (excluded_count > voters.size() / 2) {
+    reason =
+        "most voters have lost their data; start them on their own disks, or restore a backup into "
+        "a new cluster";
   } else if (!quorum.has_quorum(voters.size())) {
     reason = "too few disks are known to be current; start the other voters";
     if (!status.vouchable_nodes.empty()) {
@@ -148,6 +152,7 @@ void add_reports(AdminClient& admin, Duration timeout, NodeReports& reports) {
 ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
   ClusterStatus status{
       .is_healthy = true,
+      .cluster_id = map.cluster_id,
       .map_version = map.version,
       .evacuations = map.evacuations,
       .moves = map.moves,

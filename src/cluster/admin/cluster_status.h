@@ -49,6 +49,7 @@ struct ShardStatus {
 struct ClusterStatus {
   // No shard or clock has a problem, and every node that is not evacuated is up.
   bool is_healthy = false;
+  ClusterId cluster_id = ClusterId::None;
   std::uint64_t map_version = 0;
   std::vector<NodeStatus> nodes;
   std::vector<ShardStatus> shards;
@@ -70,8 +71,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, id, address, zone, version, certi
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, shard, is_available, leader, term, voters,
                                    commit_index, pending_entry_count, max_follower_lag,
                                    waiting_request_count, problem, vouchable_nodes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_healthy, map_version, nodes, shards,
-                                   metadata_shard, hot_keys, evacuations, moves, waiting_move_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_healthy, cluster_id, map_version, nodes,
+                                   shards, metadata_shard, hot_keys, evacuations, moves,
+                                   waiting_move_count)
 
 using NodeReports = std::map<NodeId, Result<NodeReport>>;
 

@@ -2,17 +2,28 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/cluster_creation.h"
 #include "cluster/map_change.h"
+#include "common/cluster_id.h"
 
 namespace tandemkv {
+
+// A string, since many readers of JSON round a number of 64 bits. Malformed text gives None.
+inline void to_json(nlohmann::json& json, ClusterId id) { json = format_cluster_id(id); }
+inline void from_json(const nlohmann::json& json, ClusterId& id) {
+  id = parse_cluster_id(json.get<std::string>()).value_or(ClusterId::None);
+}
 
 NLOHMANN_JSON_SERIALIZE_ENUM(EvacuationReason, {{EvacuationReason::Drained, "drained"},
                                                 {EvacuationReason::Lost, "lost"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MapNode, id, address, zone, host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evacuation, node, reason, successor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaMove, shard, source, target)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterMap, version, nodes, placement, evacuations, moves)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterMap, version, nodes, placement, evacuations, moves,
+                                   cluster_id, founding_disks, legacy_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MapChange, kind, node, shard, new_node, members,
-                                   allows_reduced_tolerance)
+                                   allows_reduced_tolerance, cluster_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IdentityReport, cluster_id, disk_id, placement_hash,
+                                   legacy_nodes)
 
 }  // namespace tandemkv

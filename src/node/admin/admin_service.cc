@@ -78,11 +78,35 @@ std::string describe_request(const Transport& transport, ConnectionId connection
                      quote_bytes(request.arguments, max_logged_text_bytes));
 }
 
+// I1. Of concurrent creations, the first one to reach this node wins.
+void create_cluster(Node& node, const Json& arguments, const AdminResponder& responder) {
+  auto map = arguments.at("map").get<ClusterMap>();
+  NodeIdentity& identity = node.get_identity();
+  if (map.cluster_id <= ClusterId::Legacy || map.version != 0 ||
+      hash_placement(map.placement) != identity.make_report().placement_hash) {
+    responder.send_error(
+        {ErrorCode::InvalidArgument, "map is not the initial map of this node's configuration"});
+  } else if (identity.has_chosen_cluster() || !identity.is_founder_of(map)) {
+    responder.send_error({ErrorCode::Conflict, "its data directory has changed meanwhile"});
+  } else {
+    identity.join_cluster(std::move(map));
+    responder.send_json();
+  }
+}
+
+bool needs_cluster(std::string_view command) {
+  return command != "get_identity" && command != "create_cluster" && command != "process";
+}
+
 }  // namespace
 
 AdminService::AdminService(Node& node)
     : node_(node), map_controller_(node), snapshot_service_(node, handlers_) {
   node.admin_handler = std::bind_front(&AdminService::handle_request, this);
+  add_command("create_cluster", std::bind_front(create_cluster, std::ref(node)));
+  add_command("get_identity", [&node](const Json&, const AdminResponder& responder) {
+    responder.send_json(node.get_identity().make_report());
+  });
   add_command("throttle", std::bind_front(throttle_replication, std::ref(node)));
   add_command("transfer_leadership", std::bind_front(transfer_leadership, std::ref(node)));
   add_command("vouch", std::bind_front(vouch_for_disk, std::ref(node)));
@@ -144,6 +168,10 @@ void AdminService::handle_request(ConnectionId connection, const AdminRequest& r
     responder.send_error(make_error(ErrorCode::InvalidArgument,
                                     "command {} is unknown, or its arguments exceed {} bytes",
                                     quote_bytes(request.command), max_argument_bytes));
+    return;
+  }
+  if (!node_.has_cluster() && needs_cluster(request.command)) {
+    responder.send_bytes(empty_node_message, ErrorCode::Unavailable);
     return;
   }
   try {

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "common/cluster_id.h"
 #include "replication/leader.h"
 
 namespace tandemkv {
@@ -26,7 +27,8 @@ Instant MapController::run_pending_work() {
   next_check_time_ = now + node_.add_jitter(min_check_interval);
   std::vector<MapChange> reports = find_completed_moves();
   find_lost_nodes(reports);
-  if (has_request_ || !node_.is_ready() || node_.is_stopping) {
+  report_upgrade(reports);
+  if (has_request_ || !node_.is_ready() || !node_.has_cluster() || node_.is_stopping) {
     return next_check_time_;
   }
   if (!reports.empty()) {
@@ -35,11 +37,7 @@ Instant MapController::run_pending_work() {
   } else if (now >= poll_time_ + get_poll_interval()) {
     has_request_ = true;
     poll_time_ = now;
-    store_.refresh_map(node_.is_map_confirmed ? Consistency::Causal : Consistency::Strong,
-                       [this](const Status& status) {
-                         has_request_ = false;
-                         node_.is_map_confirmed |= status.is_ok();
-                       });
+    store_.refresh_map(Consistency::Causal, [this](const Status&) { has_request_ = false; });
   }
   return next_check_time_;
 }
@@ -54,8 +52,7 @@ Duration MapController::get_poll_interval() const {
   if (absl::c_any_of(node_.get_replicas(), is_outdated)) {
     return min_check_interval;
   }
-  const bool is_idle = map.moves.empty() && node_.is_map_confirmed;
-  return std::max<Duration>(is_idle ? idle_poll_interval : min_check_interval,
+  return std::max<Duration>(map.moves.empty() ? idle_poll_interval : min_check_interval,
                             poll_interval_per_node * std::ssize(map.nodes));
 }
 
@@ -70,6 +67,17 @@ std::vector<MapChange> MapController::find_completed_moves() const {
     }
   }
   return reports;
+}
+
+// I5. Every legacy node proposes an id, and the first to commit wins.
+void MapController::report_upgrade(std::vector<MapChange>& reports) const {
+  const ClusterMap& map = node_.get_cluster_map();
+  if (map.cluster_id == ClusterId::Legacy) {
+    reports.push_back(
+        {.kind = MapChangeKind::AssignId, .cluster_id = make_cluster_id(node_.random())});
+  } else if (map.is_legacy_node(node_.node_id)) {
+    reports.push_back({MapChangeKind::ReportUpgraded, node_.node_id});
+  }
 }
 
 // Only a leader reports a node, so the reporter is on the majority side of any partition.

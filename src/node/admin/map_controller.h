@@ -12,7 +12,7 @@ namespace tandemkv {
 // also starts the next moves.
 class MapController {
  public:
-  explicit MapController(Node& node) : node_(node), store_(node) { node.is_map_confirmed = false; }
+  explicit MapController(Node& node) : node_(node), store_(node) {}
 
   // Returns the latest time for the next call.
   Instant run_pending_work();
@@ -21,6 +21,7 @@ class MapController {
  private:
   [[nodiscard]] Duration get_poll_interval() const;
   [[nodiscard]] std::vector<MapChange> find_completed_moves() const;
+  void report_upgrade(std::vector<MapChange>& reports) const;
   void find_lost_nodes(std::vector<MapChange>& reports);
 
   Node& node_;

@@ -19,6 +19,16 @@ struct MapPart {
 constexpr MapPart layout_part{"layout", "version"};  // All but the nodes.
 constexpr MapPart nodes_part{"nodes", "nodes_version"};
 
+// The contents of layout_part. Each node keeps founding_disks from the map with which it joined.
+struct MapLayout {
+  ClusterMap& map;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.map.version, self.map.placement, self.map.evacuations, self.map.moves);
+    visit.visit_added(self.map.cluster_id, self.map.legacy_nodes);
+  }
+};
+
 }  // namespace
 
 void MapStore::refresh_map(Consistency consistency, Callback callback) {
@@ -35,9 +45,9 @@ void MapStore::refresh_map(Consistency consistency, Callback callback) {
   submit_request(std::move(request), [this, callback = std::move(callback)](const Reply& reply) {
     if (reply.is_ok() && reply.results[1].value) {
       const std::optional<std::string>& nodes = reply.results[3].value;
-      ClusterMap map{.nodes = node_.get_cluster_map().nodes};
-      CHECK_INVARIANT(decode_fields(*reply.results[1].value, map.version, map.placement,
-                                    map.evacuations, map.moves) &&
+      ClusterMap map = node_.get_cluster_map();
+      MapLayout layout{map};
+      CHECK_INVARIANT(decode_fields(*reply.results[1].value, layout) &&
                           (!nodes || decode_fields(*nodes, map.nodes)),
                       "cannot decode the successor of cluster map version={}",
                       node_.get_cluster_map().version);
@@ -81,7 +91,7 @@ void MapStore::write_changes(const std::vector<MapChange>& changes, const Callba
     request.set_integer(map_key, part.version_field, version);
   };
   request.require_at_most(map_key, layout_part.version_field, version - 1);
-  write_part(layout_part, map.version, map.placement, map.evacuations, map.moves);
+  write_part(layout_part, MapLayout{map});
   if (version == 1 || map.nodes != node_.get_cluster_map().nodes) {
     write_part(nodes_part, map.nodes);
   }

@@ -1,0 +1,72 @@
+#include "cluster/admin/cluster_creator.h"
+
+#include <thread>
+
+#include "common/check.h"
+#include "common/cluster_id.h"
+#include "net/random_seed.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::chrono::milliseconds retry_delay{20};
+
+using NodesByCluster = std::map<ClusterId, std::vector<NodeId>>;
+
+NodesByCluster group_nodes(const IdentityReports& reports) {
+  NodesByCluster groups;
+  for (const auto& [node, report] : reports) {
+    if (report.is_ok()) {
+      groups[report->cluster_id].push_back(node);
+    }
+  }
+  return groups;
+}
+
+Status make_replacement_error(const NodesByCluster& groups) {
+  std::vector<std::string> descriptions;
+  for (const auto& [cluster_id, nodes] : groups) {
+    descriptions.push_back(
+        fmt::format("node {}: {}", fmt::join(nodes, ", "), describe_cluster(cluster_id)));
+  }
+  return make_error(ErrorCode::InvalidArgument,
+                    "refusing to replace a cluster ({}); start its other nodes, or give every "
+                    "node an empty data directory",
+                    fmt::join(descriptions, "; "));
+}
+
+}  // namespace
+
+Result<CreationOutcome> create_cluster(AdminClient& admin, Duration timeout) {
+  ClusterId proposed_id = ClusterId::None;
+  for (const auto deadline = std::chrono::steady_clock::now() + timeout;;
+       std::this_thread::sleep_for(retry_delay)) {
+    const IdentityReports reports = admin.fetch_identities();
+    const NodesByCluster groups = group_nodes(reports);
+    Status status;
+    if (groups.size() > 1) {
+      status = make_replacement_error(groups);  // Unless the empty nodes join in time.
+    } else if (!groups.empty() && !groups.contains(ClusterId::None)) {
+      return CreationOutcome{groups.begin()->first, groups.contains(proposed_id)};
+    } else if (const Result<ClusterMap> map =
+                   plan_creation(admin.get_config(), reports, make_cluster_id(make_random_seed()));
+               map.is_ok()) {
+      status = admin.send_initial_map(*map);
+      if (status.is_ok() || status.code == ErrorCode::Conflict) {
+        proposed_id = status.is_ok() ? map->cluster_id : proposed_id;
+        status = make_error(ErrorCode::Indeterminate,
+                            "node {} has not stored the new cluster yet; repeat the command",
+                            map->nodes.front().id);
+      }
+    } else {
+      status = map.get_status();
+    }
+    const bool is_final = groups.size() <= 1 && (status.code == ErrorCode::InvalidArgument ||
+                                                 status.code == ErrorCode::Unauthorized);
+    if (is_final || std::chrono::steady_clock::now() >= deadline) {
+      return status;
+    }
+  }
+}
+
+}  // namespace tandemkv

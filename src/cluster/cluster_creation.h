@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+// The reply to the admin command "get_identity".
+struct IdentityReport {
+  ClusterId cluster_id = ClusterId::None;
+  DiskId disk_id = DiskId::None;  // Set exactly if cluster_id is not.
+  std::uint64_t placement_hash = 0;
+  std::vector<NodeId> legacy_nodes;
+};
+
+using IdentityReports = std::map<NodeId, Result<IdentityReport>>;
+
+std::uint64_t hash_placement(const Placement& placement);
+
+// I1. Returns the first map of a new cluster, which the caller gives to its first node only.
+// Fails unless every node of config has reported that it belongs to no cluster.
+// Precondition: reports has an item for each node of config.
+Result<ClusterMap> plan_creation(const ClusterConfig& config, const IdentityReports& reports,
+                                 ClusterId cluster_id);
+
+}  // namespace tandemkv

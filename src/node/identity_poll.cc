@@ -1,0 +1,180 @@
+#include "node/identity_poll.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace tandemkv {
+namespace {
+
+// A round asks this many nodes that have claimed a cluster, and this many others.
+constexpr std::size_t sample_size = 8;
+
+}  // namespace
+
+IdentityPoll::IdentityPoll(const ClusterConfig& config, NodeId node_id, const Clock& clock,
+                           Transport& transport, NodeIdentity& identity, std::uint64_t random_seed)
+    : config_(config),
+      node_id_(node_id),
+      clock_(clock),
+      transport_(transport),
+      identity_(identity),
+      random_(random_seed),
+      round_interval_(config.settings.tick_interval),
+      announced_cluster_id_(identity.get_cluster_id()) {
+  for (const NodeConfig& node : config.nodes) {
+    if (node.id != node_id) {
+      contacts_[node.id].address = node.address;
+    }
+  }
+}
+
+void IdentityPoll::record_claim(NodeId node, std::string_view address, ClusterId cluster_id) {
+  Contact& contact = contacts_.try_emplace(node, Contact{std::string(address)}).first->second;
+  if (std::exchange(contact.cluster_id, cluster_id) != cluster_id) {
+    round_interval_ = config_.settings.tick_interval;
+  }
+}
+
+bool IdentityPoll::is_in_minority() const {
+  std::map<ClusterId, std::size_t> node_counts;
+  const std::size_t& own_count = ++node_counts[identity_.get_cluster_id()];
+  for (const auto& [node, contact] : contacts_) {
+    node_counts[contact.cluster_id] += contact.cluster_id > ClusterId::Legacy ? 1 : 0;
+  }
+  return absl::c_any_of(node_counts, [&](const auto& item) { return item.second > own_count; });
+}
+
+// A client takes a leader as the proof that a cluster runs, but a sole replica elects itself.
+bool IdentityPoll::may_serve_new_clients() const {
+  return config_.replica_count > 1 || (has_finished_round_ && !is_in_minority()) ||
+         IS_MUTATED("I4_sole_replica_serves_new_clients");
+}
+
+Instant IdentityPoll::run_pending_work() {
+  const Instant now = clock_.get_time();
+  const Duration round_timeout = 2 * config_.settings.failure_timeout;
+  if (is_round_open_) {
+    if (!unanswered_lookups_.empty() && now < start_time_ + round_timeout) {
+      return start_time_ + round_timeout;
+    }
+    finish_round();
+  }
+  if (now < start_time_ + round_interval_ && announced_cluster_id_ == identity_.get_cluster_id()) {
+    return start_time_ + round_interval_;
+  }
+  start_time_ = now;
+  round_interval_ = std::min(2 * round_interval_, round_timeout);
+  if (!identity_.has_chosen_cluster() || announced_cluster_id_ != identity_.get_cluster_id() ||
+      !may_serve_new_clients()) {
+    start_round();
+    return now;
+  }
+  return now + round_interval_;
+}
+
+std::vector<NodeId> IdentityPoll::draw_targets() {
+  std::vector<NodeId> targets;
+  for (const bool has_cluster : {true, false}) {
+    std::vector<NodeId> nodes;
+    for (const auto& [node, contact] : contacts_) {
+      if ((contact.cluster_id != ClusterId::None) == has_cluster) {
+        nodes.push_back(node);
+      }
+    }
+    std::sample(nodes.begin(), nodes.end(), std::back_inserter(targets), sample_size, random_);
+  }
+  return targets;
+}
+
+void IdentityPoll::start_round() {
+  is_round_open_ = true;
+  announced_cluster_id_ = identity_.get_cluster_id();
+  Hello hello{.cluster_name = config_.name,
+              .shard_count = config_.shard_count,
+              .placement_hash = identity_.make_report().placement_hash};
+  for (const NodeId node : draw_targets()) {
+    const ConnectionId connection = transport_.open_connection(contacts_[node].address, *this);
+    unanswered_lookups_[connection] = hello.target = node;
+    transport_.send_message(connection, hello);
+    transport_.send_message(
+        connection,
+        IdentityLookup{node_id_, config_.find_node(node_id_)->address, announced_cluster_id_});
+  }
+}
+
+void IdentityPoll::finish_round() {
+  for (const auto& [connection, node] : std::exchange(unanswered_lookups_, {})) {
+    transport_.close_connection(connection);
+  }
+  if (const ClusterMap* map = choose_cluster()) {
+    identity_.join_cluster(*map);
+  }
+  maps_.clear();
+  is_round_open_ = false;
+  has_finished_round_ = true;
+}
+
+// Returns the latest map of the cluster to join, or null if there is none or the unanswered lookups
+// could change the choice.
+const ClusterMap* IdentityPoll::choose_cluster() const {
+  const ClusterMap* best_map = nullptr;
+  std::tuple<bool, std::size_t, std::uint64_t> best_rank;
+  for (const auto& item : maps_) {
+    const ClusterMap& map = item.second;
+    const std::size_t node_count = absl::c_count_if(maps_, [&](const auto& other) {
+      return map.accepts_node(other.first, other.second.cluster_id);
+    });
+    // The upgrade gives the id only to the nodes of the map, so the others wait for it.
+    const bool is_joinable =
+        map.cluster_id != ClusterId::Legacy || map.find_node(node_id_) != nullptr;
+    if (const std::tuple rank(identity_.is_founder_of(map), node_count, map.version);
+        is_joinable && rank > best_rank) {
+      best_map = &map;
+      best_rank = rank;
+    }
+  }
+  const auto [is_founder, node_count, version] = best_rank;
+  // Fewer nodes cannot serve any shard, so they may be what is left of a deleted cluster.
+  const bool is_running = node_count > config_.replica_count / 2 &&
+                          2 * node_count > maps_.size() + unanswered_lookups_.size();
+  return is_founder || is_running || IS_MUTATED("I2_join_any_cluster") ? best_map : nullptr;
+}
+
+void IdentityPoll::handle_frame(ConnectionId connection, std::string_view payload) {
+  const NodeId node = unanswered_lookups_.extract(connection).mapped();
+  const auto type = get_frame_type<MessageType>(payload);
+  if (Refusal refusal; type == Refusal::type && decode_frame(payload, refusal)) {
+    report_error(node, refusal.message);
+  } else if (IdentityReply reply; type == IdentityReply::type && decode_frame(payload, reply)) {
+    contacts_[node].cluster_id = reply.map.cluster_id;
+    if (!identity_.has_chosen_cluster() && reply.map.cluster_id != ClusterId::None &&
+        reply.map.placement.size() == config_.shard_count + 1) {
+      maps_[node] = std::move(reply.map);
+    }
+  }
+  transport_.close_connection(connection);
+  if (const ClusterMap* map = choose_cluster()) {
+    identity_.join_cluster(*map);
+  }
+}
+
+void IdentityPoll::handle_close(ConnectionId connection, const Status& reason) {
+  const NodeId node = unanswered_lookups_.extract(connection).mapped();
+  if (reason.code == ErrorCode::Unauthorized) {
+    report_error(node, reason.message);
+  }
+}
+
+void IdentityPoll::report_error(NodeId node, std::string_view message) {
+  if (std::exchange(contacts_[node].last_error, message) != message) {
+    spdlog::error("node {} refuses the lookup of node {}: {}", node, node_id_,
+                  absl::CHexEscape(std::string(message)));
+  }
+}
+
+}  // namespace tandemkv

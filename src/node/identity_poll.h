@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <random>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/config.h"
+#include "net/transport.h"
+#include "node/node_identity.h"
+
+namespace tandemkv {
+
+// Needs a peer's rights. Any node answers at once with an IdentityReply.
+struct IdentityLookup {
+  static constexpr MessageType type = MessageType::IdentityLookup;
+  NodeId sender = NodeId::None;
+  std::string_view sender_address;
+  ClusterId cluster_id = ClusterId::None;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.sender, self.sender_address, self.cluster_id);
+  }
+};
+
+struct IdentityReply {
+  static constexpr MessageType type = MessageType::IdentityReply;
+  ClusterMap map;  // Has no cluster_id and no contents if the node is empty.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.map); }
+};
+
+// I2: asks a sample of the other nodes for their clusters, in rounds, and lets an empty node join
+// the one that is running. A lookup also tells its receiver the sender's cluster, so one round of
+// each node that has joined spreads a new cluster to all founders.
+class IdentityPoll final : public TransportHandler {
+ public:
+  IdentityPoll(const ClusterConfig& config, NodeId node_id, const Clock& clock,
+               Transport& transport, NodeIdentity& identity, std::uint64_t random_seed);
+
+  // Call when node says, in a lookup or a Hello, that it belongs to cluster_id.
+  void record_claim(NodeId node, std::string_view address, ClusterId cluster_id);
+  // Returns the latest time for the next call.
+  Instant run_pending_work();
+  // I4: false while a client that knows no cluster must not learn it from this node.
+  [[nodiscard]] bool may_serve_new_clients() const;
+
+  void handle_open(ConnectionId /*connection*/) override {}
+  void handle_frame(ConnectionId connection, std::string_view payload) override;
+  void handle_close(ConnectionId connection, const Status& reason) override;
+
+ private:
+  struct Contact {
+    std::string address;
+    ClusterId cluster_id = ClusterId::None;  // Of its last claim.
+    std::string last_error;
+  };
+
+  [[nodiscard]] std::vector<NodeId> draw_targets();
+  void start_round();
+  void finish_round();
+  void report_error(NodeId node, std::string_view message);
+  [[nodiscard]] const ClusterMap* choose_cluster() const;
+  [[nodiscard]] bool is_in_minority() const;
+
+  const ClusterConfig& config_;
+  const NodeId node_id_;
+  const Clock& clock_;
+  Transport& transport_;
+  NodeIdentity& identity_;
+  std::mt19937_64 random_;
+  std::map<NodeId, Contact> contacts_;
+  // Of the current round.
+  std::map<ConnectionId, NodeId> unanswered_lookups_;
+  std::map<NodeId, ClusterMap> maps_;
+  Instant start_time_ = Instant::min();
+  bool is_round_open_ = false;
+
+  Duration round_interval_;
+  ClusterId announced_cluster_id_;  // In the lookups of the last round.
+  bool has_finished_round_ = false;
+};
+
+}  // namespace tandemkv

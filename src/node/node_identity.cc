@@ -1,0 +1,139 @@
+#include "node/node_identity.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "common/cluster_id.h"
+#include "storage/store_keys.h"
+
+namespace tandemkv {
+namespace {
+
+void add_map(StoreBatch& batch, const ClusterMap& map) {
+  encode_fields(batch.pairs, StorePair{cluster_map_store_key, encode_to_string(map)});
+}
+
+}  // namespace
+
+NodeIdentity::NodeIdentity(NodeId node_id, RecordStore& store, GroupCommit& group_commit,
+                           ReplicaSet& replicas, std::function<void(ClusterMap)> follow_map)
+    : node_id_(node_id),
+      store_(store),
+      group_commit_(group_commit),
+      replicas_(replicas),
+      follow_map_(std::move(follow_map)) {}
+
+// A node that has never been in a term has promised nothing, and joins like an empty one.
+void NodeIdentity::upgrade_directory(StoreBatch& batch) {
+  if (absl::c_any_of(replicas_.get_replicas(),
+                     [](const Replica* replica) { return replica->get_term() != Term::None; })) {
+    ClusterMap map = replicas_.get_map();
+    map.cluster_id = ClusterId::Legacy;
+    add_map(batch, map);
+    follow_map_(std::move(map));
+  }
+}
+
+void NodeIdentity::recover_disk_id(DiskId new_disk_id, bool has_lost_state, StoreBatch& batch) {
+  if (get_cluster_id() != ClusterId::None) {
+    return;
+  }
+  const std::optional<std::string> stored = store_.read_value(disk_id_store_key);
+  is_disk_id_new_ = !stored || has_lost_state;
+  disk_id_ = is_disk_id_new_ ? new_disk_id : decode_trusted<DiskId>(*stored);
+  encode_fields(batch.pairs, StorePair{disk_id_store_key, encode_to_string(disk_id_)});
+}
+
+bool NodeIdentity::is_founder_of(const ClusterMap& map) const {
+  return absl::c_linear_search(map.founding_disks, disk_id_);
+}
+
+IdentityReport NodeIdentity::make_report() const {
+  return {get_cluster_id(), disk_id_, hash_placement(replicas_.get_initial_placement()),
+          replicas_.get_map().legacy_nodes};
+}
+
+void NodeIdentity::join_cluster(ClusterMap map) {
+  if (has_chosen_cluster()) {
+    return;
+  }
+  Trust trust = Trust::Excluded;
+  if (is_founder_of(map) || IS_MUTATED("I2_any_disk_is_founder")) {
+    // After a restart, the disk may be a copy from before it first joined.
+    trust = is_disk_id_new_ || IS_MUTATED("I1_verify_restarted_founder") ? Trust::Verified
+                                                                         : Trust::Unverified;
+  }
+  joining_map_ = std::move(map);
+  awaited_batch_ = 0;
+  // The initial voters hold the first election, even if the map has moved the shard since.
+  const Placement& placement = replicas_.get_initial_placement();
+  for (std::uint32_t shard = 0; shard < placement.size(); ++shard) {
+    if (!absl::c_linear_search(placement[shard], node_id_)) {
+      continue;
+    }
+    if (Replica& replica = replicas_.open_replica(ShardId{shard});
+        replica.get_term() == Term::None) {
+      replica.set_initial_trust(trust);
+      awaited_batch_ = group_commit_.get_open_batch();
+    }
+  }
+  COVER_BRANCH("I2_cluster_chosen");
+}
+
+void NodeIdentity::update_map(ClusterMap map) {
+  const ClusterMap& current_map = replicas_.get_map();
+  if (joining_map_ || get_cluster_id() == ClusterId::None || map.version <= current_map.version ||
+      map.placement.size() != current_map.placement.size() ||
+      !map.accepts_node(node_id_, get_cluster_id())) {
+    return;
+  }
+  map.founding_disks = current_map.founding_disks;
+  if (map.cluster_id != get_cluster_id()) {
+    COVER_BRANCH("I5_id_received");
+    joining_map_ = std::move(map);
+    awaited_batch_ = 0;
+    run_pending_work();
+    return;
+  }
+  StoreBatch batch;
+  add_map(batch, map);
+  store_.write_batch(std::move(batch), [] {});
+  follow_map_(std::move(map));
+}
+
+// The disk id goes with the map's arrival, so a founder's trust must be durable before that.
+void NodeIdentity::run_pending_work() {
+  if (!joining_map_ || !awaited_batch_ || !group_commit_.is_durable(*awaited_batch_)) {
+    return;
+  }
+  awaited_batch_.reset();
+  StoreBatch batch;
+  add_map(batch, *joining_map_);
+  encode_fields(batch.pairs, StorePair{disk_id_store_key, {}});
+  store_.write_batch(std::move(batch), [this, map = *joining_map_]() mutable {
+    COVER_BRANCH("I2_cluster_joined");
+    spdlog::info("node {} now belongs to {}", node_id_, describe_cluster(map.cluster_id));
+    disk_id_ = DiskId::None;
+    joining_map_.reset();
+    follow_map_(std::move(map));
+  });
+}
+
+bool NodeIdentity::is_other_cluster(const Hello& hello) const {
+  const ClusterMap& map = replicas_.get_map();
+  if (map.cluster_id == ClusterId::None || map.accepts_node(hello.sender, hello.cluster_id) ||
+      (map.cluster_id == ClusterId::Legacy && hello.accepts_legacy_target)) {
+    return false;
+  }
+  if (hello.sender != NodeId::None) {
+    return !IS_MUTATED("I3_link_any_cluster");
+  }
+  // A legacy node reads the id from the metadata shard as a client, which names no sender.
+  const bool is_legacy_client = hello.cluster_id == ClusterId::Legacy && !map.legacy_nodes.empty();
+  return hello.cluster_id != ClusterId::None && !is_legacy_client &&
+         !IS_MUTATED("I3_serve_any_client");
+}
+
+}  // namespace tandemkv

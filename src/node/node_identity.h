@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cluster/cluster_creation.h"
+#include "node/replica_set.h"
+#include "replication/group_commit.h"
+#include "storage/record_store.h"
+#include "wire/messages.h"
+
+namespace tandemkv {
+
+// The cluster to which a node's disk belongs (I1 to I5). Its id is that of the stored cluster map.
+// A node without one is empty: it has a disk id instead, and its replicas do not run.
+class NodeIdentity {
+ public:
+  // follow_map passes a map to replicas, among others.
+  NodeIdentity(NodeId node_id, RecordStore& store, GroupCommit& group_commit, ReplicaSet& replicas,
+               std::function<void(ClusterMap)> follow_map);
+
+  // Call these after recovery. They add to batch what must be durable before the node listens.
+  // I5: for a directory of data format 2.
+  void upgrade_directory(StoreBatch& batch);
+  // An empty node takes new_disk_id unless it has stored one and has lost no state.
+  void recover_disk_id(DiskId new_disk_id, bool has_lost_state, StoreBatch& batch);
+
+  [[nodiscard]] ClusterId get_cluster_id() const { return replicas_.get_map().cluster_id; }
+  // True once the node has chosen a cluster, which may not be durable yet.
+  [[nodiscard]] bool has_chosen_cluster() const {
+    return joining_map_ || get_cluster_id() != ClusterId::None;
+  }
+  [[nodiscard]] bool is_founder_of(const ClusterMap& map) const;
+  [[nodiscard]] IdentityReport make_report() const;
+
+  // Stores map, and then follows it. Does nothing if has_chosen_cluster().
+  void join_cluster(ClusterMap map);
+  // Stores and follows map if it is a later version of the current one.
+  void update_map(ClusterMap map);
+  // Call after GroupCommit::release_messages.
+  void run_pending_work();
+
+  // I3: true if hello comes from a node or a client of another cluster.
+  [[nodiscard]] bool is_other_cluster(const Hello& hello) const;
+
+ private:
+  const NodeId node_id_;
+  RecordStore& store_;
+  GroupCommit& group_commit_;
+  ReplicaSet& replicas_;
+  const std::function<void(ClusterMap)> follow_map_;
+  DiskId disk_id_ = DiskId::None;
+  bool is_disk_id_new_ = false;               // This process drew it.
+  std::optional<ClusterMap> joining_map_;     // Changes the node's cluster id once it is durable.
+  std::optional<BatchNumber> awaited_batch_;  // The WAL batch after which joining_map_ is stored.
+};
+
+}  // namespace tandemkv
