@@ -42,11 +42,14 @@ void RecordExporter::export_record() {
     cells_ = std::move(record.mapped());
     std::erase_if(cells_, [](const auto& cell) { return cell.second.empty(); });
   }
+  if (is_gateway_record(key_)) {
+    cells_.clear();
+  }
   const auto first_field = cells_.lower_bound(std::string_view(&field_cell_tag, 1));
   const auto deadline_cell = cells_.find(deadline_cell_name);
   const std::optional<std::int64_t> deadline =
       deadline_cell != cells_.end() ? parse_deadline(deadline_cell->second) : std::nullopt;
-  if (!is_gateway_record(key_) && first_field != cells_.end() && deadline != removal_deadline) {
+  if (first_field != cells_.end() && deadline != removal_deadline) {
     handle_operation_({OperationKind::DeleteRecord, key_});
     std::for_each(first_field, cells_.end(), [&](const auto& cell) {
       const std::string_view field = std::string_view(cell.first).substr(1);

@@ -19,7 +19,7 @@ constexpr Duration transaction_merge_pause = std::chrono::seconds(1);
 
 constexpr std::string_view interrupted_error =
     "ABORTED not executed; an earlier pipelined command failed";
-constexpr std::string_view lookup_error =
+constexpr std::string_view possible_resend_error =
     "INDETERMINATE not executed, but an earlier send may have been applied: ";
 constexpr std::string_view stale_write_error =
     "TRYAGAIN the gateway was paused, so the client may have sent this command again elsewhere";
@@ -121,11 +121,10 @@ void Connection::run_maintenance() {
   }
   update_backlog(!services_.streams.is_readable(id_));
   update_interruption();
-  const auto is_delivered = [this] {
-    return plans_.empty() && services_.streams.is_output_delivered(id_);
-  };
-  guard_.run_maintenance(is_delivered);
-  if (close_cause_ == CloseCause::Shutdown && !guard_.has_pending_reply() && is_delivered()) {
+  const auto is_output_delivered = [this] { return services_.streams.is_output_delivered(id_); };
+  guard_.run_maintenance(!plans_.empty(), is_output_delivered);
+  if (close_cause_ == CloseCause::Shutdown && plans_.empty() && !guard_.has_pending_reply() &&
+      is_output_delivered()) {
     services_.streams.fail_connection(id_, {});
   }
 }
@@ -201,7 +200,7 @@ void Connection::record_writes() {
       failure = std::move(*status);
     }
     if (!failure.is_ok()) {
-      plan.refusal = is_transient({failure}) ? std::string(lookup_error) + failure.message
+      plan.refusal = is_transient({failure}) ? std::string(possible_resend_error) + failure.message
                                              : format_status(failure, true);
     }
   }
@@ -219,6 +218,9 @@ void Connection::interrupt_pipeline() {
 void Connection::mark_interrupted(Plan& plan) {
   if (plan.uses_session()) {
     plan.is_interrupted = true;
+    if (plan.has_idempotency_key && plan.is_in_first_pipeline && plan.refusal.empty()) {
+      plan.refusal = std::string(possible_resend_error) + "repeat it with its idempotency key";
+    }
     queued_bytes_ -= std::exchange(plan.byte_count, 0);
     const Request released = std::move(plan.request);
     plan.format_reply = nullptr;
@@ -319,32 +321,55 @@ void Connection::submit_plans() {
     }
   }
   request.set_conflict_retry(!merge.is_transaction);
-  session_.submit_request(std::move(request),
-                          [this, is_transaction = merge.is_transaction](const Reply& reply) {
-                            const bool is_contended = is_transaction && is_transient(reply);
-                            if (is_contended) {
-                              transaction_merge_time_ = clock_.get_time() + transaction_merge_pause;
-                            }
-                            if (is_contended || (is_rejected(reply) && running_count_ > 1)) {
-                              unmerged_count_ = std::exchange(running_count_, 0);
-                              run_plans();
-                            } else {
-                              handle_reply(reply);
-                            }
-                          });
+  const std::size_t fence_index = add_fence_condition(request);
+  session_.submit_request(std::move(request), [this, fence_index,
+                                               is_transaction =
+                                                   merge.is_transaction](const Reply& reply) {
+    const bool is_contended = is_transaction && is_transient(reply);
+    if (is_contended) {
+      transaction_merge_time_ = clock_.get_time() + transaction_merge_pause;
+    }
+    if (reply.status.code == ErrorCode::ConditionFailed &&
+        reply.failed_operation_index == fence_index) {
+      refuse_running_plans({ErrorCode::Unavailable, "another connection has resent this command"});
+      run_plans();
+    } else if (is_contended || (is_rejected(reply) && running_count_ > 1)) {
+      unmerged_count_ = std::exchange(running_count_, 0);
+      run_plans();
+    } else {
+      handle_reply(reply);
+    }
+  });
+}
+
+std::size_t Connection::add_fence_condition(Request& request) const {
+  const Plan* first_write = nullptr;
+  std::size_t operation_count = 0;
+  for (std::size_t index = running_count_; index-- > 0;) {
+    operation_count += plans_[index].operation_count;
+    first_write = plans_[index].history_index ? &plans_[index] : first_write;
+  }
+  if (first_write != nullptr && operation_count < max_operation_count) {
+    guard_.add_fence_condition(*first_write, request);
+  }
+  return operation_count;
+}
+
+void Connection::refuse_running_plans(const Status& status) {
+  for (; running_count_ > 0; --running_count_) {
+    Plan& plan = plans_[running_count_ - 1];
+    plan.refusal = format_status(status, plan.has_mutation);
+    plan.may_be_applied = status.code == ErrorCode::Indeterminate;
+  }
 }
 
 void Connection::handle_reply(const Reply& reply) {
-  const std::size_t plan_count = std::exchange(running_count_, 0);
   if (reply.is_interruption() || reply.status.code == ErrorCode::Indeterminate ||
       (is_transient(reply) && state_.library->resends_after_tryagain)) {
-    for (std::size_t index = 0; index < plan_count; ++index) {
-      plans_[index].refusal = format_status(reply.status, plans_[index].has_mutation);
-      plans_[index].may_be_applied = reply.status.code == ErrorCode::Indeterminate;
-    }
+    refuse_running_plans(reply.status);
   } else {
     Results results = reply.results;
-    for (std::size_t index = 0; index < plan_count; ++index) {
+    for (; running_count_ > 0; --running_count_) {
       answer_first_plan([&](const Plan& plan, RespWriter& writer) {
         if (reply.is_ok() && reply.is_repeat && plan.refuses_repeat) {
           plan.write_failure({{ErrorCode::Duplicate, "this command was already applied"}}, writer);

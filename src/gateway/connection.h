@@ -70,6 +70,9 @@ class Connection {
   // Returns false if the first plan must wait.
   bool start_first_plan();
   void submit_plans();
+  // Returns the operation count of the running plans, which is the index of the condition.
+  std::size_t add_fence_condition(Request& request) const;
+  void refuse_running_plans(const Status& status);
   void handle_reply(const Reply& reply);
   // Calls write_reply(plan, writer) for the first plan, unless the connection is closed, and
   // removes that plan.

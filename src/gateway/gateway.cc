@@ -26,7 +26,8 @@ Gateway::Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop&
       loop_(loop),
       streams_(loop, std::move(security)),
       environment_{config, loop, client, options.requires_idempotency_key, make_run_id()},
-      services_{environment_, streams_, HistoryStore(environment_.run_id, client, loop)} {
+      services_{environment_, streams_,
+                HistoryStore(environment_.run_id, config.shard_count, client, loop)} {
   loop.add_work_hook([this] { return run_pending_work(); });
 }
 

@@ -252,7 +252,8 @@ void HistoryRecord::update_remote_histories(const std::vector<Field>& headers) {
     // Any client can write the record, so a malformed header is ignored.
     if (field.value != history.encoded_header_ &&
         decode_fields(field.value, header, first_chunk, end_chunk, tail) &&
-        header.state <= DeliveryState::Failed && first_chunk <= end_chunk &&
+        header.state <= DeliveryState::Failed &&
+        end_chunk - first_chunk <= WriteHistory::max_write_count &&
         header.first_index <= header.end_index &&
         tail.size() <= header.end_index - header.first_index) {
       static_cast<HistoryHeader&>(history) = std::move(header);

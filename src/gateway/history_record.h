@@ -6,14 +6,19 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "client/client_core.h"
 #include "gateway/write_history.h"
 
 namespace tandemkv::gateway {
+
+// Empty until the request of WriteFences has finished.
+using FenceOutcome = std::shared_ptr<std::optional<Status>>;
 
 // A history, and the progress of storing or loading it.
 struct StoredHistory : WriteHistory {
@@ -24,6 +29,7 @@ struct StoredHistory : WriteHistory {
   std::uint64_t failed_end_index = 0;  // An attempt to store the writes before it has failed,
   Status store_failure;                // for this reason.
   bool has_new_input = false;          // Since the last stored header.
+  std::map<std::pair<ShardId, std::uint64_t>, FenceOutcome> fence_outcomes;  // With the end index.
 
  private:
   friend class HistoryRecord;

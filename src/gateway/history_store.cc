@@ -5,11 +5,13 @@
 
 namespace tandemkv::gateway {
 
-HistoryStore::HistoryStore(std::string gateway_id, ClientCore& client, const Clock& clock)
+HistoryStore::HistoryStore(std::string gateway_id, std::uint32_t shard_count, ClientCore& client,
+                           const Clock& clock)
     : gateway_id_(std::move(gateway_id)),
       client_(client),
       clock_(clock),
-      heartbeats_(gateway_id_, first_session, client, clock) {}
+      heartbeats_(gateway_id_, first_session, client, clock),
+      fences_(shard_count, 2 * first_session, client) {}
 
 HistoryRecord& HistoryStore::get_record(const std::string& host) {
   const auto [entry, is_new] =

@@ -7,6 +7,7 @@
 
 #include "gateway/heartbeats.h"
 #include "gateway/history_record.h"
+#include "gateway/write_fences.h"
 
 namespace tandemkv::gateway {
 
@@ -17,11 +18,13 @@ class HistoryStore {
   static constexpr SessionId first_session = SessionId{1} << 62;
 
   // No other gateway process has gateway_id, and all such ids have one length.
-  HistoryStore(std::string gateway_id, ClientCore& client, const Clock& clock);
+  HistoryStore(std::string gateway_id, std::uint32_t shard_count, ClientCore& client,
+               const Clock& clock);
 
   // The reference is valid while the record has a history.
   HistoryRecord& get_record(const std::string& host);
   Heartbeats& get_heartbeats() { return heartbeats_; }
+  WriteFences& get_fences() { return fences_; }
   // Call it once per loop iteration, so that the updates of that iteration share requests.
   void submit_requests();
   [[nodiscard]] bool has_scheduled_request() const { return !scheduled_records_.empty(); }
@@ -34,6 +37,7 @@ class HistoryStore {
   ClientCore& client_;
   const Clock& clock_;
   Heartbeats heartbeats_;
+  WriteFences fences_;
   absl::node_hash_map<std::string, HistoryRecord> records_;
   std::vector<HistoryRecord*> scheduled_records_;
   SessionId next_session_ = first_session + Heartbeats::session_count;

@@ -35,6 +35,7 @@ ResendGuard::ResendGuard(HistoryStore& store, const std::string& host, const Con
                          const InputActivity& activity, const Clock& clock)
     : record_(store.get_record(host)),
       heartbeats_(store.get_heartbeats()),
+      fences_(store.get_fences()),
       state_(state),
       activity_(activity),
       clock_(clock),
@@ -54,7 +55,6 @@ void ResendGuard::begin_input(bool follows_replies) {
     }
     pipeline_bytes_ = 0;
   }
-  retire_old_writes();
   is_first_pipeline_ &= !has_application_reply_;
   if (!is_first_pipeline_) {
     streak_length_ = pause > max_streak_pause ? 0 : std::min(streak_length_ + 1, min_streak_length);
@@ -73,7 +73,7 @@ void ResendGuard::retire_writes() {
 }
 
 void ResendGuard::retire_old_writes() {
-  const Instant limit = clock_.get_time() - reply_retention;
+  const Instant limit = std::min(history_->input_time, delivery_time_) - reply_retention;
   // A client that is still sending a long pipeline has read none of its replies.
   for (;
        !reply_marks_.empty() && std::max(reply_marks_.front().time, activity_.backlog_time) < limit;
@@ -146,6 +146,7 @@ std::optional<Status> ResendGuard::record_write(Plan& plan) {
     plan.may_be_applied = matcher_->match_write(plan.fingerprint);
     if (plan.may_be_applied) {
       plan.refusal = resent_error;
+      fence_predecessors(plan.shard);
     }
     if (!plan.may_be_applied || matcher_->is_exhausted()) {
       end_resend();
@@ -176,15 +177,33 @@ void ResendGuard::begin_resend(const Predecessors& predecessors, const Plan& pla
   }
   matcher_.emplace(predecessors, plan.fingerprint);
   resend_time_ = clock_.get_time();
+  has_failed_fence_ = false;
   history_->resend_number = max_resend_number + 1;
   for (const std::shared_ptr<StoredHistory>& predecessor : predecessors) {
     const bool is_closed = predecessor->state == DeliveryState::Closed;
     history_->resend_number =
         std::min(history_->resend_number, is_closed ? predecessor->resend_number + 1 : 1);
+    if (!is_closed && predecessor->state != DeliveryState::Delivered) {
+      unfinished_predecessors_.push_back(predecessor);
+    }
   }
 }
 
+void ResendGuard::fence_predecessors(ShardId shard) {
+  if (fenced_shards_.insert(shard).second) {
+    for (const std::shared_ptr<StoredHistory>& predecessor : unfinished_predecessors_) {
+      pending_fences_.push_back(fences_.fence_history(*predecessor, shard));
+    }
+  }
+}
+
+void ResendGuard::add_fence_condition(const Plan& plan, Request& request) const {
+  fences_.add_condition(*history_, plan.history_index.value(), plan.shard, request);
+}
+
 void ResendGuard::end_resend() {
+  unfinished_predecessors_.clear();
+  fenced_shards_.clear();
   finished_matchers_.emplace_back(history_->end_index, std::move(*matcher_));
   matcher_.reset();
 }
@@ -202,6 +221,16 @@ void ResendGuard::consume_predecessors() {
 
 bool ResendGuard::poll_storage(Plan& plan) {
   consume_predecessors();
+  for (; !pending_fences_.empty(); pending_fences_.pop_back()) {
+    const std::optional<Status>& status = *pending_fences_.back();
+    if (!status) {
+      return false;
+    }
+    has_failed_fence_ |= !status->is_ok();
+  }
+  if (has_failed_fence_ && plan.refusal == resent_error) {
+    plan.refusal = format_status({ErrorCode::Indeterminate, "resent"}, true);
+  }
   if (plan.history_index < history_->stored_end_index) {
     return true;
   }
@@ -240,11 +269,18 @@ bool ResendGuard::has_pending_reply() const {
   return !history_->is_empty() && history_->state == DeliveryState::Pending;
 }
 
-void ResendGuard::run_maintenance(const std::function<bool()>& is_delivered) {
+void ResendGuard::run_maintenance(bool has_unanswered_command,
+                                  const std::function<bool()>& is_output_delivered) {
   consume_predecessors();
   const Instant time = clock_.get_time();
+  if (history_->state == DeliveryState::Delivered ||
+      (has_pending_reply() && is_output_delivered())) {
+    delivery_time_ = time;
+  }
+  retire_old_writes();
   bool needs_update = history_->is_empty();
-  if (has_pending_reply() && time >= history_->change_time + delivery_delay && is_delivered()) {
+  if (has_pending_reply() && time >= history_->change_time + delivery_delay &&
+      !has_unanswered_command && delivery_time_ == time) {
     history_->state = DeliveryState::Delivered;
     needs_update = true;
   }
@@ -271,8 +307,9 @@ void ResendGuard::handle_close(CloseCause cause, bool is_delivered) {
     retire_writes();
   } else if (history_->state == DeliveryState::Failed) {
     history_->change_time = time;
-  } else if (history_->resend_number == 0 || history_->resend_number > max_resend_number) {
-    // A program that runs again begins with the same commands.
+  } else if (history_->resend_number > max_resend_number ||
+             (history_->resend_number == 0 && !(library.is_multiplexed && is_first_pipeline_))) {
+    // A pool's next connection, or a program that runs again, begins with the same commands.
     history_->remove_writes_before(first_pipeline_end_index_);
   }
   record_.schedule_update(history_);

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -40,8 +41,11 @@ class ResendGuard {
   // undecided, and an error if it cannot be decided. Call it in order for each plan that
   // needs_resend_guard.
   std::optional<Status> record_write(Plan& plan);
-  // Returns true once the recorded plan is stored, or has a refusal because that failed.
+  // Returns true once the recorded plan is stored, or has a refusal because that failed. A resent
+  // plan also waits until its first send can no longer take effect.
   bool poll_storage(Plan& plan);
+  // Adds a condition that is false once a resend of the recorded plan has been refused.
+  void add_fence_condition(const Plan& plan, Request& request) const;
   [[nodiscard]] std::uint64_t get_stored_end_index() const { return history_->stored_end_index; }
   // Whether the client is known to send nothing before it has the pending replies.
   [[nodiscard]] bool is_pipeline_complete() const;
@@ -52,8 +56,9 @@ class ResendGuard {
   void discard_writes_from(std::uint64_t index);
   // Whether a reply to a write is not yet known to be delivered.
   [[nodiscard]] bool has_pending_reply() const;
-  // Call it periodically. is_delivered tells whether every command is answered and acknowledged.
-  void run_maintenance(const std::function<bool()>& is_delivered);
+  // Call it periodically. is_output_delivered costs system calls, so it is called only if needed.
+  void run_maintenance(bool has_unanswered_command,
+                       const std::function<bool()>& is_output_delivered);
   // is_delivered: every command was answered and acknowledged, and there was no reset.
   void handle_close(CloseCause cause, bool is_delivered);
 
@@ -70,11 +75,13 @@ class ResendGuard {
   [[nodiscard]] CandidateWrite make_candidate(const Plan& plan) const;
   std::optional<Status> search_predecessors(const Plan& plan);
   void begin_resend(const Predecessors& predecessors, const Plan& plan);
+  void fence_predecessors(ShardId shard);
   void end_resend();
   void consume_predecessors();
 
   HistoryRecord& record_;
   Heartbeats& heartbeats_;
+  WriteFences& fences_;
   const ConnectionState& state_;
   const InputActivity& activity_;
   const Clock& clock_;
@@ -84,6 +91,7 @@ class ResendGuard {
   std::size_t pipeline_bytes_ = 0;     // Of the commands since all were last answered.
   std::uint32_t streak_length_ = 0;    // Inputs since the last pause of the client.
   std::deque<ReplyMark> reply_marks_;
+  Instant delivery_time_;   // When TCP was last seen to have acknowledged every reply to a write.
   Instant handshake_time_;  // Of the last reply before the application's first command.
   bool has_application_command_ = false;
   bool has_application_reply_ = false;
@@ -98,6 +106,10 @@ class ResendGuard {
   Instant checked_input_time_;  // Of the last input that was compared with failed connections.
   // Each consumes its predecessor once this history, which replaces that, is stored up to an index.
   std::vector<std::pair<std::uint64_t, ResendMatcher>> finished_matchers_;
+  Predecessors unfinished_predecessors_;  // Those of matcher_ that may have a request in flight.
+  std::set<ShardId> fenced_shards_;
+  std::vector<FenceOutcome> pending_fences_;
+  bool has_failed_fence_ = false;
 };
 
 }  // namespace tandemkv::gateway

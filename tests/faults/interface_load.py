@@ -82,6 +82,20 @@ def make_result(value: Any) -> Json:
         "value": value.decode() if isinstance(value, bytes) else str(value)}
 
 
+@contextlib.contextmanager
+def start_gateway(cluster: Cluster) -> Iterator[int]:
+    log_path = cluster.directory / "gateway.log"
+    with log_path.open("w") as log, start_process(
+            [f"{cluster.bin_directory}/tandemkv", "gateway", "--port=0",
+             f"--config={cluster.config_path}"], log, log) as process:
+        try:
+            pattern = re.compile(r"listens on 127.0.0.1:(\d+)")
+            wait_until(lambda: pattern.search(log_path.read_text()), "the gateway listened")
+            yield int(pattern.findall(log_path.read_text())[0])
+        finally:
+            process.kill()
+
+
 class InterfaceLoad:
     def __init__(self, cluster: Cluster, seed: int) -> None:
         os.environ["TANDEMKV_LIBRARY"] = str(cluster.bin_directory.parent / "lib/libtandemkv.so")
@@ -197,19 +211,6 @@ class InterfaceLoad:
                             operation, value in zip(request["operations"], values, strict=True)]}
 
     @contextlib.contextmanager
-    def start_gateway(self) -> Iterator[int]:
-        log_path = self.cluster.directory / "gateway.log"
-        with log_path.open("w") as log, start_process(
-                [f"{self.cluster.bin_directory}/tandemkv", "gateway", "--port=0",
-                 f"--config={self.cluster.config_path}"], log, log) as process:
-            try:
-                pattern = re.compile(r"listens on 127.0.0.1:(\d+)")
-                wait_until(lambda: pattern.search(log_path.read_text()), "the gateway listened")
-                yield int(pattern.findall(log_path.read_text())[0])
-            finally:
-                process.kill()
-
-    @contextlib.contextmanager
     def run_model_sessions(self, port: int) -> Iterator[None]:
         models: dict[int, ModelSession] = {}
         with self.package.Client(
@@ -229,7 +230,7 @@ class InterfaceLoad:
 
     @contextlib.contextmanager
     def run_sessions(self) -> Iterator[None]:
-        with self.start_gateway() as port, self.package.Client(
+        with start_gateway(self.cluster) as port, self.package.Client(
                 self.cluster.config_path,
                 on_lost_writes=lambda session, lost: self.record_event(
                     "lost_writes", PYTHON_CLIENT, session, lost=lost),

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from cluster import NODE_IDS, SHARD_COUNT, SPARE_NODE_IDS, Json, require_condition, wait_until
+from gateway_failover import run_gateway_failover
 from interface_load import InterfaceLoad
 from load import Load
 from network import CLIENTS
@@ -456,6 +457,7 @@ SCENARIOS = {
     "client_interfaces": Scenario(
         make_interface_loop(PROCESS_FAULTS + TOTAL_FAULTS + NETWORK_FAULTS),
         SMALL_CAPACITIES, True),
+    "gateway_failover": Scenario(run_gateway_failover, QUICK_LEADER_RETURN, True),
     "storage_churn": Scenario(
         make_interface_loop(PROCESS_FAULTS + DISK_FAULTS + TOTAL_FAULTS), STORAGE_CHURN),
     "all_faults": Scenario(

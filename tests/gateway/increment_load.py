@@ -100,7 +100,7 @@ class IncrementLoad:
             for outcome in outcomes:
                 if isinstance(outcome, int):
                     if self.keys.count(key) == 1:
-                        assert 1 <= outcome - last_sum <= 1 + recent_error_count, (key, outcome)
+                        assert 1 <= outcome - last_sum <= 1 + recent_error_count, str(outcomes)
                     last_sum, recent_error_count = outcome, 0
                     sums[key].append(outcome)
                 elif "ABORTED" not in outcome:

@@ -1,5 +1,6 @@
 """Failovers, and clients that reconnect and resend."""
 
+import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -183,3 +184,16 @@ def test_purchases_apply_once_while_each_node_crashes(make_cluster):
         assert connection.run_command("HGET shop coins") == b"300"
         assert set(connection.run_pipeline(
             *(f"HGET buyer:{index} coins" for index in range(100)))) == {b"-3"}
+
+
+def test_leader_without_a_majority_answers_no_causal_read(make_cluster):
+    """It cannot know whether another leader has acknowledged a write through another gateway."""
+    cluster = make_cluster("--nodes", "3", "--shards", "1")
+    leader = json.loads(cluster.run_client_command("status", "--json"))["shards"][0]["leader"]
+    with (start_gateway(cluster, "--timeout-ms", "2000") as gateway,
+          RespConnection(gateway.port) as connection):
+        assert connection.run_command("CAUSAL GET position") is None
+        for follower in {1, 2, 3} - {leader}:
+            cluster.signal_nodes(signal.SIGSTOP, follower)
+        time.sleep(0.1)
+        assert connection.run_command("CAUSAL GET position").startswith("TRYAGAIN")

@@ -116,6 +116,17 @@ def test_second_resend_is_refused_if_the_first_refusal_is_lost(proxy, connection
     assert connection.run_command(f"GET {key}") == b"1"
 
 
+def test_ioredis_resend_of_its_first_pipeline_is_refused(proxy, key):
+    commands = [f"INCR {key}", f"APPLY ID {key} INCREMENT {key}:keyed n 1"]
+    with connect_as("ioredis", proxy.port) as original:
+        lose_replies(proxy, original, commands, 3)
+        proxy.cut_connections()
+    with connect_as("ioredis", proxy.port) as successor:
+        assert [reply.split()[0] for reply in successor.run_pipeline(*commands)] == [
+            "RESENT", "INDETERMINATE"]
+        assert successor.run_pipeline(*commands) == [2, [1]]
+
+
 def test_resend_that_arrives_before_the_close_is_refused(gateway, connection, key):
     connection.run_command(["SET", f"{key}:large", b"v" * 2**23])
     with RespConnection(gateway.port) as original, RespConnection(gateway.port) as observer:
