@@ -6,6 +6,7 @@
 #include <chrono>
 
 #include "simulator/environment/instrumentation_registry.h"
+#include "simulator/store_faults.h"
 
 namespace tandemkv::simulator {
 
@@ -36,6 +37,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
       random_.draw_boolean(0.3)) {
     const int election_count = random_.draw_item({1, 3, 6});
     foreign_disks_ = make_foreign_disks(cluster.get_config(), random_.draw_bits(), election_count);
+  }
+  if (cluster.has_frequent_scrubs()) {
+    faults_.insert(faults_.end(), random_.draw_item({0, 1, 4}), &FaultInjector::damage_store_block);
   }
   const auto branch_names = get_branch_names();
   for (int count = random_.draw_item({0, 2, 8}); count > 0; --count) {
@@ -244,6 +248,19 @@ void FaultInjector::fail_disk() {
   });
 }
 
+void FaultInjector::damage_store_block() {
+  SimulatedNode& node = draw_node();
+  const auto shard =
+      static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count + 1));
+  if (const Replica* replica = node.find_replica(shard);
+      replica != nullptr && !replica->is_dormant() && reserve_state_loss(node)) {
+    damage_replica(cluster_, node, shard);
+    if (random_.draw_boolean(0.3)) {
+      crash_node(node, draw_failure());  // Its cache is then cold.
+    }
+  }
+}
+
 void FaultInjector::crash_client() { workload_.crash_client(); }
 
 void FaultInjector::submit_map_change() {
@@ -293,7 +310,7 @@ void FaultInjector::crash_node(SimulatedNode& node, Failure failure) {
 
 bool FaultInjector::reserve_state_loss(const SimulatedNode& node) {
   std::erase_if(state_losses_,
-                [&](NodeId id) { return cluster_.is_verified_everywhere(cluster_.get_node(id)); });
+                [&](NodeId id) { SimulatedNode& other = cluster_.get_node(id); return cluster_.is_verified_everywhere(other) && !has_damaged_cells(other); });
   const std::size_t other_loss_count = state_losses_.size() - state_losses_.count(node.get_id());
   if (other_loss_count >= cluster_.get_config().replica_count / 2) {
     return false;

@@ -54,6 +54,7 @@ class FaultInjector {
   void slow_down_disk();
   void fail_disk();
   void reboot_on_old_disks();
+  void damage_store_block();
   void crash_client();
   void submit_map_change();
   void change_placement();

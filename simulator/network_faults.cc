@@ -129,8 +129,9 @@ void NetworkFaults::filter_message_type(Duration duration) {
   using enum RequestKind;
   const MessageType type = random_.draw_item(
       {Append, Append, AppendReply, AppendReply, VoteRequest, VoteReply, SnapshotChunk,
-       SnapshotReply, ShardSignal, StaleRecord, Heartbeat, MessageType::ClientRequest,
-       MessageType::ClientRequest, MessageType::ClientRequest, MessageType::ClientRequest});
+       SnapshotReply, ShardSignal, StaleRecord, ScrubRequest, ScrubReply, Heartbeat,
+       MessageType::ClientRequest, MessageType::ClientRequest, MessageType::ClientRequest,
+       MessageType::ClientRequest});
   const RequestKind kind = random_.draw_item({StrongWrite, StrongWrite, Witness, Probe, Cancel,
                                               Prepare, CommitTransaction, AbortTransaction});
   cluster_.get_scheduler().write_trace("fault: filter type={} kind={}", type, kind);

@@ -4,6 +4,7 @@
 
 #include "simulator/cluster/simulated_cluster.h"
 #include "simulator/fault_injector.h"
+#include "simulator/store_faults.h"
 #include "simulator/workload.h"
 
 namespace tandemkv::simulator {
@@ -58,6 +59,10 @@ Settings draw_settings(Random& random) {
   // A checkpoint reserves a buffer of this size.
   settings.checkpoint_batch_bytes = std::min(settings.checkpoint_batch_bytes, 64 * kibibyte);
   settings.wal_segment_bytes = random.draw_item<std::size_t>({4096, 16384, 65536});
+  if (random.draw_boolean(0.4)) {
+    settings.scrub_interval = random.draw_duration(failure_timeout, 20 * failure_timeout);
+  }
+  vary_size(settings.scrub_bytes_per_second, {100000});
   return settings;
 }
 
@@ -125,6 +130,9 @@ SimulationResult run_simulation(std::uint64_t seed, bool is_tracing) {
     workload.check_liveness(liveness_timeout);
     cluster.end_faults();
     cluster.check_convergence(liveness_timeout);
+  }
+  if (cluster.has_frequent_scrubs() && !cluster.has_violation() && random.draw_boolean(0.5)) {
+    check_repair_of_lost_cell(cluster, liveness_timeout);
   }
   cluster.check_history();
   return {cluster.get_violation(), cluster.get_scheduler().get_fingerprint(),

@@ -210,7 +210,7 @@ std::string SimulatedCluster::find_divergence(ShardId shard) {
       return fmt::format("node {} has not acknowledged the whole log", link.node);
     }
   }
-  for (const SimulatedNode& node : nodes_) {
+  for (SimulatedNode& node : nodes_) {
     const Replica* const replica = node.find_replica(shard);
     if (const Node& host = node.get_node();
         shard == config_.get_metadata_shard() &&
@@ -231,6 +231,10 @@ std::string SimulatedCluster::find_divergence(ShardId shard) {
       return fmt::format("node {} is not verified", node.get_id());
     } else if (replica->state.get_commit_index() != leader_state.log.get_last_index()) {
       return fmt::format("node {} has not applied the whole log", node.get_id());
+    } else if (replica->integrity.get_condition() != CellCondition::Intact ||
+               node.get_storage().has_damaged_key(
+                   replica->state.get_cache().get_generation_prefix())) {
+      return fmt::format("the cells of node {} are damaged or unconfirmed", node.get_id());
     } else if (!replica->state.witness.get_records().is_empty()) {
       return fmt::format("node {} keeps a witness record", node.get_id());
     }

@@ -62,6 +62,10 @@ class SimulatedCluster {
   // True if node runs, and is verified in every shard whose view may list it.
   bool is_verified_everywhere(const SimulatedNode& node);
   [[nodiscard]] bool has_admin_service() const { return has_admin_service_; }
+  // True if a run lasts long enough for scrubs to find damage that no request meets.
+  [[nodiscard]] bool has_frequent_scrubs() const {
+    return config_.settings.scrub_interval < Settings().scrub_interval;
+  }
   // The latest version.
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // Creates the next version of the cluster map. The caller passes it to the nodes.

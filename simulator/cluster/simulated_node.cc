@@ -45,8 +45,12 @@ void SimulatedNode::start_process() {
     return true;
   };
   node_->frozen_shard_handler = [this](const FrozenShard& frozen) {
-    compute_state_hash(*store_, frozen,
-                       [this, label = frozen.label](auto hash) { state_hashes_[label] = hash; });
+    std::make_shared<ShardHasher>(*store_, frozen)
+        ->hash_all_chunks([this, label = frozen.label](const Result<ShardHashes>& hashes) {
+          if (hashes.is_ok()) {
+            state_hashes_[label] = hashes->state_hash;
+          }
+        });
   };
   host_.start_listening(*node_);
   process_.start_loop([this] { return run_loop_body(); });

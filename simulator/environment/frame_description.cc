@@ -8,6 +8,7 @@
 #include "checker/format_names.h"
 #include "execution/entry.h"
 #include "node/identity_poll.h"
+#include "node/scrub_messages.h"
 #include "replication/messages.h"
 #include "wire/frame.h"
 #include "wire/operations.h"
@@ -21,10 +22,10 @@ constexpr std::size_t max_value_characters = 24;
 constexpr std::array request_names = {
     "CausalRead", "CausalWrite", "StrongRead", "StrongWrite", "Witness",        "Probe",  "Flush",
     "Cancel",     "Prepare",     "Commit",     "Abort",       "ConfirmRelease", "Discard"};
-constexpr std::array reply_names = {"Executed",  "Fast",       "Committed",  "Cancelled",
-                                    "Forgotten", "Expired",    "RolledBack", "Invalid",
-                                    "NotLeader", "Overloaded", "TimedOut",   "Interrupted",
-                                    "Accepted",  "Rejected",   "ProbeAnswer"};
+constexpr std::array reply_names = {"Executed",  "Fast",       "Committed",   "Cancelled",
+                                    "Forgotten", "Expired",    "RolledBack",  "Invalid",
+                                    "NotLeader", "Overloaded", "TimedOut",    "Interrupted",
+                                    "Accepted",  "Rejected",   "ProbeAnswer", "Damaged"};
 constexpr std::array entry_names = {"Causal",   "Strong",  "Prepare",      "Cancel",
                                     "Decision", "Discard", "ExpireRecord", "ExpireClients",
                                     "View",     "Marker"};
@@ -142,6 +143,10 @@ std::string describe_frame(std::string_view payload) {
       return FieldPrinter::describe_message<SnapshotReply>("SnapshotReply", body);
     case MessageType::ShardSignal:
       return FieldPrinter::describe_message<ShardSignal>("ShardSignal", body);
+    case MessageType::ScrubRequest:
+      return FieldPrinter::describe_message<ScrubRequest>("ScrubRequest", body);
+    case MessageType::ScrubReply:
+      return FieldPrinter::describe_message<ScrubReply>("ScrubReply", body);
     case MessageType::StaleRecord:
       return FieldPrinter::describe_message<StaleRecord>("StaleRecord", body);
     case MessageType::StoredIndexes:

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <random>
+#include <set>
 #include <string>
 #include <utility>
 #include <variant>
@@ -22,9 +23,13 @@ inline constexpr std::uint32_t simulated_block_bytes = 64;
 
 using StoreContents = std::map<std::string, std::string, std::less<>>;
 
+// A read fails if it passes one of these keys, whether or not that has a value.
+using DamagedKeys = std::set<std::string, std::less<>>;
+
 struct DiskImage {
   std::map<SegmentNumber, std::string> segments;
   StoreContents store;
+  DamagedKeys damaged_keys;
   bool has_lost_store = false;
 };
 
@@ -66,6 +71,7 @@ struct SimulatedMachine {
   WalPosition last_write_end;
   bool are_writes_failing = false;
   bool has_failed = false;
+  std::uint64_t compaction_percent = 0;
   std::shared_ptr<bool> is_running = std::make_shared<bool>(true);
   // By DiskQueue, the changes of the running job.
   std::map<DiskQueue, std::vector<DiskChange>> job_changes;

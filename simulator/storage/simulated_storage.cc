@@ -107,6 +107,31 @@ void SimulatedStorage::corrupt_store() {
   machine_->durable.has_lost_store = true;
 }
 
+std::vector<std::string> SimulatedStorage::list_keys(std::string_view prefix) const {
+  const StoreContents& store = machine_->durable.store;
+  std::vector<std::string> keys;
+  for (auto pair = store.lower_bound(prefix);
+       pair != store.end() && pair->first.starts_with(prefix); ++pair) {
+    keys.push_back(pair->first);
+  }
+  return keys;
+}
+
+void SimulatedStorage::damage_key(const std::string& key) {
+  machine_->durable.damaged_keys.insert(key);
+}
+
+bool SimulatedStorage::has_damaged_key(std::string_view prefix) const {
+  const auto key = machine_->durable.damaged_keys.lower_bound(prefix);
+  return key != machine_->durable.damaged_keys.end() && key->starts_with(prefix);
+}
+
+void SimulatedStorage::lose_key(const std::string& key) { machine_->durable.store.erase(key); }
+
+void SimulatedStorage::set_compaction_percent(std::uint64_t percent) {
+  machine_->compaction_percent = percent;
+}
+
 void SimulatedStorage::set_writes_failing(bool are_writes_failing) {
   machine_->are_writes_failing = are_writes_failing;
 }

@@ -57,6 +57,16 @@ class SimulatedStorage {
   // The next open_store returns an empty store whose has_lost_contents() is true.
   void corrupt_store();
 
+  // At any time. Returns the store's keys that start with prefix.
+  [[nodiscard]] std::vector<std::string> list_keys(std::string_view prefix) const;
+  // Every later read that passes key fails.
+  void damage_key(const std::string& key);
+  [[nodiscard]] bool has_damaged_key(std::string_view prefix) const;
+  // No read reports that key is gone.
+  void lose_key(const std::string& key);
+  // The share of the batches after which a compaction meets any damage. It is 0 at first.
+  void set_compaction_percent(std::uint64_t percent);
+
   // While set, the next background write fails and no later callback of that process runs.
   void set_writes_failing(bool are_writes_failing);
   void set_latency(Duration min_latency, Duration max_latency);

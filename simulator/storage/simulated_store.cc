@@ -1,5 +1,6 @@
 #include "simulator/storage/simulated_store.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "storage/store_batch.h"
@@ -10,48 +11,107 @@ namespace tandemkv {
 namespace {
 
 struct SimulatedSnapshot final : StoreSnapshot {
-  explicit SimulatedSnapshot(StoreContents frozen) : contents(std::move(frozen)) {}
+  explicit SimulatedSnapshot(const DiskImage& disk)
+      : frozen{.store = disk.store, .damaged_keys = disk.damaged_keys} {}
 
-  StoreContents contents;
+  DiskImage frozen;
 };
 
-ScanResult read_range(const StoreContents& contents, const KeyRange& range, std::size_t max_bytes) {
+Result<ScanResult> read_range(const DiskImage& disk, const KeyRange& range, std::size_t max_bytes) {
   ScanResult result;
-  for (auto pair = contents.lower_bound(range.begin);
-       pair != contents.end() && pair->first < range.end; ++pair) {
+  for (auto pair = disk.store.lower_bound(range.begin);
+       pair != disk.store.end() && pair->first < range.end; ++pair) {
     if (!result.pairs.is_empty() && result.pairs.get_size() >= max_bytes) {
       result.next_key = pair->first;
       break;
     }
     encode_fields(result.pairs, StorePair{pair->first, pair->second});
   }
+  if (const auto key = disk.damaged_keys.lower_bound(range.begin);
+      key != disk.damaged_keys.end() &&
+      *key < (result.next_key.empty() ? range.end : result.next_key)) {
+    return Status{ErrorCode::IoError, "checksum mismatch"};
+  }
   return result;
 }
 
-void delete_ranges(DiskImage& disk, const StoreBatch& batch) {
-  for (const KeyRange& range : batch.deleted_ranges) {
-    disk.store.erase(disk.store.lower_bound(range.begin), disk.store.lower_bound(range.end));
-  }
-}
+KeyRange get_key_range(std::string_view key) { return {std::string(key), std::string(key) + '\0'}; }
 
-void apply_batch(DiskImage& disk, const StoreBatch& batch) {
-  delete_ranges(disk, batch);
+void apply_batch(SimulatedMachine& machine, const StoreBatch& batch) {
+  DiskImage& disk = machine.durable;
+  for (const KeyRange& range : batch.deleted_ranges) {
+    // Otherwise no compaction reaches the range, and it stays readable.
+    if (machine.draw_below(2) == 0) {
+      disk.store.erase(disk.store.lower_bound(range.begin), disk.store.lower_bound(range.end));
+    }
+  }
   for (const auto& [key, value] : sort_pairs(batch.pairs.get_view())) {
     if (value.empty()) {
       disk.store.erase(std::string(key));
     } else {
       disk.store[std::string(key)] = value;
     }
+    // A read of cells also passes their older values, unlike a read of metadata.
+    if (key.starts_with(metadata_prefix)) {
+      disk.damaged_keys.erase(std::string(key));
+    }
     disk.has_lost_store = false;
   }
 }
 
+std::uint32_t find_highest_generation(const DiskImage& disk) {
+  std::uint32_t generation = 0;
+  const auto add_key = [&](std::string_view key) {
+    generation =
+        std::max(generation, find_key_owner(key).value_or(KeyOwner{}).generation.value_or(0));
+  };
+  for (const auto& [key, value] : disk.store) {
+    add_key(key);
+  }
+  std::ranges::for_each(disk.damaged_keys, add_key);
+  return generation;
+}
+
 }  // namespace
+
+SimulatedStore::SimulatedStore(std::shared_ptr<SimulatedMachine> machine)
+    : RecordStore(find_highest_generation(machine->durable)), machine_(std::move(machine)) {
+  // The real store restores these from the copies of its table files' tails.
+  std::erase_if(machine_->durable.damaged_keys,
+                [](const std::string& key) { return key.starts_with(metadata_prefix); });
+}
+
+template <typename Value>
+void SimulatedStore::schedule_read(std::string key, auto read_keys,
+                                   std::function<void(Result<Value>)> callback) {
+  const auto early_result =
+      machine_->draw_below(2) == 0 ? std::make_shared<Result<Value>>(read_keys()) : nullptr;
+  machine_->schedule_completion(
+      guard_lifetime([this, key = std::move(key), early_result, read_keys = std::move(read_keys),
+                      callback = std::move(callback)] {
+        Result<Value> result = early_result ? std::move(*early_result) : read_keys();
+        report_read(key, result.get_status());
+        callback(std::move(result));
+      }));
+}
 
 std::optional<std::string> SimulatedStore::read_value(std::string_view key) {
   const StoreContents& contents = machine_->durable.store;
   const auto pair = contents.find(key);
   return pair == contents.end() ? std::nullopt : std::optional(pair->second);
+}
+
+void SimulatedStore::load_value(std::string key, ValueCallback callback) {
+  schedule_read(
+      key,
+      [this, key]() -> Result<std::string> {
+        if (Status status = read_range(machine_->durable, get_key_range(key), 1).get_status();
+            !status.is_ok()) {
+          return status;
+        }
+        return read_value(key).value_or("");
+      },
+      std::move(callback));
 }
 
 void SimulatedStore::load_record(std::string record_prefix, ScanCallback callback) {
@@ -61,17 +121,41 @@ void SimulatedStore::load_record(std::string record_prefix, ScanCallback callbac
 void SimulatedStore::scan_range(KeyRange range, std::size_t max_bytes,
                                 std::shared_ptr<const StoreSnapshot> snapshot,
                                 ScanCallback callback) {
-  auto read = [this, range = std::move(range), max_bytes, snapshot = std::move(snapshot)] {
-    return read_range(snapshot ? static_cast<const SimulatedSnapshot&>(*snapshot).contents
-                               : machine_->durable.store,
-                      range, max_bytes);
-  };
-  const auto early_result =
-      machine_->draw_below(2) == 0 ? std::make_shared<ScanResult>(read()) : nullptr;
-  machine_->schedule_completion(
-      guard_lifetime([early_result, read = std::move(read), callback = std::move(callback)] {
-        callback(early_result ? std::move(*early_result) : read());
-      }));
+  schedule_read(
+      range.begin,
+      [this, range, max_bytes, snapshot = std::move(snapshot)] {
+        return read_range(
+            snapshot ? static_cast<const SimulatedSnapshot&>(*snapshot).frozen : machine_->durable,
+            range, max_bytes);
+      },
+      std::move(callback));
+}
+
+void SimulatedStore::rewrite_contents(LiveKeys live_keys, std::function<void(bool)> callback) {
+  std::vector<KeyRange> ranges = std::move(live_keys.ranges);
+  std::ranges::transform(live_keys.keys, std::back_inserter(ranges), get_key_range);
+  add_ordered_operation([this, ranges = std::move(ranges), callback = std::move(callback)] {
+    machine_->schedule_write_completion(guard_lifetime([this, ranges, callback] {
+      needs_rewrite_ = !replace_contents(ranges);
+      finish_ordered_operation();
+      callback(!needs_rewrite_);
+    }));
+  });
+}
+
+bool SimulatedStore::replace_contents(const std::vector<KeyRange>& live_ranges) {
+  DiskImage& disk = machine_->durable;
+  StoreContents copy;
+  for (const KeyRange& range : live_ranges) {
+    if (const Status status = read_range(disk, range, SIZE_MAX).get_status(); !status.is_ok()) {
+      report_read(range.begin, status);
+      return false;
+    }
+    copy.insert(disk.store.lower_bound(range.begin), disk.store.lower_bound(range.end));
+  }
+  disk.store = std::move(copy);
+  disk.damaged_keys.clear();
+  return true;
 }
 
 void SimulatedStore::write_batch(StoreBatch batch, std::function<void()> callback) {
@@ -79,13 +163,16 @@ void SimulatedStore::write_batch(StoreBatch batch, std::function<void()> callbac
                          callback = std::move(callback)] {
     SimulatedMachine& machine = *machine_;
     machine.interrupt_store_write = [&machine, batch] {
-      if (const std::uint64_t progress = machine.draw_below(3); progress > 0) {
-        (progress == 1 ? delete_ranges : apply_batch)(machine.durable, *batch);
+      if (machine.draw_below(2) == 0) {
+        apply_batch(machine, *batch);
       }
     };
     machine.schedule_write_completion(guard_lifetime([this, batch, callback] {
       machine_->interrupt_store_write = nullptr;
-      apply_batch(machine_->durable, *batch);
+      apply_batch(*machine_, *batch);
+      // Some batches start a compaction.
+      needs_rewrite_ |= !machine_->durable.damaged_keys.empty() &&
+                        machine_->draw_below(100) < machine_->compaction_percent;
       machine_->schedule_completion(guard_lifetime([this, callback] {
         finish_ordered_operation();
         callback();
@@ -98,7 +185,7 @@ void SimulatedStore::open_snapshot(SnapshotCallback callback) {
   add_ordered_operation([this, callback = std::move(callback)] {
     machine_->schedule_completion(guard_lifetime([this, callback] {
       finish_ordered_operation();
-      callback(std::make_shared<SimulatedSnapshot>(machine_->durable.store));
+      callback(std::make_shared<SimulatedSnapshot>(machine_->durable));
     }));
   });
 }

@@ -12,19 +12,26 @@ namespace tandemkv {
 // its call and its callback, and reads complete in any order.
 class SimulatedStore final : public RecordStore {
  public:
-  explicit SimulatedStore(std::shared_ptr<SimulatedMachine> machine)
-      : machine_(std::move(machine)) {}
+  explicit SimulatedStore(std::shared_ptr<SimulatedMachine> machine);
   ~SimulatedStore() override { *is_alive_ = false; }
 
   [[nodiscard]] bool has_lost_contents() const override { return machine_->durable.has_lost_store; }
   std::optional<std::string> read_value(std::string_view key) override;
+  void load_value(std::string key, ValueCallback callback) override;
   void load_record(std::string record_prefix, ScanCallback callback) override;
   void scan_range(KeyRange range, std::size_t max_bytes,
                   std::shared_ptr<const StoreSnapshot> snapshot, ScanCallback callback) override;
   void write_batch(StoreBatch batch, std::function<void()> callback) override;
   void open_snapshot(SnapshotCallback callback) override;
+  [[nodiscard]] bool needs_rewrite() const override { return needs_rewrite_; }
+  void rewrite_contents(LiveKeys live_keys, std::function<void(bool)> callback) override;
 
  private:
+  // Runs read_keys now or just before callback.
+  template <typename Value>
+  void schedule_read(std::string key, auto read_keys, std::function<void(Result<Value>)> callback);
+  // Returns false, with no effect, if one of live_ranges is damaged.
+  bool replace_contents(const std::vector<KeyRange>& live_ranges);
   // Wraps function so that it does nothing after this store is destroyed.
   std::function<void()> guard_lifetime(std::function<void()> function);
   // Queues the start of a write or snapshot, which must end with finish_ordered_operation.
@@ -33,6 +40,7 @@ class SimulatedStore final : public RecordStore {
 
   const std::shared_ptr<SimulatedMachine> machine_;
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
+  bool needs_rewrite_ = false;
   std::deque<std::function<void()>> ordered_operations_;  // The first is in progress.
 };
 

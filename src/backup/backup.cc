@@ -58,6 +58,9 @@ Result<BackupSummary> create_backup(AdminClient& admin, const std::filesystem::p
   if (status.is_ok()) {
     report_progress(fmt::format("writes paused for at most {:.1f} ms",
                                 static_cast<double>(snapshot.get_pause_duration().count()) / 1000));
+    status = snapshot.agree_on_hashes(report_progress);
+  }
+  if (status.is_ok()) {
     status = resolve_locks(snapshot, exporters);
   }
   if (status.is_ok()) {

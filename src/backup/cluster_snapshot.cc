@@ -7,6 +7,9 @@
 #include <thread>
 
 #include "common/check.h"
+#include "common/hash_tally.h"
+#include "common/keys.h"
+#include "storage/pair_hash.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
@@ -26,6 +29,42 @@ Position parse_position(const nlohmann::json& item) { return {item.at("term"), i
 
 std::string encode_hex(std::string_view bytes) {
   return absl::BytesToHexString({bytes.data(), bytes.size()});
+}
+
+Status choose_hashes(ShardId shard, ClusterSnapshot::ShardSnapshot& snapshot,
+                     std::size_t required_count) {
+  HashTally tally;
+  for (const auto& [node, hashes] : snapshot.hashes) {
+    tally.add_hash(hash_bytes(hashes.state_hash), hashes.is_intact);
+  }
+  const std::optional<std::uint64_t> agreed_hash = tally.find_agreed_hash(required_count);
+  std::vector<std::string> details;
+  for (const auto& [node, hashes] : snapshot.hashes) {
+    if (hash_bytes(hashes.state_hash) == agreed_hash) {
+      snapshot.agreed_hashes = hashes;
+      return {};
+    }
+    details.push_back(fmt::format("node {}: state hash {}", node, hashes.state_hash));
+  }
+  for (const auto& [node, defect] : snapshot.defects) {
+    details.push_back(fmt::format("node {}: damaged ({})", node, defect));
+  }
+  return make_error(ErrorCode::Unavailable,
+                    "cannot verify shard {}, which needs {} readable replicas that agree; {}",
+                    shard, required_count, fmt::join(details, "; "));
+}
+
+bool is_usable(const ClusterSnapshot::ShardSnapshot& snapshot, NodeId node) {
+  const auto item = snapshot.hashes.find(node);
+  return !snapshot.defects.contains(node) &&
+         (!snapshot.agreed_hashes || item == snapshot.hashes.end() ||
+          item->second.state_hash == snapshot.agreed_hashes->state_hash);
+}
+
+Status make_mismatch_error(ShardId shard) {
+  return make_error(ErrorCode::IoError,
+                    "the data received for shard {} differs from what its replicas have hashed",
+                    shard);
 }
 
 }  // namespace
@@ -170,7 +209,8 @@ void ClusterSnapshot::refresh_holders() {
   execute_on_nodes("list_snapshots", [&](NodeId node, const nlohmann::json& reply) {
     for (const nlohmann::json& item : reply.at("snapshots")) {
       const auto found = shards_.find(item.at("shard"));
-      if (found != shards_.end() && found->second.position == parse_position(item)) {
+      if (found != shards_.end() && found->second.position == parse_position(item) &&
+          is_usable(found->second, node)) {
         found->second.holders.push_back(node);
       }
     }
@@ -201,7 +241,11 @@ NodeId ClusterSnapshot::get_reader(ShardId shard) const {
 }
 
 Status ClusterSnapshot::discard_holder(NodeId node, ShardId shard, const Status& error) {
-  std::erase(nodes_, node);
+  if (error.code == ErrorCode::IoError) {
+    shards_.at(shard).defects[node] = error.message;  // Its other replicas are unaffected.
+  } else {
+    std::erase(nodes_, node);
+  }
   // A follower may not have applied the marker yet, and may need a new leader for that.
   if (wait_for_holders([&](ShardId other) { return other == shard ? 1 : 0; }, failover_timeout)) {
     return make_error(ErrorCode::Unavailable, "no replica holds the snapshot of shard {}: {}",
@@ -220,10 +264,16 @@ ClusterSnapshot::Hashes ClusterSnapshot::compute_hashes(const ProgressHandler& r
     execute_on_nodes("hash_snapshots", [&](NodeId node, const nlohmann::json& reply) {
       for (const nlohmann::json& item : reply.at("snapshots")) {
         const auto found = shards_.find(item.at("shard"));
-        if (!item.contains("hash")) {
+        if (!item.contains("hash") && !item.contains("error")) {
           ++remaining_count;
-        } else if (found != shards_.end() && found->second.position == parse_position(item)) {
+        } else if (found == shards_.end() || found->second.position != parse_position(item)) {
+          continue;
+        } else if (item.contains("error")) {
+          found->second.defects[node] = item["error"];
+        } else {
           hashes[found->first][item["hash"]].insert(node);
+          found->second.hashes[node] = {item["hash"], item.at("cell_hash"),
+                                        item.at("transaction_hash"), item.at("is_intact")};
         }
       }
     });
@@ -234,11 +284,34 @@ ClusterSnapshot::Hashes ClusterSnapshot::compute_hashes(const ProgressHandler& r
   }
 }
 
+Status ClusterSnapshot::agree_on_hashes(const ProgressHandler& report_progress) {
+  const std::size_t required_count = std::min<std::size_t>(admin_.get_config().replica_count, 2);
+  compute_hashes(report_progress);
+  // Further replicas may still reach the marker.
+  const auto deadline = SteadyClock::now() + failover_timeout;
+  for (auto& [shard, snapshot] : shards_) {
+    for (Status status; !(status = choose_hashes(shard, snapshot, required_count)).is_ok();) {
+      if (SteadyClock::now() > deadline ||
+          snapshot.hashes.size() + snapshot.defects.size() >= admin_.get_config().replica_count) {
+        return status;
+      }
+      std::this_thread::sleep_for(50ms);
+      compute_hashes(report_progress);
+    }
+  }
+  refresh_holders();
+  return {};
+}
+
 Result<TransactionsReply> ClusterSnapshot::read_transactions(ShardId shard) {
   while (true) {
     const AdminCall call = make_call(get_reader(shard), "read_transactions", shard);
     const Result<std::string> body = admin_.execute_calls({call}, read_timeout).front();
     if (TransactionsReply reply; body.is_ok() && decode_fields(*body, reply)) {
+      if (const auto& agreed = shards_.at(shard).agreed_hashes;
+          agreed && agreed->transaction_hash != hash_bytes(*body)) {
+        return make_mismatch_error(shard);
+      }
       return reply;
     }
     if (Status status = discard_holder(call.node, shard, body.get_status()); !status.is_ok()) {
@@ -250,6 +323,7 @@ Result<TransactionsReply> ClusterSnapshot::read_transactions(ShardId shard) {
 Status ClusterSnapshot::stream_cells(std::string_view key_prefix,
                                      const PairsHandler& handle_pairs) {
   std::map<ShardId, std::string> cursors;
+  std::map<ShardId, PairHash> received;
   for (auto next_shard = shards_.begin(); next_shard != shards_.end() || !cursors.empty();) {
     for (; next_shard != shards_.end() && cursors.size() < max_parallel_shards; ++next_shard) {
       cursors.try_emplace(next_shard->first);
@@ -272,9 +346,18 @@ Status ClusterSnapshot::stream_cells(std::string_view key_prefix,
         if (!status.is_ok()) {
           return status;
         }
-      } else if (!handle_pairs(shard, reply.pairs, reply.cursor.empty())) {
+        continue;
+      }
+      if (const auto& agreed = shards_.at(shard).agreed_hashes) {
+        received[shard].add_pairs(reply.pairs);
+        if (reply.cursor.empty() && received[shard].cell_hash != agreed->cell_hash) {
+          return make_mismatch_error(shard);
+        }
+      }
+      if (!handle_pairs(shard, reply.pairs, reply.cursor.empty())) {
         return {};
-      } else if (reply.cursor.empty()) {
+      }
+      if (reply.cursor.empty()) {
         cursors.erase(shard);
       } else {
         cursors[shard] = reply.cursor;

@@ -21,10 +21,20 @@ using ProgressHandler = std::function<void(std::string_view)>;
 // has made no call for a minute. Reads prefer followers, and fail over between replicas.
 class ClusterSnapshot {
  public:
+  // What one holder has computed from its own copy.
+  struct HolderHashes {
+    std::string state_hash;
+    std::uint64_t cell_hash = 0;
+    std::uint64_t transaction_hash = 0;
+    bool is_intact = false;
+  };
   struct ShardSnapshot {
     Position position;
     NodeId leader = NodeId::None;
     std::vector<NodeId> holders;  // The leader is last.
+    std::map<NodeId, HolderHashes> hashes;
+    std::map<NodeId, std::string> defects;  // The nodes whose copies are unusable, and why.
+    std::optional<HolderHashes> agreed_hashes;
   };
   // Receives encoded StorePairs. Returning false ends the stream of all shards.
   using PairsHandler = std::function<bool(ShardId, std::string_view pairs, bool is_last)>;
@@ -50,7 +60,11 @@ class ClusterSnapshot {
                                           Duration stall_timeout);
   // Each holder hashes its own copy.
   Hashes compute_hashes(const ProgressHandler& report_progress);
+  // D5. Fails unless two replicas of each shard agree, or its only one is readable. Afterwards the
+  // reads use only those that agree, and fail unless the bytes that they received have that hash.
+  Status agree_on_hashes(const ProgressHandler& report_progress);
   Result<TransactionsReply> read_transactions(ShardId shard);
+  // Precondition: key_prefix is empty after agree_on_hashes.
   Status stream_cells(std::string_view key_prefix, const PairsHandler& handle_pairs);
 
  private:

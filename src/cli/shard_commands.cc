@@ -121,6 +121,16 @@ Status run_vouch(AdminClient& admin, const ShardOptions& options, const ClusterS
   return reply.get_status();
 }
 
+Status run_rebuild(AdminClient& admin, const ShardOptions& options, const ClusterStatus&) {
+  const Result<nlohmann::json> reply =
+      admin.execute_call({options.node, "rebuild", {{"shard", options.shard}}});
+  if (reply.is_ok()) {
+    fmt::print("Node {} gets a new copy of shard {}. `status` shows the progress.\n", options.node,
+               options.shard);
+  }
+  return reply.get_status();
+}
+
 Status run_compare(AdminClient& admin, const ShardOptions& options, const ClusterStatus& status) {
   ClusterSnapshot snapshot(admin);
   if (Status error = snapshot.mark_shards(
@@ -173,6 +183,11 @@ void add_shard_commands(CLI::App& program) {
   CLI::App& transfer = add_command("transfer", "Make a replica the leader", run_transfer);
   transfer.add_option("SHARD", options->shard)->required();
   transfer.add_option("NODE", options->node)->required();
+
+  CLI::App& rebuild =
+      add_command("rebuild", "Replace the data of a replica with that of another", run_rebuild);
+  rebuild.add_option("SHARD", options->shard)->required();
+  rebuild.add_option("NODE", options->node)->required();
 
   CLI::App& throttle =
       add_command("throttle", "Slow the replication of a shard, for tests", run_throttle);

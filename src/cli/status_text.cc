@@ -1,6 +1,7 @@
 #include "cli/status_text.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -112,6 +113,21 @@ Lines group_nodes(const ClusterStatus& status, std::string NodeStatus::*member) 
   return lines;
 }
 
+std::string format_scrub_line(const ClusterStatus& status) {
+  std::int64_t oldest_time_ms = INT64_MAX;
+  std::size_t unscrubbed_count = 0;
+  for (const ShardStatus& shard : status.shards) {
+    oldest_time_ms = std::min(oldest_time_ms, shard.scrub_time_ms);
+    unscrubbed_count += shard.scrub_time_ms == 0 ? 1 : 0;
+  }
+  if (unscrubbed_count > 0) {
+    return fmt::format("Scrub    not yet finished for {} shards\n", unscrubbed_count);
+  }
+  return fmt::format(
+      "Scrub    finished for every shard since {}\n",
+      absl::FormatTime("%F %T UTC", absl::FromUnixMillis(oldest_time_ms), absl::UTCTimeZone()));
+}
+
 Lines list_moves(const ClusterStatus& status) {
   Lines lines;
   if (!status.moves.empty() || status.waiting_move_count > 0) {
@@ -156,7 +172,7 @@ std::string format_status(const ClusterStatus& status) {
     hot_keys.push_back(fmt::format("{:>8} requests/s  shard {:<4} {}", key.requests_per_second,
                                    key.shard, key.key));
   }
-  std::string text = format_summary(status);
+  std::string text = format_summary(status) + format_scrub_line(status);
   append_section(text, "Wrong clocks", list_clock_problems(status));
   text += fmt::format("Version  {}\n", fmt::join(group_nodes(status, &NodeStatus::version), ", "));
   append_section(text, "Nodes down", down_nodes);

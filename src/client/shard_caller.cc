@@ -270,6 +270,7 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
       break;
     case ReplyKind::Overloaded:
     case ReplyKind::TimedOut:
+    case ReplyKind::Damaged:
       handle_refusal(call, reply);
       break;
     case ReplyKind::Accepted:
@@ -379,6 +380,12 @@ void ShardCaller::handle_refusal(Call& call, const ClientReply& reply) {
     start_cancellation(call);
   } else if (call.request.waits_for_lock && reply.kind == ReplyKind::TimedOut) {
     finish_call(call, {{ErrorCode::Conflict, "another transaction holds a lock"}});
+  } else if (reply.kind == ReplyKind::Damaged) {
+    finish_call(
+        call,
+        {make_error(code,
+                    "the stored data of shard {} is damaged, and no intact replica is available",
+                    call.request.shard)});
   } else {
     finish_call(call, {make_refusal_error(code, call.request.shard)});
   }

@@ -58,6 +58,8 @@ struct Settings {
   // Repair and rebalancing.
   Duration repair_delay = std::chrono::minutes(15);  // 0: silent nodes are never replaced.
   std::size_t max_moves_per_node = 4;
+  Duration scrub_interval = std::chrono::hours(24);
+  std::size_t scrub_bytes_per_second = 16 * mebibyte;
 
   // Storage.
   std::size_t cache_bytes = memory_bytes / 8 * 3 - 64 * mebibyte;

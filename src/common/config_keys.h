@@ -100,6 +100,10 @@ void visit_settings_keys(auto& settings, auto&& visit) {
         "Silence after which a node's replicas are rebuilt elsewhere. 0: never.",
         duration_or_zero_range);
   visit("max_moves_per_node", settings.max_moves_per_node, "Concurrent replica moves per node.");
+  visit("scrub_interval", settings.scrub_interval,
+        "Time after which the replicas of a shard are read and compared again.", duration_range);
+  visit("scrub_bytes_per_second", settings.scrub_bytes_per_second,
+        "Rate at which a node reads its replicas for scrubs.");
 
   visit("cache_bytes", settings.cache_bytes, "Memory of a node's record cache.");
   visit("large_value_bytes", settings.large_value_bytes,

@@ -52,8 +52,9 @@ bool Checkpointer::is_due() const {
   const Settings& settings = host_.settings;
   const CacheAccount& cache = host_.cache_account;
   const Duration idle_time = host_.get_time() - end_time_;
-  if (is_requested_ || idle_time < settings.tick_interval) {
-    return is_requested_;
+  if (const bool is_requested = is_requested_ || is_all_metadata_requested_;
+      is_requested || idle_time < settings.tick_interval) {
+    return is_requested;
   }
   const auto has_stale_generation = [](const Replica* replica) {
     return replica->has_stale_generation;
@@ -77,13 +78,19 @@ bool Checkpointer::run_slice(std::size_t record_count) {
       phase_ != Phase::Idle &&
       (cache.dirty_bytes > max_bytes || std::cmp_greater(cache.replay_bytes, max_bytes) ||
        wal_.get_live_bytes() > 4 * (settings.checkpoint_wal_bytes + settings.max_pending_bytes));
+  const auto has_due_cells = [&] {
+    return phase_ == Phase::WritingCells && !is_ahead_of_schedule();
+  };
   const auto can_write = [&] {
-    return phase_ == Phase::WritingCells &&
-           cache.open_store_batch - 1 - cache.durable_store_batch < max_unwritten_batches &&
-           !is_ahead_of_schedule();
+    return cache.open_store_batch - 1 - cache.durable_store_batch < max_unwritten_batches &&
+           (!requested_replicas_.empty() || has_due_cells());
   };
   if (can_write()) {
-    write_cells(record_count);
+    if (has_due_cells()) {
+      write_cells(record_count);
+    } else {
+      write_requested_cells(record_count);
+    }
   }
   if (phase_ == Phase::AwaitingWal && wal_.get_durable_batch() >= last_wal_batch_) {
     commit_checkpoint();
@@ -95,6 +102,8 @@ void Checkpointer::start_checkpoint() {
   COVER_BRANCH("checkpoint_started");
   phase_ = Phase::WritingCells;
   is_requested_ = false;
+  is_storing_all_metadata_ = std::exchange(is_all_metadata_requested_, false);
+  is_urgent_ |= is_storing_all_metadata_;
   start_time_ = host_.get_time();
   start_wal_bytes_ = wal_.get_live_bytes();
   start_replay_bytes_ = host_.cache_account.replay_bytes;
@@ -110,7 +119,7 @@ void Checkpointer::capture_replica(Replica& replica) {
   ShardState& state = replica.state;
   state.write_carry_over();
   last_wal_batch_ = wal_.get_open_batch();
-  if (state.get_commit_index() != replica.checkpoint_index) {
+  if (state.get_commit_index() != replica.checkpoint_index || is_storing_all_metadata_) {
     captures_.push_back({&replica, state.get_metadata()});
   }
   state.get_cache().begin_write_back();
@@ -131,9 +140,8 @@ void Checkpointer::write_cells(std::size_t record_count) {
   if (phase_ == Phase::AwaitingWal || pairs_.get_size() >= host_.settings.checkpoint_batch_bytes) {
     submit_cells();
   }
-  if (phase_ == Phase::WritingCells && pairs_.get_capacity() == 0) {
-    // Growing by doubling would stall the loop with large copies.
-    pairs_.reserve_tail(host_.settings.checkpoint_batch_bytes / 8 * 9);
+  if (phase_ == Phase::WritingCells) {
+    reserve_batch();
   }
 }
 
@@ -163,6 +171,37 @@ void Checkpointer::write_back_replica(Replica& replica) {
   submit_cells();
 }
 
+void Checkpointer::request_write_back(Replica& replica) {
+  if (!is_writing_back(replica)) {
+    replica.state.get_cache().begin_write_back();
+    requested_replicas_.push_back(&replica);
+  }
+}
+
+bool Checkpointer::is_writing_back(const Replica& replica) const {
+  return absl::c_linear_search(requested_replicas_, &replica);
+}
+
+void Checkpointer::write_requested_cells(std::size_t record_count) {
+  const bool is_complete = write_back_records(*requested_replicas_.front(), record_count);
+  if (is_complete) {
+    requested_replicas_.erase(requested_replicas_.begin());
+  }
+  if (is_complete || pairs_.get_size() >= host_.settings.checkpoint_batch_bytes) {
+    submit_cells();
+  }
+  if (!is_complete) {
+    reserve_batch();
+  }
+}
+
+// Growing by doubling would stall the loop with large copies.
+void Checkpointer::reserve_batch() {
+  if (pairs_.get_capacity() < host_.settings.checkpoint_batch_bytes) {
+    pairs_.reserve_tail(host_.settings.checkpoint_batch_bytes / 8 * 9);
+  }
+}
+
 void Checkpointer::commit_checkpoint() {
   COVER_BRANCH("checkpoint_commit_submitted");
   phase_ = Phase::Committing;
@@ -180,6 +219,10 @@ void Checkpointer::commit_checkpoint() {
     if (std::exchange(replica->has_stale_generation, false)) {
       batch.deleted_ranges.push_back(replica->get_stale_range());
     }
+  }
+  if (is_storing_all_metadata_) {
+    encode_fields(batch.pairs,
+                  StorePair{cluster_map_store_key, encode_to_string(replicas_.get_map())});
   }
   encode_fields(batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata_)});
   host_.store.write_batch(std::move(batch), [this] {

@@ -26,6 +26,11 @@ class Checkpointer {
   bool run_slice(std::size_t record_count);
   // Hands all dirty cells of one replica to the store now.
   void write_back_replica(Replica& replica);
+  // The same in slices, for the cells that are dirty now.
+  void request_write_back(Replica& replica);
+  [[nodiscard]] bool is_writing_back(const Replica& replica) const;
+  // Requests a checkpoint that also stores the metadata that has not changed.
+  void request_all_metadata() { is_all_metadata_requested_ = true; }
 
  private:
   enum class Phase : std::uint8_t { Idle, WritingCells, AwaitingWal, Committing };
@@ -39,8 +44,10 @@ class Checkpointer {
   [[nodiscard]] bool is_ahead_of_schedule() const;
   void start_checkpoint();
   void write_cells(std::size_t record_count);
+  void write_requested_cells(std::size_t record_count);
   void capture_replica(Replica& replica);
   bool write_back_records(Replica& replica, std::size_t record_count);
+  void reserve_batch();
   void submit_cells();
   void commit_checkpoint();
 
@@ -51,6 +58,9 @@ class Checkpointer {
   Phase phase_ = Phase::Idle;
   bool is_requested_ = false;
   bool is_urgent_ = false;
+  bool is_all_metadata_requested_ = false;
+  bool is_storing_all_metadata_ = false;
+  std::vector<Replica*> requested_replicas_;  // Of request_write_back.
   Instant start_time_;
   Instant end_time_;
   std::uint64_t start_wal_bytes_ = 0;

@@ -7,36 +7,53 @@
 #include "storage/store_keys.h"
 
 namespace tandemkv {
-namespace {
 
-void hash_range(RecordStore& store, const KeyRange& range,
-                const std::shared_ptr<const StoreSnapshot>& snapshot, std::uint64_t hash,
-                std::function<void(std::uint64_t)> callback) {
-  store.scan_range(
-      range, 256 * kibibyte, snapshot,
-      [&store, end = range.end, snapshot, hash,
-       callback = std::move(callback)](const ScanResult& result) mutable {
-        constexpr std::uint64_t multiplier = 0x9E3779B97F4A7C15;
-        for (Decoder decoder(result.pairs.get_view()); !decoder.is_at_end();) {
-          StorePair pair;
-          decoder(pair);
-          hash = hash * multiplier + hash_bytes(pair.key.substr(generation_prefix_bytes));
-          hash = hash * multiplier + hash_bytes(pair.value);
-        }
-        if (result.next_key.empty()) {
-          callback(hash);
-        } else {
-          hash_range(store, {result.next_key, end}, snapshot, hash, std::move(callback));
-        }
-      });
+TransactionsReply FrozenShard::get_transactions() const {
+  TransactionsReply reply;
+  for (const auto& [transaction, lock] : control_state.get_locks().get_items()) {
+    reply.prepared_parts.push_back({transaction, lock.prepared_effects});
+  }
+  for (const auto& [id, result] : control_state.get_kept_results()) {
+    reply.committed.push_back({shard, id});
+  }
+  return reply;
 }
 
-}  // namespace
+ShardHasher::ShardHasher(RecordStore& store, const FrozenShard& frozen)
+    : store_(store),
+      snapshot_(frozen.snapshot),
+      remaining_range_(get_prefix_range(frozen.generation_prefix)),
+      control_hash_(hash_bytes(frozen.control_state.encode_state())) {}
 
-void compute_state_hash(RecordStore& store, const FrozenShard& frozen,
-                        std::function<void(std::uint64_t)> callback) {
-  hash_range(store, get_prefix_range(frozen.generation_prefix), frozen.snapshot,
-             hash_bytes(frozen.control_state.encode_state()), std::move(callback));
+void ShardHasher::hash_next_chunk(std::function<void(const Result<std::size_t>&)> callback) {
+  store_.scan_range(remaining_range_, 256 * kibibyte, snapshot_,
+                    [self = shared_from_this(),
+                     callback = std::move(callback)](const Result<ScanResult>& result) {
+                      if (!result.is_ok()) {
+                        callback(result.get_status());
+                        return;
+                      }
+                      self->pairs_.add_pairs(result->pairs.get_view());
+                      self->remaining_range_.begin = result->next_key;
+                      callback(result->pairs.get_size());
+                    });
+}
+
+void ShardHasher::hash_all_chunks(std::function<void(const Result<ShardHashes>&)> callback) {
+  hash_next_chunk([this, callback = std::move(callback)](const Result<std::size_t>& result) {
+    if (!result.is_ok()) {
+      callback(result.get_status());
+    } else if (is_complete()) {
+      callback(get_hashes());
+    } else {
+      hash_all_chunks(callback);
+    }
+  });
+}
+
+ShardHashes ShardHasher::get_hashes() const {
+  return {hash_bytes(encode_to_string(control_hash_, pairs_.cell_hash, pairs_.index_hash)),
+          pairs_.cell_hash, pairs_.cell_count};
 }
 
 }  // namespace tandemkv

@@ -5,7 +5,9 @@
 #include <memory>
 #include <string>
 
+#include "cluster/snapshot_replies.h"
 #include "execution/control_state.h"
+#include "storage/pair_hash.h"
 #include "storage/record_store.h"
 
 namespace tandemkv {
@@ -19,11 +21,36 @@ struct FrozenShard {
   bool is_exact = true;
   ControlState control_state;
   std::string generation_prefix;
+  bool is_intact = true;  // See CellCondition.
   std::shared_ptr<const StoreSnapshot> snapshot;
+
+  [[nodiscard]] TransactionsReply get_transactions() const;
 };
 
-// Scans the snapshot. Exact replicas at one position have equal hashes.
-void compute_state_hash(RecordStore& store, const FrozenShard& frozen,
-                        std::function<void(std::uint64_t)> callback);
+// Exact replicas at one position have equal hashes.
+struct ShardHashes {
+  std::uint64_t state_hash = 0;  // Of the cells, the expiry index and the control state.
+  std::uint64_t cell_hash = 0;
+  std::uint64_t cell_count = 0;
+};
+
+// Scans a frozen shard, one chunk at a time. It lives at least until its last callback returns.
+class ShardHasher : public std::enable_shared_from_this<ShardHasher> {
+ public:
+  ShardHasher(RecordStore& store, const FrozenShard& frozen);
+
+  // Passes the size of the chunk. Precondition: !is_complete().
+  void hash_next_chunk(std::function<void(const Result<std::size_t>&)> callback);
+  void hash_all_chunks(std::function<void(const Result<ShardHashes>&)> callback);
+  [[nodiscard]] bool is_complete() const { return remaining_range_.begin.empty(); }
+  [[nodiscard]] ShardHashes get_hashes() const;
+
+ private:
+  RecordStore& store_;
+  const std::shared_ptr<const StoreSnapshot> snapshot_;
+  KeyRange remaining_range_;
+  const std::uint64_t control_hash_;
+  PairHash pairs_;
+};
 
 }  // namespace tandemkv

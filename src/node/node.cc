@@ -127,6 +127,7 @@ Instant Node::run_pending_work() {
     wake_time = replicas_.run_timers() ? now : wake_time;
     wake_time = std::min(wake_time, client_.run_pending_work());
     wake_time = std::min(wake_time, resume_time_waiters());
+    wake_time = std::min(wake_time, scrub_worker_->run_pending_work());
     spread_epoch();
     wake_time = std::min(wake_time, replicas_.flush_logs());
   }
@@ -177,6 +178,8 @@ void Node::run_timers() {
   cluster_clock.run_timers();
   replicas_.start_timers();
   replicas_.trim_logs();
+  damage_handler_->run_timers();
+  scrub_coordinator_.run_timers();
   push_commit_notices();
 }
 
@@ -269,20 +272,26 @@ std::size_t Node::get_stored_result_bytes() const {
 }
 
 void Node::handle_marker(Replica& replica, std::string_view label) {
-  if (!marker_filter || !marker_filter(replica, label)) {
+  const bool is_scrub = scrub_worker_->is_awaiting_marker(replica.get_shard(), label);
+  if (!is_scrub && (!marker_filter || !marker_filter(replica, label))) {
     return;
   }
   const ShardState& state = replica.state;
   checkpointer_->write_back_replica(replica);
   store.open_snapshot(
-      [this,
+      [this, is_scrub,
        frozen =
            FrozenShard{replica.get_shard(), state.log.get_position(state.get_commit_index()),
                        std::string(label), state.get_commit_index() >= replica.newest_cell_index,
-                       state.get_committed(), state.get_cache().get_generation_prefix()}](
+                       state.get_committed(), state.get_cache().get_generation_prefix(),
+                       replica.integrity.get_condition() == CellCondition::Intact}](
           std::shared_ptr<const StoreSnapshot> snapshot) mutable {
         frozen.snapshot = std::move(snapshot);
-        frozen_shard_handler(std::move(frozen));
+        if (is_scrub) {
+          scrub_worker_->handle_frozen_shard(frozen);
+        } else {
+          frozen_shard_handler(std::move(frozen));
+        }
       });
 }
 

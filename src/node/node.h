@@ -17,12 +17,15 @@
 #include "net/transport.h"
 #include "node/checkpointer.h"
 #include "node/commit_notices.h"
+#include "node/damage_handler.h"
 #include "node/frozen_shard.h"
 #include "node/identity_poll.h"
 #include "node/node_identity.h"
 #include "node/peer_links.h"
 #include "node/replica_set.h"
 #include "node/request_batch.h"
+#include "node/scrub_coordinator.h"
+#include "node/scrub_worker.h"
 #include "replication/replica_host.h"
 #include "storage/record_store.h"
 #include "storage/wal.h"
@@ -77,6 +80,8 @@ class Node final : public TransportHandler, public ReplicaHost {
   void set_cluster_map(ClusterMap map) { identity_.update_map(std::move(map)); }
   // For the node's own requests.
   [[nodiscard]] ClientCore& get_client() { return client_; }
+  [[nodiscard]] DamageHandler& get_damage_handler() { return *damage_handler_; }
+  [[nodiscard]] const ScrubCoordinator& get_scrub_coordinator() const { return scrub_coordinator_; }
 
   // Gets the AdminRequests of operators, and sends each an AdminReply, at once or later.
   std::function<void(ConnectionId, const AdminRequest&)> admin_handler;
@@ -148,6 +153,9 @@ class Node final : public TransportHandler, public ReplicaHost {
   PeerLinks links_;
   ClientCore client_;
   std::optional<Checkpointer> checkpointer_;
+  std::unique_ptr<DamageHandler> damage_handler_;
+  std::unique_ptr<ScrubWorker> scrub_worker_;
+  ScrubCoordinator scrub_coordinator_{*this, replicas_};
   bool needs_first_checkpoint_ = false;
   bool is_writing_startup_batch_ = false;
   absl::node_hash_map<ConnectionId, Connection> connections_;

@@ -266,6 +266,18 @@ bool Node::handle_peer_frame(NodeId sender, std::string_view payload) {
       return deliver_message<StaleRecord>(sender, payload);
     case MessageType::StoredIndexes:
       return deliver_message<StoredIndexes>(sender, payload);
+    case MessageType::ScrubRequest:
+      if (ScrubRequest request; decode_frame(payload, request)) {
+        scrub_worker_->handle_request(sender, request);
+        return true;
+      }
+      return false;
+    case MessageType::ScrubReply:
+      if (ScrubReply reply; decode_frame(payload, reply)) {
+        scrub_coordinator_.handle_reply(sender, reply);
+        return true;
+      }
+      return false;
     case MessageType::Heartbeat:
       if (Heartbeat heartbeat; decode_frame(payload, heartbeat)) {
         links_.handle_heartbeat(sender, heartbeat);

@@ -59,6 +59,7 @@ struct Counters {
   std::uint64_t expired_records = 0;
   std::uint64_t lock_timeouts = 0;
   std::uint64_t installed_snapshots = 0;
+  std::uint64_t damaged_replicas = 0;
   std::uint64_t sent_snapshot_bytes = 0;
   std::uint64_t checkpoints = 0;
   // Indexed by SlowReason. None counts fast entries and accepted records.

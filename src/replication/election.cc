@@ -29,7 +29,7 @@ bool Election::is_eligible() const {
                                                  : view.find_member(host_.node_id) != nullptr;
   };
   return state.get_trust() != Trust::Excluded && !host_.is_stopping &&
-         !replica_.is_replacing_state() &&
+         !replica_.is_replacing_state() && replica_.may_campaign() &&
          (is_candidate_in(state.get_last_view()) || is_candidate_in(state.get_committed_view()));
 }
 

@@ -97,15 +97,17 @@ bool Executor::find_records() {
 }
 
 void Executor::load_records(const std::vector<Record*>& records, RecordPins& pins,
-                            std::function<void()> callback) {
+                            LoadCallback callback) {
   struct Progress {
     std::size_t remaining_count = 1;
-    std::function<void()> callback;
+    bool is_loaded = true;
+    LoadCallback callback;
   };
   const auto progress = std::make_shared<Progress>(Progress{.callback = std::move(callback)});
-  const auto finish_load = [progress, lifetime = std::weak_ptr(lifetime_)] {
+  const auto finish_load = [progress, lifetime = std::weak_ptr(lifetime_)](bool is_loaded) {
+    progress->is_loaded &= is_loaded;
     if (--progress->remaining_count == 0 && !lifetime.expired()) {
-      progress->callback();
+      progress->callback(progress->is_loaded);
     }
   };
   for (Record* record : records) {
@@ -115,7 +117,7 @@ void Executor::load_records(const std::vector<Record*>& records, RecordPins& pin
       state_.get_cache().load_record(*record, host_.get_time(), finish_load);
     }
   }
-  finish_load();
+  finish_load(records.empty() || replica_.integrity.get_condition() != CellCondition::Diverged);
 }
 
 Evaluation Executor::evaluate_operations(std::int64_t time_ms, ReadPoint point, bool is_replay) {

@@ -33,9 +33,8 @@ class Executor {
   // Fills host.records. Returns true if they are complete and have the values that are read.
   bool find_records();
   // Pins records, loads those that lack a value, and then calls callback. It may call it at once.
-  // It never does once the executor is destroyed.
-  void load_records(const std::vector<Record*>& records, RecordPins& pins,
-                    std::function<void()> callback);
+  // It never does once the executor is destroyed. No record of a diverged replica counts as loaded.
+  void load_records(const std::vector<Record*>& records, RecordPins& pins, LoadCallback callback);
 
   Evaluation evaluate_operations(std::int64_t time_ms, ReadPoint point = {},
                                  bool is_replay = false);

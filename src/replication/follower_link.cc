@@ -43,7 +43,7 @@ void FollowerLink::send_entries(Append& header, LogIndex last_index, bool needs_
     COVER_BRANCH("follower_behind_trimmed_log");
     next_index_ = log.get_base_index() + 1;
     is_probing_ = true;
-    needs_contact = needs_contact || !needs_snapshot_;
+    needs_contact = needs_contact || !needs_snapshot();
   }
   needs_contact = std::exchange(has_new_probe_, false) || needs_contact;
   const PeerState& peer = host_->get_peer(node);
@@ -83,6 +83,7 @@ void FollowerLink::handle_reply(const AppendReply& reply) {
     match_index = 0;
   }
   trust = reply.trust;
+  condition = reply.condition;
   epoch = std::max(epoch, reply.epoch);
   view_index = std::max(view_index, reply.view_index);
   if (reply.mismatch_index != 0) {
@@ -90,7 +91,9 @@ void FollowerLink::handle_reply(const AppendReply& reply) {
     return;
   }
   match_index = std::max(match_index, reply.index);
-  if (is_probing_ && reply.index + 1 >= next_index_) {
+  if (snapshot_sender_ && is_damaged(condition)) {
+    snapshot_sender_->set_min_index(match_index);
+  } else if (is_probing_ && reply.index + 1 >= next_index_) {
     is_probing_ = false;
     end_snapshot();
   }
@@ -144,6 +147,13 @@ void FollowerLink::end_snapshot() {
   needs_snapshot_ = false;
 }
 
+// D2. The follower gets no entries meanwhile, so the others must not be rebuilt at the same time.
+bool FollowerLink::can_rebuild_cells() const {
+  const Leader& leader = *replica_->get_leader();
+  return is_damaged(condition) && !is_probing_ && leader.is_serving() &&
+         !leader.is_sending_snapshot();
+}
+
 void FollowerLink::start_snapshot() {
   const bool is_urgent = replica_->get_leader()->is_snapshot_urgent(node);
   // A transfer that overlaps the checkpoint ends sooner, but may send cells twice.
@@ -152,6 +162,8 @@ void FollowerLink::start_snapshot() {
   } else if (host_->snapshot_sender_count <
              (is_urgent ? max_urgent_snapshot_senders : max_snapshot_senders)) {
     snapshot_sender_ = std::make_unique<SnapshotSender>(*host_, *replica_, node);
+    snapshot_sender_->set_min_index(match_index);
+    is_probing_ = true;
   }
 }
 
@@ -165,7 +177,8 @@ bool FollowerLink::run_timers(Epoch proposed_epoch) {
   if (snapshot_sender_ && !snapshot_sender_->run_timers()) {
     end_snapshot();
   }
-  if (needs_snapshot_ && !snapshot_sender_) {
+  if ((needs_snapshot_ || can_rebuild_cells()) && !snapshot_sender_ &&
+      !replica_->integrity.has_damage()) {
     start_snapshot();
   }
   const bool awaits_reply = is_probing_ || match_index + 1 < next_index_ ||

@@ -29,7 +29,7 @@ class FollowerLink {
   [[nodiscard]] bool has_unsent_work(LogIndex last_index) const {
     return next_index_ <= last_index || has_new_probe_;
   }
-  [[nodiscard]] bool needs_snapshot() const { return needs_snapshot_; }
+  [[nodiscard]] bool needs_snapshot() const { return needs_snapshot_ || is_sending_snapshot(); }
   [[nodiscard]] bool is_sending_snapshot() const { return snapshot_sender_ != nullptr; }
   // The link is up, and the replica has answered recently.
   [[nodiscard]] bool is_responsive() const;
@@ -42,10 +42,12 @@ class FollowerLink {
   Epoch epoch = Epoch::None;
   LogIndex match_index = 0;
   LogIndex view_index = 0;  // The member has answered after this view entry was appended.
+  CellCondition condition = CellCondition::Intact;
 
  private:
   void send_header(Append& header, bool needs_reply);
   void handle_mismatch(const AppendReply& reply);
+  [[nodiscard]] bool can_rebuild_cells() const;
   // Has no effect while the node sends too many snapshots.
   void start_snapshot();
   void end_snapshot();

@@ -292,6 +292,13 @@ bool Leader::run_timers() {
     announce_stored_indexes();
   }
   previous_tick_commit_index_ = state_.get_commit_index();
+  // D2. Its failover may wait for a record or a snapshot that it cannot read. By now the others
+  // have its log, so one of them can win.
+  if (!is_serving() && replica_.integrity.has_damage() &&
+      now - start_time_ > host_.get_shard_timeout()) {
+    COVER_BRANCH("D2_damaged_leader_resigned");
+    return false;
+  }
   // A new leader's links may still be opening.
   return alive_count > voter_count_ / 2 || now - start_time_ < host_.get_retransmit_interval();
 }

@@ -35,7 +35,7 @@ class Leader {
   void handle_peer_change(NodeId node);
   // node knows no leader. A member is contacted, and any other is told to retire.
   void contact_node(NodeId node);
-  // Returns false if a majority no longer answers.
+  // Returns false if it must resign, as when a majority no longer answers.
   [[nodiscard]] bool run_timers();
 
   [[nodiscard]] Term get_term() const { return term_; }
@@ -65,11 +65,14 @@ class Leader {
   // The voters that need no snapshot are no quorum, and receiver is the one selected to add to
   // them.
   [[nodiscard]] bool is_snapshot_urgent(NodeId receiver) const;
+  // Another voter is able to take over.
+  [[nodiscard]] bool has_successor() const;
   // The log is committed, and no member can take over.
   [[nodiscard]] bool is_drained_without_successor() const;
 
   // Operator commands.
-  // Drains the log and hands over. Returns false unless target is a live, verified voter.
+  // Drains the log and hands over. Returns false unless target is a live, verified voter
+  // without damage.
   bool transfer_leadership(NodeId target);
   // Holds every request that would append an entry. A duration of 0 resumes.
   void pause_writes(Duration duration);

@@ -45,7 +45,9 @@ void Maintenance::run_timers() {
     COVER_BRANCH("R7_clients_expired");
     executor_.append_entry({.kind = EntryKind::ExpireClients, .detail = encode_to_string(index)});
   }
-  scan_deadlines();
+  if (!replica_.integrity.has_damage()) {
+    scan_deadlines();
+  }
 }
 
 // The decision travels as a request, so it passes E2 with the epoch of the decider's answer.
@@ -142,12 +144,18 @@ void Maintenance::scan_deadlines() {
   KeyRange range =
       get_prefix_range(replica_.state.get_cache().get_generation_prefix() + expiry_section);
   range.begin = std::max(range.begin, next_scan_key_);
-  host_.store.scan_range(std::move(range), deadline_scan_bytes, nullptr,
-                         [this, lifetime = std::weak_ptr(lifetime_)](const ScanResult& result) {
-                           if (!lifetime.expired()) {
-                             load_overdue_records(result);
-                           }
-                         });
+  host_.store.scan_range(
+      std::move(range), deadline_scan_bytes, nullptr,
+      [this, lifetime = std::weak_ptr(lifetime_)](const Result<ScanResult>& result) {
+        if (lifetime.expired()) {
+          return;
+        }
+        if (result.is_ok()) {
+          load_overdue_records(*result);
+        } else {
+          is_scanning_ = false;
+        }
+      });
 }
 
 void Maintenance::load_overdue_records(const ScanResult& result) {
@@ -166,8 +174,12 @@ void Maintenance::load_overdue_records(const ScanResult& result) {
                          : records.empty()      ? host_.get_retransmit_interval()
                                                 : Duration(0);
   next_scan_time_ = host_.get_time() + host_.add_jitter(pause);
-  executor_.load_records(records, pins_, [this, records] {
-    overdue_records_ = records;
+  executor_.load_records(records, pins_, [this, records](bool is_loaded) {
+    if (is_loaded) {
+      overdue_records_ = records;
+    } else {
+      pins_.release_records();
+    }
     is_scanning_ = false;
   });
 }

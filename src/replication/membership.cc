@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include <tuple>
 #include <utility>
 
 #include "replication/leader.h"
@@ -10,7 +11,7 @@ namespace tandemkv {
 namespace {
 
 bool is_available(ReplicaHost& host, const FollowerLink& link) {
-  return link.trust == Trust::Verified && link.is_responsive() &&
+  return link.trust == Trust::Verified && link.is_responsive() && !is_damaged(link.condition) &&
          !host.get_peer(link.node).is_stopping;
 }
 
@@ -104,26 +105,28 @@ void Leader::change_one_voter(std::vector<Member>& members) {
 }
 
 NodeId Leader::choose_successor() const {
-  const auto get_order = [&](NodeId node) {
-    return std::pair(!absl::c_linear_search(replica_.get_placement(), node),
-                     get_leader_priority(replica_, node));
+  const auto get_order = [&](const FollowerLink& link) {
+    return std::tuple(!absl::c_linear_search(replica_.get_placement(), link.node), link.condition,
+                      get_leader_priority(replica_, link.node));
   };
-  NodeId successor = NodeId::None;
+  const FollowerLink* successor = nullptr;
   for (const FollowerLink& link : links_) {
     if (link.is_voter && link.node != host_.node_id && is_ready(link) &&
-        (successor == NodeId::None || get_order(link.node) < get_order(successor))) {
-      successor = link.node;
+        (successor == nullptr || get_order(link) < get_order(*successor))) {
+      successor = &link;
     }
   }
-  return successor;
+  return successor == nullptr ? NodeId::None : successor->node;
+}
+
+bool Leader::has_successor() const {
+  return absl::c_any_of(links_, [&](const FollowerLink& link) {
+    return link.is_voter && link.node != host_.node_id && is_available(host_, link);
+  });
 }
 
 bool Leader::is_drained_without_successor() const {
-  const auto can_take_over = [&](const FollowerLink& link) {
-    return link.is_voter && link.node != host_.node_id && is_available(host_, link);
-  };
-  return state_.get_commit_index() == state_.log.get_last_index() &&
-         absl::c_none_of(links_, can_take_over);
+  return state_.get_commit_index() == state_.log.get_last_index() && !has_successor();
 }
 
 void Leader::balance_leadership() {
@@ -139,7 +142,8 @@ void Leader::balance_leadership() {
     return;
   }
   const std::vector<NodeId>& placement = replica_.get_placement();
-  if (placement.front() == host_.node_id && !host_.is_stopping &&
+  const bool must_hand_over = host_.is_stopping || replica_.integrity.has_damage();
+  if (placement.front() == host_.node_id && !must_hand_over &&
       state_.get_last_view().has_voter(host_.node_id)) {
     return;
   }
@@ -154,7 +158,7 @@ void Leader::balance_leadership() {
       successor == placement.front() && now >= host_.next_transfer_time &&
       now - host_.get_peer(successor).change_time >= host_.settings.leader_return_delay &&
       !throttle_;
-  if (host_.is_stopping ||
+  if (must_hand_over ||
       ((is_surplus || should_return) && now >= next_transfer_time_ && !is_paused_by_operator_)) {
     host_.next_transfer_time = now + host_.settings.tick_interval;
     transfer_leadership(successor);
@@ -164,7 +168,7 @@ void Leader::balance_leadership() {
 bool Leader::transfer_leadership(NodeId target) {
   const FollowerLink* link = find_link(target);
   if (!is_serving() || link == nullptr || target == host_.node_id || !link->is_voter ||
-      link->trust != Trust::Verified || !link->is_responsive()) {
+      link->trust != Trust::Verified || !link->is_responsive() || is_damaged(link->condition)) {
     return false;
   }
   transfer_target_ = target;

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/cell_condition.h"
 #include "common/quorum.h"
 #include "common/types.h"
 #include "wire/messages.h"
@@ -73,10 +74,11 @@ struct AppendReply {
   LogIndex index = 0;
   LogIndex mismatch_index = 0;  // The Append's previous index if it did not match, or else 0.
   LogIndex view_index = 0;      // The Append's, which shows that this reply follows that view.
+  CellCondition condition = CellCondition::Intact;  // Of a follower.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.epoch, self.trust, self.index, self.mismatch_index,
-          self.view_index);
+          self.view_index, self.condition);
   }
 };
 

@@ -47,7 +47,10 @@ void Replay::replay_requests(std::function<void()> callback) {
     open_request(encoded_request);
     records.insert(records.end(), host_.records.begin(), host_.records.end());
   }
-  executor_.load_records(records, pins_, [this, callback = std::move(callback)] {
+  executor_.load_records(records, pins_, [this, callback = std::move(callback)](bool is_loaded) {
+    if (!is_loaded) {
+      return;  // The leader never serves, and resigns (D2).
+    }
     for (const std::string& encoded_request : std::exchange(requests_, {})) {
       execute_request(encoded_request);
     }

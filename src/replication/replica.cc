@@ -13,7 +13,12 @@
 namespace tandemkv {
 
 Replica::Replica(ReplicaHost& host, ShardId shard, const std::vector<NodeId>& initial_voters)
-    : state(host, shard, initial_voters), host_(host), shard_(shard), election_(host, *this) {}
+    : state(host, shard, initial_voters),
+      integrity(host.store, shard, state),
+      host_(host),
+      shard_(shard),
+      leader_loss_time_(host.get_time()),
+      election_(host, *this) {}
 
 Replica::~Replica() = default;
 
@@ -26,6 +31,19 @@ bool Replica::is_view_settled() const {
   const View& view = state.get_last_view();
   return !state.has_pending_view() && view.members.size() == placement_.size() &&
          absl::c_all_of(placement_, [&](NodeId node) { return view.has_voter(node); });
+}
+
+bool Replica::may_campaign() const {
+  return !integrity.has_damage() || state.get_last_view().members.size() == 1 ||
+         (host_.get_time() - leader_loss_time_ >= host_.get_idle_interval() &&
+          !IS_MUTATED("D2_damaged_replica_never_stands"));
+}
+
+std::vector<std::uint32_t> Replica::list_live_generations() const {
+  if ((snapshot_receiver_ || is_replacing_state_) && !IS_MUTATED("store_rewrite_omits_snapshot")) {
+    return {state.get_generation(), next_generation_};
+  }
+  return {state.get_generation()};
 }
 
 void Replica::vouch_for_disk() {
@@ -62,7 +80,9 @@ void Replica::observe_term(Term term) {
 }
 
 void Replica::step_down() {
-  leader_node_ = NodeId::None;
+  if (std::exchange(leader_node_, NodeId::None) != NodeId::None) {
+    leader_loss_time_ = host_.get_time();
+  }
   if (const std::unique_ptr<Leader> leader = std::move(leader_)) {
     spdlog::info("node {} stops leading shard {} in term {}", host_.node_id, shard_, get_term());
     leader->resign_leadership();
@@ -185,6 +205,7 @@ void Replica::handle_message(NodeId sender, const Append& message) {
                                  state.get_commit_index());
   }
   reply.trust = state.get_trust();
+  reply.condition = integrity.get_condition();
   if (IS_MUTATED("raft_acknowledge_before_sync")) {
     host_.send_to_peer(sender, reply);
   } else if (message.needs_reply || reply.mismatch_index != 0) {
@@ -237,9 +258,14 @@ KeyRange Replica::get_stale_range() const {
   return {get_generation_prefix(shard_, 0), get_generation_prefix(shard_, state.get_generation())};
 }
 
+std::string Replica::open_generation() {
+  next_generation_ = host_.store.allocate_generation(state.get_generation());
+  return get_generation_prefix(shard_, next_generation_);
+}
+
 void Replica::replace_state(StoreBatch batch, ShardMetadata metadata) {
   is_replacing_state_ = true;
-  metadata.generation = state.get_generation() + 1;
+  metadata.generation = next_generation_;
   encode_fields(batch.pairs, StorePair{get_shard_metadata_key(shard_), encode_to_string(metadata)});
   COVER_BRANCH("snapshot_metadata_write");
   host_.store.write_batch(std::move(batch), [this, metadata = std::move(metadata)] {
@@ -299,9 +325,8 @@ void Replica::retire_replica(const ShardSignal& message) {
     snapshot_receiver_.reset();
     leader_node_ = NodeId::None;
     state.witness = {};
-    // An interrupted snapshot may have left cells in the next generation.
-    replace_state({{get_prefix_range(get_generation_prefix(shard_, state.get_generation() + 1))}},
-                  {.control_state = ControlState().encode_state()});
+    open_generation();
+    replace_state({}, {.control_state = ControlState().encode_state()});
   }
 }
 

@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <string_view>
 #include <vector>
 
+#include "replication/cell_integrity.h"
 #include "replication/election.h"
 #include "replication/messages.h"
 #include "replication/replica_host.h"
@@ -60,6 +62,10 @@ class Replica {
   [[nodiscard]] bool is_view_settled() const;
   // True while new metadata is being written to the store, and the log must not change.
   [[nodiscard]] bool is_replacing_state() const { return is_replacing_state_; }
+  // D2: false while the cells are damaged and the other replicas may still elect a leader.
+  [[nodiscard]] bool may_campaign() const;
+  // The present generation, and that of a snapshot that is being received.
+  [[nodiscard]] std::vector<std::uint32_t> list_live_generations() const;
 
   // For the parts of a replica.
   // Enters term as a follower if it is later than the current one.
@@ -68,12 +74,15 @@ class Replica {
   void raise_epoch(Epoch epoch);
   // Applies the entries up to index, and then tests V1 against the leader's last view entry.
   void commit_entries(LogIndex index, LogIndex leader_view_index);
+  // Chooses the generation of the next replace_state, and returns its prefix.
+  std::string open_generation();
   // Writes batch and metadata to the store, and then installs the metadata.
   void replace_state(StoreBatch batch, ShardMetadata metadata);
   // The store keys of the generations that the present one has replaced.
   [[nodiscard]] KeyRange get_stale_range() const;
 
   ShardState state;
+  CellIntegrity integrity;
   // The index of the metadata in the store, from which a snapshot starts.
   LogIndex checkpoint_index = 0;
   // Cells may reflect entries up to this index although they are not applied yet.
@@ -98,6 +107,8 @@ class Replica {
   const ShardId shard_;
   NodeId leader_node_ = NodeId::None;
   Instant leader_contact_time_;
+  Instant leader_loss_time_;
+  std::uint32_t next_generation_ = 0;
   // What leaders have said of this follower's log. It applies committed entries in batches.
   LogIndex announced_commit_index_ = 0;
   LogIndex announced_replicated_index_ = 0;

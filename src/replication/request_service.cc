@@ -213,13 +213,27 @@ bool RequestService::reserve_entry(Attempt& attempt, Room room) {
 }
 
 bool RequestService::open_records(Attempt& attempt) {
+  if ((attempt.waiter != nullptr && attempt.waiter->has_failed_load) ||
+      (replica_.integrity.get_condition() == CellCondition::Diverged &&
+       !IS_MUTATED("D3_diverged_leader_serves"))) [[unlikely]] {
+    COVER_BRANCH("D1_request_meets_damage");
+    if (leader_.has_successor()) {
+      await_admission(attempt);  // The transfer of the leadership redirects it.
+    } else {
+      send_reply(attempt, {.kind = ReplyKind::Damaged});
+    }
+    return false;
+  }
   if (!executor_.find_records()) {
     COVER_BRANCH("request_waits_for_load");
     if (attempt.waiter == nullptr && is_store_overloaded(host_, attempt.request)) {
       COVER_BRANCH("B2_load_queue_slow");
       send_reply(attempt, {.kind = ReplyKind::Overloaded});
     } else if (Waiter* waiter = suspend_attempt(attempt)) {
-      executor_.load_records(host_.records, waiter->pins, [this, id = waiter->id] {
+      executor_.load_records(host_.records, waiter->pins, [this, id = waiter->id](bool is_loaded) {
+        if (!is_loaded) {
+          queues_.record_failed_load(id);
+        }
         queues_.ready_queue.push_back(id);
         run_ready_waiters();
       });

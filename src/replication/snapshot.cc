@@ -93,34 +93,47 @@ void SnapshotSender::read_cells() {
   range.begin = *std::exchange(next_key_, std::nullopt);
   is_reading_ = true;
   host_.store.scan_range(std::move(range), host_.settings.snapshot_chunk_bytes, nullptr,
-                         [this, lifetime = std::weak_ptr(lifetime_)](ScanResult result) {
+                         [this, lifetime = std::weak_ptr(lifetime_)](Result<ScanResult> result) {
                            if (lifetime.expired()) {
                              return;
                            }
                            is_reading_ = false;
-                           copy_pairs(result.pairs.get_view(), generation_prefix_bytes, {},
+                           if (!result.is_ok()) {
+                             COVER_BRANCH("D1_snapshot_read_failed");
+                             has_failed_ = !IS_MUTATED("D1_send_partial_snapshot");
+                             return;
+                           }
+                           copy_pairs(result->pairs.get_view(), generation_prefix_bytes, {},
                                       chunks_.emplace_back());
-                           if (!result.next_key.empty()) {
-                             next_key_ = std::move(result.next_key);
+                           if (!result->next_key.empty()) {
+                             next_key_ = std::move(result->next_key);
                            }
                            send_chunks();
                          });
 }
 
-// run_timers requests a checkpoint if the log has passed the last one.
+// run_timers then requests another.
+bool SnapshotSender::is_checkpoint_too_old() const {
+  return replica_.checkpoint_index <
+         std::max({replica_.state.log.get_base_index(), min_index_, LogIndex{1}});
+}
+
 void SnapshotSender::read_metadata() {
-  if (replica_.checkpoint_index < replica_.state.log.get_base_index()) {
+  if (is_checkpoint_too_old()) {
     return;
   }
-  const std::string key = get_shard_metadata_key(replica_.get_shard());
   is_reading_ = true;
-  host_.store.scan_range({key, key + '\0'}, 1, nullptr,
-                         [this, lifetime = std::weak_ptr(lifetime_)](const ScanResult& result) {
+  host_.store.load_value(get_shard_metadata_key(replica_.get_shard()),
+                         [this, lifetime = std::weak_ptr(lifetime_)](Result<std::string> result) {
                            if (lifetime.expired()) {
                              return;
                            }
                            is_reading_ = false;
-                           metadata_ = decode_trusted<StorePair>(result.pairs.get_view()).value;
+                           if (!result.is_ok()) {
+                             has_failed_ = true;
+                             return;
+                           }
+                           metadata_ = std::move(*result);
                            snapshot_index_ =
                                decode_trusted<ShardMetadata>(metadata_).position.index;
                            send_chunks();
@@ -183,7 +196,7 @@ bool SnapshotSender::run_timers() {
   }
   // Frequent checkpoints keep updates_ short, and leave the receiver time to install the last one.
   if (metadata_.empty() &&
-      (replica_.checkpoint_index < log.get_base_index() ||
+      (is_checkpoint_too_old() ||
        log.get_byte_count(replica_.checkpoint_index, replica_.state.get_commit_index()) >
            host_.settings.retained_log_bytes / 4)) {
     host_.request_checkpoint();
@@ -202,10 +215,13 @@ SnapshotReceiver::SnapshotReceiver(ReplicaHost& host, Replica& replica, NodeId s
     : host_(host),
       replica_(replica),
       sender_(sender),
-      generation_prefix_(get_generation_prefix(chunk.shard, replica.state.get_generation() + 1)),
+      generation_prefix_(replica.open_generation()),
       reply_{chunk.shard, chunk.term, chunk.transfer_id, 0} {
   // An interrupted transfer may have left cells.
-  batch_.deleted_ranges.push_back(get_prefix_range(generation_prefix_));
+  const std::string begin = get_generation_prefix(chunk.shard, replica.state.get_generation() + 1);
+  if (begin < generation_prefix_) {
+    batch_.deleted_ranges.push_back({begin, generation_prefix_});
+  }
 }
 
 bool SnapshotReceiver::handle_chunk(const SnapshotChunk& chunk) {
@@ -229,7 +245,10 @@ bool SnapshotReceiver::handle_chunk(const SnapshotChunk& chunk) {
   host_.send_to_peer(sender_, reply_);
   auto metadata = decode_trusted<ShardMetadata>(chunk.metadata);
   // A log that reaches the snapshot may hold later entries that this replica has acknowledged.
-  if (!replica_.state.log.has_position(metadata.position)) {
+  const Log& log = replica_.state.log;
+  if (!log.has_position(metadata.position) ||
+      (replica_.integrity.has_damage() && (metadata.position.index == log.get_last_index() ||
+                                           IS_MUTATED("D2_rebuild_drops_entries")))) {
     ++host_.counters.installed_snapshots;
     replica_.newest_cell_index = chunk.newest_cell_index;
     replica_.replace_state(std::move(batch_), std::move(metadata));

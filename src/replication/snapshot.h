@@ -24,12 +24,17 @@ class SnapshotSender {
   void handle_reply(const SnapshotReply& reply);
   // pairs are cells of the shard that have been added to the open store batch.
   void handle_written_cells(std::string_view pairs);
+  // The receiver has acknowledged the entries up to index, so the snapshot must cover them.
+  void set_min_index(LogIndex index) {
+    min_index_ = IS_MUTATED("D2_rebuild_drops_entries") ? 1 : index;
+  }
   // Returns false once the transfer has ended, with or without success.
   bool run_timers();
   // The snapshot's index once the receiver has taken the last chunk, or else 0.
   [[nodiscard]] LogIndex get_delivered_index() const;
 
  private:
+  [[nodiscard]] bool is_checkpoint_too_old() const;
   void read_next_chunk();
   void read_cells();
   void read_metadata();
@@ -41,6 +46,7 @@ class SnapshotSender {
   const std::uint64_t transfer_id_;
   std::string metadata_;  // Empty until all cells have been read.
   LogIndex snapshot_index_ = 0;
+  LogIndex min_index_ = 0;
   std::optional<std::string> next_key_;  // Absent after the last read of cells.
   bool is_reading_ = false;
   std::deque<ByteBuffer> updates_;  // Written cells, in order, that are not yet in chunks_.
@@ -55,7 +61,7 @@ class SnapshotSender {
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
-// Writes the chunks into the next generation, so that the replica keeps its state until the end.
+// Writes the chunks into a new generation, so that the replica keeps its state until the end.
 class SnapshotReceiver {
  public:
   SnapshotReceiver(ReplicaHost& host, Replica& replica, NodeId sender, const SnapshotChunk& chunk);

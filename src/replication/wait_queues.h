@@ -28,6 +28,7 @@ struct Waiter {
   std::string encoded_request;
   Instant arrival_time;
   bool has_awaited_fast_entries = false;  // C3.
+  bool has_failed_load = false;           // D1.
   RecordPins pins;
 };
 
@@ -44,6 +45,12 @@ class WaitQueues {
   Waiter* add_waiter(ConnectionId connection, const ClientRequest& request,
                      std::string_view encoded_request);
   void erase_waiter(WaiterId id);
+  // Has no effect if the waiter has timed out.
+  void record_failed_load(WaiterId id) {
+    if (const auto item = waiters_.find(id); item != waiters_.end()) {
+      item->second.has_failed_load = true;
+    }
+  }
   [[nodiscard]] const std::map<WaiterId, Waiter>& get_waiters() const { return waiters_; }
   [[nodiscard]] bool has_request(const RequestId& id) const { return request_ids_.contains(id); }
 

@@ -50,6 +50,23 @@ std::optional<pid_t> find_lock_holder(const std::filesystem::path& data_director
   return lock.l_pid;
 }
 
+// The first start creates the store, then a WAL segment, and then a table file.
+Status check_data_directory(const std::filesystem::path& data_directory) {
+  const std::filesystem::path wal = data_directory / "wal";
+  const std::filesystem::path store = data_directory / "store";
+  const bool has_wal = has_file_with_extension(wal, ".wal");
+  std::error_code error;
+  const bool has_store = exists(store / "CURRENT", error) || error;
+  if (has_wal ? has_store : !has_file_with_extension(store, ".sst")) {
+    return {};
+  }
+  return make_error(ErrorCode::IoError,
+                    "the {} {} is missing, and replica_count=1 leaves no replica to rebuild it "
+                    "from; put it back, or empty {} and restore a backup",
+                    has_wal ? "record store" : "WAL", (has_wal ? store : wal).native(),
+                    data_directory.native());
+}
+
 Result<std::filesystem::path> prepare_marker_path(std::filesystem::path runtime_directory,
                                                   const std::filesystem::path& data_directory,
                                                   std::string_view identity) {

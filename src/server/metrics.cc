@@ -51,10 +51,10 @@ void add_replication_metrics(MetricList& list, const Node& node) {
     for (const FollowerReport& follower : replica.followers) {
       max_lag =
           std::max(max_lag, follower.is_responsive ? replica.last_index - follower.match_index : 0);
-      ready_count +=
-          follower.is_responsive && follower.trust == Trust::Verified && !follower.needs_snapshot
-              ? 1
-              : 0;
+      ready_count += follower.is_responsive && follower.trust == Trust::Verified &&
+                             !follower.needs_snapshot && !is_damaged(follower.condition)
+                         ? 1
+                         : 0;
     }
     degraded_count += replica.is_serving && ready_count < node.config.replica_count ? 1 : 0;
     waiting_count += replica.waiting_request_count;
@@ -92,6 +92,30 @@ void add_replication_metrics(MetricList& list, const Node& node) {
                    counters.sent_snapshot_bytes);
 }
 
+void add_damage_metrics(MetricList& list, const Node& node) {
+  std::size_t damaged_count = 0;
+  std::size_t conflict_count = 0;
+  std::optional<std::int64_t> scrub_time_ms;
+  for (const Replica* replica : node.get_replicas()) {
+    if (!replica->is_dormant()) {
+      damaged_count += replica->integrity.has_damage() ? 1 : 0;
+      conflict_count += node.get_scrub_coordinator().get_conflict(*replica).empty() ? 0 : 1;
+      scrub_time_ms =
+          std::min(scrub_time_ms.value_or(INT64_MAX), replica->integrity.get_scrub_time_ms());
+    }
+  }
+  list.add_gauge("damaged_replicas", "Replicas with unreadable or diverged data", damaged_count);
+  list.add_counter("damage_detections_total", "Replicas found damaged",
+                   node.counters.damaged_replicas);
+  list.add_gauge("conflicting_shards", "Shards led whose replicas differ without a majority",
+                 conflict_count);
+  list.add_gauge("scrub_timestamp_seconds",
+                 "Unix time since which every replica has been scrubbed, or 0",
+                 scrub_time_ms.value_or(0) / 1000);
+  list.add_gauge("store_needs_rewrite", "1 while damage stops compactions",
+                 node.store.needs_rewrite());
+}
+
 void add_storage_metrics(MetricList& list, const Node& node, const Wal& wal) {
   const CacheAccount& cache = node.cache_account;
   list.add_gauge("cache_bytes", "Size of the cell cache", cache.total_bytes);
@@ -116,6 +140,7 @@ std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonito
   add_request_metrics(list, node.counters);
   add_replication_metrics(list, node);
   add_storage_metrics(list, node, wal);
+  add_damage_metrics(list, node);
   const ProcessUsage usage = monitor.get_usage();
   list.add_histogram("wal_sync_seconds", "Time of a group commit", usage.wal_sync_latency);
   list.add_histogram("request_batch_seconds", "Time to execute a batch of requests",

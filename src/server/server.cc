@@ -40,6 +40,11 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   if (!lock.is_ok()) {
     return lock.get_status();
   }
+  if (Status status =
+          config.replica_count == 1 ? check_data_directory(options.data_directory) : Status();
+      !status.is_ok()) {
+    return status;
+  }
   const Result<std::filesystem::path> marker_path =
       prepare_marker_path(options.runtime_directory, options.data_directory,
                           fmt::format("{} {}", options.node_id, config.name));
@@ -58,6 +63,7 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   auto store = open_rocksdb_store(
       {.directory = options.data_directory / "store",
        .can_set_aside_corrupt_store = config.replica_count > 1,
+       .last_shard = config.get_metadata_shard(),
        .shard_count = std::size_t{config.shard_count} * config.replica_count / config.nodes.size(),
        // A small cache misses often, and each miss reads every run that has cells of its record.
        .max_run_count = std::max<std::size_t>(config.settings.memory_bytes / (40 * mebibyte), 16),

@@ -101,7 +101,7 @@ void CellCache::change_memory_bytes(Record& record, std::size_t old_bytes, std::
   }
 }
 
-void CellCache::load_record(Record& record, Instant now, std::function<void()> callback) {
+void CellCache::load_record(Record& record, Instant now, LoadCallback callback) {
   (*load_callbacks_)[&record].push_back(std::move(callback));
   if (std::exchange(record.is_loading, true)) {
     return;
@@ -112,18 +112,22 @@ void CellCache::load_record(Record& record, Instant now, std::function<void()> c
   append_record_prefix(prefix, generation_prefix_, record.get_key());
   store_.load_record(std::move(prefix),
                      [this, &record, &account = account_,
-                      alive = std::weak_ptr(load_callbacks_)](const ScanResult& result) {
+                      alive = std::weak_ptr(load_callbacks_)](const Result<ScanResult>& result) {
                        account.load_start_times.pop_front();
                        if (alive.expired()) {
                          return;
                        }
-                       merge_stored_cells(record, result.pairs.get_view());
+                       const bool is_loaded = result.is_ok() || IS_MUTATED("D1_ignore_read_error");
+                       record.is_loading = false;
+                       if (is_loaded) {
+                         merge_stored_cells(record, result.is_ok() ? result->pairs.get_view() : "");
+                       }
                        if (record.has_large_value) {
                          queue_truncation(record, loaded_records_);
                        }
                        const auto callbacks = load_callbacks_->extract(&record);
                        for (const auto& waiting_callback : callbacks.mapped()) {
-                         waiting_callback();
+                         waiting_callback(is_loaded);
                        }
                      });
 }
@@ -158,7 +162,6 @@ void CellCache::merge_stored_cells(Record& record, std::string_view pairs) {
   }
   record.is_complete = true;
   record.has_truncated_value = false;
-  record.is_loading = false;
   change_memory_bytes(record, 0, added_bytes);
 }
 

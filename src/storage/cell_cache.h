@@ -37,6 +37,8 @@ struct CacheAccount {
   StoreBatchNumber durable_store_batch = 0;
 };
 
+using LoadCallback = std::function<void(bool is_loaded)>;
+
 // The write-back cache of one generation of one shard. It holds committed values only. References
 // to records stay valid until evict_records; references to cells until the record next changes.
 class CellCache {
@@ -53,9 +55,9 @@ class CellCache {
   Cell& get_cell(Record& record, std::string_view name);
   void write_cell(Record& record, std::string_view name, std::string_view value);
 
-  // Gives record all of its values and then calls callback, unless the cache is destroyed first.
-  // Precondition: !record.has_all_values().
-  void load_record(Record& record, Instant now, std::function<void()> callback);
+  // Gives record all of its values and then calls callback, unless the cache is destroyed first. If
+  // the store cannot read it, the record is unchanged. Precondition: !record.has_all_values().
+  void load_record(Record& record, Instant now, LoadCallback callback);
 
   // Selects the records that are dirty now for write_back_records.
   void begin_write_back();
@@ -109,7 +111,7 @@ class CellCache {
   StoreBatchNumber last_store_batch_ = 0;
   std::string store_key_;
   // Store callbacks hold weak references, which expire with the cache.
-  using LoadCallbacks = absl::flat_hash_map<Record*, std::vector<std::function<void()>>>;
+  using LoadCallbacks = absl::flat_hash_map<Record*, std::vector<LoadCallback>>;
   std::shared_ptr<LoadCallbacks> load_callbacks_ = std::make_shared<LoadCallbacks>();
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "common/byte_buffer.h"
+#include "tandemkv/status.h"
 
 namespace tandemkv {
 
@@ -27,7 +29,9 @@ struct KeyRange {
 };
 
 struct StoreBatch {
-  std::vector<KeyRange> deleted_ranges;  // Applied before pairs.
+  // Whole generations that are never read again, except through an earlier StoreSnapshot. This only
+  // frees their space: until then a read may still return their keys.
+  std::vector<KeyRange> deleted_ranges;
   ByteBuffer pairs;  // Encoded StorePairs in any order. The last one of a key wins.
 };
 
@@ -35,6 +39,12 @@ struct ScanResult {
   ByteBuffer pairs;  // Encoded StorePairs in key order.
   // The first key that was not returned, or empty if the range is exhausted.
   std::string next_key;
+};
+
+// What a rewrite keeps, besides all that is written after its start.
+struct LiveKeys {
+  std::vector<KeyRange> ranges;  // Each is one generation. They are copied in this order.
+  std::vector<std::string> keys;
 };
 
 // A frozen state of the store, released with the last reference.
@@ -45,30 +55,58 @@ class StoreSnapshot {
 
 // The durable ordered map under the cell cache, implemented by RocksDB and by the simulator.
 // Calls and callbacks are on the event-loop thread; a callback never runs inside the call. A read
-// sees every write whose callback has run, and may see later ones. After an I/O error no further
-// callback runs and the process stops.
+// sees every write whose callback has run, and may see later ones. A read that meets damage returns
+// an error and no part of its result. After a failed write no further callback runs and the process
+// stops.
 class RecordStore {
  public:
-  using ScanCallback = std::function<void(ScanResult)>;
+  using ScanCallback = std::function<void(Result<ScanResult>)>;
+  using ValueCallback = std::function<void(Result<std::string>)>;
   using SnapshotCallback = std::function<void(std::shared_ptr<const StoreSnapshot>)>;
 
   virtual ~RecordStore() = default;
 
   // True if a corrupt store was set aside, and nothing has been written to this empty one.
   [[nodiscard]] virtual bool has_lost_contents() const = 0;
-  // Blocks; for start-up.
+  // Blocks; for start-up. The metadata keys are readable in every store that has just opened.
   virtual std::optional<std::string> read_value(std::string_view key) = 0;
+  // Returns an empty string if key is absent. Damage to its older values has no effect.
+  virtual void load_value(std::string key, ValueCallback callback) = 0;
   // Returns all pairs of one record. record_prefix comes from append_record_prefix.
   virtual void load_record(std::string record_prefix, ScanCallback callback) = 0;
   // Returns pairs until they reach max_bytes; at least one if there is any. snapshot may be null.
   // Scans never delay load_record.
   virtual void scan_range(KeyRange range, std::size_t max_bytes,
                           std::shared_ptr<const StoreSnapshot> snapshot, ScanCallback callback) = 0;
-  // Batches become durable, and call back, in the order of the calls. The pairs of one batch are
-  // atomic. A crash may apply deleted_ranges without pairs.
+  // Batches become durable, and call back, in the order of the calls. A batch is atomic.
   virtual void write_batch(StoreBatch batch, std::function<void()> callback) = 0;
   // Freezes the state after all earlier batches and before all later ones.
   virtual void open_snapshot(SnapshotCallback callback) = 0;
+
+  // True if damage, also in deleted data, has stopped the reclaiming of space.
+  [[nodiscard]] virtual bool needs_rewrite() const = 0;
+  // Replaces the store's files with a copy of live_keys, while reads and writes continue. If one of
+  // them is unreadable, it changes nothing and passes false. Precondition: none is in progress.
+  virtual void rewrite_contents(LiveKeys live_keys, std::function<void(bool)> callback) = 0;
+
+  // Returns a generation above previous_generation that is unused in every shard.
+  std::uint32_t allocate_generation(std::uint32_t previous_generation);
+
+  // Gets the first key of each background read that fails, before that read's callback.
+  std::function<void(std::string_view key, const Status& error)> damage_handler;
+
+ protected:
+  explicit RecordStore(std::uint32_t highest_generation)
+      : highest_generation_(highest_generation) {}
+
+  void report_read(std::string_view key, const Status& status) const {
+    if (!status.is_ok() && damage_handler) {
+      damage_handler(key, status);
+    }
+  }
+
+ private:
+  std::uint32_t highest_generation_;
 };
 
 }  // namespace tandemkv

@@ -14,12 +14,45 @@ void append_big_endian(std::string& output, std::uint32_t value, int byte_count)
   }
 }
 
-}  // namespace
+std::uint32_t parse_big_endian(std::string_view bytes) {
+  std::uint32_t value = 0;
+  for (const char byte : bytes) {
+    value = value << 8 | static_cast<unsigned char>(byte);
+  }
+  return value;
+}
 
-std::string get_shard_metadata_key(ShardId shard) {
-  std::string key = "\xFF\xFFs";
+std::string get_shard_key(char tag, ShardId shard) {
+  std::string key = std::string(metadata_prefix) + tag;
   append_big_endian(key, to_integer(shard), 2);
   return key;
+}
+
+}  // namespace
+
+std::optional<KeyOwner> find_key_owner(std::string_view store_key) {
+  if (store_key.starts_with(metadata_prefix)) {
+    if (store_key.size() == 5) {
+      return KeyOwner{ShardId{parse_big_endian(store_key.substr(3))}};
+    }
+  } else if (store_key.size() >= generation_prefix_bytes) {
+    return KeyOwner{ShardId{parse_big_endian(store_key.substr(0, 2))},
+                    parse_big_endian(store_key.substr(2, 4))};
+  }
+  return std::nullopt;
+}
+
+std::string get_shard_metadata_key(ShardId shard) { return get_shard_key('s', shard); }
+
+std::string get_integrity_key(ShardId shard) { return get_shard_key('i', shard); }
+
+std::vector<std::string> list_metadata_keys(ShardId last_shard) {
+  std::vector<std::string> keys(node_store_keys.begin(), node_store_keys.end());
+  for (ShardId shard{}; shard <= last_shard; shard = get_successor(shard)) {
+    keys.push_back(get_shard_metadata_key(shard));
+    keys.push_back(get_integrity_key(shard));
+  }
+  return keys;
 }
 
 std::string get_generation_prefix(ShardId shard, std::uint32_t generation) {

@@ -5,15 +5,19 @@
 //   cell            shard:2 generation:4 'c' escaped_key 0x00 0x01 cell_name
 //   expiry index    shard:2 generation:4 'x' key
 //   shard metadata  0xFF 0xFF 's' shard:2
+//   cell integrity  0xFF 0xFF 'i' shard:2
 //   node metadata   0xFF 0xFF 'n'
 //   cluster map     0xFF 0xFF 'm'
 //   disk id         0xFF 0xFF 'u'
 //
 // escaped_key has 0x00 0xFF for each 0x00, which keeps the cells of a record adjacent and records
-// in key order. A snapshot is installed into the next generation of its shard.
+// in key order. A snapshot is installed into a new generation of its shard, and no generation is
+// used twice.
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -25,11 +29,27 @@ namespace tandemkv {
 inline constexpr std::size_t generation_prefix_bytes = 6;
 inline constexpr char cell_section = 'c';
 inline constexpr char expiry_section = 'x';
+inline constexpr std::string_view metadata_prefix = "\xFF\xFF";
 inline constexpr std::string_view node_metadata_key = "\xFF\xFFn";
 inline constexpr std::string_view cluster_map_store_key = "\xFF\xFFm";
 inline constexpr std::string_view disk_id_store_key = "\xFF\xFFu";
+// All keys that belong to no shard.
+inline constexpr std::array node_store_keys = {node_metadata_key, cluster_map_store_key, disk_id_store_key};
+// Data format 2 counted each shard's generations from 0. Later ones are above this.
+inline constexpr std::uint32_t max_format_2_generation = 1 << 24;
+
+struct KeyOwner {
+  ShardId shard{};
+  std::optional<std::uint32_t> generation;  // Absent for the shard's metadata and cell integrity.
+};
+
+// Returns nothing if store_key belongs to no shard.
+std::optional<KeyOwner> find_key_owner(std::string_view store_key);
 
 std::string get_shard_metadata_key(ShardId shard);
+std::string get_integrity_key(ShardId shard);
+// Returns every key outside the generations, for the shards up to last_shard.
+std::vector<std::string> list_metadata_keys(ShardId last_shard);
 std::string get_generation_prefix(ShardId shard, std::uint32_t generation);
 
 // Appends the part of a cell's store key that precedes the cell name.

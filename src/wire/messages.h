@@ -42,6 +42,9 @@ enum class MessageType : std::uint8_t {
   ShardSignal = 39,
   StaleRecord = 40,
   StoredIndexes = 41,
+  // See node/scrub_messages.h.
+  ScrubRequest = 48,
+  ScrubReply = 49,
   // Between nodes, outside replication links; see node/identity_poll.h.
   IdentityLookup = 64,
   IdentityReply = 65,
@@ -213,6 +216,8 @@ enum class ReplyKind : std::uint8_t {
   Accepted = 13,
   Rejected = 14,
   ProbeAnswer = 15,
+  // A refusal (D1): the leader cannot read a record, and no other replica can take over.
+  Damaged = 16,
 };
 
 // A connection delivers each request at most once. A retry is a new attempt.

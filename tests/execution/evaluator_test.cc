@@ -26,7 +26,7 @@ class EvaluatorTest : public testing::Test {
     for (const Operation& operation : operations) {
       records.push_back(&cache_.get_record(operation.key));
       if (!records.back()->is_complete) {
-        cache_.load_record(*records.back(), {}, [] {});
+        cache_.load_record(*records.back(), {}, [](bool /*is_loaded*/) {});
         tasks_.run_all_tasks();
       }
     }

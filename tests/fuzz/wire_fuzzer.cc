@@ -4,6 +4,7 @@
 #include "common/check.h"
 #include "execution/entry.h"
 #include "node/identity_poll.h"
+#include "node/scrub_messages.h"
 #include "replication/messages.h"
 #include "wire/frame.h"
 #include "wire/operations.h"
@@ -36,7 +37,7 @@ void check_payload(std::string_view payload) {
   check_message<Hello, Refusal, ShardLookup, ShardInfo, ClientRequest, ClientReply, CommitNotice,
                 AdminRequest, AdminReply, Heartbeat, Append, AppendReply, VoteRequest, VoteReply,
                 SnapshotChunk, SnapshotReply, ShardSignal, StaleRecord, StoredIndexes,
-                IdentityLookup>(payload);
+                ScrubRequest, ScrubReply, IdentityLookup>(payload);
 }
 
 void check_operations(std::string_view input) {

@@ -223,7 +223,7 @@ TEST_F(DiskScenario, TakesSnapshotOfUnavailableShardBeforeOthers) {
              [&] { return outdated_follower.get_counters().installed_snapshots > 0; });
   run_for(100ms);
 
-  EXPECT_EQ(outdated_follower.get_state(first_shard).get_generation(), 1);
+  EXPECT_GT(outdated_follower.get_state(first_shard).get_generation(), 0);
   EXPECT_EQ(outdated_follower.get_state(other_shard).get_generation(), 0);
   get_network().end_faults();
   cluster_->check_convergence(20s);

@@ -52,7 +52,7 @@ class CellCacheTest : public testing::Test {
     cache_->truncate_new_values();
   }
   void load_record() {
-    cache_->load_record(get_record(), {}, [] {});
+    cache_->load_record(get_record(), {}, [](bool is_loaded) { EXPECT_TRUE(is_loaded); });
     tasks_.run_all_tasks();
   }
   // The record is referenced, so the clock hand does not erase it.
@@ -169,7 +169,7 @@ TEST_F(CellCacheTest, ReloadRestoresNoOverwrittenOrDeletedValue) {
   start_write_back();  // The cache forgets the deleted cell, which the store still has.
   ASSERT_EQ(get_record().cells.find_cell("fdeleted"), nullptr);
 
-  cache_->load_record(get_record(), {}, [] {});
+  cache_->load_record(get_record(), {}, [](bool is_loaded) { EXPECT_TRUE(is_loaded); });
   write_cell("foverwritten", "bnew");
   tasks_.run_all_tasks();
   EXPECT_EQ(read_cell("fdeleted"), "absent");
@@ -215,7 +215,7 @@ TEST_F(CellCacheTest, DestroyedCacheLeavesNoBytesAndNoLoadInAccount) {
   write_cell("fsave", large_value);
   const Instant start_time(std::chrono::seconds(1));
   for (int waiter = 0; waiter < 2; ++waiter) {
-    cache_->load_record(get_record(), start_time, [] { ADD_FAILURE(); });
+    cache_->load_record(get_record(), start_time, [](bool /*is_loaded*/) { ADD_FAILURE(); });
   }
   EXPECT_EQ(account_.load_start_times, std::deque{start_time});
 

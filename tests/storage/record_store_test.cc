@@ -42,10 +42,6 @@ std::string make_random_name(std::mt19937_64& random, std::size_t max_size) {
   return name;
 }
 
-std::string make_random_prefix(std::mt19937_64& random) {
-  return make_record_prefix(make_random_name(random, 3), static_cast<ShardId>(random() % 3));
-}
-
 template <typename Driver>
 class RecordStoreTest : public testing::Test {
  protected:
@@ -61,20 +57,28 @@ TYPED_TEST(RecordStoreTest, MatchesReferenceModelAcrossRestarts) {
   auto& driver = this->driver;
   std::mt19937_64 random(1);
   Model model;
+  std::array<std::uint32_t, 3> generations{};
+  const auto get_live_range = [&](std::uint32_t shard) {
+    return get_prefix_range(get_generation_prefix(ShardId{shard}, generations[shard]));
+  };
+  const auto make_random_prefix = [&] {
+    const std::uint32_t shard = random() % 3;
+    return make_record_prefix(make_random_name(random, 3), ShardId{shard}, generations[shard]);
+  };
   for (int step = 0; step < 150; ++step) {
     SCOPED_TRACE("step=" + std::to_string(step));
     std::vector<KeyRange> deleted_ranges;
     if (random() % 12 == 0) {
-      const KeyRange range = get_prefix_range(
-          random() % 2 == 0 ? make_random_prefix(random)
-                            : get_generation_prefix(static_cast<ShardId>(random() % 3), 1));
+      const std::uint32_t shard = random() % 3;
+      const KeyRange range = get_live_range(shard);
+      generations[shard] = driver.store->allocate_generation(generations[shard]);
       model.erase(model.lower_bound(range.begin), model.lower_bound(range.end));
       deleted_ranges.push_back(range);
     }
     Pairs pairs(random() % 200);
     for (auto& [key, value] : pairs) {
       key = random() % 20 == 0 ? get_shard_metadata_key(static_cast<ShardId>(random() % 3))
-                               : make_random_prefix(random) + make_random_name(random, 4);
+                               : make_random_prefix() + make_random_name(random, 4);
       value = make_random_bytes(random, random() % 4 * 20);
       model[key] = value;
       if (value.empty()) {
@@ -87,15 +91,17 @@ TYPED_TEST(RecordStoreTest, MatchesReferenceModelAcrossRestarts) {
     }
 
     for (int load = 0; load < 10; ++load) {
-      const std::string prefix = make_random_prefix(random);
+      const std::string prefix = make_random_prefix();
       ASSERT_EQ(driver.load_pairs(prefix), get_model_range(model, get_prefix_range(prefix)));
     }
     for (const auto& [key, value] : pairs) {
       ASSERT_EQ(driver.store->read_value(key),
                 model.contains(key) ? std::optional(model[key]) : std::nullopt);
     }
-    ASSERT_EQ(driver.scan_pairs(get_all_keys(), 2000 + random() % 20000),
-              Pairs(model.begin(), model.end()));
+    for (const KeyRange& range : {get_live_range(0), get_live_range(1), get_live_range(2),
+                                  KeyRange{"\xFF", get_all_keys().end}}) {
+      ASSERT_EQ(driver.scan_pairs(range, 2000 + random() % 20000), get_model_range(model, range));
+    }
   }
   EXPECT_FALSE(driver.store->has_lost_contents());
 }
@@ -110,7 +116,7 @@ TYPED_TEST(RecordStoreTest, SnapshotLiesBetweenEarlierAndLaterBatches) {
     snapshot = std::move(opened_snapshot);
     events.emplace_back("snapshot");
   });
-  driver.store->write_batch(make_batch({{"a", "2"}, {"c", "2"}}, {{"b", "c"}}),
+  driver.store->write_batch(make_batch({{"a", "2"}, {"b", ""}, {"c", "2"}}, {{"b", "c"}}),
                             [&] { events.emplace_back("later"); });
   EXPECT_THAT(events, IsEmpty());
   driver.wait_until([&] { return events.size() == 3; });
@@ -119,6 +125,14 @@ TYPED_TEST(RecordStoreTest, SnapshotLiesBetweenEarlierAndLaterBatches) {
   EXPECT_THAT(driver.scan_pairs(get_all_keys(), 1, snapshot),
               ElementsAre(Pair("a", "1"), Pair("b", "1")));
   EXPECT_THAT(driver.scan_pairs(get_all_keys(), 1), ElementsAre(Pair("a", "2"), Pair("c", "2")));
+}
+
+TYPED_TEST(RecordStoreTest, DoesNotReuseGenerationOfInterruptedSnapshot) {
+  auto& driver = this->driver;
+  const std::uint32_t generation = driver.store->allocate_generation(0);
+  driver.write_pairs({{make_record_prefix("key", {}, generation), "value"}});
+  driver.reopen_store();
+  EXPECT_GT(driver.store->allocate_generation(0), generation);
 }
 
 TYPED_TEST(RecordStoreTest, ScanStopsAtByteLimit) {
@@ -149,8 +163,8 @@ TYPED_TEST(RecordStoreTest, CompletesEveryConcurrentLoad) {
   driver.write_pairs(pairs);
   std::size_t completed_count = 0;
   for (const auto& pair : pairs) {
-    driver.store->load_record(pair.first, [&](const ScanResult& result) {
-      EXPECT_THAT(decode_pairs(result), ElementsAre(pair));
+    driver.store->load_record(pair.first, [&](const Result<ScanResult>& result) {
+      EXPECT_THAT(decode_pairs(*result), ElementsAre(pair));
       ++completed_count;
     });
   }

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "storage/posix/rocksdb_database.h"
+#include "storage/posix/table_layout.h"
 #include "tests/storage/exit_support.h"
 #include "tests/storage/store_support.h"
 
@@ -74,7 +75,8 @@ TEST_F(RocksdbStoreTest, SetsAsideStoreWithCorruptManifest) {
   expect_store_is_set_aside();
 }
 
-TEST_F(RocksdbStoreTest, SetsAsideStoreWithTruncatedTable) {
+TEST_F(RocksdbStoreTest, SetsAsideStoreWithTruncatedTableAndNoCopyOfItsTail) {
+  remove(find_file(".tail"));
   resize_file(find_file(".sst"), 1000);
   expect_store_is_set_aside();
 }
@@ -83,23 +85,12 @@ class MissingStoreFileTest : public RocksdbStoreTest,
                              public testing::WithParamInterface<const char*> {};
 
 TEST_P(MissingStoreFileTest, SetsAsideStore) {
+  remove(find_file(".tail"));
   remove(find_file(GetParam()));
   expect_store_is_set_aside();
 }
 
 INSTANTIATE_TEST_SUITE_P(, MissingStoreFileTest, testing::Values(".sst", "MANIFEST", "CURRENT"));
-
-TEST_F(RocksdbStoreDeathTest, CorruptionFoundByLoadStopsProcessAndSetsStoreAsideAtNextStart) {
-  EXPECT_EXIT(
-      {
-        log_to_standard_error();
-        create_store();
-        overwrite_bytes(".sst", 1000);
-        load_pairs(prefix_);
-      },
-      ExitedWithCode(1), "checksum mismatch");
-  expect_store_is_set_aside();
-}
 
 TEST_F(RocksdbStoreDeathTest, FullDiskStopsProcessAndKeepsStore) {
   EXPECT_EXIT(
@@ -144,29 +135,29 @@ TEST_F(RocksdbStoreTest, LaterBatchesReclaimSpaceOfDeletedRange) {
   EXPECT_TRUE(load_pairs(prefix_).empty());
 }
 
-TEST_F(RocksdbStoreTest, KeyRangeFilterSkipsOnlyDisjointTablesWithoutRangeDeletion) {
+TEST_F(RocksdbStoreTest, KeyRangeFilterSkipsOnlyTablesWithoutKeyInRange) {
   reopen_store();
   write_pairs({{"k", "1"}, {"m", ""}});
   write_pairs({}, {{"n", "q"}});
   store.reset();
-  const Result<RocksdbDatabase> database = open_database(options);
+  const Result<OpenedDatabase> database = open_database(options);
   rocksdb::TablePropertiesCollection tables;
-  ASSERT_TRUE(database->handle->GetPropertiesOfAllTables(&tables).ok());
+  ASSERT_TRUE(database->family->get_database()->handle->GetPropertiesOfAllTables(&tables).ok());
   const auto count_tables = [&](const KeyRange& range) {
     return std::count_if(tables.begin(), tables.end(),
                          [&](const auto& table) { return may_overlap(*table.second, range); });
   };
 
-  EXPECT_EQ(count_tables(get_all_keys()), 3);
-  EXPECT_EQ(count_tables({"a", "k"}), 1);
-  EXPECT_EQ(count_tables({"a", "k0"}), 2);
-  EXPECT_EQ(count_tables({"m", "n"}), 2);  // The last key of that table is a deletion.
-  EXPECT_EQ(count_tables({"m0", "n"}), 1);
-  EXPECT_EQ(count_tables({"o", "p"}), 1);
+  EXPECT_EQ(count_tables(get_all_keys()), 2);
+  EXPECT_EQ(count_tables({"a", "k"}), 0);
+  EXPECT_EQ(count_tables({"a", "k0"}), 1);
+  EXPECT_EQ(count_tables({"l", "m"}), 0);
+  EXPECT_EQ(count_tables({"m", "n"}), 1);  // The last key of that table is a deletion.
+  EXPECT_EQ(count_tables({"m0", "q"}), 0);
 }
 
 // Each batch holds one shard, so a read skips most tables, before and after compactions.
-TEST_F(RocksdbStoreTest, KeyRangeFilterHidesNoWriteAndNoRangeDeletion) {
+TEST_F(RocksdbStoreTest, KeyRangeFilterHidesNoWriteAndNoDeletion) {
   reopen_store();
   std::map<std::string, std::string> model;
   const auto expect_range = [&](const Pairs& pairs, const KeyRange& range) {
@@ -177,8 +168,12 @@ TEST_F(RocksdbStoreTest, KeyRangeFilterHidesNoWriteAndNoRangeDeletion) {
     SCOPED_TRACE("step=" + std::to_string(step));
     if (const KeyRange range = get_prefix_range(get_generation_prefix(draw_shard(), 1));
         random_() % 5 == 0) {
-      model.erase(model.lower_bound(range.begin), model.lower_bound(range.end));
-      write_pairs({}, {range});
+      Pairs deletions(model.lower_bound(range.begin), model.lower_bound(range.end));
+      for (auto& [key, value] : deletions) {
+        model.erase(key);
+        value.clear();
+      }
+      write_pairs(deletions);
     }
     const std::string key = make_record_prefix(std::to_string(random_() % 3), draw_shard());
     write_pairs({{key, model[key] = std::to_string(step)}});

@@ -22,9 +22,10 @@ using Pairs = std::vector<std::pair<std::string, std::string>>;
 
 inline KeyRange get_all_keys() { return {"", "\xFF\xFF\xFF"}; }
 
-inline std::string make_record_prefix(std::string_view key, ShardId shard = {}) {
+inline std::string make_record_prefix(std::string_view key, ShardId shard = {},
+                                      std::uint32_t generation = 1) {
   std::string prefix;
-  append_record_prefix(prefix, get_generation_prefix(shard, 1), key);
+  append_record_prefix(prefix, get_generation_prefix(shard, generation), key);
   return prefix;
 }
 
@@ -67,20 +68,25 @@ class StoreDriver {
     wait_until([&] { return is_durable; });
   }
 
-  Pairs load_pairs(const std::string& prefix) {
-    std::optional<ScanResult> result;
-    store->load_record(prefix, [&](ScanResult loaded) { result = std::move(loaded); });
-    wait_until([&] { return result.has_value(); });
-    return decode_pairs(*result);
-  }
-
-  ScanResult scan_once(const KeyRange& range, std::size_t max_bytes,
-                       const std::shared_ptr<const StoreSnapshot>& snapshot) {
-    std::optional<ScanResult> result;
-    store->scan_range(range, max_bytes, snapshot,
-                      [&](ScanResult scanned) { result = std::move(scanned); });
+  Result<ScanResult> try_load(const std::string& prefix) {
+    std::optional<Result<ScanResult>> result;
+    store->load_record(prefix, [&](Result<ScanResult> loaded) { result = std::move(loaded); });
     wait_until([&] { return result.has_value(); });
     return std::move(*result);
+  }
+  Pairs load_pairs(const std::string& prefix) { return decode_pairs(*try_load(prefix)); }
+
+  Result<ScanResult> try_scan(const KeyRange& range, std::size_t max_bytes = SIZE_MAX,
+                              const std::shared_ptr<const StoreSnapshot>& snapshot = nullptr) {
+    std::optional<Result<ScanResult>> result;
+    store->scan_range(range, max_bytes, snapshot,
+                      [&](Result<ScanResult> scanned) { result = std::move(scanned); });
+    wait_until([&] { return result.has_value(); });
+    return std::move(*result);
+  }
+  ScanResult scan_once(const KeyRange& range, std::size_t max_bytes,
+                       const std::shared_ptr<const StoreSnapshot>& snapshot) {
+    return std::move(*try_scan(range, max_bytes, snapshot));
   }
 
   Pairs scan_pairs(KeyRange range, std::size_t max_bytes,

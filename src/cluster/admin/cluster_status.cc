@@ -87,6 +87,9 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
   ProblemList problems;
   QuorumCounter quorum;
   quorum.add_voter(leader.trust);
+  if (is_damaged(leader.condition)) {
+    problems.add_node("damaged data", leader.leader);
+  }
   for (const FollowerReport& follower : leader.followers) {
     if (!follower.is_responsive) {
       problems.add_node("silent", follower.node);
@@ -98,6 +101,9 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
       continue;
     }
     quorum.add_voter(follower.trust);
+    if (is_damaged(follower.condition)) {
+      problems.add_node("damaged data", follower.node);
+    }
     if (follower.needs_snapshot) {
       problems.add_node("rebuilding", follower.node);
     } else if (follower.trust != Trust::Verified) {
@@ -106,6 +112,10 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
   }
   status.is_available = leader.is_serving && quorum.has_quorum(leader.voters.size());
   status.problem = problems.format_problems();
+  if (!leader.hash_conflict.empty()) {
+    status.problem += fmt::format("{}replicas differ, see `shard rebuild` ({})",
+                                  status.problem.empty() ? "" : "; ", leader.hash_conflict);
+  }
 }
 
 ShardStatus merge_replicas(ShardId shard, const std::vector<NodeId>& placement,
@@ -122,6 +132,9 @@ ShardStatus merge_replicas(ShardId shard, const std::vector<NodeId>& placement,
                      .term = newest->term,
                      .voters = newest->voters,
                      .commit_index = newest->commit_index};
+  for (const auto& [node, replica] : replicas) {
+    status.scrub_time_ms = std::max(status.scrub_time_ms, replica->scrub_time_ms);
+  }
   if (newest->is_serving) {
     add_leader_report(status, *newest);
   }

@@ -39,6 +39,7 @@ struct ShardStatus {
   std::uint64_t pending_entry_count = 0;
   std::uint64_t max_follower_lag = 0;  // In entries, over the followers that respond.
   std::uint64_t waiting_request_count = 0;
+  std::int64_t scrub_time_ms = 0;  // The Unix time of its last scrub, or 0.
   // Why the shard is unavailable or lacks a replica. Empty if it is healthy.
   std::string problem;
   // If the shard waits for a voter that is down: the unverified replicas with the latest logs that
@@ -70,7 +71,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, id, address, zone, version, certi
                                    request_count, old_disk_evidence, clock_problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, shard, is_available, leader, term, voters,
                                    commit_index, pending_entry_count, max_follower_lag,
-                                   waiting_request_count, problem, vouchable_nodes)
+                                   waiting_request_count, scrub_time_ms, problem, vouchable_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_healthy, cluster_id, map_version, nodes,
                                    shards, metadata_shard, hot_keys, evacuations, moves,
                                    waiting_move_count)

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "common/cell_condition.h"
 #include "common/quorum.h"
 #include "common/types.h"
 
@@ -21,6 +22,7 @@ struct FollowerReport {
   LogIndex match_index = 0;
   bool is_responsive = false;
   bool needs_snapshot = false;
+  CellCondition condition = CellCondition::Intact;
 };
 
 struct ReplicaReport {
@@ -35,9 +37,12 @@ struct ReplicaReport {
   LogIndex view_index = 0;
   std::vector<NodeId> voters;
   std::map<NodeId, LogIndex> stored_indexes;  // V7: what each member is known to have stored.
+  CellCondition condition = CellCondition::Intact;
+  std::int64_t scrub_time_ms = 0;
   // Of a leader only.
   std::vector<FollowerReport> followers;
   std::uint64_t waiting_request_count = 0;
+  std::string hash_conflict;  // D4: the versions among which the last scrub could not choose.
 };
 
 struct HotKey {
@@ -79,11 +84,15 @@ struct NodeReport {
 NLOHMANN_JSON_SERIALIZE_ENUM(Trust, {{Trust::Excluded, "excluded"},
                                      {Trust::Unverified, "unverified"},
                                      {Trust::Verified, "verified"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(CellCondition, {{CellCondition::Intact, "intact"},
+                                             {CellCondition::Unconfirmed, "unconfirmed"},
+                                             {CellCondition::Unreadable, "unreadable"},
+                                             {CellCondition::Diverged, "diverged"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FollowerReport, node, trust, match_index, is_responsive,
-                                   needs_snapshot)
+                                   needs_snapshot, condition)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, term, leader, is_serving, trust,
                                    commit_index, last_index, last_term, view_index, voters,
-                                   stored_indexes, followers, waiting_request_count)
+                                   stored_indexes, followers, waiting_request_count, condition, scrub_time_ms, hash_conflict)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, process, map_version, replica_count, leader_count,
                                    leaderless_count, pending_entry_count, request_count,

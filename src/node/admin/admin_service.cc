@@ -94,6 +94,22 @@ void create_cluster(Node& node, const Json& arguments, const AdminResponder& res
   }
 }
 
+void rebuild_replica(Node& node, const Json& arguments, const AdminResponder& responder) {
+  const ShardId shard = arguments.at("shard");
+  Replica* const replica = node.find_replica(shard);
+  if (replica == nullptr || replica->is_dormant()) {
+    responder.send_error(
+        make_error(ErrorCode::InvalidArgument, "has no replica of shard {}", shard));
+  } else if (node.config.replica_count == 1) {
+    responder.send_error(
+        make_error(ErrorCode::InvalidArgument, "has the only replica of shard {}", shard));
+  } else {
+    node.get_damage_handler().mark_replica(*replica, CellCondition::Diverged,
+                                           "an operator has declared that");
+    responder.send_json();
+  }
+}
+
 bool needs_cluster(std::string_view command) {
   return command != "get_identity" && command != "create_cluster" && command != "process";
 }
@@ -110,6 +126,7 @@ AdminService::AdminService(Node& node)
   add_command("throttle", std::bind_front(throttle_replication, std::ref(node)));
   add_command("transfer_leadership", std::bind_front(transfer_leadership, std::ref(node)));
   add_command("vouch", std::bind_front(vouch_for_disk, std::ref(node)));
+  add_command("rebuild", std::bind_front(rebuild_replica, std::ref(node)));
   add_command("status", [this](const Json& arguments, const AdminResponder& responder) {
     NodeReport report = build_node_report(node_, arguments.value("summary", false));
     if (complete_report) {

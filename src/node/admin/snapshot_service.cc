@@ -21,6 +21,16 @@ nlohmann::json describe_marker(ShardId shard, Position position) {
   return {{"shard", shard}, {"term", position.term}, {"index", position.index}};
 }
 
+nlohmann::json describe_hashes(const FrozenShard& frozen, const Result<ShardHashes>& hashes) {
+  if (!hashes.is_ok()) {
+    return {{"error", hashes.get_status().message}};
+  }
+  return {{"hash", fmt::format("{:016x}", hashes->state_hash)},
+          {"cell_hash", hashes->cell_hash},
+          {"transaction_hash", hash_bytes(encode_to_string(frozen.get_transactions()))},
+          {"is_intact", frozen.is_intact}};
+}
+
 }  // namespace
 
 SnapshotService::SnapshotService(Node& node, AdminHandlers& handlers) : node_(node) {
@@ -124,8 +134,8 @@ void SnapshotService::list_snapshots(const Request& request) {
   nlohmann::json items = nlohmann::json::array();
   for (const auto& [shard, snapshot] : request.set.snapshots) {
     items.push_back(describe_marker(shard, snapshot.frozen.position));
-    if (snapshot.hash) {
-      items.back()["hash"] = fmt::format("{:016x}", *snapshot.hash);
+    if (snapshot.hashes) {
+      items.back().update(describe_hashes(snapshot.frozen, *snapshot.hashes));
     }
   }
   request.responder.send_json({{"snapshots", std::move(items)}});
@@ -141,17 +151,17 @@ void SnapshotService::hash_snapshots(const Request& request) {
 void SnapshotService::hash_next_snapshot(const std::string& label) {
   SnapshotSet& set = sets_.at(label);
   const auto next = std::find_if(set.snapshots.begin(), set.snapshots.end(),
-                                 [](const auto& item) { return !item.second.hash; });
+                                 [](const auto& item) { return !item.second.hashes; });
   set.is_hashing = next != set.snapshots.end();
   if (set.is_hashing) {
-    compute_state_hash(node_.store, next->second.frozen,
-                       [this, label, shard = next->first](std::uint64_t hash) {
-                         const auto found = sets_.find(label);
-                         if (found != sets_.end() && found->second.snapshots.contains(shard)) {
-                           found->second.snapshots.at(shard).hash = hash;
-                           hash_next_snapshot(label);
-                         }
-                       });
+    std::make_shared<ShardHasher>(node_.store, next->second.frozen)
+        ->hash_all_chunks([this, label, shard = next->first](const Result<ShardHashes>& hashes) {
+          const auto found = sets_.find(label);
+          if (found != sets_.end() && found->second.snapshots.contains(shard)) {
+            found->second.snapshots.at(shard).hashes = hashes;
+            hash_next_snapshot(label);
+          }
+        });
   }
 }
 
@@ -168,14 +178,7 @@ const FrozenShard* SnapshotService::find_frozen_shard(const Request& request) {
 
 void SnapshotService::read_transactions(const Request& request) {
   if (const FrozenShard* frozen = find_frozen_shard(request)) {
-    TransactionsReply reply;
-    for (const auto& [transaction, lock] : frozen->control_state.get_locks().get_items()) {
-      reply.prepared_parts.push_back({transaction, lock.prepared_effects});
-    }
-    for (const auto& [id, result] : frozen->control_state.get_kept_results()) {
-      reply.committed.push_back({frozen->shard, id});
-    }
-    request.responder.send_bytes(encode_to_string(reply));
+    request.responder.send_bytes(encode_to_string(frozen->get_transactions()));
   }
 }
 
@@ -189,10 +192,14 @@ void SnapshotService::read_cells(const Request& request) {
     KeyRange range = get_key_prefix_range(frozen->generation_prefix, key_prefix);
     range.begin = std::clamp(frozen->generation_prefix + cursor, range.begin, range.end);
     node_.store.scan_range(std::move(range), chunk_bytes, frozen->snapshot,
-                           [responder = request.responder](ScanResult result) {
-                             result.next_key.erase(0, generation_prefix_bytes);
+                           [responder = request.responder](Result<ScanResult> result) {
+                             if (!result.is_ok()) {
+                               responder.send_error(result.get_status());
+                               return;
+                             }
+                             result->next_key.erase(0, generation_prefix_bytes);
                              responder.send_bytes(encode_to_string(
-                                 CellsReply{result.pairs.get_view(), result.next_key}));
+                                 CellsReply{result->pairs.get_view(), result->next_key}));
                            });
   }
 }

@@ -21,7 +21,7 @@ class SnapshotService {
  private:
   struct Snapshot {
     FrozenShard frozen;
-    std::optional<std::uint64_t> hash;
+    std::optional<Result<ShardHashes>> hashes;
   };
   struct SnapshotSet {
     Instant expiry_time;

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdlib>
 
@@ -19,6 +20,12 @@ void exit_on_storage_error(std::string_view message) {
   spdlog::critical("stopping after a storage error: {}", message);
   flush_log();
   std::_Exit(EXIT_FAILURE);
+}
+
+bool has_file_with_extension(const std::filesystem::path& directory, std::string_view extension) {
+  std::error_code ignored_error;
+  return std::any_of(std::filesystem::directory_iterator(directory, ignored_error), {},
+                     [&](const auto& entry) { return entry.path().extension() == extension; });
 }
 
 Status sync_directory_entries(const std::filesystem::path& directory) {

@@ -15,6 +15,9 @@ inline constexpr std::size_t max_freed_bytes = std::size_t{4} << 20;
 // Logs message and exits with status 1 at once, so that nothing more is acknowledged. Thread-safe.
 [[noreturn]] void exit_on_storage_error(std::string_view message);
 
+// False also if directory does not exist.
+bool has_file_with_extension(const std::filesystem::path& directory, std::string_view extension);
+
 // Makes the entries of directory durable.
 Status sync_directory_entries(const std::filesystem::path& directory);
 

@@ -10,12 +10,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <fstream>
 #include <string>
 #include <utility>
 
 #include "common/check.h"
 #include "storage/posix/file_operations.h"
+#include "storage/posix/table_layout.h"
+#include "storage/posix/table_tails.h"
 #include "storage/posix/worker_pool.h"
 #include "storage/store_keys.h"
 
@@ -23,9 +24,6 @@ namespace tandemkv {
 namespace {
 
 namespace fs = std::filesystem;
-
-// Present in a store in which a running process found corruption. Contains the reason.
-constexpr const char* corruption_file_name = "CORRUPT";
 
 constexpr std::int64_t deleted_bytes_per_second = 512 * mebibyte;
 
@@ -41,62 +39,45 @@ class RecordPrefixExtractor final : public rocksdb::SliceTransform {
   }
 };
 
-const std::string first_key_property = "tandemkv.first_key";
-const std::string last_key_property = "tandemkv.last_key";
-
-// Notes the first and last key of each table file without a range deletion, for may_overlap.
-class KeyRangeCollector final : public rocksdb::TablePropertiesCollector {
- public:
-  [[nodiscard]] const char* Name() const override { return "tandemkv.KeyRange.1"; }
-  rocksdb::Status AddUserKey(const rocksdb::Slice& key, const rocksdb::Slice& /*value*/,
-                             rocksdb::EntryType type, rocksdb::SequenceNumber /*sequence*/,
-                             std::uint64_t /*file_size*/) override {
-    has_range_deletion_ |= type == rocksdb::kEntryRangeDeletion;
-    last_key_ = key.ToStringView();
-    if (first_key_.empty()) {
-      first_key_ = last_key_;
-    }
-    return {};
-  }
-  rocksdb::Status Finish(rocksdb::UserCollectedProperties* properties) override {
-    if (!has_range_deletion_) {
-      properties->emplace(first_key_property, first_key_);
-      properties->emplace(last_key_property, last_key_);
-    }
-    return {};
-  }
-  [[nodiscard]] rocksdb::UserCollectedProperties GetReadableProperties() const override {
-    return {};
-  }
-
- private:
-  std::string first_key_;
-  std::string last_key_;
-  bool has_range_deletion_ = false;
-};
-
-class KeyRangeCollectorFactory final : public rocksdb::TablePropertiesCollectorFactory {
- public:
-  [[nodiscard]] const char* Name() const override { return "tandemkv.KeyRange.1"; }
-  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context /*context*/) override {
-    return new KeyRangeCollector;
-  }
-};
+// RocksDB reports a missing file as either kind of error, and wraps other I/O errors in Corruption.
+// Of those only a failed read is damage, unlike a lack of permissions, descriptors or space.
+bool is_damage(const rocksdb::Status& status) {
+  const std::string text = status.ToString();
+  const auto has_text = [&](const char* part) { return text.find(part) != std::string::npos; };
+  return status.IsPathNotFound() || has_text("No such file") || has_text("While pread") ||
+         has_text("While reading") || (status.IsCorruption() && !has_text("IO error"));
+}
 
 class BackgroundListener final : public rocksdb::EventListener {
  public:
-  explicit BackgroundListener(fs::path directory) : directory_(std::move(directory)) {}
+  explicit BackgroundListener(RocksdbDatabase& database) : database_(database) {}
 
   void OnSubcompactionBegin(const rocksdb::SubcompactionJobInfo& /*job*/) override {
     set_thread_nice_value(background_nice_value);
   }
-  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
-                         rocksdb::Status* status) override {
-    check_store_status(*status, directory_);
+  void OnTableFileCreated(const rocksdb::TableFileCreationInfo& table) override {
+    if (table.status.ok()) {
+      copy_table_tail(table.file_path, table.table_properties);
+    }
+  }
+  void OnExternalFileIngested(rocksdb::DB* /*handle*/,
+                              const rocksdb::ExternalFileIngestionInfo& table) override {
+    copy_table_tail(table.internal_file_path, table.table_properties);
+  }
+  void OnTableFileDeleted(const rocksdb::TableFileDeletionInfo& table) override {
+    remove_tail_copy(table.file_path);
+  }
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction && is_damage(*status)) {
+      spdlog::error("a compaction cannot read the record store: {}", status->ToString());
+      database_.has_failed_compaction = true;
+      *status = {};  // The compaction has changed nothing, so the database stays writable.
+    }
+    check_store_status(*status, database_.directory);
   }
 
  private:
-  const fs::path directory_;
+  RocksdbDatabase& database_;
 };
 
 // False for tmpfs before Linux 6.6.
@@ -111,6 +92,7 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   table.format_version = 5;
   table.checksum = rocksdb::kXXH3;
   table.block_size = 16 * kibibyte;
+  table.flush_block_policy_factory = make_group_block_policy();
   // A record that continues into a second block is read with one more request, not one per block.
   table.num_file_reads_for_auto_readahead = 1;
   table.initial_auto_readahead_size = 32 * kibibyte;
@@ -128,8 +110,8 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.prefix_extractor = std::make_shared<RecordPrefixExtractor>();
-  options.table_properties_collector_factories = {std::make_shared<KeyRangeCollectorFactory>()};
-  options.listeners.push_back(std::make_shared<BackgroundListener>(store_options.directory));
+  options.table_properties_collector_factories = {make_group_collector()};
+  options.disable_auto_compactions = true;  // Until prepare_family.
   options.compression = rocksdb::kNoCompression;
   options.bottommost_compression = rocksdb::kLZ4Compression;
   // Checkpoints overwrite few cells of many records, so leveled compaction would mostly rewrite
@@ -170,50 +152,112 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   return options;
 }
 
-// RocksDB reports a missing file as either kind of error, and wraps other I/O errors in Corruption.
-bool is_corruption(const rocksdb::Status& status) {
-  const std::string text = status.ToString();
-  return status.IsPathNotFound() || text.find("No such file") != std::string::npos ||
-         (status.IsCorruption() && text.find("IO error") == std::string::npos);
-}
-
-rocksdb::Status open_handle(const RocksdbStoreOptions& options, RocksdbDatabase& database) {
-  const fs::path& directory = options.directory;
-  if (exists(directory / corruption_file_name)) {
-    std::string reason;
-    std::getline(std::ifstream(directory / corruption_file_name), reason);
-    return rocksdb::Status::Corruption(
-        fmt::format("its file {} records an earlier error", corruption_file_name), reason);
-  }
-  // RocksDB would create an empty database and delete the table files.
-  if (!exists(directory / "CURRENT") &&
-      std::any_of(fs::directory_iterator(directory), {},
-                  [](const auto& entry) { return entry.path().extension() == ".sst"; })) {
-    return rocksdb::Status::Corruption("the file CURRENT is missing");
-  }
-  rocksdb::DB* handle = nullptr;
-  rocksdb::Status status = rocksdb::DB::Open(make_database_options(options), directory, &handle);
-  database.handle.reset(handle);
-  return status;
-}
-
 fs::path get_set_aside_path(const fs::path& directory, int number) {
   return fmt::format("{}.corrupt-{}", canonical(directory).native(), number);
 }
 
-Result<RocksdbDatabase> lock_and_open_database(const RocksdbStoreOptions& options) {
+// Sets family to the column family with the store's contents, and erases the others.
+rocksdb::Status open_family(const RocksdbStoreOptions& store_options,
+                            const std::shared_ptr<RocksdbDatabase>& database,
+                            std::shared_ptr<ColumnFamily>& family) {
+  const fs::path& directory = database->directory;
+  rocksdb::Options options = make_database_options(store_options);
+  options.listeners.push_back(std::make_shared<BackgroundListener>(*database));
+  std::vector<std::string> names = {rocksdb::kDefaultColumnFamilyName};
+  if (exists(directory / "CURRENT")) {
+    if (auto status = rocksdb::DB::ListColumnFamilies(options, directory, &names); !status.ok()) {
+      return status;
+    }
+  } else if (has_file_with_extension(directory, ".sst")) {
+    // RocksDB would create an empty database and delete the table files.
+    return rocksdb::Status::Corruption("the file CURRENT is missing");
+  }
+  std::vector<rocksdb::ColumnFamilyDescriptor> descriptors;
+  descriptors.reserve(names.size());
+  for (const std::string& name : names) {
+    descriptors.emplace_back(name, options);
+  }
+  rocksdb::DB* handle = nullptr;
+  std::vector<rocksdb::ColumnFamilyHandle*> handles;
+  if (auto status = rocksdb::DB::Open(options, directory, descriptors, &handles, &handle);
+      !status.ok()) {
+    return status;
+  }
+  database->handle.reset(handle);
+  std::ranges::sort(handles, {}, &rocksdb::ColumnFamilyHandle::GetID);
+  std::vector<std::shared_ptr<ColumnFamily>> families;
+  families.reserve(handles.size());
+  for (rocksdb::ColumnFamilyHandle* family_handle : handles) {
+    families.push_back(std::make_shared<ColumnFamily>(database, family_handle));
+  }
+  auto current = families.end() - 1;
+  for (; current != families.begin(); --current) {
+    const Result<std::string> completion = (*current)->read_value(rewrite_completion_key);
+    // Only a table file that has the key can fail this read.
+    if (!completion.is_ok() || !completion->empty()) {
+      break;
+    }
+  }
+  family = *current;
+  families.erase(current);
+  std::ranges::for_each(families, &ColumnFamily::erase_contents);
+  return {};
+}
+
+rocksdb::Status prepare_family(ShardId last_shard, OpenedDatabase& opened) {
+  ColumnFamily& family = *opened.family;
+  const RocksdbDatabase& database = *family.get_database();
+  for (const std::string& key : list_metadata_keys(last_shard)) {
+    if (const Result<std::string> value = family.read_value(key); !value.is_ok()) {
+      return rocksdb::Status::Corruption("unreadable metadata", value.get_status().message);
+    }
+  }
+  rocksdb::TablePropertiesCollection tables;
+  rocksdb::Status status = database.handle->GetPropertiesOfAllTables(family.get_handle(), &tables);
+  if (!status.ok()) {
+    return status;
+  }
+  update_tail_copies(database.directory, tables);
+  opened.has_lost_contents = tables.empty() && exists(get_set_aside_path(database.directory, 1));
+  bool has_format_2_range_deletion = false;
+  for (const auto& [name, table] : tables) {
+    opened.highest_generation = std::max(opened.highest_generation, get_highest_generation(*table));
+    has_format_2_range_deletion |= table->num_range_deletions > 0 && !has_group_list(*table);
+  }
+  // Data format 2 wrote into ranges that it had deleted, and reads now ignore range deletions.
+  if (has_format_2_range_deletion) {
+    spdlog::info("compacting the record store once, to upgrade it from data format 2");
+    status = database.handle->CompactRange({}, family.get_handle(), nullptr, nullptr);
+  }
+  if (status.ok()) {
+    family.set_compaction_enabled(true);
+  }
+  return status;
+}
+
+Result<OpenedDatabase> lock_and_open_database(const RocksdbStoreOptions& options) {
   const fs::path& directory = options.directory;
   Result<FileDescriptor> lock = lock_directory(directory);
   if (!lock.is_ok()) {
     return lock.get_status();
   }
-  RocksdbDatabase database = {directory, std::move(*lock)};
-  const rocksdb::Status status = open_handle(options, database);
-  if (status.ok()) {
-    database.has_set_aside_predecessor = exists(get_set_aside_path(directory, 1));
-    return database;
+  const auto database = std::make_shared<RocksdbDatabase>();
+  database->directory = directory;
+  database->lock = std::move(*lock);
+  rocksdb::Status status;
+  for (const bool is_retry : {false, true}) {
+    OpenedDatabase opened;
+    status = open_family(options, database, opened.family);
+    if (status = status.ok() ? prepare_family(options.last_shard, opened) : status; status.ok()) {
+      return opened;
+    }
+    opened.family.reset();
+    database->handle.reset();
+    if (is_retry || !restore_table_tails(directory)) {
+      break;
+    }
   }
-  if (!is_corruption(status)) {
+  if (!is_damage(status)) {
     return make_error(ErrorCode::IoError, "cannot open the record store {}: {}", directory.native(),
                       status.ToString());
   }
@@ -243,30 +287,12 @@ Result<RocksdbDatabase> lock_and_open_database(const RocksdbStoreOptions& option
 
 }  // namespace
 
-Result<RocksdbDatabase> open_database(const RocksdbStoreOptions& options) {
+Result<OpenedDatabase> open_database(const RocksdbStoreOptions& options) {
   try {
     return lock_and_open_database(options);
   } catch (const fs::filesystem_error& error) {
     return make_error(ErrorCode::IoError, "cannot open the record store: {}", error.what());
   }
-}
-
-bool may_overlap(const rocksdb::TableProperties& table, const KeyRange& range) {
-  const rocksdb::UserCollectedProperties& properties = table.user_collected_properties;
-  const auto first_key = properties.find(first_key_property);
-  return first_key == properties.end() ||
-         (first_key->second < range.end && properties.at(last_key_property) >= range.begin);
-}
-
-void check_store_status(const rocksdb::Status& status, const fs::path& directory) {
-  if (status.ok()) {
-    return;
-  }
-  if (is_corruption(status)) {
-    // If this fails or is lost, the next process finds the corruption again.
-    std::ofstream(directory / corruption_file_name) << status.ToString() << '\n';
-  }
-  exit_on_storage_error(fmt::format("record store {}: {}", directory.native(), status.ToString()));
 }
 
 }  // namespace tandemkv

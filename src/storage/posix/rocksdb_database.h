@@ -1,32 +1,27 @@
 #pragma once
 
-// Opening, tuning and error handling of the RocksDB database under the record store.
+// Opening and tuning of the RocksDB database under the record store.
 
-#include <rocksdb/db.h>
-
-#include <filesystem>
+#include <cstdint>
 #include <memory>
+#include <string_view>
 
-#include "net/file_descriptor.h"
+#include "storage/posix/column_family.h"
 #include "storage/posix/rocksdb_store.h"
 
 namespace tandemkv {
 
-struct RocksdbDatabase {
-  std::filesystem::path directory;
-  FileDescriptor lock;
-  std::unique_ptr<rocksdb::DB> handle;
-  bool has_set_aside_predecessor = false;
+// A rewrite stores this key last. The newest column family that has it holds the store's contents,
+// or else the default one does.
+inline constexpr std::string_view rewrite_completion_key = "\xFF\xFFw";
+
+struct OpenedDatabase {
+  std::shared_ptr<ColumnFamily> family;
+  std::uint32_t highest_generation = 0;  // In any table file.
+  bool has_lost_contents = false;        // See RecordStore.
 };
 
-// Opens or creates the database, and sets a corrupt one aside if options allow it.
-Result<RocksdbDatabase> open_database(const RocksdbStoreOptions& options);
-
-// Returns false only if the table file affects no key of range.
-bool may_overlap(const rocksdb::TableProperties& table, const KeyRange& range);
-
-// Exits the process unless status is ok. Corruption is first recorded in directory for the next
-// open_database. Thread-safe.
-void check_store_status(const rocksdb::Status& status, const std::filesystem::path& directory);
+// Opens or creates the database. One that is too damaged for that is set aside if options allow it.
+Result<OpenedDatabase> open_database(const RocksdbStoreOptions& options);
 
 }  // namespace tandemkv

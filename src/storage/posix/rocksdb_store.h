@@ -14,10 +14,13 @@ namespace tandemkv {
 class EventLoop;
 
 struct RocksdbStoreOptions {
-  // Created if it is missing. A corrupt store is renamed to a sibling, "<directory>.corrupt-<n>".
+  // Created if it is missing. A store that is too corrupt to open is renamed to a sibling,
+  // "<directory>.corrupt-<n>".
   std::filesystem::path directory;
   // False if no other replica exists. Opening a corrupt store then fails and leaves it in place.
   bool can_set_aside_corrupt_store = false;
+  // The store opens only if the metadata of the node and of the shards up to this one is readable.
+  ShardId last_shard{};
   // About how many shards the store holds. It tunes compaction.
   std::size_t shard_count = 1;
   // Caps the number of sorted runs at which a compaction starts.
@@ -30,7 +33,7 @@ struct RocksdbStoreOptions {
   std::size_t max_loaded_bytes = 16 * mebibyte;
 };
 
-// A later I/O error or corruption is logged and exits the process with status 1.
+// A failed write is logged and exits the process with status 1.
 // Destroy the result on the loop's thread, before the loop.
 Result<std::unique_ptr<RecordStore>> open_rocksdb_store(const RocksdbStoreOptions& options,
                                                         EventLoop& loop);

@@ -1,0 +1,90 @@
+#include "simulator/store_faults.h"
+
+#include <absl/algorithm/container.h>
+
+#include "common/keys.h"
+#include "storage/store_keys.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+const std::string& get_prefix(const SimulatedNode& node, ShardId shard) {
+  return node.get_state(shard).get_cache().get_generation_prefix();
+}
+
+}  // namespace
+
+void damage_replica(SimulatedCluster& cluster, SimulatedNode& node, ShardId shard) {
+  Random& random = cluster.get_random();
+  const std::string prefix = get_generation_prefix(
+      shard, random.draw_item(node.find_replica(shard)->list_live_generations()));
+  std::vector<std::string> keys = node.get_storage().list_keys(prefix);
+  keys.push_back(prefix + cell_section);
+  if (random.draw_boolean(0.2)) {
+    keys = {get_shard_metadata_key(shard), get_integrity_key(shard),
+            std::string(node_metadata_key)};
+  }
+  const std::string key = random.draw_item(keys);
+  cluster.get_scheduler().write_trace("fault: {} cannot read store key {}", node.get_name(),
+                                      quote_bytes(key));
+  node.get_storage().damage_key(key);
+  node.get_storage().set_compaction_percent(random.draw_item({0, 5, 50}));
+}
+
+bool has_damaged_cells(SimulatedNode& node) {
+  return absl::c_any_of(node.get_node().get_replicas(), [&](const Replica* replica) {
+    return replica->integrity.has_damage() ||
+           absl::c_any_of(replica->list_live_generations(), [&](std::uint32_t generation) {
+             return node.get_storage().has_damaged_key(
+                 get_generation_prefix(replica->get_shard(), generation));
+           });
+  });
+}
+
+void check_repair_of_lost_cell(SimulatedCluster& cluster, Duration timeout) {
+  Random& random = cluster.get_random();
+  const auto shard = static_cast<ShardId>(random.draw_index(cluster.get_config().shard_count));
+  std::vector<NodeId> placement = cluster.get_map().placement[to_integer(shard)];
+  random.shuffle_items(placement);
+  SimulatedNode& node = cluster.get_node(placement.front());
+  if (placement.size() == 1 || node.find_replica(shard) == nullptr) {
+    return;
+  }
+  SimulatedStorage& storage = node.get_storage();
+  const std::uint64_t checkpoint_count = node.get_counters().checkpoints;
+  while (node.get_counters().checkpoints < checkpoint_count + 2 && !cluster.has_violation()) {
+    node.request_checkpoint();
+    cluster.run_for(cluster.get_config().settings.tick_interval);
+  }
+  std::vector<std::string> keys = storage.list_keys(get_prefix(node, shard) + cell_section);
+  std::erase_if(keys, [&](const std::string& key) {
+    return !storage.list_keys(key.substr(0, get_record_prefix_size(key)).append(deadline_cell_name))
+                .empty();
+  });
+  if (keys.empty()) {
+    return;
+  }
+  const std::string key = random.draw_item(keys);
+  cluster.get_scheduler().write_trace("fault: {} loses store key {}", node.get_name(),
+                                      quote_bytes(key));
+  storage.lose_key(key);
+  // The empty replica may get the loss with its snapshot.
+  if (placement.size() == 5 && random.draw_boolean(0.5)) {
+    SimulatedNode& other = cluster.get_node(placement.back());
+    other.stop_process(Failure::PowerLoss);
+    other.get_storage().wipe_disk();
+    other.start_process();
+  }
+  const auto has_cell = [&] {
+    return node.find_replica(shard)->is_dormant() ||
+           !storage.list_keys(get_prefix(node, shard) + key.substr(generation_prefix_bytes))
+                .empty();
+  };
+  if (!cluster.wait_until([&] { return !key.starts_with(get_prefix(node, shard)) && has_cell(); },
+                          timeout)) {
+    cluster.report_violation(fmt::format("{} still lacks {}", node.get_name(), quote_bytes(key)));
+  }
+  cluster.check_convergence(timeout);
+}
+
+}  // namespace tandemkv::simulator

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "simulator/cluster/simulated_cluster.h"
+
+namespace tandemkv::simulator {
+
+// Makes a key of the node's replica of shard unreadable: a cell, the gap before one, or metadata.
+// Precondition: the node runs such a replica.
+void damage_replica(SimulatedCluster& cluster, SimulatedNode& node, ShardId shard);
+// True if a read of one of the node's replicas would fail, or has. Precondition: the node runs.
+bool has_damaged_cells(SimulatedNode& node);
+
+// Silently removes a cell of one replica, and requires that the replicas converge with that cell.
+// Precondition: they have converged, and no client runs. Only a scrub can find such a loss.
+void check_repair_of_lost_cell(SimulatedCluster& cluster, Duration timeout);
+
+}  // namespace tandemkv::simulator

@@ -1,0 +1,178 @@
+#include "node/scrub_coordinator.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "common/hash_tally.h"
+#include "replication/leader.h"
+
+namespace tandemkv {
+namespace {
+
+// Also delays the first scrub of a shard that has never had one, so that none follows a start.
+constexpr Duration max_retry_delay = std::chrono::hours(1);
+
+bool can_take_part(const Replica& replica, const FollowerLink& link) {
+  return link.node == replica.get_leader_node() || (link.is_responsive() && !link.needs_snapshot());
+}
+
+}  // namespace
+
+ScrubReplies ScrubCoordinator::get_conflict(const Replica& replica) const {
+  const auto item = histories_.find(replica.get_shard());
+  const bool is_current = item != histories_.end() && !item->second.conflict.empty() &&
+                          item->second.conflict.begin()->second.id.term == replica.get_term();
+  return is_current ? item->second.conflict : ScrubReplies{};
+}
+
+// True if a replica awaits a verdict, and enough replicas are up for one. A damaged leader awaits
+// one since no snapshot can reach it, and its read error may have been transient.
+bool ScrubCoordinator::needs_confirmation(const Replica& replica) const {
+  const std::vector<FollowerLink>& links = replica.get_leader()->get_links();
+  std::size_t available_count = 0;
+  std::size_t intact_count = 0;
+  bool is_needed = replica.integrity.has_damage() && !replica.get_leader()->has_successor();
+  for (const FollowerLink& link : links) {
+    if (can_take_part(replica, link)) {
+      const CellCondition condition =
+          link.node == host_.node_id ? replica.integrity.get_condition() : link.condition;
+      ++available_count;
+      intact_count += condition == CellCondition::Intact ? 1 : 0;
+      is_needed |= condition == CellCondition::Unconfirmed;
+    }
+  }
+  return is_needed && (intact_count >= 2 || available_count == links.size());
+}
+
+// A wrong clock only moves a scrub. The absolute value keeps it from suspending them.
+bool ScrubCoordinator::is_interval_over(const Replica& replica) const {
+  const Duration interval = host_.settings.scrub_interval;
+  const std::int64_t scrub_time_ms = replica.integrity.get_scrub_time_ms();
+  if (scrub_time_ms == 0) {
+    return host_.get_time() - start_time_ >= std::min(interval, max_retry_delay);
+  }
+  return std::chrono::milliseconds(std::abs(host_.clock.get_wall_time_ms() - scrub_time_ms)) >=
+         interval;
+}
+
+void ScrubCoordinator::run_timers() {
+  if (host_.get_time() < next_timer_time_) {
+    return;
+  }
+  next_timer_time_ = host_.get_time() + host_.settings.failure_timeout;
+  advance_scrub();
+  if (!scrub_) {
+    start_next_scrub();
+  }
+  if (scrub_) {
+    send_requests(*scrub_);
+  }
+}
+
+void ScrubCoordinator::start_next_scrub() {
+  const std::vector<Replica*>& replicas = replicas_.get_replicas();
+  for (const auto is_due :
+       {&ScrubCoordinator::needs_confirmation, &ScrubCoordinator::is_interval_over}) {
+    for (std::size_t count = 0; count < replicas.size(); ++count) {
+      const Replica& replica = *replicas[replica_cursor_++ % replicas.size()];
+      const Leader* const leader = replica.get_leader();
+      if (leader == nullptr || !leader->is_serving() || !(this->*is_due)(replica) ||
+          host_.get_time() < histories_[replica.get_shard()].retry_time) {
+        continue;
+      }
+      COVER_BRANCH("D3_scrub_started");
+      scrub_ = Scrub{{replica.get_shard(), {replica.get_term(), ++last_sequence_}}};
+      for (const FollowerLink& link : leader->get_links()) {
+        if (can_take_part(replica, link)) {
+          scrub_->replies[link.node] = {};
+        }
+      }
+      return;
+    }
+  }
+}
+
+void ScrubCoordinator::send_requests(const Scrub& scrub) {
+  for (const auto& [node, reply] : scrub.replies) {
+    host_.send_after_sync(node, scrub.request);
+  }
+}
+
+void ScrubCoordinator::handle_reply(NodeId sender, const ScrubReply& reply) {
+  if (!scrub_ || reply.shard != scrub_->request.shard || reply.id != scrub_->request.id ||
+      !scrub_->replies.contains(sender)) {
+    return;
+  }
+  ScrubReply& latest = scrub_->replies.at(sender);
+  // A job that began after the marker may be of a restarted process, whose cells can be newer.
+  if (reply.stage == ScrubStage::Ended || (latest.job_id != 0 && latest.job_id != reply.job_id)) {
+    scrub_->replies.erase(sender);
+  } else if (reply.stage >= latest.stage) {
+    latest = reply;
+  }
+  advance_scrub();
+}
+
+void ScrubCoordinator::advance_scrub() {
+  if (!scrub_) {
+    return;
+  }
+  Scrub& scrub = *scrub_;
+  const Replica& replica = *replicas_.find_replica(scrub.request.shard);
+  Leader* const leader = replica.get_leader();
+  if (leader == nullptr || leader->get_term() != scrub.request.id.term) {
+    scrub_.reset();
+    return;
+  }
+  std::erase_if(scrub.replies, [&](const auto& item) {
+    return absl::c_none_of(leader->get_links(), [&](const FollowerLink& link) {
+      return link.node == item.first && can_take_part(replica, link);
+    });
+  });
+  const auto have_all_reached = [&](ScrubStage stage) {
+    return absl::c_all_of(scrub.replies,
+                          [&](const auto& item) { return item.second.stage >= stage; });
+  };
+  const bool has_failed = !scrub.request.has_verdict && have_all_reached(ScrubStage::Hashed) &&
+                          !choose_verdict(scrub, leader->get_links().size());
+  if (has_failed || scrub.replies.empty()) {
+    scrub_.reset();
+    next_timer_time_ = {};
+  } else if (!scrub.has_marker && have_all_reached(ScrubStage::AwaitingMarker) &&
+             !leader->is_paused()) {
+    scrub.has_marker = true;
+    leader->announce_commit(leader->append_marker(scrub.request.id.get_marker_label()));
+  }
+}
+
+bool ScrubCoordinator::choose_verdict(Scrub& scrub, std::size_t member_count) {
+  HashTally tally;
+  for (const auto& [node, reply] : scrub.replies) {
+    tally.add_hash(reply.hash, reply.condition == CellCondition::Intact);
+  }
+  const std::optional<std::uint64_t> hash = tally.find_agreed_hash(member_count);
+  History& history = histories_[scrub.request.shard];
+  // The shortest delay lets the followers report their new conditions.
+  history.retry_delay =
+      std::max(host_.get_shard_timeout(),
+               hash ? Duration{} : std::min(2 * history.retry_delay, max_retry_delay));
+  history.retry_time = host_.get_time() + history.retry_delay;
+  history.conflict.clear();
+  if (hash) {
+    scrub.request.has_verdict = true;
+    scrub.request.agreed_hash = *hash;
+    scrub.request.verdict_time_ms = host_.clock.get_wall_time_ms();
+    send_requests(scrub);
+  } else if (tally.has_difference()) {
+    COVER_BRANCH("D4_replicas_conflict");
+    spdlog::error("the replicas of shard {} differ, and no version has a majority; see `status`",
+                  scrub.request.shard);
+    history.conflict = scrub.replies;
+  }
+  return hash.has_value();
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "node/replica_set.h"
+#include "node/scrub_messages.h"
+
+namespace tandemkv {
+
+using ScrubReplies = std::map<NodeId, ScrubReply>;
+
+// D3: the leader's part of a scrub. It scrubs the shards that this node leads, one at a time.
+class ScrubCoordinator {
+ public:
+  ScrubCoordinator(ReplicaHost& host, const ReplicaSet& replicas)
+      : host_(host), replicas_(replicas), start_time_(host.get_time()) {}
+
+  void run_timers();
+  void handle_reply(NodeId sender, const ScrubReply& reply);
+  // The replies to the last scrub that this node ran in the replica's term, if they differed and
+  // gave no verdict. Otherwise none.
+  [[nodiscard]] ScrubReplies get_conflict(const Replica& replica) const;
+
+ private:
+  struct Scrub {
+    ScrubRequest request;
+    ScrubReplies replies;  // The latest of each replica that still takes part.
+    bool has_marker = false;
+  };
+  // Of a shard that this node has scrubbed.
+  struct History {
+    Instant retry_time;
+    Duration retry_delay{};
+    ScrubReplies conflict;
+  };
+
+  [[nodiscard]] bool needs_confirmation(const Replica& replica) const;
+  [[nodiscard]] bool is_interval_over(const Replica& replica) const;
+  void start_next_scrub();
+  void advance_scrub();
+  // Returns false if there is no verdict.
+  bool choose_verdict(Scrub& scrub, std::size_t member_count);
+  void send_requests(const Scrub& scrub);
+
+  ReplicaHost& host_;
+  const ReplicaSet& replicas_;
+  const Instant start_time_;
+  Instant next_timer_time_;
+  std::uint64_t last_sequence_ = 0;
+  std::size_t replica_cursor_ = 0;
+  std::optional<Scrub> scrub_;
+  std::map<ShardId, History> histories_;
+};
+
+}  // namespace tandemkv

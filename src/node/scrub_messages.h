@@ -1,0 +1,63 @@
+#pragma once
+
+// D3: the messages of a scrub. A leader repeats its request until it has the reply that it needs.
+
+#include <compare>
+#include <cstdint>
+#include <string>
+
+#include "common/cell_condition.h"
+#include "common/types.h"
+#include "wire/codec.h"
+#include "wire/messages.h"
+
+namespace tandemkv {
+
+// One comparison of a shard's replicas.
+struct ScrubId {
+  Term term = Term::None;
+  std::uint64_t sequence = 0;
+
+  [[nodiscard]] std::string get_marker_label() const { return "scrub " + encode_to_string(*this); }
+  auto operator<=>(const ScrubId&) const = default;
+  static void visit_fields(auto& self, auto& visit) { visit(self.term, self.sequence); }
+};
+
+struct ScrubRequest {
+  static constexpr MessageType type = MessageType::ScrubRequest;
+  ShardId shard{};
+  ScrubId id;
+  bool has_verdict = false;  // Without one, the receiver joins the scrub and reports its stage.
+  std::uint64_t agreed_hash = 0;
+  std::int64_t verdict_time_ms = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.id, self.has_verdict, self.agreed_hash, self.verdict_time_ms);
+  }
+};
+
+enum class ScrubStage : std::uint8_t {
+  WritingBack = 0,
+  AwaitingMarker = 1,
+  Hashing = 2,
+  Hashed = 3,
+  Ended = 4,  // The replica has applied the verdict, or takes no further part.
+};
+
+struct ScrubReply {
+  static constexpr MessageType type = MessageType::ScrubReply;
+  ShardId shard{};
+  ScrubId id;
+  std::uint64_t job_id = 0;  // Random. It changes if the replica joins the scrub again.
+  ScrubStage stage = ScrubStage::WritingBack;
+  CellCondition condition = CellCondition::Intact;
+  // These are set in the stage Hashed.
+  std::uint64_t hash = 0;
+  std::uint64_t cell_count = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.id, self.job_id, self.stage, self.condition, self.hash, self.cell_count);
+  }
+};
+
+}  // namespace tandemkv
