@@ -126,6 +126,8 @@ bool SimulatedStorage::has_damaged_key(std::string_view prefix) const {
   return key != machine_->durable.damaged_keys.end() && key->starts_with(prefix);
 }
 
+void SimulatedStorage::clear_damage() { machine_->durable.damaged_keys.clear(); }
+
 void SimulatedStorage::lose_key(const std::string& key) { machine_->durable.store.erase(key); }
 
 void SimulatedStorage::set_compaction_percent(std::uint64_t percent) {

@@ -62,6 +62,7 @@ class SimulatedStorage {
   // Every later read that passes key fails.
   void damage_key(const std::string& key);
   [[nodiscard]] bool has_damaged_key(std::string_view prefix) const;
+  void clear_damage();
   // No read reports that key is gone.
   void lose_key(const std::string& key);
   // The share of the batches after which a compaction meets any damage. It is 0 at first.

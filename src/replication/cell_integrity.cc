@@ -19,6 +19,13 @@ bool CellIntegrity::record_damage(CellCondition condition) {
   return true;
 }
 
+void CellIntegrity::record_complete_read() {
+  if (get_condition() == CellCondition::Unreadable) {
+    stored_.condition = CellCondition::Unconfirmed;
+    write_to_store();
+  }
+}
+
 void CellIntegrity::record_confirmation(std::int64_t scrub_time_ms) {
   stored_ = {state_.get_generation(), CellCondition::Intact, scrub_time_ms};
   write_to_store();

@@ -28,6 +28,8 @@ class CellIntegrity {
 
   // Returns false, with no effect, unless condition is worse than the present one.
   bool record_damage(CellCondition condition);
+  // A scrub has read all cells, so an earlier read error was transient.
+  void record_complete_read();
   void record_confirmation(std::int64_t scrub_time_ms);
   void write_to_store();
 

@@ -1,0 +1,205 @@
+// D1 to D4: unreadable and silently lost cells.
+
+#include <gmock/gmock.h>
+
+#include "replication/leader.h"
+#include "storage/store_keys.h"
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using enum Consistency;
+using testing::HasSubstr;
+
+CellCondition get_condition(const SimulatedNode& node, ShardId shard = first_shard) {
+  return node.find_replica(shard)->integrity.get_condition();
+}
+
+class DamageScenario : public ScenarioTest {
+ protected:
+  DamageScenario() { options_.replica_count = 3; }
+
+  // Afterwards the field "owner" is in every store and in no cache.
+  void start_with_cold_record() {
+    start_cluster();
+    write_value("owner", "player:42");
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      complete_checkpoint(node);
+      restart_node(node);
+    }
+    cluster_->check_convergence(20s);
+    wait_until("the preferred leader serves", [&] {
+      return cluster_->get_node(cluster_->get_map().placement[0][0]).is_serving(first_shard);
+    });
+  }
+  void complete_checkpoint(SimulatedNode& node) {
+    const std::uint64_t count = node.get_counters().checkpoints;
+    node.request_checkpoint();
+    wait_until("a checkpoint ends", [&] { return node.get_counters().checkpoints > count; });
+  }
+  static void restart_node(SimulatedNode& node) {
+    node.stop_process(Failure::ProcessCrash);
+    node.start_process();
+  }
+  static std::string get_owner_key(SimulatedNode& node) {
+    const std::string& prefix = node.get_state(first_shard).get_cache().get_generation_prefix();
+    return node.get_storage().list_keys(prefix).at(0);
+  }
+  static void damage_owner(SimulatedNode& node) {
+    node.get_storage().damage_key(get_owner_key(node));
+  }
+  // Makes every replica read all of its cells.
+  void append_marker() {
+    SimulatedNode& leader = wait_for_leader();
+    leader.get_process().post_event(
+        [&] { leader.find_replica(first_shard)->get_leader()->append_marker("test"); });
+  }
+  void wait_for_condition(const SimulatedNode& node, CellCondition condition) {
+    wait_until("the condition changes", [&] { return get_condition(node) == condition; });
+  }
+  FilterId drop_snapshots() {
+    return filter_messages<SnapshotChunk>(FilterAction::Drop,
+                                          [](const Envelope&, const auto&) { return true; });
+  }
+  // Unlike open_session, it reads no record.
+  TestSession open_idle_session() {
+    SimulatedClient& client = cluster_->create_client({});
+    return {&client, client.open_session()};
+  }
+};
+
+TEST_F(DamageScenario, LeaderRedirectsUnreadableRecordAndIsRebuiltInOneShard) {
+  options_.shard_count = 2;
+  start_with_cold_record();
+  SimulatedNode& leader = wait_for_leader();
+  damage_owner(leader);
+
+  const Reply reply = execute_request(open_idle_session(), make_claim("player:7"));
+  EXPECT_EQ(reply.status.code, ErrorCode::ConditionFailed);
+  wait_until("it is rebuilt", [&] { return leader.get_counters().installed_snapshots > 0; });
+  wait_for_condition(leader, CellCondition::Intact);
+  EXPECT_EQ(leader.get_counters().installed_snapshots, 1);
+  EXPECT_EQ(leader.get_state(second_shard).get_generation(), 0);
+}
+
+TEST_F(DamageScenario, SnapshotSenderDoesNotSpreadDamage) {
+  options_.replica_count = 5;
+  start_with_cold_record();
+  SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& follower = *get_followers().front();
+  damage_owner(leader);
+  follower.stop_process(Failure::PowerLoss);
+  follower.get_storage().wipe_disk();
+  follower.start_process();
+  const FilterId filter = filter_messages<ShardSignal>(
+      FilterAction::Drop, [](const Envelope&, const auto&) { return true; });
+  wait_for_condition(leader, CellCondition::Unreadable);
+  run_for(200ms);
+  EXPECT_EQ(follower.get_state(first_shard).get_generation(), 0);
+  get_network().remove_filter(filter);
+
+  wait_for_condition(follower, CellCondition::Unconfirmed);
+  EXPECT_THAT(get_owner_key(follower), HasSubstr("owner"));
+}
+
+TEST_F(DamageScenario, DamagedReplicaPassesOnTheOnlyCopyOfACommittedEntry) {
+  start_with_cold_record();
+  SimulatedNode& leader = wait_for_leader();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  const TestSession session = open_session(/*use_witnesses=*/false);
+  drop_appends(first_shard, {followers[1]});
+  drop_snapshots();
+  ASSERT_TRUE(execute_request(session, make_set(Strong, "coins", "150")).is_ok());
+  damage_owner(*followers[0]);
+  append_marker();
+  wait_for_condition(*followers[0], CellCondition::Unreadable);
+  leader.stop_process(Failure::ProcessCrash);
+  run_for(100ms);
+  restart_node(*followers[0]);
+  EXPECT_EQ(get_condition(*followers[0]), CellCondition::Unreadable);
+  get_network().end_faults();
+
+  wait_until("the intact replica leads", [&] { return followers[1]->is_serving(first_shard); });
+  EXPECT_EQ(read_value("coins"), "150");
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+TEST_F(DamageScenario, RebuildKeepsEveryAcknowledgedEntry) {
+  start_with_cold_record();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  complete_checkpoint(wait_for_leader());
+  followers[1]->stop_process(Failure::ProcessCrash);  // The leader then retains its log.
+  write_value("coins", "150");
+  damage_owner(*followers[0]);
+  append_marker();
+  wait_for_condition(*followers[0], CellCondition::Unreadable);
+  const LogIndex last_index = followers[0]->get_state(first_shard).log.get_last_index();
+
+  wait_for_condition(*followers[0], CellCondition::Unconfirmed);
+  EXPECT_GE(followers[0]->get_state(first_shard).log.get_last_index(), last_index);
+}
+
+TEST_F(DamageScenario, KeepsAllCopiesIfEveryReplicaIsDamaged) {
+  start_with_cold_record();
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    damage_owner(node);
+  }
+  const Reply reply = execute_request(open_idle_session(), make_get(Strong, "owner"));
+  EXPECT_EQ(reply.status.code, ErrorCode::Unavailable);
+  EXPECT_THAT(reply.status.message, HasSubstr("is damaged"));
+  run_for(10s);
+
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    EXPECT_EQ(get_condition(node), CellCondition::Unreadable);
+    EXPECT_EQ(node.get_state(first_shard).get_generation(), 0);
+  }
+  // One readable copy is enough.
+  get_followers().front()->get_storage().clear_damage();
+  cluster_->check_convergence(60s);
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+TEST_F(DamageScenario, DivergedLeaderAnswersNothing) {
+  options_.settings.scrub_interval = 1s;
+  start_with_cold_record();
+  SimulatedNode& leader = wait_for_leader();
+  leader.get_storage().lose_key(get_owner_key(leader));
+  filter_messages<ShardSignal>(FilterAction::Drop,
+                               [](const Envelope&, const auto&) { return true; });
+  wait_for_condition(leader, CellCondition::Diverged);
+
+  const PendingReply reply = submit_request(open_idle_session(), make_get(Strong, "owner"));
+  run_for(100ms);
+  EXPECT_FALSE(reply->has_value());
+  get_network().end_faults();
+  EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "player:42");
+}
+
+TEST_F(DamageScenario, SnapshotsOfDivergedLeaderDoNotOutvoteIntactReplicas) {
+  options_.replica_count = 5;
+  start_with_cold_record();
+  SimulatedNode& leader = wait_for_leader();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  leader.get_storage().lose_key(get_owner_key(leader));
+  // No scrub may give a verdict before both snapshots are installed.
+  filter_messages<ScrubRequest>(FilterAction::Drop, [](const Envelope&, const auto&) { return true; });
+  for (SimulatedNode* follower : {followers[0], followers[1]}) {
+    follower->stop_process(Failure::PowerLoss);
+    follower->get_storage().wipe_disk();
+    follower->start_process();
+    wait_until("it is rebuilt", [&] {
+      return cluster_->is_verified_everywhere(*follower);
+    });
+    ASSERT_EQ(get_condition(*follower), CellCondition::Unconfirmed);
+  }
+  restart_node(leader);  // Ends the scrub that began after the first snapshot.
+  run_for(100ms);
+  get_network().end_faults();
+
+  cluster_->check_convergence(60s);
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
