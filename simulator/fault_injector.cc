@@ -38,6 +38,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
     const int election_count = random_.draw_item({1, 3, 6});
     foreign_disks_ = make_foreign_disks(cluster.get_config(), random_.draw_bits(), election_count);
   }
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.get_storage().set_compaction_percent(random_.draw_item({0, 5, 50, 100}));
+  }
   if (cluster.has_frequent_scrubs()) {
     faults_.insert(faults_.end(), random_.draw_item({0, 1, 4}), &FaultInjector::damage_store_block);
   }
@@ -309,8 +312,10 @@ void FaultInjector::crash_node(SimulatedNode& node, Failure failure) {
 }
 
 bool FaultInjector::reserve_state_loss(const SimulatedNode& node) {
-  std::erase_if(state_losses_,
-                [&](NodeId id) { SimulatedNode& other = cluster_.get_node(id); return cluster_.is_verified_everywhere(other) && !has_damaged_cells(other); });
+  std::erase_if(state_losses_, [&](NodeId id) {
+    SimulatedNode& other = cluster_.get_node(id);
+    return cluster_.is_verified_everywhere(other) && !has_damaged_cells(other);
+  });
   const std::size_t other_loss_count = state_losses_.size() - state_losses_.count(node.get_id());
   if (other_loss_count >= cluster_.get_config().replica_count / 2) {
     return false;

@@ -21,14 +21,13 @@ void damage_replica(SimulatedCluster& cluster, SimulatedNode& node, ShardId shar
   std::vector<std::string> keys = node.get_storage().list_keys(prefix);
   keys.push_back(prefix + cell_section);
   if (random.draw_boolean(0.2)) {
-    keys = {get_shard_metadata_key(shard), get_integrity_key(shard),
-            std::string(node_metadata_key)};
+    keys = {get_shard_metadata_key(shard), get_integrity_key(shard), std::string(node_metadata_key),
+            std::string(cluster_map_store_key)};
   }
   const std::string key = random.draw_item(keys);
   cluster.get_scheduler().write_trace("fault: {} cannot read store key {}", node.get_name(),
                                       quote_bytes(key));
   node.get_storage().damage_key(key);
-  node.get_storage().set_compaction_percent(random.draw_item({0, 5, 50}));
 }
 
 bool has_damaged_cells(SimulatedNode& node) {

@@ -71,7 +71,7 @@ struct SimulatedMachine {
   WalPosition last_write_end;
   bool are_writes_failing = false;
   bool has_failed = false;
-  std::uint64_t compaction_percent = 0;
+  std::uint64_t compaction_percent = 100;
   std::shared_ptr<bool> is_running = std::make_shared<bool>(true);
   // By DiskQueue, the changes of the running job.
   std::map<DiskQueue, std::vector<DiskChange>> job_changes;

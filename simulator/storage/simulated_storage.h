@@ -65,7 +65,8 @@ class SimulatedStorage {
   void clear_damage();
   // No read reports that key is gone.
   void lose_key(const std::string& key);
-  // The share of the batches after which a compaction meets any damage. It is 0 at first.
+  // The share of the batches after which a compaction removes their deleted ranges, and meets any
+  // damage. It is 100 at first.
   void set_compaction_percent(std::uint64_t percent);
 
   // While set, the next background write fails and no later callback of that process runs.

@@ -39,9 +39,10 @@ KeyRange get_key_range(std::string_view key) { return {std::string(key), std::st
 
 void apply_batch(SimulatedMachine& machine, const StoreBatch& batch) {
   DiskImage& disk = machine.durable;
+  const bool is_compacted = machine.draw_below(100) < machine.compaction_percent;
   for (const KeyRange& range : batch.deleted_ranges) {
-    // Otherwise no compaction reaches the range, and it stays readable.
-    if (machine.draw_below(2) == 0) {
+    // Otherwise the range stays readable.
+    if (is_compacted) {
       disk.store.erase(disk.store.lower_bound(range.begin), disk.store.lower_bound(range.end));
     }
   }

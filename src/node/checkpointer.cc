@@ -220,10 +220,6 @@ void Checkpointer::commit_checkpoint() {
       batch.deleted_ranges.push_back(replica->get_stale_range());
     }
   }
-  if (is_storing_all_metadata_) {
-    encode_fields(batch.pairs,
-                  StorePair{cluster_map_store_key, encode_to_string(replicas_.get_map())});
-  }
   encode_fields(batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata_)});
   host_.store.write_batch(std::move(batch), [this] {
     COVER_BRANCH("checkpoint_committed");

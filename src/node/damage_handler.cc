@@ -14,8 +14,9 @@ constexpr Duration max_rewrite_delay = std::chrono::minutes(10);
 
 }  // namespace
 
-DamageHandler::DamageHandler(ReplicaHost& host, ReplicaSet& replicas, Checkpointer& checkpointer)
-    : host_(host), replicas_(replicas), checkpointer_(checkpointer) {
+DamageHandler::DamageHandler(ReplicaHost& host, ReplicaSet& replicas, Checkpointer& checkpointer,
+                             NodeIdentity& identity)
+    : host_(host), replicas_(replicas), checkpointer_(checkpointer), identity_(identity) {
   host.store.damage_handler = std::bind_front(&DamageHandler::handle_failed_read, this);
 }
 
@@ -45,6 +46,8 @@ void DamageHandler::handle_failed_read(std::string_view key, const Status& error
   checkpointer_.request_all_metadata();
   if (replica != nullptr) {
     replica->integrity.write_to_store();
+  } else {
+    identity_.rewrite_stored_map();
   }
 }
 

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "node/checkpointer.h"
+#include "node/node_identity.h"
 #include "node/replica_set.h"
 
 namespace tandemkv {
@@ -13,7 +14,8 @@ namespace tandemkv {
 // if damage has stopped its compactions, which succeeds once the damaged replicas are rebuilt.
 class DamageHandler {
  public:
-  DamageHandler(ReplicaHost& host, ReplicaSet& replicas, Checkpointer& checkpointer);
+  DamageHandler(ReplicaHost& host, ReplicaSet& replicas, Checkpointer& checkpointer,
+                NodeIdentity& identity);
 
   // The replica's leader then rebuilds it (D2). Precondition: is_damaged(condition).
   void mark_replica(Replica& replica, CellCondition condition, std::string_view cause);
@@ -26,6 +28,7 @@ class DamageHandler {
   ReplicaHost& host_;
   ReplicaSet& replicas_;
   Checkpointer& checkpointer_;
+  NodeIdentity& identity_;
   bool is_rewriting_ = false;
   std::uint64_t repair_count_ = 0;  // Of installed snapshots at the last attempt.
   Duration retry_delay_{};

@@ -81,7 +81,6 @@ class Node final : public TransportHandler, public ReplicaHost {
   // For the node's own requests.
   [[nodiscard]] ClientCore& get_client() { return client_; }
   [[nodiscard]] DamageHandler& get_damage_handler() { return *damage_handler_; }
-  [[nodiscard]] const ScrubCoordinator& get_scrub_coordinator() const { return scrub_coordinator_; }
 
   // Gets the AdminRequests of operators, and sends each an AdminReply, at once or later.
   std::function<void(ConnectionId, const AdminRequest&)> admin_handler;

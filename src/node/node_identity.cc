@@ -46,6 +46,14 @@ void NodeIdentity::recover_disk_id(DiskId new_disk_id, bool has_lost_state, Stor
   encode_fields(batch.pairs, StorePair{disk_id_store_key, encode_to_string(disk_id_)});
 }
 
+void NodeIdentity::rewrite_stored_map() {
+  if (!joining_map_ && get_cluster_id() != ClusterId::None) {
+    StoreBatch batch;
+    add_map(batch, replicas_.get_map());
+    store_.write_batch(std::move(batch), [] {});
+  }
+}
+
 bool NodeIdentity::is_founder_of(const ClusterMap& map) const {
   return absl::c_linear_search(map.founding_disks, disk_id_);
 }

@@ -39,6 +39,8 @@ class NodeIdentity {
   void update_map(ClusterMap map);
   // Call after GroupCommit::release_messages.
   void run_pending_work();
+  // Replaces an unreadable stored map, unless a newer one is about to be written.
+  void rewrite_stored_map();
 
   // I3: true if hello comes from a node or a client of another cluster.
   [[nodiscard]] bool is_other_cluster(const Hello& hello) const;

@@ -85,7 +85,7 @@ Status Node::recover_state() {
     encode_fields(startup_batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata)});
   }
   checkpointer_.emplace(*this, wal_, replicas_, std::move(metadata));
-  damage_handler_ = std::make_unique<DamageHandler>(*this, replicas_, *checkpointer_);
+  damage_handler_ = std::make_unique<DamageHandler>(*this, replicas_, *checkpointer_, identity_);
   scrub_worker_ = std::make_unique<ScrubWorker>(*this, replicas_, *checkpointer_, *damage_handler_);
   for (Replica* replica : get_replicas()) {
     replica->integrity.read_from_store();

@@ -19,32 +19,50 @@ bool can_take_part(const Replica& replica, const FollowerLink& link) {
   return link.node == replica.get_leader_node() || (link.is_responsive() && !link.needs_snapshot());
 }
 
+std::string describe_conflict(const ScrubReplies& replies) {
+  std::map<std::uint64_t, std::vector<NodeId>> nodes_by_hash;
+  for (const auto& [node, reply] : replies) {
+    nodes_by_hash[reply.hash].push_back(node);
+  }
+  std::string text;
+  for (const auto& [hash, nodes] : nodes_by_hash) {
+    text += fmt::format("{}{} cells on node {}", text.empty() ? "" : "; ",
+                        replies.at(nodes.front()).cell_count, fmt::join(nodes, ", "));
+  }
+  return text;
+}
+
 }  // namespace
 
-ScrubReplies ScrubCoordinator::get_conflict(const Replica& replica) const {
-  const auto item = histories_.find(replica.get_shard());
-  const bool is_current = item != histories_.end() && !item->second.conflict.empty() &&
-                          item->second.conflict.begin()->second.id.term == replica.get_term();
-  return is_current ? item->second.conflict : ScrubReplies{};
+ScrubCoordinator::Conditions ScrubCoordinator::get_conditions(const Replica& replica) const {
+  Conditions conditions;
+  for (const FollowerLink& link : replica.get_leader()->get_links()) {
+    if (can_take_part(replica, link)) {
+      conditions[link.node] =
+          link.node == host_.node_id ? replica.integrity.get_condition() : link.condition;
+    }
+  }
+  return conditions;
+}
+
+bool ScrubCoordinator::is_delayed(const Replica& replica) {
+  const History& history = histories_[replica.get_shard()];
+  return host_.get_time() < history.retry_time &&
+         (!history.failed_conditions || history.failed_conditions == get_conditions(replica));
 }
 
 // True if a replica awaits a verdict, and enough replicas are up for one. A damaged leader awaits
 // one since no snapshot can reach it, and its read error may have been transient.
 bool ScrubCoordinator::needs_confirmation(const Replica& replica) const {
-  const std::vector<FollowerLink>& links = replica.get_leader()->get_links();
-  std::size_t available_count = 0;
-  std::size_t intact_count = 0;
-  bool is_needed = replica.integrity.has_damage() && !replica.get_leader()->has_successor();
-  for (const FollowerLink& link : links) {
-    if (can_take_part(replica, link)) {
-      const CellCondition condition =
-          link.node == host_.node_id ? replica.integrity.get_condition() : link.condition;
-      ++available_count;
-      intact_count += condition == CellCondition::Intact ? 1 : 0;
-      is_needed |= condition == CellCondition::Unconfirmed;
-    }
-  }
-  return is_needed && (intact_count >= 2 || available_count == links.size());
+  const Leader& leader = *replica.get_leader();
+  const Conditions conditions = get_conditions(replica);
+  const auto count_members = [&](CellCondition condition) {
+    return std::ranges::count(conditions, condition, &Conditions::value_type::second);
+  };
+  return (count_members(CellCondition::Unconfirmed) > 0 || !leader.hash_conflict.empty() ||
+          (replica.integrity.has_damage() && !leader.has_successor())) &&
+         (count_members(CellCondition::Intact) >= 2 ||
+          conditions.size() == leader.get_links().size());
 }
 
 // A wrong clock only moves a scrub. The absolute value keeps it from suspending them.
@@ -80,15 +98,13 @@ void ScrubCoordinator::start_next_scrub() {
       const Replica& replica = *replicas[replica_cursor_++ % replicas.size()];
       const Leader* const leader = replica.get_leader();
       if (leader == nullptr || !leader->is_serving() || !(this->*is_due)(replica) ||
-          host_.get_time() < histories_[replica.get_shard()].retry_time) {
+          is_delayed(replica)) {
         continue;
       }
       COVER_BRANCH("D3_scrub_started");
       scrub_ = Scrub{{replica.get_shard(), {replica.get_term(), ++last_sequence_}}};
-      for (const FollowerLink& link : leader->get_links()) {
-        if (can_take_part(replica, link)) {
-          scrub_->replies[link.node] = {};
-        }
+      for (const auto& [node, condition] : get_conditions(replica)) {
+        scrub_->replies[node] = {};
       }
       return;
     }
@@ -137,7 +153,7 @@ void ScrubCoordinator::advance_scrub() {
                           [&](const auto& item) { return item.second.stage >= stage; });
   };
   const bool has_failed = !scrub.request.has_verdict && have_all_reached(ScrubStage::Hashed) &&
-                          !choose_verdict(scrub, leader->get_links().size());
+                          !choose_verdict(scrub, replica);
   if (has_failed || scrub.replies.empty()) {
     scrub_.reset();
     next_timer_time_ = {};
@@ -148,20 +164,22 @@ void ScrubCoordinator::advance_scrub() {
   }
 }
 
-bool ScrubCoordinator::choose_verdict(Scrub& scrub, std::size_t member_count) {
+bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
+  Leader& leader = *replica.get_leader();
   HashTally tally;
   for (const auto& [node, reply] : scrub.replies) {
     tally.add_hash(reply.hash, reply.condition == CellCondition::Intact);
   }
-  const std::optional<std::uint64_t> hash = tally.find_agreed_hash(member_count);
+  const std::optional<std::uint64_t> hash = tally.find_agreed_hash(leader.get_links().size());
   History& history = histories_[scrub.request.shard];
   // The shortest delay lets the followers report their new conditions.
   history.retry_delay =
       std::max(host_.get_shard_timeout(),
                hash ? Duration{} : std::min(2 * history.retry_delay, max_retry_delay));
   history.retry_time = host_.get_time() + history.retry_delay;
-  history.conflict.clear();
+  history.failed_conditions = hash ? std::nullopt : std::optional(get_conditions(replica));
   if (hash) {
+    leader.hash_conflict.clear();
     scrub.request.has_verdict = true;
     scrub.request.agreed_hash = *hash;
     scrub.request.verdict_time_ms = host_.clock.get_wall_time_ms();
@@ -170,7 +188,7 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, std::size_t member_count) {
     COVER_BRANCH("D4_replicas_conflict");
     spdlog::error("the replicas of shard {} differ, and no version has a majority; see `status`",
                   scrub.request.shard);
-    history.conflict = scrub.replies;
+    leader.hash_conflict = describe_conflict(scrub.replies);
   }
   return hash.has_value();
 }

@@ -19,11 +19,9 @@ class ScrubCoordinator {
 
   void run_timers();
   void handle_reply(NodeId sender, const ScrubReply& reply);
-  // The replies to the last scrub that this node ran in the replica's term, if they differed and
-  // gave no verdict. Otherwise none.
-  [[nodiscard]] ScrubReplies get_conflict(const Replica& replica) const;
 
  private:
+  using Conditions = std::map<NodeId, CellCondition>;
   struct Scrub {
     ScrubRequest request;
     ScrubReplies replies;  // The latest of each replica that still takes part.
@@ -33,15 +31,19 @@ class ScrubCoordinator {
   struct History {
     Instant retry_time;
     Duration retry_delay{};
-    ScrubReplies conflict;
+    // Set if the last scrub had no verdict. A change of them ends the delay.
+    std::optional<Conditions> failed_conditions;
   };
 
+  // Of the members that can take part in a scrub.
+  [[nodiscard]] Conditions get_conditions(const Replica& replica) const;
+  [[nodiscard]] bool is_delayed(const Replica& replica);
   [[nodiscard]] bool needs_confirmation(const Replica& replica) const;
   [[nodiscard]] bool is_interval_over(const Replica& replica) const;
   void start_next_scrub();
   void advance_scrub();
   // Returns false if there is no verdict.
-  bool choose_verdict(Scrub& scrub, std::size_t member_count);
+  bool choose_verdict(Scrub& scrub, const Replica& replica);
   void send_requests(const Scrub& scrub);
 
   ReplicaHost& host_;

@@ -112,7 +112,8 @@ void ScrubWorker::hash_next_chunk(const Job& job) {
     next_read_time_ +=
         Duration(*byte_count * std::micro::den / host_.settings.scrub_bytes_per_second);
     if (hasher->is_complete()) {
-      if (Replica& replica = *item->second.replica; replica.state.get_generation() == item->second.generation) {
+      if (Replica& replica = *item->second.replica;
+          replica.state.get_generation() == item->second.generation) {
         replica.integrity.record_complete_read();
       }
       item->second.reply.hash = hasher->get_hashes().state_hash;

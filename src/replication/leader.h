@@ -82,6 +82,9 @@ class Leader {
   // See ReplicaHost::handle_marker. Precondition: is_serving(). Returns the entry's index.
   LogIndex append_marker(std::string_view label);
 
+  // D4: the versions among which a scrub could not choose, or empty. This leader's may be wrong.
+  std::string hash_conflict;
+
  private:
   struct Throttle {
     std::uint64_t entries_per_second = 0;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "execution/cells.h"
+#include "replication/leader.h"
 #include "storage/store_keys.h"
 
 namespace tandemkv {
@@ -45,7 +46,7 @@ void Maintenance::run_timers() {
     COVER_BRANCH("R7_clients_expired");
     executor_.append_entry({.kind = EntryKind::ExpireClients, .detail = encode_to_string(index)});
   }
-  if (!replica_.integrity.has_damage()) {
+  if (!replica_.integrity.has_damage() && replica_.get_leader()->hash_conflict.empty()) {
     scan_deadlines();
   }
 }

@@ -214,10 +214,11 @@ bool RequestService::reserve_entry(Attempt& attempt, Room room) {
 
 bool RequestService::open_records(Attempt& attempt) {
   if ((attempt.waiter != nullptr && attempt.waiter->has_failed_load) ||
+      !leader_.hash_conflict.empty() ||
       (replica_.integrity.get_condition() == CellCondition::Diverged &&
        !IS_MUTATED("D3_diverged_leader_serves"))) [[unlikely]] {
     COVER_BRANCH("D1_request_meets_damage");
-    if (leader_.has_successor()) {
+    if (replica_.integrity.has_damage() && leader_.has_successor()) {
       await_admission(attempt);  // The transfer of the leadership redirects it.
     } else {
       send_reply(attempt, {.kind = ReplyKind::Damaged});

@@ -5,6 +5,7 @@
 #include "cluster/failure_domains.h"
 #include "common/metric_list.h"
 #include "node/admin/report_builder.h"
+#include "replication/leader.h"
 #include "server/version.h"
 
 namespace tandemkv {
@@ -99,7 +100,8 @@ void add_damage_metrics(MetricList& list, const Node& node) {
   for (const Replica* replica : node.get_replicas()) {
     if (!replica->is_dormant()) {
       damaged_count += replica->integrity.has_damage() ? 1 : 0;
-      conflict_count += node.get_scrub_coordinator().get_conflict(*replica).empty() ? 0 : 1;
+      conflict_count +=
+          replica->get_leader() == nullptr || replica->get_leader()->hash_conflict.empty() ? 0 : 1;
       scrub_time_ms =
           std::min(scrub_time_ms.value_or(INT64_MAX), replica->integrity.get_scrub_time_ms());
     }

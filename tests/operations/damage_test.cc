@@ -62,12 +62,13 @@ class DamageTest : public testing::Test {
     return make_initial_map(cluster_->get_config()).placement[to_integer(get_shard(record))][0];
   }
   [[nodiscard]] std::string read_log(NodeId node) const {
-    return *read_file(cluster_->get_node_directory(node) / "log");
+    return *read_file(cluster_->get_node_directory(node) / "log", 64 * mebibyte);
   }
 
   void damage_record(NodeId node, int record) const {
     for (const auto& entry : fs::directory_iterator(get_store(node))) {
-      const std::size_t offset = read_file(entry.path())->find(get_value(record, field_count / 2));
+      const std::size_t offset =
+          read_file(entry.path(), 64 * mebibyte)->find(get_value(record, field_count / 2));
       if (offset != std::string::npos) {
         return flip_bit(entry.path(), offset);
       }
@@ -200,7 +201,8 @@ TEST_F(DamageTest, CompactionFindsDamageAndResumesAfterRebuild) {
   AdminClient admin(cluster_->get_config(), Security{});
 
   EXPECT_TRUE(wait_until([&] {
-    EXPECT_TRUE(session.execute_request(Request().set_field("z", "f", std::string(500000, 'x'))).is_ok());
+    EXPECT_TRUE(
+        session.execute_request(Request().set_field("z", "f", std::string(500000, 'x'))).is_ok());
     for (const char* command : {"prepare_snapshots", "release_snapshots"}) {  // A checkpoint.
       EXPECT_TRUE(admin.execute_call({follower, command, {{"label", "test"}}}).is_ok());
     }
@@ -233,6 +235,7 @@ TEST_F(DamageTest, SnapshotOfReplicaThatSilentlyLacksDataDoesNotBecomeMajority) 
 
   ASSERT_TRUE(wait_for_status(*cluster_, fmt::format("1920 cells on node {}", nodes[2])));
   EXPECT_FALSE(get_status(*cluster_).is_healthy);
+  EXPECT_EQ(read_all_records().size(), record_count);
   EXPECT_THAT(create_backup(), fails_with("cannot verify shard 0"));
   EXPECT_THAT(cluster_->run_command({"shard", "rebuild", "0", fmt::to_string(nodes[0])}),
               succeeds_with("gets a new copy"));

@@ -29,9 +29,6 @@ class DamageScenario : public ScenarioTest {
       restart_node(node);
     }
     cluster_->check_convergence(20s);
-    wait_until("the preferred leader serves", [&] {
-      return cluster_->get_node(cluster_->get_map().placement[0][0]).is_serving(first_shard);
-    });
   }
   void complete_checkpoint(SimulatedNode& node) {
     const std::uint64_t count = node.get_counters().checkpoints;
@@ -176,6 +173,22 @@ TEST_F(DamageScenario, DivergedLeaderAnswersNothing) {
   EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "player:42");
 }
 
+TEST_F(DamageScenario, TwoReplicasThatDifferAnswerNothingUntilThirdReturns) {
+  options_.settings.scrub_interval = 1s;
+  start_with_cold_record();
+  SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& follower = *get_followers().front();
+  follower.stop_process(Failure::ProcessCrash);
+  leader.get_storage().lose_key(get_owner_key(leader));
+  run_for(60s);
+  EXPECT_THAT(execute_request(open_idle_session(), make_get(Strong, "owner")).status.message,
+              HasSubstr("is damaged"));
+
+  follower.start_process();
+  run_for(2s);
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
 TEST_F(DamageScenario, SnapshotsOfDivergedLeaderDoNotOutvoteIntactReplicas) {
   options_.replica_count = 5;
   start_with_cold_record();
@@ -183,14 +196,13 @@ TEST_F(DamageScenario, SnapshotsOfDivergedLeaderDoNotOutvoteIntactReplicas) {
   const std::vector<SimulatedNode*> followers = get_followers();
   leader.get_storage().lose_key(get_owner_key(leader));
   // No scrub may give a verdict before both snapshots are installed.
-  filter_messages<ScrubRequest>(FilterAction::Drop, [](const Envelope&, const auto&) { return true; });
+  filter_messages<ScrubRequest>(FilterAction::Drop,
+                                [](const Envelope&, const auto&) { return true; });
   for (SimulatedNode* follower : {followers[0], followers[1]}) {
     follower->stop_process(Failure::PowerLoss);
     follower->get_storage().wipe_disk();
     follower->start_process();
-    wait_until("it is rebuilt", [&] {
-      return cluster_->is_verified_everywhere(*follower);
-    });
+    wait_until("it is rebuilt", [&] { return cluster_->is_verified_everywhere(*follower); });
     ASSERT_EQ(get_condition(*follower), CellCondition::Unconfirmed);
   }
   restart_node(leader);  // Ends the scrub that began after the first snapshot.

@@ -92,7 +92,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FollowerReport, node, trust, match_index, is_
                                    needs_snapshot, condition)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, term, leader, is_serving, trust,
                                    commit_index, last_index, last_term, view_index, voters,
-                                   stored_indexes, followers, waiting_request_count, condition, scrub_time_ms, hash_conflict)
+                                   stored_indexes, followers, waiting_request_count, condition,
+                                   scrub_time_ms, hash_conflict)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, process, map_version, replica_count, leader_count,
                                    leaderless_count, pending_entry_count, request_count,

@@ -38,19 +38,6 @@ std::vector<HotKey> find_hot_keys(const Node& node) {
   return keys;
 }
 
-std::string describe_conflict(const ScrubReplies& replies) {
-  std::map<std::uint64_t, std::vector<NodeId>> nodes_by_hash;
-  for (const auto& [node, reply] : replies) {
-    nodes_by_hash[reply.hash].push_back(node);
-  }
-  std::string text;
-  for (const auto& [hash, nodes] : nodes_by_hash) {
-    text += fmt::format("{}{} cells on node {}", text.empty() ? "" : "; ",
-                        replies.at(nodes.front()).cell_count, fmt::join(nodes, ", "));
-  }
-  return text;
-}
-
 ReplicaReport build_replica_report(const Node& node, const Replica& replica) {
   const ShardState& state = replica.state;
   ReplicaReport report{.shard = replica.get_shard(),
@@ -68,7 +55,7 @@ ReplicaReport build_replica_report(const Node& node, const Replica& replica) {
   report.condition = replica.integrity.get_condition();
   report.scrub_time_ms = replica.integrity.get_scrub_time_ms();
   if (Leader* leader = replica.get_leader()) {
-    report.hash_conflict = describe_conflict(node.get_scrub_coordinator().get_conflict(replica));
+    report.hash_conflict = leader->hash_conflict;
     report.is_serving = leader->is_serving();
     report.waiting_request_count = leader->get_service().get_waiting_count();
     for (const FollowerLink& link : leader->get_links()) {
