@@ -213,8 +213,11 @@ const TransactionId* Executor::find_lock(const Record& record) const {
 
 bool Executor::is_overdue(const Record& record) const {
   const std::optional<std::int64_t> deadline = get_deadline(record);
-  return deadline == removal_deadline ||
-         (deadline && *deadline <= host_.cluster_clock.get_bounds().earliest_ms &&
+  if (!deadline) {
+    return false;
+  }
+  return *deadline == removal_deadline ||
+         (*deadline <= host_.cluster_clock.get_bounds().earliest_ms &&
           (find_lock(record) == nullptr || IS_MUTATED("T3_expire_locked_record")));
 }
 

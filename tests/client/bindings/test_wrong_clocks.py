@@ -40,6 +40,10 @@ def write_records(session, keys, time_to_live):
         session.execute_request(Request().set_field(key, "field", 1).set_expiry(key, time_to_live))
 
 
+def make_payment(key):
+    return Request().increment_field(key, "coins", 500).set_idempotency_key(key, DAY_SECONDS)
+
+
 @pytest.mark.parametrize("offset, direction", [("+25h", "ahead of"), ("-25h", "behind")])
 @pytest.mark.parametrize("is_wrong_at_start, shifts_monotonic_clock",
                          [(False, False), (True, False), (False, True)])
@@ -56,6 +60,8 @@ def test_node_with_wrong_clock_keeps_deadlines_and_is_reported(
         session = client.open_session()
         start_time = time.time()
         write_records(session, old_keys, DAY_SECONDS)
+        for key in old_keys:
+            session.execute_request(make_payment(key))
         offset_path = set_offset(tmp_path / "offset", offset if is_wrong_at_start else "+0")
         with shift_clocks(cluster.environment, offset_path, shifts_monotonic_clock):
             cluster.restart_node(2)
@@ -75,6 +81,7 @@ def test_node_with_wrong_clock_keeps_deadlines_and_is_reported(
             deadline_ms = session.execute_request(
                 Request().require_record(key).get_expiry(key)).results[1].get_integer()
             assert start_time - 1 <= deadline_ms / 1000 - DAY_SECONDS <= time.time() + 1
+        assert all(session.execute_request(make_payment(key)).is_repeat for key in old_keys)
         time.sleep(1.1)
         for key in short_keys:
             session.execute_request(Request("causal").require_no_record(key))
