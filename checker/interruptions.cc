@@ -25,12 +25,16 @@ struct SessionFailures {
   Timestamp last_failure_time = Timestamp::min();
   Index interruption = no_index;  // The one with the latest delivery.
   Timestamp delivery_time = Timestamp::min();
+  bool is_indeterminate = false;
 };
 
-void check_follower(Model& model, Index interruption, Index request) {
+void check_follower(Model& model, const SessionFailures& failures, Index request) {
+  const Index interruption = failures.interruption;
   ++model.report.coverage.interrupted_request_count;
   const RequestState& state = model.requests[request];
-  if (state.is_answered() || state.outcome->code == ErrorCode::Indeterminate) {
+  // The gateway sends several commands as one atomic request, so they are indeterminate together.
+  if (state.is_answered() ||
+      (state.outcome->code == ErrorCode::Indeterminate && !failures.is_indeterminate)) {
     model.add_violation(
         ViolationKind::LossReport,
         fmt::format("{} was sent, although it was submitted before the application had the reply "
@@ -64,7 +68,7 @@ void check_interruptions(Model& model) {
       failures = {state.outcome->session};
     }
     if (state.invocation != nullptr && state.invocation->time < failures.delivery_time) {
-      check_follower(model, failures.interruption, request);
+      check_follower(model, failures, request);
     }
     const auto found = failed_replies.find(get_request_key(*state.outcome));
     if (found == failed_replies.end()) {
@@ -79,6 +83,7 @@ void check_interruptions(Model& model) {
     if ((is_first_failure || !reply.lost_writes.empty()) && reply.time > failures.delivery_time) {
       failures.interruption = request;
       failures.delivery_time = reply.time;
+      failures.is_indeterminate = reply.code == ErrorCode::Indeterminate;
     }
     // A read that fails because of an interruption can report it in place of an earlier reply.
     if (failures.interruption != no_index) {

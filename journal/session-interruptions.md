@@ -51,7 +51,8 @@ listed write, and a second list would make a program like it apply an increment 
 
 The first idea was to compare `invoke` and `complete` times in every history. The format defines them only as
 outer bounds, so a recorder with several threads would get false violations. A history now declares
-`has_delivery_order`.
+`has_delivery_order`. The check also first rejected any `indeterminate` behind an interruption. That was wrong for the
+gateway, which merges commands into one atomic request, so one may now follow another.
 
 | Check | Result |
 |---|---|

@@ -1,8 +1,5 @@
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "cli/command.h"
 #include "cluster/cluster_map.h"
@@ -10,12 +7,10 @@
 #include "common/check.h"
 #include "common/config_file.h"
 #include "common/files.h"
-#include "common/keys.h"
+#include "common/hosts_file.h"
 
 namespace tandemkv {
 namespace {
-
-constexpr std::int64_t max_nodes_per_host = 256;
 
 struct ConfigureOptions {
   std::filesystem::path hosts_path;
@@ -27,39 +22,17 @@ struct ConfigureOptions {
 };
 
 Status add_hosts(std::string_view text, ConfigureOptions& options) {
-  text.remove_prefix(text.starts_with("\xEF\xBB\xBF") ? 3 : 0);
-  std::set<std::string> hosts;
-  int line_number = 0;
-  for (const absl::string_view line : absl::StrSplit(std::string(text), '\n')) {
-    ++line_number;
-    const std::vector<std::string> words = absl::StrSplit(
-        line.substr(0, line.find('#')), absl::ByAnyChar(" \t\r,"), absl::SkipEmpty());
-    if (words.empty()) {
-      continue;
-    }
-    const std::string& host = words[0];
-    const auto make_line_error = [&](std::string_view reason) {
-      return make_error(ErrorCode::InvalidArgument, "{}, line {}: {}", options.hosts_path.string(),
-                        line_number, reason);
-    };
-    const std::int64_t node_count =
-        words.size() > 2 ? parse_integer(words[2]).value_or(0) : options.nodes_per_host;
-    if (words.size() > 3 || node_count < 1 || node_count > max_nodes_per_host) {
-      return make_line_error(
-          fmt::format("expected HOST [ZONE [NODES_ON_HOST]] with NODES_ON_HOST from 1 to {}",
-                      max_nodes_per_host));
-    }
-    if (std::count(host.begin(), host.end(), ':') == 1) {
-      return make_line_error("HOST must not have a port; use --base-port");
-    }
-    if (!hosts.insert(host).second) {
-      return make_line_error(fmt::format("host {} is listed twice", quote_bytes(host)));
-    }
+  const Result<std::vector<HostEntry>> entries = parse_hosts_file(text, options.nodes_per_host);
+  if (!entries.is_ok()) {
+    return make_error(ErrorCode::InvalidArgument, "{}, {}", options.hosts_path.string(),
+                      entries.get_status().message);
+  }
+  for (const auto& [host, zone, node_count] : *entries) {
     for (std::int64_t index = 0; index < node_count; ++index) {
       NodeConfig& node = options.config.nodes.emplace_back();
       node.id = static_cast<NodeId>(options.config.nodes.size());
       node.address = format_address(host, options.base_port + index);
-      node.zone = words.size() > 1 ? words[1] : "";
+      node.zone = zone;
       node.host = host;
       if (options.metrics_base_port != 0) {
         node.metrics_address = fmt::format("127.0.0.1:{}", options.metrics_base_port + index);

@@ -1,12 +1,41 @@
 #include "cluster/cluster_creation.h"
 
+#include <map>
+
 #include "common/check.h"
 #include "common/cluster_id.h"
 #include "common/instrumentation.h"
 #include "common/keys.h"
+#include "common/name_normalization.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
+namespace {
+
+// The initial placement would count each spelling as a failure domain of its own.
+Status check_spellings(const ClusterConfig& config, std::string_view label_name,
+                       std::string MapNode::*label,
+                       std::string (*normalize_name)(std::string_view)) {
+  std::map<std::string, MapNode> first_nodes;
+  for (const NodeConfig& node_config : config.nodes) {
+    const MapNode node = make_map_node(node_config);
+    const std::string name = normalize_name(node.*label);
+    const MapNode& first_node = first_nodes.emplace(name, node).first->second;
+    const bool is_blank = name.empty() && !(node.*label).empty();
+    if (is_blank || first_node.*label != node.*label) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "node {} at line {} of the configuration has {} {}, which is {}; correct "
+                        "it, and start the nodes again on empty data directories",
+                        node.id, node_config.line_number, label_name, quote_bytes(node.*label),
+                        is_blank ? "blank"
+                                 : fmt::format("another spelling of {} of node {}",
+                                               quote_bytes(first_node.*label), first_node.id));
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 std::uint64_t hash_placement(const Placement& placement) {
   return hash_bytes(encode_to_string(placement));
@@ -14,6 +43,12 @@ std::uint64_t hash_placement(const Placement& placement) {
 
 Result<ClusterMap> plan_creation(const ClusterConfig& config, const IdentityReports& reports,
                                  ClusterId cluster_id) {
+  for (const Status& status : {check_spellings(config, "zone", &MapNode::zone, normalize_zone),
+                               check_spellings(config, "host", &MapNode::host, normalize_host)}) {
+    if (!status.is_ok()) {
+      return status;
+    }
+  }
   ClusterMap map = make_initial_map(config);
   map.cluster_id = cluster_id;
   const std::uint64_t placement_hash = hash_placement(map.placement);

@@ -57,7 +57,9 @@ ClusterMap make_initial_map(const ClusterConfig& config) {
             [](const MapNode& left, const MapNode& right) { return left.id < right.id; });
   map.placement.resize(config.shard_count + 1);
 
-  PlacementModel model(map, config.replica_count);
+  // Data directories depend on this placement, which release 0.1.0 computed from the exact names.
+  // plan_creation refuses a new cluster in which that would make a difference.
+  PlacementModel model(map, config.replica_count, /*normalizes_names=*/false);
   for (std::size_t shard = 0; shard < map.placement.size(); ++shard) {
     for (std::size_t count = 0; count < config.replica_count; ++count) {
       model.add_replica(shard, model.choose_target(shard, no_node_index).node);

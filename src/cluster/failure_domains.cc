@@ -9,6 +9,7 @@
 
 #include "common/check.h"
 #include "common/keys.h"
+#include "common/name_normalization.h"
 
 namespace tandemkv {
 namespace {
@@ -21,17 +22,17 @@ struct Tolerance {
 
 Tolerance find_tolerance(const ClusterMap& map, bool includes_drained_nodes) {
   struct Host {
-    std::string_view zone;
+    std::string zone;
     std::size_t node_count = 0;
   };
   // A node without a host label is a machine of its own.
-  std::map<std::pair<std::string_view, NodeId>, Host> hosts;
+  std::map<std::pair<std::string, NodeId>, Host> hosts;
   for (const MapNode& node : map.nodes) {
     const Evacuation* evacuation = map.find_evacuation(node.id);
     if (includes_drained_nodes || evacuation == nullptr ||
         evacuation->reason != EvacuationReason::Drained) {
-      Host& host = hosts[{node.host, node.host.empty() ? node.id : NodeId::None}];
-      host.zone = node.zone;
+      Host& host = hosts[{normalize_host(node.host), node.host.empty() ? node.id : NodeId::None}];
+      host.zone = normalize_zone(node.zone);
       ++host.node_count;
     }
   }
@@ -43,7 +44,7 @@ Tolerance find_tolerance(const ClusterMap& map, bool includes_drained_nodes) {
   // Placement spreads over machines first, so it never gives one more than its even share.
   const std::size_t host_share = (replica_count + hosts.size() - 1) / hosts.size();
   std::size_t host_capacity = 0;
-  std::map<std::string_view, std::size_t> zone_sizes;
+  std::map<std::string, std::size_t> zone_sizes;
   for (const auto& [name, host] : hosts) {
     host_capacity += std::min(host.node_count, minority);
     zone_sizes[host.zone] += std::min(host.node_count, host_share);
@@ -57,13 +58,14 @@ Tolerance find_tolerance(const ClusterMap& map, bool includes_drained_nodes) {
 
 // Returns the label that a majority of members share, or null.
 const std::string* find_majority_label(const ClusterMap& map, const std::vector<NodeId>& members,
-                                       std::string MapNode::*label) {
-  std::map<std::string_view, std::size_t> counts;
+                                       std::string MapNode::*label,
+                                       std::string (*normalize_name)(std::string_view)) {
+  std::map<std::string, std::size_t> counts;
   for (const NodeId member : members) {
     const auto node =
         absl::c_partition_point(map.nodes, [&](const MapNode& item) { return item.id < member; });
     if (node != map.nodes.end() && node->id == member &&
-        ++counts[(*node).*label] > members.size() / 2) {
+        ++counts[normalize_name((*node).*label)] > members.size() / 2) {
       return &((*node).*label);
     }
   }
@@ -79,11 +81,11 @@ FailureDomains::FailureDomains(const ClusterMap& map) : map_(map) {
 }
 
 std::string FailureDomains::describe_concentration(const std::vector<NodeId>& members) const {
-  if (const std::string* host = find_majority_label(map_, members, &MapNode::host);
+  if (const std::string* host = find_majority_label(map_, members, &MapNode::host, normalize_host);
       can_spread_over_hosts_ && host != nullptr && !host->empty()) {
     return "a majority of the voters is on machine " + quote_bytes(*host);
   }
-  if (const std::string* zone = find_majority_label(map_, members, &MapNode::zone);
+  if (const std::string* zone = find_majority_label(map_, members, &MapNode::zone, normalize_zone);
       can_spread_over_zones_ && zone != nullptr) {
     return "a majority of the voters is in zone " + quote_bytes(*zone);
   }

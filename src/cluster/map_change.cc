@@ -6,6 +6,7 @@
 #include "cluster/move_planner.h"
 #include "common/check.h"
 #include "common/keys.h"
+#include "common/name_normalization.h"
 
 namespace tandemkv {
 namespace {
@@ -17,7 +18,7 @@ void erase_evacuation(ClusterMap& map, NodeId node) {
 Status add_node(ClusterMap& map, const MapNode& new_node) {
   std::erase_if(map.nodes, [&](const MapNode& node) { return node.id == new_node.id; });
   for (const MapNode& node : map.nodes) {
-    if (node.address == new_node.address) {
+    if (normalize_address(node.address) == normalize_address(new_node.address)) {
       return make_error(ErrorCode::InvalidArgument, "node {} already has address {}", node.id,
                         quote_bytes(node.address));
     }

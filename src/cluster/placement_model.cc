@@ -3,10 +3,11 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <string_view>
+#include <string>
 #include <tuple>
 
 #include "common/check.h"
+#include "common/name_normalization.h"
 
 namespace tandemkv {
 namespace {
@@ -17,17 +18,20 @@ std::size_t get_even_share(std::size_t replica_count, std::size_t domain_count) 
 
 }  // namespace
 
-PlacementModel::PlacementModel(const ClusterMap& map, std::size_t replica_count)
+PlacementModel::PlacementModel(const ClusterMap& map, std::size_t replica_count,
+                               bool normalizes_names)
     : members_(map.placement.size()) {
   // A host or zone is identified by the index of its first node, so that names do not matter.
-  absl::flat_hash_map<std::string_view, std::size_t> hosts;
-  absl::flat_hash_map<std::string_view, std::size_t> zones;
+  absl::flat_hash_map<std::string, std::size_t> hosts;
+  absl::flat_hash_map<std::string, std::size_t> zones;
   for (const MapNode& node : map.nodes) {
     const NodeIndex index = nodes_.size();
+    const std::string host = normalizes_names ? normalize_host(node.host) : node.host;
+    const std::string zone = normalizes_names ? normalize_zone(node.zone) : node.zone;
     nodes_.push_back(
         {.id = node.id,
-         .host = node.host.empty() ? index : hosts.try_emplace(node.host, index).first->second,
-         .zone = zones.try_emplace(node.zone, index).first->second});
+         .host = node.host.empty() ? index : hosts.try_emplace(host, index).first->second,
+         .zone = zones.try_emplace(zone, index).first->second});
   }
   for (const Evacuation& evacuation : map.evacuations) {
     nodes_[get_node_index(evacuation.node)].is_active = false;

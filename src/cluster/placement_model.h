@@ -39,7 +39,8 @@ struct Candidate {
 // A change to its choices changes the initial placement, on which all nodes must agree.
 class PlacementModel {
  public:
-  PlacementModel(const ClusterMap& map, std::size_t replica_count);
+  // With normalizes_names, all spellings of a zone or host are one failure domain.
+  PlacementModel(const ClusterMap& map, std::size_t replica_count, bool normalizes_names = true);
 
   [[nodiscard]] NodeIndex get_node_index(NodeId id) const;
   [[nodiscard]] NodeId get_node_id(NodeIndex node) const { return nodes_[node].id; }

@@ -23,7 +23,8 @@ struct NodeConfig {
   // Nodes with equal labels share a machine. Empty: the host part of address, unless that is
   // loopback, in which case the node counts as a machine of its own.
   std::string host;
-  std::string metrics_address;  // "host:port" of the HTTP endpoint. Empty: none.
+  std::string metrics_address;    // "host:port" of the HTTP endpoint. Empty: none.
+  std::uint32_t line_number = 0;  // Of its table in the file, for error messages.
 };
 
 // Capacities and timeouts of a node. Byte limits are per node unless the name says otherwise.

@@ -14,6 +14,7 @@
 #include "common/config_keys.h"
 #include "common/files.h"
 #include "common/keys.h"
+#include "common/name_normalization.h"
 
 namespace tandemkv {
 namespace {
@@ -147,6 +148,11 @@ std::string describe_node(const toml::node& node) {
   return node.is_string() ? quote_bytes(node.ref<std::string>()) : format_toml(node);
 }
 
+Status add_line_number(const toml::node& node, Status error) {
+  error.message = fmt::format("line {}: {}", node.source().begin.line, error.message);
+  return error;
+}
+
 // Stores the values of table in the fields that visit_keys lists.
 Status read_table(const toml::table& table, std::string_view prefix, const auto& visit_keys) {
   for (const auto& entry : table) {
@@ -171,6 +177,45 @@ Status read_table(const toml::table& table, std::string_view prefix, const auto&
 
 std::string get_node_prefix(std::size_t index) { return fmt::format("nodes[{}].", index); }
 
+std::string validate_address(const std::string& address) {
+  const Result<HostPort> parts = parse_address(address);
+  if (!parts.is_ok()) {
+    return parts.get_status().message;
+  }
+  return parts->port == 0 ? "the port must not be 0" : "";
+}
+
+// nodes was read from tables.
+Status validate_nodes(const std::vector<NodeConfig>& nodes, const toml::array& tables) {
+  std::set<NodeId> ids;
+  std::set<std::string> addresses;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const NodeConfig& node = nodes[index];
+    const auto make_node_error = [&](std::string_view name, std::string_view reason) {
+      const toml::node* value = tables[index].as_table()->get(name);
+      return add_line_number(value != nullptr ? *value : tables[index],
+                             make_key_error(get_node_prefix(index), name, reason));
+    };
+    if (node.id == NodeId::None || node.address.empty()) {
+      return make_node_error(node.id == NodeId::None ? "id" : "address", "is required");
+    }
+    if (!ids.insert(node.id).second) {
+      return make_node_error("id", fmt::format("{} is used twice", node.id));
+    }
+    if (const std::string reason = validate_address(node.address); !reason.empty()) {
+      return make_node_error("address", reason);
+    }
+    if (!addresses.insert(normalize_address(node.address)).second) {
+      return make_node_error("address", quote_bytes(node.address) + " is used twice");
+    }
+    if (const std::string reason = validate_address(node.metrics_address);
+        !node.metrics_address.empty() && !reason.empty()) {
+      return make_node_error("metrics_address", reason);
+    }
+  }
+  return {};
+}
+
 Status read_nodes(const toml::node& nodes, ClusterConfig& config) {
   if (!nodes.is_array_of_tables()) {
     return make_key_error("", "nodes", "expected one [[nodes]] table per node");
@@ -179,13 +224,14 @@ Status read_nodes(const toml::node& nodes, ClusterConfig& config) {
   for (const toml::node& table : *nodes.as_array()) {
     const std::string prefix = get_node_prefix(config.nodes.size());
     NodeConfig& node = config.nodes.emplace_back();
+    node.line_number = table.source().begin.line;
     if (Status status = read_table(*table.as_table(), prefix,
                                    [&](const auto& visit) { visit_node_keys(node, visit); });
         !status.is_ok()) {
       return status;
     }
   }
-  return {};
+  return validate_nodes(config.nodes, *nodes.as_array());
 }
 
 // Gives the settings that have their default for old_memory_bytes that for the new memory_bytes.
@@ -256,39 +302,6 @@ Status read_document(std::string_view text, ClusterConfig& config) {
   return read_table(document, "", [&](const auto& visit) { visit_cluster_keys(config, visit); });
 }
 
-Status validate_nodes(const std::vector<NodeConfig>& nodes) {
-  std::set<NodeId> ids;
-  std::set<std::string_view> addresses;
-  const auto validate_address = [&](const std::string& address) -> std::string {
-    const Result<HostPort> parts = parse_address(address);
-    if (!parts.is_ok()) {
-      return parts.get_status().message;
-    }
-    return parts->port == 0 ? "the port must not be 0" : "";
-  };
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const NodeConfig& node = nodes[index];
-    const std::string prefix = get_node_prefix(index);
-    if (node.id == NodeId::None || node.address.empty()) {
-      return make_key_error(prefix, node.id == NodeId::None ? "id" : "address", "is required");
-    }
-    if (!ids.insert(node.id).second) {
-      return make_key_error(prefix, "id", fmt::format("{} is used twice", node.id));
-    }
-    if (const std::string reason = validate_address(node.address); !reason.empty()) {
-      return make_key_error(prefix, "address", reason);
-    }
-    if (!addresses.insert(node.address).second) {
-      return make_key_error(prefix, "address", quote_bytes(node.address) + " is used twice");
-    }
-    if (const std::string reason = validate_address(node.metrics_address);
-        !node.metrics_address.empty() && !reason.empty()) {
-      return make_key_error(prefix, "metrics_address", reason);
-    }
-  }
-  return {};
-}
-
 // Checks what the types and ranges of single keys do not.
 Status validate_constraints(const ClusterConfig& config) {
   if (config.name.empty() || config.name.size() > max_name_bytes) {
@@ -314,9 +327,6 @@ Status validate_constraints(const ClusterConfig& config) {
   }
   if (config.settings.failure_timeout <= config.settings.heartbeat_interval) {
     return make_key_error("settings.", "failure_timeout", "must exceed heartbeat_interval");
-  }
-  if (Status status = validate_nodes(config.nodes); !status.is_ok()) {
-    return status;
   }
   const auto founder_count = std::count_if(config.nodes.begin(), config.nodes.end(),
                                            [](const NodeConfig& node) { return node.is_founder; });
@@ -372,7 +382,11 @@ Result<ClusterConfig> parse_config(std::string_view text) {
 }
 
 Status validate_config(const ClusterConfig& config) {
-  return parse_config(format_config(config)).get_status();
+  Status status = parse_config(format_config(config)).get_status();
+  if (status.message.starts_with("line ")) {  // The user has no file with that line.
+    status.message.erase(0, status.message.find(": ") + 2);
+  }
+  return status;
 }
 
 std::string format_config(const ClusterConfig& config) {

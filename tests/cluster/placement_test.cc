@@ -1,5 +1,9 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "cluster/cluster_creation.h"
+#include "cluster/move_planner.h"
+#include "common/config_file.h"
 #include "tests/cluster/placement_support.h"
 
 namespace tandemkv {
@@ -59,6 +63,38 @@ TEST(PlacementTest, IgnoresAddressesOrderAndLaterNodes) {
   config.nodes.push_back({.id = NodeId{99}, .address = "added:1", .is_founder = false});
   std::reverse(config.nodes.begin(), config.nodes.end());
   EXPECT_EQ(make_initial_map(config).placement, expected);
+}
+
+TEST(PlacementTest, CreationRefusesTwoSpellingsOfZoneOrHost) {
+  const std::string text =
+      "replica_count = 1\n[[nodes]]\nid = 1\naddress = 'kv1:1'\nzone = 'zone-a'\n[[nodes]]\nid = "
+      "2\n";
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"address = 'kv2:1'\nzone = 'Zone-A'",
+       R"(zone "Zone-A", which is another spelling of "zone-a")"},
+      {"address = 'kv2:1'\nzone = 'zone-a '", "zone \"zone-a \""},
+      {"address = 'KV1.:2'", "host \"KV1.\""},
+      {"address = 'kv2:1'\nhost = ' kv1'", "host \" kv1\""},
+      {"address = 'kv1:2'\nhost = ' '", "host \" \", which is blank"}};
+  for (const auto& [keys, expected_message] : cases) {
+    EXPECT_THAT(
+        plan_creation(*parse_config(text + keys), {}, ClusterId{7}).get_status().message,
+        testing::StartsWith("node 2 at line 6 of the configuration has " + expected_message));
+  }
+}
+
+TEST(PlacementTest, ReleasedClusterWithTwoSpellingsKeepsInitialPlacementAndIsRepaired) {
+  ClusterConfig config = make_config({6, 1, 6, 16});
+  const Placement expected = make_initial_map(config).placement;
+  config.nodes[1].zone = "ZONE0";
+  ClusterMap map = make_initial_map(config);
+  EXPECT_EQ(map.placement, expected);
+  for (const ReplicaMove& move : plan_moves(map, 1000)) {
+    std::vector<NodeId>& members = map.placement[to_integer(move.shard)];
+    std::replace(members.begin(), members.end(), move.source, move.target);
+  }
+  map.nodes[1].zone = "zone0";
+  EXPECT_EQ(summarize_placement(map).max_per_zone, 1);
 }
 
 TEST(PlacementTest, CountsEachLoopbackNodeAsMachine) {

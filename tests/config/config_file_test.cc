@@ -91,6 +91,9 @@ TEST(ConfigFileTest, ErrorsNameTheKeyAndTheReason) {
       {"[[nodes]]\nid = 1\naddress = 'host'", "nodes[0].address: \"host\" is not HOST:PORT"},
       {"[[nodes]]\nid = 1\naddress = 'host:65536'", "nodes[0].address"},
       {"[[nodes]]\nid = 1\naddress = 'host:0'", "nodes[0].address: the port must not be 0"},
+      {"[[nodes]]\nid = 1\naddress = 'kv1:1'\n[[nodes]]\nid = 2\naddress = 'KV1.:1'",
+       "line 6: nodes[1].address: \"KV1.:1\" is used twice"},
+      {"[[nodes]]\nid = 1\naddress = 'kv1:1 '", "line 3: nodes[0].address"},
       {"\nname = ", "line 2"},
   };
   for (const auto& [text, expected] : cases) {
