@@ -47,6 +47,10 @@ Connection::Connection(ConnectionId id, std::uint64_t session_id, ConnectionServ
       session_(session_id, services.environment.config.shard_count, services.environment.client) {}
 
 std::size_t Connection::handle_input(std::string_view input) {
+  // During a shutdown, only the first input can confirm replies. More must not delay the close.
+  if (close_cause_ != CloseCause::None && has_unqueued_input_) {
+    return input.size();
+  }
   update_interruption();
   update_backlog(false);
   guard_.begin_input(!has_unanswered_input() && services_.streams.get_queued_bytes(id_) == 0);

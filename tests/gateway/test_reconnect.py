@@ -61,6 +61,16 @@ def test_acknowledged_causal_writes_survive_the_gateway_and_a_node_crash(cluster
     assert connection.run_pipeline("SESSION FLUSH", "HGET player position") == ["OK", b"3"]
 
 
+def test_shutdown_finishes_while_a_client_keeps_sending(cluster, gateway, connection):
+    connection.run_pipeline("CLIENT SETINFO LIB-NAME ioredis", "INCR counter")
+    gateway.process.terminate()
+    with pytest.raises(ConnectionError):
+        while True:
+            connection.send_commands("INCR counter")
+            time.sleep(0.005)
+    assert gateway.process.wait() == 0
+
+
 def test_pool_reads_its_own_causal_writes(cluster, gateway):
     def write_and_read(field):
         for value in range(100):
