@@ -27,8 +27,8 @@ include(cmake/targets.cmake)
 
 # In dependency order: a directory uses only those before it.
 foreach(directory
-    src/common src/wire src/net src/storage src/execution src/replication src/cluster src/client
-    src/node src/backup src/server src/gateway src/cli checker bench simulator examples
+    src/common src/wire src/runtime src/net src/wal src/store src/raft src/data src/cluster
+    src/client src/shard src/worker src/node src/backup src/server src/gateway src/cli checker bench simulator examples
     clients/timing)
   add_subdirectory(${directory})
 endforeach()

@@ -14,7 +14,7 @@
 #include "bench/run_monitor.h"
 #include "common/files.h"
 #include "common/keys.h"
-#include "net/core_affinity.h"
+#include "runtime/core_affinity.h"
 
 namespace tandemkv::bench {
 namespace {

@@ -256,7 +256,7 @@ void FaultInjector::damage_store_block() {
   const auto shard =
       static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count + 1));
   if (const Replica* replica = node.find_replica(shard);
-      replica != nullptr && !replica->is_dormant() && reserve_state_loss(node)) {
+      replica != nullptr && !replica->get_raft_state().is_inactive() && reserve_state_loss(node)) {
     damage_replica(cluster_, node, shard);
     if (random_.draw_boolean(0.3)) {
       crash_node(node, draw_failure());  // Its cache is then cold.

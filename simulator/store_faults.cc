@@ -3,7 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "common/keys.h"
-#include "storage/store_keys.h"
+#include "store/store_keys.h"
 
 namespace tandemkv::simulator {
 namespace {
@@ -32,7 +32,7 @@ void damage_replica(SimulatedCluster& cluster, SimulatedNode& node, ShardId shar
 
 bool has_damaged_cells(SimulatedNode& node) {
   return absl::c_any_of(node.get_node().get_replicas(), [&](const Replica* replica) {
-    return replica->integrity.has_damage() ||
+    return replica->get_integrity().has_damage() ||
            absl::c_any_of(replica->list_live_generations(), [&](std::uint32_t generation) {
              return node.get_storage().has_damaged_key(
                  get_generation_prefix(replica->get_shard(), generation));
@@ -75,7 +75,7 @@ void check_repair_of_lost_cell(SimulatedCluster& cluster, Duration timeout) {
     other.start_process();
   }
   const auto has_cell = [&] {
-    return node.find_replica(shard)->is_dormant() ||
+    return node.find_replica(shard)->get_raft_state().is_inactive() ||
            !storage.list_keys(get_prefix(node, shard) + key.substr(generation_prefix_bytes))
                 .empty();
   };

@@ -8,10 +8,10 @@ namespace tandemkv::simulator {
 
 std::string ReplicaInvariants::check_node(const Node& node) {
   for (const Replica* replica : node.get_replicas()) {
-    Progress& progress = progress_[{node.node_id, replica->get_shard()}];
-    const LogIndex commit_index = replica->state.get_commit_index();
-    if (progress.boot_id != node.boot_id || commit_index < progress.commit_index) {
-      progress = {.boot_id = node.boot_id};
+    Progress& progress = progress_[{node.get_id(), replica->get_shard()}];
+    const LogIndex commit_index = replica->get_raft_state().get_commit_index();
+    if (progress.boot_id != node.get_boot_id() || commit_index < progress.commit_index) {
+      progress = {.boot_id = node.get_boot_id()};
     }
     std::string violation;
     if (replica->get_leader() != nullptr && progress.leader_term != replica->get_term()) {
@@ -22,7 +22,7 @@ std::string ReplicaInvariants::check_node(const Node& node) {
       violation = check_entry(shards_[replica->get_shard()], *replica, ++progress.commit_index);
     }
     if (!violation.empty()) {
-      return fmt::format("node {} in shard {}: {}", node.node_id, replica->get_shard(), violation);
+      return fmt::format("node {} in shard {}: {}", node.get_id(), replica->get_shard(), violation);
     }
   }
   return {};
@@ -36,7 +36,7 @@ std::string ReplicaInvariants::check_leader(ShardHistory& history, const Replica
   for (LogIndex index = history.entries.size(); index > 0; --index) {
     const CommittedEntry& entry = history.entries[index - 1];
     if (entry.commit_term < term) {
-      return replica.state.log.has_position({entry.term, index})
+      return replica.get_raft_state().get_log().has_position({entry.term, index})
                  ? ""
                  : fmt::format("the leader of term={} lacks committed index={}", term, index);
     }
@@ -46,7 +46,7 @@ std::string ReplicaInvariants::check_leader(ShardHistory& history, const Replica
 
 std::string ReplicaInvariants::check_entry(ShardHistory& history, const Replica& replica,
                                            LogIndex index) {
-  const Log& log = replica.state.log;
+  const Log& log = replica.get_raft_state().get_log();
   const Term term = log.get_position(index).term;
   if (index > history.entries.size()) {
     history.entries.push_back({term, replica.get_term()});

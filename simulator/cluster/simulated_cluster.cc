@@ -8,7 +8,6 @@
 
 #include "checker/checker.h"
 #include "common/cluster_id.h"
-#include "replication/leader.h"
 
 namespace tandemkv::simulator {
 namespace {
@@ -130,15 +129,15 @@ SimulatedNode* SimulatedCluster::find_leader(ShardId shard) {
 bool SimulatedCluster::is_verified_everywhere(const SimulatedNode& node) {
   for (ShardId shard{}; shard <= config_.get_metadata_shard(); shard = get_successor(shard)) {
     const Replica* const replica = node.find_replica(shard);
-    if (replica != nullptr && replica->state.get_durable_trust() == Trust::Verified) {
+    if (replica != nullptr && replica->get_raft_state().get_durable_trust() == Trust::Verified) {
       continue;
     }
     // Only the committed view of the replica that is furthest ahead shows that node has left.
     const LogIndex commit_index = invariants_.get_commit_index(shard);
     if (absl::c_none_of(nodes_, [&](const SimulatedNode& other) {
-          return other.is_serving(shard) && !other.get_state(shard).has_pending_view() &&
-                 other.get_state(shard).get_commit_index() == commit_index &&
-                 !other.get_state(shard).get_last_view().has_voter(node.get_id());
+          return other.is_serving(shard) && !other.get_raft_state(shard).has_pending_view() &&
+                 other.get_raft_state(shard).get_commit_index() == commit_index &&
+                 !other.get_raft_state(shard).get_last_view().has_voter(node.get_id());
         })) {
       return false;
     }
@@ -200,42 +199,45 @@ std::string SimulatedCluster::find_divergence(ShardId shard) {
   if (!map_.moves.empty()) {
     return fmt::format("the move of shard {} is not complete", map_.moves.front().shard);
   }
-  const ShardState& leader_state = leader->get_state(shard);
-  const ControlState& committed = leader_state.get_committed();
+  const RaftState& leader_state = leader->get_raft_state(shard);
+  const ControlState& committed = leader->get_state(shard).get_committed();
   if (!committed.get_locks().is_empty() || !committed.get_kept_results().empty()) {
     return "a lock or a kept result remains";
   }
-  for (const FollowerLink& link : leader->find_replica(shard)->get_leader()->get_links()) {
-    if (link.match_index != leader_state.log.get_last_index()) {
+  for (const FollowerLink& link :
+       leader->find_replica(shard)->get_raft_leader()->get_progress().get_links()) {
+    if (link.match_index != leader_state.get_log().get_last_index()) {
       return fmt::format("node {} has not acknowledged the whole log", link.node);
     }
   }
   for (SimulatedNode& node : nodes_) {
     const Replica* const replica = node.find_replica(shard);
-    if (const Node& host = node.get_node();
-        shard == config_.get_metadata_shard() &&
-        host.pending_bytes + host.waiting_bytes + host.snapshot_sender_count != 0) {
-      return fmt::format("idle node {} has pending_bytes={} waiting_bytes={} snapshot senders={}",
-                         node.get_id(), host.pending_bytes, host.waiting_bytes,
-                         host.snapshot_sender_count);
+    const Worker& worker = node.get_node().get_worker();
+    const std::size_t pending_bytes =
+        worker.get_memory_budget().get_used_bytes(MemoryPool::PendingEntries);
+    if (shard == config_.get_metadata_shard() && (pending_bytes != 0 || worker.is_busy())) {
+      return fmt::format(
+          "idle node {} has pending_bytes={}, or a waiting request or a snapshot sender",
+          node.get_id(), pending_bytes);
     }
     const bool is_placed = absl::c_linear_search(map_.placement[to_integer(shard)], node.get_id());
     if (is_placed != leader_state.get_committed_view().has_voter(node.get_id())) {
       return fmt::format("the view and the placement differ in node {}", node.get_id());
     }
     if (!is_placed) {
-      if (replica != nullptr && !replica->is_dormant()) {
+      if (replica != nullptr && !replica->get_raft_state().is_inactive()) {
         return fmt::format("node {} keeps its removed replica", node.get_id());
       }
-    } else if (replica == nullptr || replica->state.get_trust() != Trust::Verified) {
+    } else if (replica == nullptr || replica->get_raft_state().get_trust() != Trust::Verified) {
       return fmt::format("node {} is not verified", node.get_id());
-    } else if (replica->state.get_commit_index() != leader_state.log.get_last_index()) {
+    } else if (replica->get_raft_state().get_commit_index() !=
+               leader_state.get_log().get_last_index()) {
       return fmt::format("node {} has not applied the whole log", node.get_id());
-    } else if (replica->integrity.get_condition() != CellCondition::Intact ||
+    } else if (replica->get_integrity().get_condition() != CellCondition::Intact ||
                node.get_storage().has_damaged_key(
-                   replica->state.get_cache().get_generation_prefix())) {
+                   replica->get_state().get_cache().get_generation_prefix())) {
       return fmt::format("the cells of node {} are damaged or unconfirmed", node.get_id());
-    } else if (!replica->state.witness.get_records().is_empty()) {
+    } else if (!replica->get_witness().get_records().is_empty()) {
       return fmt::format("node {} keeps a witness record", node.get_id());
     }
   }
@@ -322,7 +324,7 @@ void SimulatedCluster::observe_node(SimulatedNode& node) {
     } else if (config_.replica_count > 1 &&
                node.get_node().get_cluster_map().cluster_id != ClusterId::Legacy &&
                absl::c_any_of(node.get_node().get_replicas(), [](const Replica* replica) {
-                 return replica->get_leader_node() != NodeId::None;
+                 return replica->get_raft_state().get_leader_node() != NodeId::None;
                })) {
       report_violation(fmt::format("node {} has a leader on a foreign disk", node.get_id()));
     }

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "replication/leader.h"
-
 namespace tandemkv::simulator {
 
 SimulatedNode::SimulatedNode(Scheduler& scheduler, Network& network, const ClusterConfig& config,
@@ -41,10 +39,7 @@ void SimulatedNode::start_process() {
   if (has_admin_service_) {
     admin_service_.emplace(*node_);
   }
-  node_->marker_filter = [](const Replica& /*replica*/, std::string_view /*label*/) {
-    return true;
-  };
-  node_->frozen_shard_handler = [this](const FrozenShard& frozen) {
+  const auto hash_state = [this](const FrozenShard& frozen) {
     std::make_shared<ShardHasher>(*store_, frozen)
         ->hash_all_chunks([this, label = frozen.label](const Result<ShardHashes>& hashes) {
           if (hashes.is_ok()) {
@@ -52,7 +47,9 @@ void SimulatedNode::start_process() {
           }
         });
   };
-  host_.start_listening(*node_);
+  node_->get_worker().get_freezer().add_subscriber([](ShardId, std::string_view) { return true; },
+                                                   hash_state);
+  host_.start_listening(node_->get_connections());
   process_.start_loop([this] { return run_loop_body(); });
   set_cluster_map(map_);
   observer_(*this);
@@ -112,7 +109,7 @@ void SimulatedNode::submit_map_change(const MapChange& change) {
 }
 
 void SimulatedNode::request_checkpoint() {
-  process_.post_event([this] { node_->request_checkpoint(); });
+  process_.post_event([this] { node_->get_worker().request_checkpoint(); });
 }
 
 void SimulatedNode::set_disk_latency(Duration max_latency) {
@@ -129,13 +126,21 @@ bool SimulatedNode::is_leader(ShardId shard) const {
 }
 
 bool SimulatedNode::is_serving(ShardId shard) const {
-  return is_leader(shard) && find_replica(shard)->get_leader()->is_serving();
+  return is_leader(shard) && find_replica(shard)->get_raft_leader()->is_serving();
+}
+
+const Replica& SimulatedNode::get_replica(ShardId shard) const {
+  const Replica* const replica = find_replica(shard);
+  CHECK_INVARIANT(replica != nullptr, "{} runs no replica of shard={}", get_name(), shard);
+  return *replica;
 }
 
 const ShardState& SimulatedNode::get_state(ShardId shard) const {
-  const Replica* const replica = find_replica(shard);
-  CHECK_INVARIANT(replica != nullptr, "{} runs no replica of shard={}", get_name(), shard);
-  return replica->state;
+  return get_replica(shard).get_state();
+}
+
+const RaftState& SimulatedNode::get_raft_state(ShardId shard) const {
+  return get_replica(shard).get_raft_state();
 }
 
 Instant SimulatedNode::run_loop_body() {
@@ -146,7 +151,7 @@ Instant SimulatedNode::run_loop_body() {
   deadline = std::min(deadline, node_->run_pending_work());
   host_.flush_output();
   ++iteration_count_;
-  if (node_->is_stopping && node_->is_shutdown_complete()) {
+  if (node_->is_stopping() && node_->is_shutdown_complete()) {
     schedule_exit();
   }
   observer_(*this);

@@ -62,8 +62,11 @@ class SimulatedNode {
   // Precondition of these: is_running().
   void request_checkpoint();
   [[nodiscard]] const Node& get_node() const { return *node_; }
-  [[nodiscard]] const Counters& get_counters() const { return node_->counters; }
+  [[nodiscard]] const Counters& get_counters() const { return node_->get_counters(); }
   [[nodiscard]] const ShardState& get_state(ShardId shard) const;
+  [[nodiscard]] const RaftState& get_raft_state(ShardId shard) const;
+  // Precondition, also for the two above: the node runs a replica of shard.
+  [[nodiscard]] const Replica& get_replica(ShardId shard) const;
   [[nodiscard]] std::uint64_t get_sync_count() const { return wal_->get_durable_batch(); }
 
  private:

@@ -6,12 +6,13 @@
 #include <vector>
 
 #include "checker/format_names.h"
-#include "execution/entry.h"
+#include "node/heartbeat.h"
 #include "node/identity_poll.h"
-#include "node/scrub_messages.h"
-#include "replication/messages.h"
+#include "raft/messages.h"
+#include "shard/entry.h"
 #include "wire/frame.h"
 #include "wire/operations.h"
+#include "worker/scrub_messages.h"
 
 namespace tandemkv::simulator {
 namespace {

@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "simulator/storage/simulated_storage.h"
-#include "storage/wal_disk.h"
+#include "wal/wal_disk.h"
 
 namespace tandemkv {
 

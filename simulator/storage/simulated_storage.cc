@@ -6,7 +6,7 @@
 #include "simulator/storage/simulated_machine.h"
 #include "simulator/storage/simulated_store.h"
 #include "simulator/storage/simulated_wal_disk.h"
-#include "storage/segmented_wal.h"
+#include "wal/segmented_wal.h"
 
 namespace tandemkv {
 namespace {

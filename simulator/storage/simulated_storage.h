@@ -7,8 +7,8 @@
 #include <memory>
 
 #include "common/types.h"
-#include "storage/record_store.h"
-#include "storage/wal.h"
+#include "store/record_store.h"
+#include "wal/wal.h"
 
 namespace tandemkv {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "storage/store_batch.h"
-#include "storage/store_keys.h"
+#include "store/store_batch.h"
+#include "store/store_keys.h"
 #include "wire/codec.h"
 
 namespace tandemkv {

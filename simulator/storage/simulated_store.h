@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "simulator/storage/simulated_machine.h"
-#include "storage/record_store.h"
+#include "store/record_store.h"
 
 namespace tandemkv {
 

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "simulator/storage/simulated_machine.h"
-#include "storage/wal_disk.h"
+#include "wal/wal_disk.h"
 
 namespace tandemkv {
 

@@ -7,8 +7,8 @@
 
 #include "backup/cluster_snapshot.h"
 #include "backup/record_exporter.h"
-#include "execution/cells.h"
-#include "storage/store_keys.h"
+#include "data/cells.h"
+#include "store/store_keys.h"
 #include "wire/codec.h"
 
 namespace tandemkv {

@@ -9,7 +9,7 @@
 #include "common/check.h"
 #include "common/hash_tally.h"
 #include "common/keys.h"
-#include "storage/pair_hash.h"
+#include "store/pair_hash.h"
 #include "wire/codec.h"
 
 namespace tandemkv {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "execution/cells.h"
-#include "execution/entry.h"
-#include "storage/store_keys.h"
+#include "data/cells.h"
+#include "data/effects.h"
+#include "store/store_keys.h"
 
 namespace tandemkv {
 

@@ -8,9 +8,9 @@
 #include "common/config_file.h"
 #include "common/logging.h"
 #include "gateway/gateway.h"
-#include "net/random_seed.h"
 #include "net/signal_watcher.h"
 #include "net/tcp_transport.h"
+#include "runtime/random_seed.h"
 
 namespace tandemkv {
 namespace {

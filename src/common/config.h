@@ -73,6 +73,11 @@ struct Settings {
   // Event loop.
   Duration slow_request_threshold = std::chrono::milliseconds(50);  // 0: none is logged.
   Duration poll_duration = std::chrono::microseconds(50);
+
+  [[nodiscard]] Duration get_retransmit_interval() const { return 2 * heartbeat_interval; }
+  [[nodiscard]] Duration get_idle_interval() const { return 2 * failure_timeout; }
+  // After this silence in one shard, a peer counts as failed there although its link is alive.
+  [[nodiscard]] Duration get_shard_timeout() const { return 3 * get_idle_interval(); }
 };
 
 struct ClusterConfig {

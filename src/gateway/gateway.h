@@ -9,8 +9,8 @@
 
 #include "client/client_core.h"
 #include "gateway/connection.h"
-#include "net/event_loop.h"
 #include "net/tcp_streams.h"
+#include "runtime/event_loop.h"
 
 namespace tandemkv::gateway {
 

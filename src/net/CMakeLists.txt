@@ -1,1 +1,1 @@
-tandemkv_add_library(net DEPENDS tandemkv_wire OpenSSL::SSL Threads::Threads)
+tandemkv_add_library(net DEPENDS tandemkv_wire tandemkv_runtime OpenSSL::SSL)

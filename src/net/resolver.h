@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "net/event_loop.h"
 #include "net/socket.h"
+#include "runtime/event_loop.h"
 
 namespace tandemkv {
 

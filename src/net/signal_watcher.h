@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "net/credentials.h"
-#include "net/event_loop.h"
-#include "net/file_descriptor.h"
+#include "runtime/event_loop.h"
+#include "runtime/file_descriptor.h"
 
 namespace tandemkv {
 

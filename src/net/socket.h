@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-#include "net/file_descriptor.h"
+#include "runtime/file_descriptor.h"
 #include "tandemkv/status.h"
 
 namespace tandemkv {

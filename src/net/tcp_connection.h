@@ -6,8 +6,8 @@
 
 #include "common/config.h"
 #include "net/buffer_pool.h"
-#include "net/file_descriptor.h"
 #include "net/tls.h"
+#include "runtime/file_descriptor.h"
 
 namespace tandemkv {
 

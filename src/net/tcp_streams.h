@@ -9,8 +9,8 @@
 #include "common/byte_buffer.h"
 #include "common/types.h"
 #include "net/credentials.h"
-#include "net/event_loop.h"
 #include "net/transport.h"
+#include "runtime/event_loop.h"
 #include "tandemkv/status.h"
 
 namespace tandemkv {

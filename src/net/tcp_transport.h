@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "net/credentials.h"
-#include "net/event_loop.h"
 #include "net/tcp_streams.h"
 #include "net/transport.h"
+#include "runtime/event_loop.h"
 
 namespace tandemkv {
 

@@ -1,2 +1,2 @@
-tandemkv_add_library(node DETERMINISTIC DEPENDS tandemkv_replication tandemkv_client tandemkv_cluster)
+tandemkv_add_library(node DETERMINISTIC DEPENDS tandemkv_worker)
 add_subdirectory(admin)

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "common/cluster_id.h"
-#include "storage/store_keys.h"
+#include "store/store_keys.h"
 
 namespace tandemkv {
 namespace {
@@ -18,12 +18,12 @@ void add_map(StoreBatch& batch, const ClusterMap& map) {
 }  // namespace
 
 NodeIdentity::NodeIdentity(NodeId node_id, RecordStore& store, GroupCommit& group_commit,
-                           ReplicaSet& replicas, std::function<void(ClusterMap)> follow_map)
+                           ReplicaSet& replicas, MapFollower& map_follower)
     : node_id_(node_id),
       store_(store),
       group_commit_(group_commit),
       replicas_(replicas),
-      follow_map_(std::move(follow_map)) {}
+      map_follower_(map_follower) {}
 
 // A node that has never been in a term has promised nothing, and joins like an empty one.
 void NodeIdentity::upgrade_directory(StoreBatch& batch) {
@@ -32,7 +32,7 @@ void NodeIdentity::upgrade_directory(StoreBatch& batch) {
     ClusterMap map = replicas_.get_map();
     map.cluster_id = ClusterId::Legacy;
     add_map(batch, map);
-    follow_map_(std::move(map));
+    map_follower_.follow_map(std::move(map));
   }
 }
 
@@ -83,7 +83,7 @@ void NodeIdentity::join_cluster(ClusterMap map) {
     }
     if (Replica& replica = replicas_.open_replica(ShardId{shard});
         replica.get_term() == Term::None) {
-      replica.set_initial_trust(trust);
+      replica.get_raft().set_initial_trust(trust);
       awaited_batch_ = group_commit_.get_open_batch();
     }
   }
@@ -108,7 +108,7 @@ void NodeIdentity::update_map(ClusterMap map) {
   StoreBatch batch;
   add_map(batch, map);
   store_.write_batch(std::move(batch), [] {});
-  follow_map_(std::move(map));
+  map_follower_.follow_map(std::move(map));
 }
 
 // The disk id goes with the map's arrival, so a founder's trust must be durable before that.
@@ -125,7 +125,7 @@ void NodeIdentity::run_pending_work() {
     spdlog::info("node {} now belongs to {}", node_id_, describe_cluster(map.cluster_id));
     disk_id_ = DiskId::None;
     joining_map_.reset();
-    follow_map_(std::move(map));
+    map_follower_.follow_map(std::move(map));
   });
 }
 

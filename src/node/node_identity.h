@@ -4,10 +4,11 @@
 #include <optional>
 
 #include "cluster/cluster_creation.h"
-#include "node/replica_set.h"
-#include "replication/group_commit.h"
-#include "storage/record_store.h"
+#include "node/map_follower.h"
+#include "store/record_store.h"
+#include "wal/group_commit.h"
 #include "wire/messages.h"
+#include "worker/replica_set.h"
 
 namespace tandemkv {
 
@@ -15,9 +16,8 @@ namespace tandemkv {
 // A node without one is empty: it has a disk id instead, and its replicas do not run.
 class NodeIdentity {
  public:
-  // follow_map passes a map to replicas, among others.
   NodeIdentity(NodeId node_id, RecordStore& store, GroupCommit& group_commit, ReplicaSet& replicas,
-               std::function<void(ClusterMap)> follow_map);
+               MapFollower& map_follower);
 
   // Call these after recovery. They add to batch what must be durable before the node listens.
   // I5: for a directory of data format 2.
@@ -50,7 +50,7 @@ class NodeIdentity {
   RecordStore& store_;
   GroupCommit& group_commit_;
   ReplicaSet& replicas_;
-  const std::function<void(ClusterMap)> follow_map_;
+  MapFollower& map_follower_;
   DiskId disk_id_ = DiskId::None;
   bool is_disk_id_new_ = false;               // This process drew it.
   std::optional<ClusterMap> joining_map_;     // Changes the node's cluster id once it is durable.

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/cluster_creation.h"
+
 namespace tandemkv {
 namespace {
 
@@ -14,84 +16,85 @@ constexpr Duration max_congestion_duration = std::chrono::seconds(30);
 
 }  // namespace
 
-PeerLinks::PeerLinks(ReplicaHost& host, const ClusterMap& map, std::uint64_t placement_hash,
+PeerLinks::PeerLinks(NodeId node_id, const ClusterConfig& config, const ClusterMap& map,
+                     const Clock& clock, Transport& transport, GroupCommit& group_commit,
+                     AddressBook& addresses, ClusterClock& cluster_clock,
                      std::function<void(NodeId)> handle_change)
-    : host_(host),
+    : PeerChannel(transport, group_commit),
+      node_id_(node_id),
+      config_(config),
+      settings_(config.settings),
+      clock_(clock),
+      addresses_(addresses),
+      cluster_clock_(cluster_clock),
       map_(map),
-      placement_hash_(placement_hash),
-      handle_change_(std::move(handle_change)),
-      own_state_{.connection = GroupCommit::own_connection, .is_alive = true} {}
-
-std::string PeerLinks::get_address(NodeId node) const {
-  const auto address = addresses_.find(node);
-  return address == addresses_.end() ? std::string() : address->second;
-}
+      placement_hash_(hash_placement(map.placement)),
+      handle_change_(std::move(handle_change)) {}
 
 PeerLinks::Link& PeerLinks::get_link(NodeId node) {
   const auto [item, is_new] = links_.try_emplace(node);
   if (is_new) {
-    item->second.state.change_time = host_.get_time();
-    item->second.needed_time = host_.get_time();
+    item->second.state.change_time = clock_.get_time();
+    item->second.needed_time = clock_.get_time();
     connect_link(node, item->second);
   }
   return item->second;
 }
 
 const PeerState& PeerLinks::get_peer(NodeId node) {
-  if (node == host_.node_id) {
-    own_state_.boot_id = host_.boot_id;
+  if (node == node_id_) {
     return own_state_;
   }
   Link& link = get_link(node);
-  link.needed_time = host_.get_time();
+  link.needed_time = clock_.get_time();
   return link.state;
 }
 
 bool PeerLinks::is_link_congested(const Link& link) const {
-  return link.queueing_delay > host_.settings.failure_timeout / 3;
+  return link.queueing_delay > settings_.failure_timeout / 3;
 }
 
-bool PeerLinks::is_heard(const Link& link) const {
+bool PeerLinks::has_recent_heartbeat(const Link& link) const {
   return link.inbound != ConnectionId::None &&
-         host_.get_time() - link.contact_time <
-             host_.settings.failure_timeout + link.state.timeout_extension;
+         clock_.get_time() - link.contact_time <
+             settings_.failure_timeout + link.state.timeout_extension;
 }
 
 bool PeerLinks::is_recent(Instant time) const {
-  return host_.get_time() - time < 2 * host_.get_shard_timeout();
+  return clock_.get_time() - time < 2 * settings_.get_shard_timeout();
 }
 
 void PeerLinks::connect_link(NodeId node, Link& link) {
-  const std::string address = get_address(node);
+  const std::string address = addresses_.get_address(node);
   if (address.empty()) {
     return;
   }
-  link.connect_time = host_.get_time();
-  link.state.connection = host_.transport.open_connection(address, *this);
-  host_.transport.send_message(
-      link.state.connection, Hello{wire_version, host_.config.name, host_.config.shard_count, node,
-                                   map_.cluster_id, map_.is_legacy_node(node), host_.node_id,
-                                   host_.boot_id, placement_hash_, get_address(host_.node_id)});
+  link.connect_time = clock_.get_time();
+  link.state.connection = transport_.open_connection(address, *this);
+  transport_.send_message(
+      link.state.connection,
+      Hello{wire_version, config_.name, config_.shard_count, node, map_.cluster_id,
+            map_.is_legacy_node(node), node_id_, own_state_.boot_id, placement_hash_,
+            addresses_.get_address(node_id_)});
   send_heartbeat(link);
 }
 
 void PeerLinks::close_outbound(Link& link) {
   if (link.state.connection != ConnectionId::None) {
-    host_.transport.close_connection(std::exchange(link.state.connection, ConnectionId::None));
+    transport_.close_connection(std::exchange(link.state.connection, ConnectionId::None));
   }
   link.is_heard_by_peer = false;
 }
 
 void PeerLinks::send_heartbeat(Link& link, bool requests_reply) {
-  link.has_confirmed_hearing = is_heard(link);
-  const Duration now = host_.get_time().time_since_epoch();
-  host_.transport.send_message(
+  link.has_confirmed_hearing = has_recent_heartbeat(link);
+  const Duration now = clock_.get_time().time_since_epoch();
+  transport_.send_message(
       link.state.connection,
-      Heartbeat{link.has_confirmed_hearing, is_recent(link.needed_time), host_.is_stopping,
-                requests_reply, host_.highest_epoch, now.count(),
+      Heartbeat{link.has_confirmed_hearing, is_recent(link.needed_time), own_state_.is_stopping,
+                requests_reply, highest_epoch_, now.count(),
                 link.has_confirmed_hearing ? (now + link.clock_offset).count() : 0,
-                host_.clock.get_wall_time().count(),
-                host_.cluster_clock.get_steady_time().count()});
+                clock_.get_wall_time().count(), cluster_clock_.get_steady_time().count()});
 }
 
 void PeerLinks::send_heartbeats() {
@@ -101,8 +104,8 @@ void PeerLinks::send_heartbeats() {
 }
 
 Instant PeerLinks::request_heartbeats() {
-  if (host_.get_time() >= next_request_time_) {
-    next_request_time_ = host_.get_time() + host_.settings.tick_interval / 8;
+  if (clock_.get_time() >= next_request_time_) {
+    next_request_time_ = clock_.get_time() + settings_.tick_interval / 8;
     for (auto& [node, link] : links_) {
       if (link.state.is_alive && !is_link_congested(link)) {
         send_heartbeat(link, true);
@@ -113,28 +116,28 @@ Instant PeerLinks::request_heartbeats() {
 }
 
 void PeerLinks::update_liveness(NodeId node, Link& link) {
-  const bool is_alive =
-      link.state.connection != ConnectionId::None && link.is_heard_by_peer && is_heard(link);
+  const bool is_alive = link.state.connection != ConnectionId::None && link.is_heard_by_peer &&
+                        has_recent_heartbeat(link);
   if (!is_alive) {
-    host_.cluster_clock.erase_sample(node);
+    cluster_clock_.erase_sample(node);
   }
   if (std::exchange(link.state.is_alive, is_alive) != is_alive) {
-    spdlog::info("node {}: the link to node {} is {}", host_.node_id, node,
-                 is_alive ? "up" : "down");
-    link.state.change_time = host_.get_time();
+    spdlog::info("node {}: the link to node {} is {}", node_id_, node, is_alive ? "up" : "down");
+    link.state.change_time = clock_.get_time();
+    ++change_count_;
     handle_change_(node);
   }
 }
 
 ConnectionId PeerLinks::accept_connection(ConnectionId connection, const Hello& hello) {
-  addresses_.try_emplace(hello.sender, hello.sender_address);
+  addresses_.add_address(hello.sender, hello.sender_address);
   Link& link = get_link(hello.sender);
   const ConnectionId previous = link.inbound;
   handle_inbound_close(hello.sender);
   link.inbound = connection;
   link.min_round_trip = Duration::max();
   link.state.boot_id = hello.boot_id;
-  link.requested_time = host_.get_time();
+  link.requested_time = clock_.get_time();
   if (link.state.connection == ConnectionId::None) {
     connect_link(hello.sender, link);
   }
@@ -149,12 +152,12 @@ void PeerLinks::handle_inbound_close(NodeId node) {
   update_liveness(node, link);
 }
 
-void PeerLinks::note_contact(NodeId node) { get_link(node).contact_time = host_.get_time(); }
+void PeerLinks::note_contact(NodeId node) { get_link(node).contact_time = clock_.get_time(); }
 
 // A full queue drops packets, and TCP takes several round trips through it to recover
 // (journal/overload.md). Only the last round trip counts, so a pause leaves no extension behind.
 void PeerLinks::measure_round_trip(Link& link, const Heartbeat& heartbeat) {
-  const Duration now = host_.get_time().time_since_epoch();
+  const Duration now = clock_.get_time().time_since_epoch();
   link.clock_offset = Duration(heartbeat.send_time_us) - now;
   link.queueing_delay = {};
   if (heartbeat.hears_receiver && !IS_MUTATED("link_ignore_round_trip")) {
@@ -162,14 +165,13 @@ void PeerLinks::measure_round_trip(Link& link, const Heartbeat& heartbeat) {
     link.min_round_trip = std::min(link.min_round_trip, round_trip);
     link.queueing_delay = round_trip - link.min_round_trip;
     if (!is_link_congested(link)) {
-      link.uncongested_time = host_.get_time();
-    } else if (host_.get_time() - link.uncongested_time > max_congestion_duration) {
+      link.uncongested_time = clock_.get_time();
+    } else if (clock_.get_time() - link.uncongested_time > max_congestion_duration) {
       link.min_round_trip = round_trip;
     }
   }
-  link.state.timeout_extension =
-      std::clamp(12 * (link.queueing_delay - host_.settings.tick_interval), Duration(0),
-                 host_.get_shard_timeout());
+  link.state.timeout_extension = std::clamp(12 * (link.queueing_delay - settings_.tick_interval),
+                                            Duration(0), settings_.get_shard_timeout());
 }
 
 void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
@@ -177,14 +179,14 @@ void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
   measure_round_trip(link, heartbeat);
   link.is_heard_by_peer = heartbeat.hears_receiver;
   link.state.is_stopping = heartbeat.is_stopping;
-  link.requested_time = heartbeat.needs_link ? host_.get_time() : link.requested_time;
-  host_.highest_epoch = std::max(host_.highest_epoch, heartbeat.epoch);
+  link.requested_time = heartbeat.needs_link ? clock_.get_time() : link.requested_time;
+  announce_epoch(heartbeat.epoch);
   if (heartbeat.hears_receiver) {
     // The cached time precedes the echo if this node was paused within the iteration.
     const Instant echo_time{Duration(heartbeat.echo_time_us)};
-    host_.cluster_clock.set_sample(
+    cluster_clock_.set_sample(
         node, {Duration(heartbeat.wall_time_us), Duration(heartbeat.steady_time_us), echo_time,
-               std::max(echo_time, host_.get_time())});
+               std::max(echo_time, clock_.get_time())});
   }
   if (!link.has_confirmed_hearing || heartbeat.requests_reply) {
     send_heartbeat(link);
@@ -193,11 +195,10 @@ void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
 }
 
 void PeerLinks::run_timers() {
-  const Instant now = host_.get_time();
+  const Instant now = clock_.get_time();
   const bool is_heartbeat_due = now >= next_heartbeat_time_;
   if (is_heartbeat_due) {
-    next_heartbeat_time_ =
-        now + host_.settings.heartbeat_interval - host_.settings.tick_interval / 2;
+    next_heartbeat_time_ = now + settings_.heartbeat_interval - settings_.tick_interval / 2;
   }
   std::size_t alive_count = 0;
   std::size_t congested_count = 0;
@@ -206,7 +207,7 @@ void PeerLinks::run_timers() {
     // After a partition, a new connection recovers sooner than TCP's retransmission backoff.
     const bool is_stalled =
         !link.state.is_alive &&
-        now - std::max(link.connect_time, link.state.change_time) > host_.get_idle_interval();
+        now - std::max(link.connect_time, link.state.change_time) > settings_.get_idle_interval();
     if (!is_needed || is_stalled) {
       close_outbound(link);
     }
@@ -228,7 +229,7 @@ void PeerLinks::report_error(ConnectionId connection, std::string_view message) 
   for (auto& [node, link] : links_) {
     if (link.state.connection == connection && link.last_error != message) {
       link.last_error = message;
-      spdlog::error("node {} refuses the link from node {}: {}", node, host_.node_id,
+      spdlog::error("node {} refuses the link from node {}: {}", node, node_id_,
                     absl::CHexEscape(std::string(message)));
     }
   }

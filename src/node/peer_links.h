@@ -4,26 +4,35 @@
 #include <map>
 #include <string>
 
+#include "cluster/address_book.h"
 #include "cluster/cluster_map.h"
-#include "replication/messages.h"
-#include "replication/replica_host.h"
+#include "node/heartbeat.h"
+#include "raft/peer_channel.h"
+#include "shard/cluster_clock.h"
 
 namespace tandemkv {
 
 // The links to other nodes, and failure detection per pair of nodes. A node sends on the connection
 // that it opened and receives on the one that the peer opened. It handles the outbound connections.
-class PeerLinks final : public TransportHandler {
+class PeerLinks final : public PeerChannel, public TransportHandler {
  public:
   // handle_change runs when a link comes up or goes down, never inside get_peer.
-  // map refers to the node's current cluster map.
-  PeerLinks(ReplicaHost& host, const ClusterMap& map, std::uint64_t placement_hash,
-            std::function<void(NodeId)> handle_change);
+  // map refers to the node's current cluster map, which is still the initial one.
+  PeerLinks(NodeId node_id, const ClusterConfig& config, const ClusterMap& map, const Clock& clock,
+            Transport& transport, GroupCommit& group_commit, AddressBook& addresses,
+            ClusterClock& cluster_clock, std::function<void(NodeId)> handle_change);
 
-  void set_address(NodeId node, std::string address) { addresses_[node] = std::move(address); }
-  // Empty if unknown.
-  [[nodiscard]] std::string get_address(NodeId node) const;
   // Keeps the link to node open for a while.
-  const PeerState& get_peer(NodeId node);
+  const PeerState& get_peer(NodeId node) override;
+  void announce_epoch(Epoch epoch) override { highest_epoch_ = std::max(highest_epoch_, epoch); }
+  // In any shard that this node has heard of.
+  [[nodiscard]] Epoch get_highest_epoch() const { return highest_epoch_; }
+  // Counts the times that a link came up or went down.
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
+  void announce_shutdown() {
+    own_state_.is_stopping = true;
+    send_heartbeats();
+  }
 
   // Returns the peer's previous inbound connection, which the caller closes, or None.
   ConnectionId accept_connection(ConnectionId connection, const Hello& hello);
@@ -35,8 +44,6 @@ class PeerLinks final : public TransportHandler {
   void send_heartbeats();
   // Asks the live peers for heartbeats, at a limited rate. Returns when it can do so again.
   Instant request_heartbeats();
-  // True if frames wait long in queues on most live links, which points to this node's own network.
-  [[nodiscard]] bool is_congested() const { return is_congested_; }
 
   void handle_open(ConnectionId /*connection*/) override {}
   void handle_frame(ConnectionId connection, std::string_view payload) override;
@@ -67,19 +74,23 @@ class PeerLinks final : public TransportHandler {
   void update_liveness(NodeId node, Link& link);
   void report_error(ConnectionId connection, std::string_view message);
   [[nodiscard]] bool is_link_congested(const Link& link) const;
-  [[nodiscard]] bool is_heard(const Link& link) const;
+  [[nodiscard]] bool has_recent_heartbeat(const Link& link) const;
   [[nodiscard]] bool is_recent(Instant time) const;
 
-  ReplicaHost& host_;
+  const NodeId node_id_;
+  const ClusterConfig& config_;
+  const Settings& settings_;
+  const Clock& clock_;
+  AddressBook& addresses_;
+  ClusterClock& cluster_clock_;
   const ClusterMap& map_;
   const std::uint64_t placement_hash_;
   const std::function<void(NodeId)> handle_change_;
-  std::map<NodeId, std::string> addresses_;
   std::map<NodeId, Link> links_;
-  PeerState own_state_;
+  Epoch highest_epoch_ = Epoch::None;
+  std::uint64_t change_count_ = 0;
   Instant next_heartbeat_time_;
   Instant next_request_time_;
-  bool is_congested_ = false;
 };
 
 }  // namespace tandemkv

@@ -10,7 +10,7 @@
 #include "common/check.h"
 #include "common/files.h"
 #include "common/keys.h"
-#include "storage/posix/file_operations.h"
+#include "runtime/file_operations.h"
 
 namespace tandemkv {
 namespace {

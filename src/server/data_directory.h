@@ -6,7 +6,7 @@
 #include <optional>
 #include <string_view>
 
-#include "net/file_descriptor.h"
+#include "runtime/file_descriptor.h"
 #include "tandemkv/status.h"
 
 namespace tandemkv {

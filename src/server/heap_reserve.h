@@ -3,8 +3,8 @@
 #include <cstddef>
 
 #include "common/config.h"
-#include "net/event_loop.h"
-#include "storage/posix/worker_pool.h"
+#include "runtime/event_loop.h"
+#include "runtime/worker_pool.h"
 
 namespace tandemkv {
 

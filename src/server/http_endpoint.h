@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "net/credentials.h"
-#include "net/event_loop.h"
+#include "runtime/event_loop.h"
 #include "tandemkv/status.h"
 
 struct MHD_Daemon;

@@ -5,7 +5,6 @@
 #include "cluster/failure_domains.h"
 #include "common/metric_list.h"
 #include "node/admin/report_builder.h"
-#include "replication/leader.h"
 #include "server/version.h"
 
 namespace tandemkv {
@@ -57,12 +56,12 @@ void add_replication_metrics(MetricList& list, const Node& node) {
                          ? 1
                          : 0;
     }
-    degraded_count += replica.is_serving && ready_count < node.config.replica_count ? 1 : 0;
+    degraded_count += replica.is_serving && ready_count < node.get_config().replica_count ? 1 : 0;
     waiting_count += replica.waiting_request_count;
   }
-  list.add_gauge("cluster_shards", "Data shards in the cluster", node.config.shard_count);
+  list.add_gauge("cluster_shards", "Data shards in the cluster", node.get_config().shard_count);
   list.add_gauge("cluster_replicas_per_shard", "The setting replica_count",
-                 node.config.replica_count);
+                 node.get_config().replica_count);
   list.add_gauge("concentrated_shards", "Shards with an avoidable majority in one zone or machine",
                  FailureDomains(node.get_cluster_map()).count_concentrated_shards());
   list.add_gauge("replicas", "Replicas of data shards", report.replica_count);
@@ -71,19 +70,21 @@ void add_replication_metrics(MetricList& list, const Node& node) {
   list.add_gauge("degraded_shards", "Shards led that lack a live, verified replica",
                  degraded_count);
   list.add_gauge("pending_entries", "Uncommitted entries", report.pending_entry_count);
-  list.add_gauge("pending_bytes", "Size of the uncommitted entries", node.pending_bytes);
+  list.add_gauge("pending_bytes", "Size of the uncommitted entries",
+                 node.get_worker().get_memory_budget().get_used_bytes(MemoryPool::PendingEntries));
   list.add_gauge("max_follower_lag_entries", "Lag of the slowest live follower", max_lag);
   list.add_gauge("waiting_requests", "Requests that wait at this node", waiting_count);
-  list.add_gauge("clock_error_seconds", "This node's wall clock minus the cluster time",
-                 std::chrono::duration<double>(node.cluster_clock.get_wall_clock_error()).count());
+  list.add_gauge(
+      "clock_error_seconds", "This node's wall clock minus the cluster time",
+      std::chrono::duration<double>(node.get_cluster_clock().get_wall_clock_error()).count());
   list.add_gauge("clock_problem", "1 if status reports this node's clock",
                  report.clock_problem.empty() ? 0 : 1);
   list.add_gauge("map_version", "Version of the cluster map", report.map_version);
   list.add_gauge("moving_replicas", "Moves in the cluster map",
                  node.get_cluster_map().moves.size());
-  const Counters& counters = node.counters;
+  const Counters& counters = node.get_counters();
   list.add_counter("lost_causal_writes_total", "Causal writes truncated from this node's logs",
-                   counters.lost_causal_writes);
+                   counters.get_lost_causal_writes());
   list.add_counter("replayed_writes_total", "Strong writes recovered from witnesses",
                    counters.replayed_writes);
   list.add_counter("elections_total", "Elections started", counters.elections);
@@ -98,35 +99,38 @@ void add_damage_metrics(MetricList& list, const Node& node) {
   std::size_t conflict_count = 0;
   std::optional<std::int64_t> scrub_time_ms;
   for (const Replica* replica : node.get_replicas()) {
-    if (!replica->is_dormant()) {
-      damaged_count += replica->integrity.has_damage() ? 1 : 0;
+    if (!replica->get_raft_state().is_inactive()) {
+      damaged_count += replica->get_integrity().has_damage() ? 1 : 0;
       conflict_count +=
-          replica->get_leader() == nullptr || replica->get_leader()->hash_conflict.empty() ? 0 : 1;
+          replica->get_leader() == nullptr || replica->get_leader()->get_hash_conflict().empty()
+              ? 0
+              : 1;
       scrub_time_ms =
-          std::min(scrub_time_ms.value_or(INT64_MAX), replica->integrity.get_scrub_time_ms());
+          std::min(scrub_time_ms.value_or(INT64_MAX), replica->get_integrity().get_scrub_time_ms());
     }
   }
   list.add_gauge("damaged_replicas", "Replicas with unreadable or diverged data", damaged_count);
   list.add_counter("damage_detections_total", "Replicas found damaged",
-                   node.counters.damaged_replicas);
+                   node.get_counters().damaged_replicas);
   list.add_gauge("conflicting_shards", "Shards led whose replicas differ without a majority",
                  conflict_count);
   list.add_gauge("scrub_timestamp_seconds",
                  "Unix time since which every replica has been scrubbed, or 0",
                  scrub_time_ms.value_or(0) / 1000);
   list.add_gauge("store_needs_rewrite", "1 while damage stops compactions",
-                 node.store.needs_rewrite());
+                 node.get_store().needs_rewrite());
 }
 
 void add_storage_metrics(MetricList& list, const Node& node, const Wal& wal) {
-  const CacheAccount& cache = node.cache_account;
+  const CacheAccount& cache = node.get_worker().get_cache_account();
   list.add_gauge("cache_bytes", "Size of the cell cache", cache.total_bytes);
   list.add_gauge("cache_dirty_bytes", "Cached records not yet in the store", cache.dirty_bytes);
-  list.add_gauge("cache_limit_bytes", "The setting cache_bytes", node.settings.cache_bytes);
+  list.add_gauge("cache_limit_bytes", "The setting cache_bytes",
+                 node.get_config().settings.cache_bytes);
   list.add_counter("cache_misses_total", "Records loaded from the store", cache.load_count);
   list.add_counter("cache_evictions_total", "Records evicted", cache.eviction_count);
   list.add_counter("written_cells_total", "Cells written to the store", cache.written_cell_count);
-  list.add_counter("checkpoints_total", "Checkpoints completed", node.counters.checkpoints);
+  list.add_counter("checkpoints_total", "Checkpoints completed", node.get_counters().checkpoints);
   list.add_gauge("wal_bytes", "WAL since the last checkpoint", wal.get_live_bytes());
 }
 
@@ -139,7 +143,7 @@ std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonito
   if (security.credentials) {
     security.credentials->add_metrics(list);
   }
-  add_request_metrics(list, node.counters);
+  add_request_metrics(list, node.get_counters());
   add_replication_metrics(list, node);
   add_storage_metrics(list, node, wal);
   add_damage_metrics(list, node);

@@ -12,8 +12,8 @@ namespace tandemkv {
 
 void ProcessMonitor::record_iteration() {
   const auto now = std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
-  if (request_count_ != node_.counters.keyed_requests) {
-    request_count_ = node_.counters.keyed_requests;
+  if (request_count_ != node_.get_counters().keyed_requests) {
+    request_count_ = node_.get_counters().keyed_requests;
     iteration_time_.record_duration(now - node_.get_time());
   }
   if (write_start_time_ && wal_.get_durable_batch() >= written_batch_) {

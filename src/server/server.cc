@@ -6,22 +6,22 @@
 #include <ctime>
 
 #include "common/check.h"
-#include "net/core_affinity.h"
-#include "net/event_loop.h"
 #include "net/listener.h"
-#include "net/random_seed.h"
 #include "net/signal_watcher.h"
 #include "net/tcp_transport.h"
 #include "node/admin/admin_service.h"
 #include "node/admin/report_builder.h"
 #include "node/node.h"
+#include "runtime/core_affinity.h"
+#include "runtime/event_loop.h"
+#include "runtime/random_seed.h"
 #include "server/data_directory.h"
 #include "server/heap_reserve.h"
 #include "server/http_endpoint.h"
 #include "server/metrics.h"
 #include "server/version.h"
-#include "storage/posix/posix_wal.h"
-#include "storage/posix/rocksdb_store.h"
+#include "store/posix/rocksdb_store.h"
+#include "wal/posix/posix_wal.h"
 
 namespace tandemkv {
 namespace {
@@ -80,8 +80,8 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
 HttpEndpoint::Page make_health_page(const Node& node, const Security& security) {
   const std::uint64_t leaderless_count =
       build_node_report(node, /*is_summary=*/true).leaderless_count;
-  if (!node.is_ready() || node.is_stopping) {
-    return {503, node.is_stopping ? "stopping\n" : "starting\n"};
+  if (!node.is_ready() || node.is_stopping()) {
+    return {503, node.is_stopping() ? "stopping\n" : "starting\n"};
   }
   if (!node.has_cluster()) {
     return {503, fmt::format("{}\n", empty_node_message)};
@@ -165,8 +165,8 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   if (!node.is_ok()) {
     return node.get_status();
   }
-  (*node)->counters.read_coarse_clock = read_coarse_clock;
-  (*node)->counters.slow_requests =
+  (*node)->get_worker().get_counters().read_coarse_clock = read_coarse_clock;
+  (*node)->get_worker().get_counters().slow_requests =
       SlowRequestLog(config.settings.slow_request_threshold, log_warning);
   AdminService admin(**node);
   admin.complete_report = std::bind_front(add_process_report, *security);
@@ -176,7 +176,8 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   });
   HeapReserve heap_reserve(loop, config.settings);
   loop.add_work_hook([&] {
-    heap_reserve.follow_usage((*node)->cache_account.total_bytes + (*node)->log_bytes);
+    heap_reserve.follow_usage((*node)->get_worker().get_cache_account().total_bytes +
+                              (*node)->get_worker().get_replica_set().get_log_bytes());
     const Instant admin_time = admin.run_pending_work();
     const Instant node_time = (*node)->run_pending_work();
     monitor.record_iteration();
@@ -196,7 +197,8 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   while (!(*node)->is_ready()) {
     loop.run_iteration();
   }
-  if (const auto port = transport.start_listening(address, **node); !port.is_ok()) {
+  if (const auto port = transport.start_listening(address, (*node)->get_connections());
+      !port.is_ok()) {
     return port.get_status();
   }
   spdlog::info("node {} listens on {} {} TLS", options.node_id, address,

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "common/byte_buffer.h"
+#include "common/check.h"
 
 namespace tandemkv {
 
@@ -179,6 +180,14 @@ std::string encode_to_string(const auto&... fields) {
   Decoder decoder(input);
   decoder(fields...);
   return decoder.is_ok() && decoder.is_at_end();
+}
+
+// For bytes that a replica encoded and that a checksum or an authenticated link has protected.
+template <typename Value>
+Value decode_trusted(std::string_view bytes) {
+  Value value{};
+  CHECK_INVARIANT(decode_fields(bytes, value), "cannot decode {} bytes", bytes.size());
+  return value;
 }
 
 }  // namespace tandemkv

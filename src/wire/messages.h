@@ -31,7 +31,7 @@ enum class MessageType : std::uint8_t {
   CommitNotice = 7,
   AdminRequest = 8,
   AdminReply = 9,
-  // Between nodes; see replication/messages.h.
+  // Between nodes; see node/heartbeat.h, raft/messages.h and shard/messages.h.
   Heartbeat = 32,
   Append = 33,
   AppendReply = 34,
@@ -42,7 +42,7 @@ enum class MessageType : std::uint8_t {
   ShardSignal = 39,
   StaleRecord = 40,
   StoredIndexes = 41,
-  // See node/scrub_messages.h.
+  // See worker/scrub_messages.h.
   ScrubRequest = 48,
   ScrubReply = 49,
   // Between nodes, outside replication links; see node/identity_poll.h.

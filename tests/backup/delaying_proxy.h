@@ -6,8 +6,8 @@
 #include <string>
 #include <thread>
 
-#include "net/event_loop.h"
 #include "net/tcp_streams.h"
+#include "runtime/event_loop.h"
 
 namespace tandemkv {
 

@@ -62,7 +62,7 @@ class NodeHarness final : public Clock, public Transport {
       client_ = ConnectionId{++connection_count_};
       outputs_[client_];
       node_->handle_open(client_);
-      node_->handle_frame(client_, encode_payload(Hello{.cluster_name = node_->config.name,
+      node_->handle_frame(client_, encode_payload(Hello{.cluster_name = node_->get_config().name,
                                                         .shard_count = shard_count,
                                                         .target = node_id}));
     }

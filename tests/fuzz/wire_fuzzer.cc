@@ -2,13 +2,16 @@
 
 #include "cluster/cluster_map.h"
 #include "common/check.h"
-#include "execution/entry.h"
+#include "node/heartbeat.h"
 #include "node/identity_poll.h"
-#include "node/scrub_messages.h"
-#include "replication/messages.h"
+#include "raft/messages.h"
+#include "raft/wal_records.h"
+#include "shard/entry.h"
+#include "shard/messages.h"
 #include "wire/frame.h"
 #include "wire/operations.h"
 #include "wire/results.h"
+#include "worker/scrub_messages.h"
 
 namespace tandemkv {
 namespace {

@@ -1,4 +1,4 @@
-#include "net/event_loop.h"
+#include "runtime/event_loop.h"
 
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
@@ -6,7 +6,7 @@
 #include <numeric>
 #include <thread>
 
-#include "net/polling_policy.h"
+#include "runtime/polling_policy.h"
 
 namespace tandemkv {
 namespace {

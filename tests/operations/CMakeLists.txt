@@ -1,3 +1,3 @@
-tandemkv_add_test(operations DEPENDS tandemkv_cluster_admin tandemkv_storage_posix tandemkv_test_support)
+tandemkv_add_test(operations DEPENDS tandemkv_cluster_admin tandemkv_store_posix tandemkv_wal_posix tandemkv_test_support)
 target_compile_definitions(operations_test PRIVATE
   TANDEMKV_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")

@@ -7,8 +7,8 @@
 
 #include "common/files.h"
 #include "common/keys.h"
-#include "storage/posix/rocksdb_database.h"
-#include "storage/store_keys.h"
+#include "store/posix/rocksdb_database.h"
+#include "store/store_keys.h"
 #include "tests/operations/operations_support.h"
 #include "tests/support/file_damage.h"
 

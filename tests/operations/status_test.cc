@@ -2,8 +2,8 @@
 
 #include <csignal>
 
-#include "storage/posix/rocksdb_store.h"
-#include "storage/store_keys.h"
+#include "store/posix/rocksdb_store.h"
+#include "store/store_keys.h"
 #include "tests/operations/operations_support.h"
 
 namespace tandemkv {

@@ -29,7 +29,9 @@ class CacheScenario : public ScenarioTest {
     run_for(500ms);
   }
 
-  std::uint64_t get_load_count() { return wait_for_leader().get_node().cache_account.load_count; }
+  std::uint64_t get_load_count() {
+    return wait_for_leader().get_node().get_worker().get_cache_account().load_count;
+  }
 
   Reply execute_with_loads(const TestSession& session, const Request& request,
                            std::uint64_t expected_load_count) {
@@ -157,7 +159,7 @@ TEST_F(CacheScenario, RefusesLoadWhileOldestLoadExceedsQuarterOfTimeout) {
   EXPECT_EQ(execute_request(session, make_get(Causal, "save").set_timeout(1s)).results.at(0).value,
             large_value);
   EXPECT_TRUE(wait_for_reply(first_reply).is_ok());
-  EXPECT_TRUE(leader.get_node().cache_account.load_start_times.empty());
+  EXPECT_TRUE(leader.get_node().get_worker().get_cache_account().load_start_times.empty());
 }
 
 TEST_F(CacheScenario, KeepsReloadedValueOnlyAfterSecondRead) {
@@ -229,7 +231,7 @@ TEST_F(CacheScenario, ServesResultAboveOutputBudgetAndRefusesOthersUntilStallTim
 TEST_F(CacheScenario, CheckpointClearsReplayBytes) {
   start_cluster();
   write_value("save", large_value);
-  const CacheAccount& account = wait_for_leader().get_node().cache_account;
+  const CacheAccount& account = wait_for_leader().get_node().get_worker().get_cache_account();
   EXPECT_GT(account.replay_bytes, 0);
   write_and_truncate_values();
   EXPECT_EQ(account.replay_bytes, 0);

@@ -32,8 +32,9 @@ class CreationScenario : public ScenarioTest {
       founder->submit_map_change({.kind = MapChangeKind::DrainNode,
                                   .node = founder->get_id(),
                                   .new_node = make_map_node(*spare++)});
-      wait_until("the replica is erased",
-                 [&] { return founder->find_replica(first_shard)->is_dormant(); });
+      wait_until("the replica is erased", [&] {
+        return founder->find_replica(first_shard)->get_raft_state().is_inactive();
+      });
       cluster_->check_convergence(20s);
     }
     for (SimulatedNode* founder : founders) {
@@ -60,7 +61,7 @@ class CreationScenario : public ScenarioTest {
     cluster_->create_cluster();
     run_for(10s);
     for (const SimulatedNode* founder : founders) {
-      EXPECT_EQ(founder->get_state(first_shard).get_trust(), Trust::Excluded);
+      EXPECT_EQ(founder->get_raft_state(first_shard).get_trust(), Trust::Excluded);
     }
     get_network().end_faults();
     EXPECT_EQ(read_value("owner"), "player:42");
@@ -155,7 +156,7 @@ TEST_F(CreationScenario, DoesNotCreateShardOnDamagedMajority) {
   cluster_->create_cluster();
   run_for(5s);
   for (const SimulatedNode* node : nodes) {
-    EXPECT_EQ(node->get_state(first_shard).get_trust(), Trust::Excluded);
+    EXPECT_EQ(node->get_raft_state(first_shard).get_trust(), Trust::Excluded);
   }
   EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
 

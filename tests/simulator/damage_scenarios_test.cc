@@ -2,8 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "replication/leader.h"
-#include "storage/store_keys.h"
+#include "store/store_keys.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -13,7 +12,7 @@ using enum Consistency;
 using testing::HasSubstr;
 
 CellCondition get_condition(const SimulatedNode& node, ShardId shard = first_shard) {
-  return node.find_replica(shard)->integrity.get_condition();
+  return node.find_replica(shard)->get_integrity().get_condition();
 }
 
 class DamageScenario : public ScenarioTest {
@@ -131,10 +130,10 @@ TEST_F(DamageScenario, RebuildKeepsEveryAcknowledgedEntry) {
   damage_owner(*followers[0]);
   append_marker();
   wait_for_condition(*followers[0], CellCondition::Unreadable);
-  const LogIndex last_index = followers[0]->get_state(first_shard).log.get_last_index();
+  const LogIndex last_index = followers[0]->get_raft_state(first_shard).get_log().get_last_index();
 
   wait_for_condition(*followers[0], CellCondition::Unconfirmed);
-  EXPECT_GE(followers[0]->get_state(first_shard).log.get_last_index(), last_index);
+  EXPECT_GE(followers[0]->get_raft_state(first_shard).get_log().get_last_index(), last_index);
 }
 
 TEST_F(DamageScenario, KeepsAllCopiesIfEveryReplicaIsDamaged) {

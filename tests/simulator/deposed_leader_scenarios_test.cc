@@ -134,7 +134,7 @@ TEST_F(DeposedLeaderScenario, CannotRemoveMembersInIsolation) {
   options_.spare_node_count = 2;
   start_cluster();
   SimulatedNode& old_leader = wait_for_leader();
-  const View old_view = old_leader.get_state(first_shard).get_committed_view();
+  const View old_view = old_leader.get_raft_state(first_shard).get_committed_view();
   // The isolated leader still reaches the two spare nodes.
   old_leader.get_process().set_clock_rate(10);
   for (const SimulatedNode* follower : get_followers()) {
@@ -145,7 +145,7 @@ TEST_F(DeposedLeaderScenario, CannotRemoveMembersInIsolation) {
   ASSERT_TRUE(old_leader.is_serving(first_shard));
   cluster_->set_placement(first_shard, {old_leader.get_id(), NodeId{4}, NodeId{5}});
   old_leader.set_cluster_map(cluster_->get_map());
-  const ShardState& state = old_leader.get_state(first_shard);
+  const RaftState& state = old_leader.get_raft_state(first_shard);
   wait_until("the leader proposes a view", [&] { return state.has_pending_view(); });
   run_for(10s);
 
@@ -167,7 +167,7 @@ TEST_F(DeposedLeaderScenario, DoesNotCountProbesOfRemovedMembers) {
   const auto removed_nodes = get_followers();
   replace_node(*removed_nodes[0], cluster_->get_node(NodeId{4}));
   replace_node(*removed_nodes[1], cluster_->get_node(NodeId{5}));
-  const Term old_term = wait_for_leader().get_state(first_shard).get_hard_state().term;
+  const Term old_term = wait_for_leader().get_raft_state(first_shard).get_hard_state().term;
   for (const SimulatedNode* removed_node : removed_nodes) {
     get_network().block_both_routes(removed_node->get_host(),
                                     cluster_->get_node(NodeId{4}).get_host());

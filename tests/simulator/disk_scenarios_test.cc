@@ -1,5 +1,5 @@
 #include "simulator/storage/simulated_machine.h"
-#include "storage/store_keys.h"
+#include "store/store_keys.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -46,7 +46,7 @@ class DiskScenario : public ScenarioTest {
     followers[0]->stop_process(Failure::ProcessCrash);
     damage_disk(*followers[0]);
     followers[0]->start_process();
-    ASSERT_NE(followers[0]->get_state(first_shard).get_trust(), Trust::Verified);
+    ASSERT_NE(followers[0]->get_raft_state(first_shard).get_trust(), Trust::Verified);
     get_network().end_faults();
     run_for(10s);
     EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
@@ -102,8 +102,9 @@ TEST_F(DiskScenario, ElectsNoOutdatedReplicaWithOldDiskAndRemovedReplica) {
   const auto old_disk = leader.get_storage().copy_disk();
   outdated_node.stop_process(Failure::PowerLoss);
   replace_node(removed_node, new_node);
-  wait_until("the removed replica is erased",
-             [&] { return removed_node.find_replica(first_shard)->is_dormant(); });
+  wait_until("the removed replica is erased", [&] {
+    return removed_node.find_replica(first_shard)->get_raft_state().is_inactive();
+  });
   ASSERT_TRUE(execute_request(open_session(), make_set(Strong, "owner", "committed")).is_ok());
   for (SimulatedNode* node : {&leader, &removed_node, &new_node}) {
     node->stop_process(Failure::PowerLoss);
@@ -289,7 +290,7 @@ TEST_F(DiskScenario, ExcludesLeaderThatRestartsUnnoticedWithEmptyDisk) {
   leader.get_storage().wipe_disk();
   leader.start_process();
   run_for(5s);
-  ASSERT_EQ(leader.get_state(first_shard).get_trust(), Trust::Excluded);
+  ASSERT_EQ(leader.get_raft_state(first_shard).get_trust(), Trust::Excluded);
   EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
   get_network().end_faults();
 
@@ -347,7 +348,7 @@ TEST_F(DiskScenario, CommitsNothingWithOldDisksThatForgotLaterTerm) {
                              followers[1]->get_storage().copy_disk()};
   restrict_elections(followers[2]);
   SimulatedNode& deposed_leader = depose_leader();
-  const LogIndex commit_index = deposed_leader.get_state(first_shard).get_commit_index();
+  const LogIndex commit_index = deposed_leader.get_raft_state(first_shard).get_commit_index();
   for (const std::size_t index : {0, 1}) {
     followers[index]->stop_process(Failure::PowerLoss);
     followers[index]->get_storage().restore_disk(*images.at(index));
@@ -360,11 +361,11 @@ TEST_F(DiskScenario, CommitsNothingWithOldDisksThatForgotLaterTerm) {
   run_for(2s);
   deposed_leader.get_process().set_clock_rate(100);
   wait_until("the deposed leader names the new boot ids", [&] {
-    return followers[0]->get_state(first_shard).log.get_last_index() > commit_index;
+    return followers[0]->get_raft_state(first_shard).get_log().get_last_index() > commit_index;
   });
   run_for(2s);
 
-  EXPECT_EQ(deposed_leader.get_state(first_shard).get_commit_index(), commit_index);
+  EXPECT_EQ(deposed_leader.get_raft_state(first_shard).get_commit_index(), commit_index);
 }
 
 TEST_F(DiskScenario, ServesAfterPowerLossWithoutSnapshotsOfMinority) {
@@ -399,7 +400,7 @@ TEST_F(DiskScenario, DoesNotElectFormerLeaderTwiceInOneTerm) {
   const FilterId append_filter = drop_appends();
   first_leader.stop_process(Failure::ProcessCrash);
   wait_until("the candidate wins", [&] { return candidate.is_leader(first_shard); });
-  const Term term = candidate.get_state(first_shard).get_hard_state().term;
+  const Term term = candidate.get_raft_state(first_shard).get_hard_state().term;
   run_for(5ms);
   candidate.stop_process(Failure::PowerLoss);
   candidate.get_storage().restore_disk(*image);
@@ -410,7 +411,7 @@ TEST_F(DiskScenario, DoesNotElectFormerLeaderTwiceInOneTerm) {
   get_network().remove_filter(append_filter);
   candidate.start_process();
 
-  EXPECT_GT(wait_for_leader().get_state(first_shard).get_hard_state().term, term);
+  EXPECT_GT(wait_for_leader().get_raft_state(first_shard).get_hard_state().term, term);
   EXPECT_GT(*request_count, 0);
 }
 
@@ -453,7 +454,7 @@ TEST_F(DiskScenario, KeepsWipedReplicasExcludedAcrossReboots) {
   const auto followers = get_followers();
   const std::vector<SimulatedNode*> wiped_nodes = {followers[0], followers[1]};
   // They receive the log, but never learn that the view with their boot ids has committed.
-  const LogIndex commit_index = wait_for_leader().get_state(first_shard).get_commit_index();
+  const LogIndex commit_index = wait_for_leader().get_raft_state(first_shard).get_commit_index();
   filter_messages<Append>(FilterAction::Drop, [=](const Envelope& envelope, const Append& append) {
     return append.shard == first_shard && append.commit_index > commit_index &&
            (envelope.destination == &wiped_nodes[0]->get_host() ||
@@ -467,7 +468,7 @@ TEST_F(DiskScenario, KeepsWipedReplicasExcludedAcrossReboots) {
     for (SimulatedNode* node : wiped_nodes) {
       node->start_process();
       run_for(500ms);
-      ASSERT_EQ(node->get_state(first_shard).get_trust(), Trust::Excluded);
+      ASSERT_EQ(node->get_raft_state(first_shard).get_trust(), Trust::Excluded);
       node->stop_process(Failure::PowerLoss);
     }
   }
@@ -486,12 +487,12 @@ TEST_F(DiskScenario, ReportsVerificationOnlyOnceItIsDurable) {
   Replica& replica = *node.find_replica(first_shard);
   ASSERT_TRUE(cluster_->is_verified_everywhere(node));
 
-  HardState hard_state = replica.state.get_hard_state();
+  HardState hard_state = replica.get_raft_state().get_hard_state();
   hard_state.is_excluded = true;
-  replica.state.set_hard_state(hard_state);
-  replica.vouch_for_disk();
-  EXPECT_EQ(replica.state.get_trust(), Trust::Verified);
-  EXPECT_EQ(replica.state.get_durable_trust(), Trust::Excluded);
+  replica.get_raft().get_state().set_hard_state(hard_state);
+  replica.get_raft().vouch_for_disk();
+  EXPECT_EQ(replica.get_raft_state().get_trust(), Trust::Verified);
+  EXPECT_EQ(replica.get_raft_state().get_durable_trust(), Trust::Excluded);
   EXPECT_FALSE(cluster_->is_verified_everywhere(node));
 
   wait_until("the verification is durable", [&] { return cluster_->is_verified_everywhere(node); });

@@ -26,12 +26,12 @@ class ElectionRuleScenario : public ScenarioTest {
 
   // An Append without entries that node accepts in its present state.
   static Append make_matching_append(const SimulatedNode& node) {
-    const ShardState& state = node.get_state(first_shard);
+    const RaftState& state = node.get_raft_state(first_shard);
     return {.shard = first_shard,
             .term = state.get_hard_state().term,
             .commit_index = state.get_commit_index(),
             .view_index = state.get_last_view().position.index,
-            .run = {.previous = state.log.get_last_position()}};
+            .run = {.previous = state.get_log().get_last_position()}};
   }
 };
 
@@ -42,8 +42,8 @@ TEST_F(ElectionRuleScenario, DoesNotCommitEntryOfEarlierTermByCountingReplicas) 
   SimulatedNode& first = wait_for_leader();
   SimulatedNode& voter = *get_followers()[0];
   SimulatedNode& second = *get_followers()[1];
-  const LogIndex index = first.get_state(first_shard).log.get_last_index() + 1;
-  const Term first_term = first.get_state(first_shard).get_hard_state().term;
+  const LogIndex index = first.get_raft_state(first_shard).get_log().get_last_index() + 1;
+  const Term first_term = first.get_raft_state(first_shard).get_hard_state().term;
   const auto elect_node = [&](SimulatedNode& node) {
     const FilterId filter = restrict_elections(&node);
     node.start_process();
@@ -64,7 +64,7 @@ TEST_F(ElectionRuleScenario, DoesNotCommitEntryOfEarlierTermByCountingReplicas) 
     return append.shard == first_shard && append.run.term > first_term;
   });
   wait_until("a majority holds the entry", [&] {
-    return voter.get_state(first_shard).log.has_position({first_term, index});
+    return voter.get_raft_state(first_shard).get_log().has_position({first_term, index});
   });
   run_for(10ms);
   first.stop_process(Failure::ProcessCrash);
@@ -95,7 +95,7 @@ TEST_F(ElectionRuleScenario, DoesNotVoteTwiceForOneNodeWithTwoBootIds) {
   });
   restrict_elections(&candidate);
   wait_until("the candidate wins", [&] { return candidate.is_leader(first_shard); });
-  const Term term = candidate.get_state(first_shard).get_hard_state().term;
+  const Term term = candidate.get_raft_state(first_shard).get_hard_state().term;
   candidate.stop_process(Failure::PowerLoss);
   candidate.get_storage().restore_disk(*image);
   filter_messages<VoteRequest>(FilterAction::Drop, [](const Envelope&, const VoteRequest& request) {
@@ -129,7 +129,8 @@ TEST_F(ElectionRuleScenario, DoesNotVerifyOldDiskByDelayedAppend) {
   replace_appends(*followers[0], encode_payload(delayed_append));
   followers[0]->start_process();
   wait_until("the delayed Append arrives", [&] {
-    return followers[0]->find_replica(first_shard)->get_leader_node() == leader.get_id();
+    return followers[0]->find_replica(first_shard)->get_raft_state().get_leader_node() ==
+           leader.get_id();
   });
   leader.stop_process(Failure::ProcessCrash);
   get_network().end_faults();
@@ -166,12 +167,12 @@ TEST_F(ElectionRuleScenario, ElectsLearnerWhoseLogBlocksEveryVoter) {
   SimulatedNode& leader = wait_for_leader();
   const auto followers = get_followers();
   SimulatedNode& learner = cluster_->get_node(NodeId{6});
-  const ShardState& state = leader.get_state(first_shard);
+  const RaftState& state = leader.get_raft_state(first_shard);
   // Only the leader logs the promotion of the learner.
   filter_messages<Append>(FilterAction::Drop, [&](const Envelope& envelope, const Append& append) {
     return envelope.source == &leader.get_host() && append.shard == first_shard &&
            leader.is_running() &&
-           leader.get_state(first_shard).get_last_view().has_voter(NodeId{6});
+           leader.get_raft_state(first_shard).get_last_view().has_voter(NodeId{6});
   });
   std::vector<NodeId> placement = cluster_->get_map().placement.front();
   placement.back() = learner.get_id();
@@ -184,7 +185,7 @@ TEST_F(ElectionRuleScenario, ElectsLearnerWhoseLogBlocksEveryVoter) {
   drop_appends(first_shard, followers);
   restrict_elections(followers[0]);
   wait_until("the learner's log is the latest", [&] {
-    return learner.get_state(first_shard).has_pending_view() &&
+    return learner.get_raft_state(first_shard).has_pending_view() &&
            followers[0]->is_leader(first_shard);
   });
   followers[0]->stop_process(Failure::ProcessCrash);
@@ -201,7 +202,7 @@ TEST_F(ElectionRuleScenario, KeepsLeaderOnCongestedLinksAndReplacesItOnIdleOnes)
   start_cluster();
   const TestSession session = open_session();
   SimulatedNode& leader = wait_for_leader();
-  const Term term = leader.get_state(first_shard).get_hard_state().term;
+  const Term term = leader.get_raft_state(first_shard).get_hard_state().term;
   for (const SimulatedNode* follower : get_followers()) {
     get_network().delay_route(leader.get_host(), follower->get_host(), 200ms);
   }
@@ -216,7 +217,7 @@ TEST_F(ElectionRuleScenario, KeepsLeaderOnCongestedLinksAndReplacesItOnIdleOnes)
   get_network().remove_filter(stall);
   get_network().restore_routes();
   run_for(1s);
-  EXPECT_EQ(leader.get_state(first_shard).get_hard_state().term, term);
+  EXPECT_EQ(leader.get_raft_state(first_shard).get_hard_state().term, term);
   EXPECT_TRUE(execute_request(session, write).is_ok());
 
   leader.get_process().set_paused(true);

@@ -45,7 +45,7 @@ class ExpiryScenario : public ScenarioTest {
   }
 
   static std::string get_clock_problem(const SimulatedNode& node) {
-    return node.get_node().cluster_clock.describe_problem();
+    return node.get_node().get_cluster_clock().describe_problem();
   }
 };
 

@@ -179,7 +179,8 @@ TEST_F(IdentityScenario, RefusesLegacyDiskOfUpgradedNode) {
   run_for(5s);
 
   EXPECT_EQ(get_cluster_id(get_node(3)), ClusterId::Legacy);
-  EXPECT_EQ(get_node(3).find_replica(first_shard)->get_leader_node(), NodeId::None);
+  EXPECT_EQ(get_node(3).find_replica(first_shard)->get_raft_state().get_leader_node(),
+            NodeId::None);
 }
 
 }  // namespace

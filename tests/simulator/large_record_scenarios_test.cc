@@ -59,10 +59,10 @@ TEST_F(LargeRecordScenario, HidesPartlyExpiredRecordFromLeaderWithSlowClock) {
     follower->get_process().set_wall_clock_offset(-1h);
   }
   SimulatedNode& leader = wait_for_leader();
-  const LogIndex index = leader.get_state(first_shard).log.get_last_index();
+  const LogIndex index = leader.get_raft_state(first_shard).get_log().get_last_index();
   const PendingReply reply = submit_request(session, Request().count_prefix(get_key(), ""));
   wait_until("five steps have committed",
-             [&] { return leader.get_state(first_shard).get_commit_index() >= index + 5; });
+             [&] { return leader.get_raft_state(first_shard).get_commit_index() >= index + 5; });
   ASSERT_EQ(leader.get_counters().expired_records, 0);
   leader.stop_process(Failure::PowerLoss);
 

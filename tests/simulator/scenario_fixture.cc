@@ -100,14 +100,15 @@ Request ScenarioTest::make_claim(std::string_view owner) const {
 
 Reply ScenarioTest::complete_unlogged_write(const Request& request) {
   const TestSession session = open_session();
-  const LogIndex last_index = wait_for_leader().get_state(first_shard).log.get_last_index();
+  const LogIndex last_index =
+      wait_for_leader().get_raft_state(first_shard).get_log().get_last_index();
   drop_appends();
   Reply reply = execute_request(session, request);
   session.client->crash_process(Failure::ProcessCrash);
   EXPECT_TRUE(reply.used_fast_path);
   for (const SimulatedNode* follower : get_followers()) {
     EXPECT_TRUE(!follower->is_running() ||
-                follower->get_state(first_shard).log.get_last_index() <= last_index);
+                follower->get_raft_state(first_shard).get_log().get_last_index() <= last_index);
   }
   return reply;
 }
@@ -130,7 +131,7 @@ std::vector<SimulatedNode*> ScenarioTest::get_followers(ShardId shard) {
   const SimulatedNode& leader = wait_for_leader(shard);
   std::vector<SimulatedNode*> followers;
   for (SimulatedNode& node : cluster_->get_nodes()) {
-    if (&node != &leader && leader.get_state(shard).get_last_view().has_voter(node.get_id())) {
+    if (&node != &leader && leader.get_raft_state(shard).get_last_view().has_voter(node.get_id())) {
       followers.push_back(&node);
     }
   }
@@ -141,7 +142,8 @@ void ScenarioTest::wait_for_witness_records(const std::vector<SimulatedNode*>& n
                                             std::size_t count) {
   wait_until(fmt::format("each witness holds {} records", count), [&] {
     return absl::c_all_of(nodes, [&](const SimulatedNode* node) {
-      return node->get_state(first_shard).witness.get_records().get_items().size() == count;
+      return node->find_replica(first_shard)->get_witness().get_records().get_items().size() ==
+             count;
     });
   });
   run_for(3ms);  // Until they are durable.
@@ -184,7 +186,7 @@ void ScenarioTest::replace_node(const SimulatedNode& source, const SimulatedNode
     wait_until("the replica has moved", [&] {
       const SimulatedNode* const leader = cluster_->find_leader(shard);
       return leader != nullptr &&
-             !leader->get_state(shard).get_committed_view().has_voter(source.get_id());
+             !leader->get_raft_state(shard).get_committed_view().has_voter(source.get_id());
     });
   }
   run_for(100ms);

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "replication/messages.h"
+#include "raft/messages.h"
 #include "simulator/cluster/simulated_cluster.h"
 
 namespace tandemkv::simulator {

@@ -29,9 +29,10 @@ TEST_F(SessionScenario, DropsBacklogOfLeaderThatIsDeposedAfterCheckpoint) {
     last_reply = submit_request(sessions[index % session_count],
                                 make_set(Causal, field, std::to_string(index)));
   }
-  const ShardState& state = leader.get_state(first_shard);
-  wait_until("every write is pending",
-             [&] { return state.log.get_last_index() - state.get_commit_index() == write_count; });
+  const RaftState& state = leader.get_raft_state(first_shard);
+  wait_until("every write is pending", [&] {
+    return state.get_log().get_last_index() - state.get_commit_index() == write_count;
+  });
   const std::uint64_t checkpoint_count = leader.get_counters().checkpoints;
   wait_until("a checkpoint ends",
              [&] { return leader.get_counters().checkpoints > checkpoint_count; });
@@ -40,10 +41,10 @@ TEST_F(SessionScenario, DropsBacklogOfLeaderThatIsDeposedAfterCheckpoint) {
   get_network().end_faults();
   wait_for_leader();
   leader.start_process();
-  ASSERT_GE(leader.get_state(first_shard).log.get_last_index(), write_count);
+  ASSERT_GE(leader.get_raft_state(first_shard).get_log().get_last_index(), write_count);
 
   cluster_->check_convergence(20s);
-  EXPECT_EQ(leader.get_counters().lost_causal_writes, write_count);
+  EXPECT_EQ(leader.get_counters().get_lost_causal_writes(), write_count);
   for (const TestSession& session : sessions) {
     ASSERT_EQ(client.get_reports(session.id).lost_writes.size(), write_count / session_count);
   }

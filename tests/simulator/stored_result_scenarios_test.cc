@@ -28,7 +28,9 @@ class StoredResultScenario : public ScenarioTest {
   std::size_t get_stored_bytes() {
     std::size_t max_bytes = 0;
     for (SimulatedNode& node : cluster_->get_nodes()) {
-      max_bytes = std::max(max_bytes, node.get_node().get_stored_result_bytes());
+      max_bytes =
+          std::max(max_bytes, node.get_node().get_worker().get_memory_budget().get_used_bytes(
+                                  MemoryPool::StoredResults));
     }
     return max_bytes;
   }

@@ -74,12 +74,12 @@ class PendingEntryScenario : public ScenarioTest {
   // The shard's leader has one pending entry, which writes the field "item".
   void expect_later_write_to_survive(const TestSession& session, ShardId shard) {
     SimulatedNode& leader = wait_for_leader(shard);
-    const ShardState& state = leader.get_state(shard);
+    const RaftState& state = leader.get_raft_state(shard);
     wait_until("the entry is pending",
-               [&] { return state.log.get_last_index() == state.get_commit_index() + 1; });
+               [&] { return state.get_log().get_last_index() == state.get_commit_index() + 1; });
     const PendingReply reply = submit_request(session, make_set(Strong, "item", "later", shard));
     run_for(10ms);
-    ASSERT_EQ(state.log.get_last_index(), state.get_commit_index() + 2);
+    ASSERT_EQ(state.get_log().get_last_index(), state.get_commit_index() + 2);
     leader.stop_process(Failure::ProcessCrash);
     get_network().end_faults();
 
@@ -146,7 +146,7 @@ TEST_F(LockScenario, KeepsResultWhilePrepareIsUncommitted) {
   start_cluster();
   const TestSession trader = open_session();
   SimulatedNode& leader = wait_for_leader(second_shard);
-  const LogIndex commit_index = leader.get_state(second_shard).get_commit_index();
+  const LogIndex commit_index = leader.get_raft_state(second_shard).get_commit_index();
   const auto decision_count = count_requests(RequestKind::CommitTransaction);
   const auto confirmation_count = count_requests(RequestKind::ConfirmRelease);
   restrict_elections(nullptr);
@@ -159,7 +159,7 @@ TEST_F(LockScenario, KeepsResultWhilePrepareIsUncommitted) {
   run_for(6s);
   ASSERT_GT(*decision_count, 1);
   ASSERT_GT(*confirmation_count, 0);
-  ASSERT_EQ(leader.get_state(second_shard).get_commit_index(), commit_index);
+  ASSERT_EQ(leader.get_raft_state(second_shard).get_commit_index(), commit_index);
   leader.stop_process(Failure::PowerLoss);
   get_network().end_faults();
 

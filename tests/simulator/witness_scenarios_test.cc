@@ -46,14 +46,14 @@ TEST_F(WitnessScenario, ReadsWriteThatFollowersLoggedButNoWitnessHolds) {
   const TestSession writer = open_session(false);
   const TestSession reader = open_session();
   SimulatedNode& leader = wait_for_leader();
-  const LogIndex index = leader.get_state(first_shard).log.get_last_index() + 1;
+  const LogIndex index = leader.get_raft_state(first_shard).get_log().get_last_index() + 1;
   filter_messages<Append>(FilterAction::Drop, [&](const Envelope& envelope, const Append& append) {
     return envelope.source == &leader.get_host() && append.commit_index >= index;
   });
   ASSERT_TRUE(execute_request(writer, make_set(Strong, "owner", "player:42")).is_ok());
   for (const SimulatedNode* follower : get_followers()) {
-    ASSERT_LT(follower->get_state(first_shard).get_commit_index(), index);
-    ASSERT_TRUE(follower->get_state(first_shard).witness.get_records().is_empty());
+    ASSERT_LT(follower->get_raft_state(first_shard).get_commit_index(), index);
+    ASSERT_TRUE(follower->find_replica(first_shard)->get_witness().get_records().is_empty());
   }
   leader.stop_process(Failure::ProcessCrash);
 
@@ -69,7 +69,7 @@ TEST_F(WitnessScenario, KeepsWriteAfterPowerLossOfLeaderAndWitness) {
   wait_for_leader().stop_process(Failure::PowerLoss);
   followers[0]->stop_process(Failure::PowerLoss);
   followers[0]->start_process();
-  ASSERT_FALSE(followers[0]->get_state(first_shard).witness.get_records().is_empty());
+  ASSERT_FALSE(followers[0]->find_replica(first_shard)->get_witness().get_records().is_empty());
   get_network().end_faults();
 
   EXPECT_EQ(read_value("owner"), "player:42");
@@ -82,8 +82,8 @@ TEST_F(WitnessScenario, KeepsFastResultAgainstEntryThatFormerLeaderLoggedAlone) 
   drop_appends();
   submit_request(first_session, make_claim("first"));
   run_for(10ms);
-  const ShardState& state = first_leader.get_state(first_shard);
-  ASSERT_EQ(state.log.get_last_index(), state.get_commit_index() + 1);
+  const RaftState& state = first_leader.get_raft_state(first_shard);
+  ASSERT_EQ(state.get_log().get_last_index(), state.get_commit_index() + 1);
   first_session.client->crash_process(Failure::ProcessCrash);
   first_leader.stop_process(Failure::ProcessCrash);
   get_network().end_faults();
@@ -113,8 +113,8 @@ TEST_F(WitnessScenario, RejectsRecordOfNewTermBeforeItsView) {
   drop_appends(first_shard, {&witness});
   const FilterId election_filter = restrict_elections(followers[0]);
   SimulatedNode& second_leader = wait_for_leader();
-  ASSERT_EQ(witness.get_state(first_shard).get_hard_state().term,
-            second_leader.get_state(first_shard).get_hard_state().term);
+  ASSERT_EQ(witness.get_raft_state(first_shard).get_hard_state().term,
+            second_leader.get_raft_state(first_shard).get_hard_state().term);
 
   const auto rejection_count =
       count_messages<ClientReply>([&](const Envelope& envelope, const ClientReply& reply) {
@@ -156,7 +156,7 @@ TEST_F(WitnessScenario, AppliesEachWriteOnceAfterTwoInterruptedReplays) {
   // With two rebooted disks and a dead voter, the shard waits for an operator (V2).
   for (SimulatedNode* winner : {followers[0], followers[1]}) {
     winner->start_process();
-    winner->find_replica(first_shard)->vouch_for_disk();
+    winner->find_replica(first_shard)->get_raft().vouch_for_disk();
   }
 
   for (const std::string& field : fields) {

@@ -1,12 +1,12 @@
 // The truncation and reload of large values, and the counters that caches share.
 
-#include "storage/cell_cache.h"
+#include "store/cell_cache.h"
 
 #include <gtest/gtest.h>
 
 #include <optional>
 
-#include "storage/store_keys.h"
+#include "store/store_keys.h"
 #include "tests/storage/storage_support.h"
 
 namespace tandemkv {

@@ -1,4 +1,4 @@
-#include "storage/posix/posix_wal.h"
+#include "wal/posix/posix_wal.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -12,7 +12,7 @@
 #include <atomic>
 #include <thread>
 
-#include "net/event_loop.h"
+#include "runtime/event_loop.h"
 #include "tests/storage/exit_support.h"
 #include "tests/storage/storage_support.h"
 #include "tests/support/temporary_directory.h"

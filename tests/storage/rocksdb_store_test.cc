@@ -3,8 +3,8 @@
 
 #include <fstream>
 
-#include "storage/posix/rocksdb_database.h"
-#include "storage/posix/table_layout.h"
+#include "store/posix/rocksdb_database.h"
+#include "store/posix/table_layout.h"
 #include "tests/storage/exit_support.h"
 #include "tests/storage/store_support.h"
 

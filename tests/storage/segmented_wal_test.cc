@@ -4,8 +4,8 @@
 #include <numeric>
 
 #include "simulator/storage/simulated_machine.h"
-#include "storage/wal_format.h"
 #include "tests/storage/storage_support.h"
+#include "wal/wal_format.h"
 
 namespace tandemkv {
 namespace {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "simulator/storage/simulated_storage.h"
-#include "storage/wal.h"
+#include "wal/wal.h"
 #include "wire/frame.h"
 
 namespace tandemkv {

@@ -8,8 +8,8 @@
 #include <map>
 #include <set>
 
-#include "storage/posix/rocksdb_database.h"
-#include "storage/posix/table_layout.h"
+#include "store/posix/rocksdb_database.h"
+#include "store/posix/table_layout.h"
 #include "tests/storage/store_support.h"
 #include "tests/support/file_damage.h"
 

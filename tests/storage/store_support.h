@@ -10,9 +10,9 @@
 #include <utility>
 #include <vector>
 
-#include "net/event_loop.h"
-#include "storage/posix/rocksdb_store.h"
-#include "storage/store_keys.h"
+#include "runtime/event_loop.h"
+#include "store/posix/rocksdb_store.h"
+#include "store/store_keys.h"
 #include "tests/storage/storage_support.h"
 #include "tests/support/temporary_directory.h"
 

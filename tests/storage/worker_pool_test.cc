@@ -1,4 +1,4 @@
-#include "storage/posix/worker_pool.h"
+#include "runtime/worker_pool.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <chrono>
 #include <thread>
 
-#include "net/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace tandemkv {
 namespace {

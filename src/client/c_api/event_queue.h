@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "net/file_descriptor.h"
+#include "runtime/file_descriptor.h"
 #include "tandemkv/client.h"
 #include "tandemkv/tandemkv.h"
 

@@ -6,7 +6,7 @@
 
 #include "cluster/cluster_map.h"
 #include "common/check.h"
-#include "net/random_seed.h"
+#include "runtime/random_seed.h"
 
 namespace tandemkv {
 namespace {

@@ -11,8 +11,8 @@
 
 #include "client/client_core.h"
 #include "client/timer_queue.h"
-#include "net/event_loop.h"
 #include "net/tcp_transport.h"
+#include "runtime/event_loop.h"
 
 namespace tandemkv {
 

@@ -4,7 +4,7 @@
 
 #include "common/check.h"
 #include "common/cluster_id.h"
-#include "net/random_seed.h"
+#include "runtime/random_seed.h"
 
 namespace tandemkv {
 namespace {

@@ -8,7 +8,6 @@
 #include "common/keys.h"
 #include "node/admin/command_policy.h"
 #include "node/admin/report_builder.h"
-#include "replication/leader.h"
 
 namespace tandemkv {
 namespace {
@@ -20,20 +19,20 @@ constexpr std::size_t max_argument_bytes = mebibyte;
 constexpr Duration max_throttle_duration = std::chrono::hours(24);
 
 // Sends an error and returns null unless node leads the shard in arguments.
-Leader* find_leader(const Node& node, const Json& arguments, const AdminResponder& responder) {
+RaftLeader* find_leader(const Node& node, const Json& arguments, const AdminResponder& responder) {
   const ShardId shard = arguments.at("shard");
   const Replica* replica =
-      shard <= node.config.get_metadata_shard() ? node.find_replica(shard) : nullptr;
-  if (replica == nullptr || replica->get_leader() == nullptr) {
+      shard <= node.get_config().get_metadata_shard() ? node.find_replica(shard) : nullptr;
+  if (replica == nullptr || replica->get_raft_leader() == nullptr) {
     responder.send_error(make_error(ErrorCode::Unavailable, "does not lead shard {}", shard));
     return nullptr;
   }
-  return replica->get_leader();
+  return replica->get_raft_leader();
 }
 
 void throttle_replication(Node& node, const Json& arguments, const AdminResponder& responder) {
   const Duration duration(arguments.at("duration_us").get<Duration::rep>());
-  if (Leader* leader = find_leader(node, arguments, responder)) {
+  if (RaftLeader* leader = find_leader(node, arguments, responder)) {
     leader->throttle_replication(arguments.at("entries_per_second").get<std::uint32_t>(),
                                  std::clamp(duration, Duration::zero(), max_throttle_duration));
     responder.send_json();
@@ -42,7 +41,7 @@ void throttle_replication(Node& node, const Json& arguments, const AdminResponde
 
 void transfer_leadership(Node& node, const Json& arguments, const AdminResponder& responder) {
   const NodeId target = arguments.at("target");
-  if (Leader* leader = find_leader(node, arguments, responder)) {
+  if (RaftLeader* leader = find_leader(node, arguments, responder)) {
     if (leader->transfer_leadership(target)) {
       responder.send_json();
     } else {
@@ -58,16 +57,16 @@ void vouch_for_disk(Node& node, const Json& arguments, const AdminResponder& res
   std::size_t excluded_count = 0;
   for (Replica* replica : node.get_replicas()) {
     const ShardId shard = replica->get_shard();
-    if (replica->is_dormant() || arguments.value("shard", shard) != shard) {
+    if (replica->get_raft_state().is_inactive() || arguments.value("shard", shard) != shard) {
       continue;
     }
-    excluded_count += replica->state.get_trust() == Trust::Excluded ? 1 : 0;
-    if (replica->state.get_trust() == Trust::Unverified) {
-      replica->vouch_for_disk();
+    excluded_count += replica->get_raft_state().get_trust() == Trust::Excluded ? 1 : 0;
+    if (replica->get_raft_state().get_trust() == Trust::Unverified) {
+      replica->get_raft().vouch_for_disk();
       ++vouched_count;
     }
   }
-  spdlog::warn("an operator vouched for {} replicas of node {}", vouched_count, node.node_id);
+  spdlog::warn("an operator vouched for {} replicas of node {}", vouched_count, node.get_id());
   responder.send_json({{"vouched_count", vouched_count}, {"excluded_count", excluded_count}});
 }
 
@@ -97,15 +96,15 @@ void create_cluster(Node& node, const Json& arguments, const AdminResponder& res
 void rebuild_replica(Node& node, const Json& arguments, const AdminResponder& responder) {
   const ShardId shard = arguments.at("shard");
   Replica* const replica = node.find_replica(shard);
-  if (replica == nullptr || replica->is_dormant()) {
+  if (replica == nullptr || replica->get_raft_state().is_inactive()) {
     responder.send_error(
         make_error(ErrorCode::InvalidArgument, "has no replica of shard {}", shard));
-  } else if (node.config.replica_count == 1) {
+  } else if (node.get_config().replica_count == 1) {
     responder.send_error(
         make_error(ErrorCode::InvalidArgument, "has the only replica of shard {}", shard));
   } else {
-    node.get_damage_handler().mark_replica(*replica, CellCondition::Diverged,
-                                           "an operator has declared that");
+    node.get_worker().get_damage_handler().mark_replica(*replica, CellCondition::Diverged,
+                                                        "an operator has declared that");
     responder.send_json();
   }
 }
@@ -118,7 +117,7 @@ bool needs_cluster(std::string_view command) {
 
 AdminService::AdminService(Node& node)
     : node_(node), map_controller_(node), snapshot_service_(node, handlers_) {
-  node.admin_handler = std::bind_front(&AdminService::handle_request, this);
+  node.get_connections().set_admin_handler(std::bind_front(&AdminService::handle_request, this));
   add_command("create_cluster", std::bind_front(create_cluster, std::ref(node)));
   add_command("get_identity", [&node](const Json&, const AdminResponder& responder) {
     responder.send_json(node.get_identity().make_report());
@@ -159,14 +158,14 @@ void AdminService::add_command(const std::string& name, AdminHandler handler) {
 }
 
 bool AdminService::authorize_request(ConnectionId connection, const AdminRequest& request) {
-  const Rights rights = node_.transport.get_rights(connection);
+  const Rights rights = node_.get_transport().get_rights(connection);
   if (rights.is_operator || (rights.is_reader && is_status_command(request.command))) {
     return true;
   }
   refusal_log_.write_line(node_.get_time(), [&] {
-    return describe_request(node_.transport, connection, request) + " result=unauthorized";
+    return describe_request(node_.get_transport(), connection, request) + " result=unauthorized";
   });
-  AdminResponder(node_.transport, connection, request.tag)
+  AdminResponder(node_.get_transport(), connection, request.tag)
       .send_error(make_error(ErrorCode::Unauthorized, "this command needs {}operator credentials",
                              is_status_command(request.command) ? "reader or " : ""));
   return false;
@@ -176,9 +175,9 @@ void AdminService::handle_request(ConnectionId connection, const AdminRequest& r
   if (!authorize_request(connection, request)) {
     return;
   }
-  const AdminResponder responder(node_.transport, connection, request.tag,
+  const AdminResponder responder(node_.get_transport(), connection, request.tag,
                                  is_logged_command(request.command)
-                                     ? describe_request(node_.transport, connection, request)
+                                     ? describe_request(node_.get_transport(), connection, request)
                                      : "");
   const auto handler = handlers_.find(request.command);
   if (handler == handlers_.end() || request.arguments.size() > max_argument_bytes) {

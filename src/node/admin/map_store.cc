@@ -79,7 +79,7 @@ void MapStore::change_map(std::vector<MapChange> changes, int attempt_count, Cal
 
 void MapStore::write_changes(const std::vector<MapChange>& changes, const Callback& callback) {
   ClusterMap map = node_.get_cluster_map();
-  Status status = apply_map_changes(map, changes, node_.settings);
+  Status status = apply_map_changes(map, changes, node_.get_config().settings);
   if (!status.is_ok() || map == node_.get_cluster_map()) {
     callback(status);
     return;

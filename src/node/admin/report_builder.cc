@@ -6,7 +6,6 @@
 #include <map>
 
 #include "common/keys.h"
-#include "replication/leader.h"
 
 namespace tandemkv {
 namespace {
@@ -19,7 +18,7 @@ std::vector<HotKey> find_hot_keys(const Node& node) {
   const Instant now = node.get_time();
   std::map<std::string_view, std::uint64_t> sample_counts;
   Duration window = std::chrono::milliseconds(1);
-  for (const KeySample& sample : node.counters.key_samples) {
+  for (const KeySample& sample : node.get_counters().key_samples) {
     const Duration age = sample.key.empty() ? Duration::max() : now - sample.time;
     window = std::max(window, std::min(age, max_sample_age));
     if (age <= max_sample_age) {
@@ -30,7 +29,7 @@ std::vector<HotKey> find_hot_keys(const Node& node) {
   for (const auto& [key, count] : sample_counts) {
     if (count >= min_hot_sample_count) {
       keys.push_back({absl::CHexEscape({key.data(), key.size()}),
-                      get_key_shard(key, node.config.shard_count),
+                      get_key_shard(key, node.get_config().shard_count),
                       count * Counters::key_sample_period * 1000000 / window.count()});
     }
   }
@@ -39,27 +38,27 @@ std::vector<HotKey> find_hot_keys(const Node& node) {
 }
 
 ReplicaReport build_replica_report(const Node& node, const Replica& replica) {
-  const ShardState& state = replica.state;
+  const RaftState& state = replica.get_raft_state();
   ReplicaReport report{.shard = replica.get_shard(),
                        .term = replica.get_term(),
-                       .leader = replica.get_leader_node(),
+                       .leader = replica.get_raft_state().get_leader_node(),
                        .trust = state.get_durable_trust(),
                        .commit_index = state.get_commit_index(),
-                       .last_index = state.log.get_last_index(),
-                       .last_term = state.log.get_last_position().term,
+                       .last_index = state.get_log().get_last_index(),
+                       .last_term = state.get_log().get_last_position().term,
                        .view_index = state.get_last_view().position.index};
   report.voters = state.get_last_view().get_voters();
   for (const StoredIndex& member : state.get_hard_state().stored_indexes) {
     report.stored_indexes[member.node] = member.index;
   }
-  report.condition = replica.integrity.get_condition();
-  report.scrub_time_ms = replica.integrity.get_scrub_time_ms();
-  if (Leader* leader = replica.get_leader()) {
-    report.hash_conflict = leader->hash_conflict;
-    report.is_serving = leader->is_serving();
-    report.waiting_request_count = leader->get_service().get_waiting_count();
-    for (const FollowerLink& link : leader->get_links()) {
-      if (link.node != node.node_id) {
+  report.condition = replica.get_integrity().get_condition();
+  report.scrub_time_ms = replica.get_integrity().get_scrub_time_ms();
+  if (const ShardLeader* leader = replica.get_leader()) {
+    report.hash_conflict = leader->get_hash_conflict();
+    report.is_serving = replica.get_raft_leader()->is_serving();
+    report.waiting_request_count = leader->get_waiting_count();
+    for (const FollowerLink& link : replica.get_raft_leader()->get_progress().get_links()) {
+      if (link.node != node.get_id()) {
         report.followers.push_back({link.node, link.trust, link.match_index, link.is_responsive(),
                                     link.needs_snapshot(), link.condition});
       }
@@ -72,28 +71,28 @@ ReplicaReport build_replica_report(const Node& node, const Replica& replica) {
 
 NodeReport build_node_report(const Node& node, bool is_summary) {
   NodeReport report{.map_version = node.get_cluster_map().version,
-                    .request_count = node.counters.keyed_requests};
+                    .request_count = node.get_counters().keyed_requests};
   for (const Replica* replica : node.get_replicas()) {
-    if (replica->is_dormant()) {
+    if (replica->get_raft_state().is_inactive()) {
       continue;
     }
     if (!is_summary) {
       report.replicas.push_back(build_replica_report(node, *replica));
     }
-    if (replica->get_shard() == node.config.get_metadata_shard()) {
+    if (replica->get_shard() == node.get_config().get_metadata_shard()) {
       continue;
     }
     ++report.replica_count;
-    report.leaderless_count += replica->get_leader_node() == NodeId::None ? 1 : 0;
+    report.leaderless_count += replica->get_raft_state().get_leader_node() == NodeId::None ? 1 : 0;
     if (replica->get_leader() != nullptr) {
       ++report.leader_count;
-      report.pending_entry_count +=
-          replica->state.log.get_last_index() - replica->state.get_commit_index();
+      report.pending_entry_count += replica->get_raft_state().get_log().get_last_index() -
+                                    replica->get_raft_state().get_commit_index();
     }
   }
   // A node without replicas has no links with which to compare clocks.
   if (report.replica_count > 0) {
-    report.clock_problem = node.cluster_clock.describe_problem();
+    report.clock_problem = node.get_cluster_clock().describe_problem();
   }
   if (!is_summary) {
     report.hot_keys = find_hot_keys(node);

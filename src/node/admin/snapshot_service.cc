@@ -6,8 +6,7 @@
 
 #include "cluster/snapshot_replies.h"
 #include "common/keys.h"
-#include "replication/leader.h"
-#include "storage/store_keys.h"
+#include "store/store_keys.h"
 
 namespace tandemkv {
 namespace {
@@ -35,22 +34,21 @@ nlohmann::json describe_hashes(const FrozenShard& frozen, const Result<ShardHash
 
 SnapshotService::SnapshotService(Node& node, AdminHandlers& handlers) : node_(node) {
   // A marker that a replica meets later, while it catches up, has an expired label.
-  node.marker_filter = [this](const Replica&, std::string_view label) {
-    return sets_.contains(label);
-  };
-  node.frozen_shard_handler = [this](FrozenShard frozen) {
+  const auto is_awaited = [this](ShardId, std::string_view label) { return sets_.contains(label); };
+  const auto add_snapshot = [this](FrozenShard frozen) {
     if (const auto set = sets_.find(frozen.label); set != sets_.end() && frozen.is_exact) {
       const ShardId shard = frozen.shard;
       set->second.snapshots.emplace(shard, Snapshot{std::move(frozen)});
     }
   };
+  node.get_worker().get_freezer().add_subscriber(is_awaited, add_snapshot);
   const auto add_handler = [&](const char* name, void (SnapshotService::*handle)(const Request&)) {
     handlers[name] = [this, handle](const nlohmann::json& arguments,
                                     const AdminResponder& responder) {
       const std::string label = arguments.at("label");
       if (handle == &SnapshotService::prepare_snapshots && sets_.size() < max_set_count) {
-        sets_.try_emplace(label,
-                          SnapshotSet{.initial_checkpoint_count = node_.counters.checkpoints});
+        sets_.try_emplace(
+            label, SnapshotSet{.initial_checkpoint_count = node_.get_counters().checkpoints});
       }
       const auto set = sets_.find(label);
       if (set == sets_.end()) {
@@ -80,7 +78,7 @@ void SnapshotService::expire_snapshots() {
 std::vector<Replica*> SnapshotService::get_serving_leaders() const {
   std::vector<Replica*> replicas = node_.get_replicas();
   std::erase_if(replicas, [](const Replica* replica) {
-    return replica->get_leader() == nullptr || !replica->get_leader()->is_serving();
+    return replica->get_leader() == nullptr || !replica->get_raft_leader()->is_serving();
   });
   return replicas;
 }
@@ -88,9 +86,9 @@ std::vector<Replica*> SnapshotService::get_serving_leaders() const {
 // A marker writes all dirty cells of its shard in one step. A checkpoint before it writes most of
 // them in slices.
 void SnapshotService::prepare_snapshots(const Request& request) {
-  const bool is_ready = node_.counters.checkpoints > request.set.initial_checkpoint_count;
+  const bool is_ready = node_.get_counters().checkpoints > request.set.initial_checkpoint_count;
   if (!is_ready) {
-    node_.request_checkpoint();
+    node_.get_worker().request_checkpoint();
   }
   request.responder.send_json(
       {{"is_ready", is_ready}, {"has_leader", !get_serving_leaders().empty()}});
@@ -112,20 +110,21 @@ void SnapshotService::append_markers(const Request& request) {
   const ShardId shard = request.arguments.value("shard", ShardId{});
   nlohmann::json markers = nlohmann::json::array();
   for (const Replica* replica : get_serving_leaders()) {
-    Leader& leader = *replica->get_leader();
-    if (is_paused && (pause_label_ != request.label || !leader.is_paused_by_operator())) {
+    ShardLeader& leader = *replica->get_leader();
+    if (is_paused &&
+        (pause_label_ != request.label || !replica->get_raft_leader()->is_paused_by_operator())) {
       continue;
     }
     if (has_shard ? replica->get_shard() == shard
-                  : replica->get_shard() != node_.config.get_metadata_shard()) {
-      markers.push_back(describe_marker(replica->get_shard(),
-                                        {leader.get_term(), leader.append_marker(request.label)}));
+                  : replica->get_shard() != node_.get_config().get_metadata_shard()) {
+      markers.push_back(describe_marker(
+          replica->get_shard(), {replica->get_term(), leader.append_marker(request.label)}));
     }
     if (is_paused) {
       leader.pause_writes(Duration::zero());
     }
   }
-  const TimeBounds time = node_.cluster_clock.get_bounds();
+  const TimeBounds time = node_.get_cluster_clock().get_bounds();
   request.responder.send_json({{"markers", std::move(markers)},
                                {"time_ms", time.is_precise ? time.latest_ms : time.earliest_ms}});
 }
@@ -154,7 +153,7 @@ void SnapshotService::hash_next_snapshot(const std::string& label) {
                                  [](const auto& item) { return !item.second.hashes; });
   set.is_hashing = next != set.snapshots.end();
   if (set.is_hashing) {
-    std::make_shared<ShardHasher>(node_.store, next->second.frozen)
+    std::make_shared<ShardHasher>(node_.get_store(), next->second.frozen)
         ->hash_all_chunks([this, label, shard = next->first](const Result<ShardHashes>& hashes) {
           const auto found = sets_.find(label);
           if (found != sets_.end() && found->second.snapshots.contains(shard)) {
@@ -191,16 +190,16 @@ void SnapshotService::read_cells(const Request& request) {
   if (const FrozenShard* frozen = find_frozen_shard(request)) {
     KeyRange range = get_key_prefix_range(frozen->generation_prefix, key_prefix);
     range.begin = std::clamp(frozen->generation_prefix + cursor, range.begin, range.end);
-    node_.store.scan_range(std::move(range), chunk_bytes, frozen->snapshot,
-                           [responder = request.responder](Result<ScanResult> result) {
-                             if (!result.is_ok()) {
-                               responder.send_error(result.get_status());
-                               return;
-                             }
-                             result->next_key.erase(0, generation_prefix_bytes);
-                             responder.send_bytes(encode_to_string(
-                                 CellsReply{result->pairs.get_view(), result->next_key}));
-                           });
+    node_.get_store().scan_range(std::move(range), chunk_bytes, frozen->snapshot,
+                                 [responder = request.responder](Result<ScanResult> result) {
+                                   if (!result.is_ok()) {
+                                     responder.send_error(result.get_status());
+                                     return;
+                                   }
+                                   result->next_key.erase(0, generation_prefix_bytes);
+                                   responder.send_bytes(encode_to_string(
+                                       CellsReply{result->pairs.get_view(), result->next_key}));
+                                 });
   }
 }
 

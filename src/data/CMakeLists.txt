@@ -1,0 +1,1 @@
+tandemkv_add_library(data DETERMINISTIC DEPENDS tandemkv_store)

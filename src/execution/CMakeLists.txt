@@ -1,1 +1,0 @@
-tandemkv_add_library(execution DETERMINISTIC DEPENDS tandemkv_storage)

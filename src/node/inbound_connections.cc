@@ -1,0 +1,198 @@
+#include "node/inbound_connections.h"
+
+#include <utility>
+
+#include "common/cluster_id.h"
+#include "common/keys.h"
+
+namespace tandemkv {
+
+void InboundConnections::handle_open(ConnectionId connection) {
+  connections_[connection].rights = transport_.get_rights(connection);
+  worker_.add_connection(connection);
+}
+
+InboundConnections::Connection* InboundConnections::find_connection(ConnectionId connection) {
+  if (recent_connection_.first != connection) {
+    const auto item = connections_.find(connection);
+    if (item == connections_.end()) {
+      return nullptr;
+    }
+    recent_connection_ = {connection, &item->second};
+  }
+  return recent_connection_.second;
+}
+
+void InboundConnections::handle_close(ConnectionId connection, const Status& /*reason*/) {
+  recent_connection_ = {};
+  worker_.remove_connection(connection);
+  const auto item = connections_.extract(connection);
+  if (!item.empty() && item.mapped().peer != NodeId::None) {
+    links_.handle_inbound_close(item.mapped().peer);
+  }
+}
+
+void InboundConnections::drop_connection(ConnectionId connection) {
+  transport_.close_connection(connection);
+  handle_close(connection, {});
+}
+
+void InboundConnections::handle_frame(ConnectionId connection, std::string_view payload) {
+  Connection* const state = find_connection(connection);
+  bool is_valid = state != nullptr;
+  if (is_valid && state->peer != NodeId::None) {
+    links_.note_contact(state->peer);
+    is_valid = handle_peer_frame(state->peer, payload);
+  } else if (is_valid) {
+    is_valid = state->has_hello ? handle_client_frame(connection, *state, payload)
+                                : handle_hello(connection, *state, payload);
+  }
+  if (!is_valid) {
+    drop_connection(connection);
+  }
+}
+
+Status InboundConnections::check_hello(const Hello& hello, Rights rights) const {
+  constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
+  const bool is_link = hello.sender != NodeId::None;
+  if (is_link ? !rights.is_peer : rights == no_rights) {
+    return make_error(ErrorCode::Unauthorized, "the credentials do not permit this connection");
+  }
+  if (hello.cluster_name != config_.name || hello.shard_count != config_.shard_count ||
+      hello.target != node_id_ || hello.sender == node_id_) {
+    return make_error(
+        invalid,
+        "expected node {} of cluster {} with shard_count={}, but reached node {} of {} "
+        "with shard_count={}",
+        hello.target, quote_bytes(hello.cluster_name), hello.shard_count, node_id_,
+        quote_bytes(config_.name), config_.shard_count);
+  }
+  if ((is_link || hello.placement_hash != 0) && hello.placement_hash != placement_hash_) {
+    return make_error(invalid,
+                      "the configurations of the two nodes differ in replica_count or in the "
+                      "founding nodes");
+  }
+  return {};
+}
+
+bool InboundConnections::check_cluster_id(ConnectionId connection, const Hello& hello) {
+  if (!identity_.is_other_cluster(hello)) {
+    return true;
+  }
+  COVER_BRANCH("I3_other_cluster_refused");
+  const std::string message =
+      fmt::format("its data directory belongs to {}, not to {}",
+                  describe_cluster(identity_.get_cluster_id()), describe_cluster(hello.cluster_id));
+  // During an upgrade, a side without an id may belong to the same cluster.
+  const bool is_certain =
+      std::min(hello.cluster_id, identity_.get_cluster_id()) > ClusterId::Legacy;
+  transport_.send_message(connection, Refusal{ErrorCode::InvalidArgument, message, is_certain});
+  return false;
+}
+
+bool InboundConnections::admit_client(ConnectionId connection, Connection& state) {
+  std::string_view reason;
+  if (!has_cluster()) {
+    reason = empty_node_message;
+  } else if (identity_.get_cluster_id() == ClusterId::Legacy &&
+             state.cluster_id != ClusterId::Legacy) {
+    reason = "its upgrade from version 0.1.0 waits for the metadata shard";
+  } else if (state.cluster_id == ClusterId::None && !identity_poll_.may_serve_new_clients()) {
+    reason = "it is starting, or more nodes belong to another cluster than to its own";
+  }
+  if (!reason.empty()) {
+    transport_.send_message(connection, Refusal{ErrorCode::Unavailable, reason});
+    return false;
+  }
+  // The node may have joined a cluster since the Hello.
+  state.is_admitted = check_cluster_id(connection, {.cluster_id = state.cluster_id});
+  return state.is_admitted;
+}
+
+bool InboundConnections::handle_hello(ConnectionId connection, Connection& state,
+                                      std::string_view payload) {
+  if (get_frame_type<MessageType>(payload) != Hello::type || !is_accepting_) {
+    return false;
+  }
+  Hello hello;
+  const bool is_decoded = decode_frame(payload, hello);
+  const Status status = is_decoded && hello.version == wire_version
+                            ? check_hello(hello, state.rights)
+                            : make_error(ErrorCode::InvalidArgument,
+                                         "expected a Hello of wire version {}, but got version {}",
+                                         wire_version, hello.version);
+  if (!status.is_ok()) {
+    transport_.send_message(connection, Refusal{status.code, status.message});
+    return false;
+  }
+  if (!has_cluster() && hello.sender != NodeId::None) {
+    identity_poll_.record_claim(hello.sender, hello.sender_address, hello.cluster_id);
+    transport_.send_message(connection, Refusal{ErrorCode::Unavailable, empty_node_message});
+    return false;
+  }
+  if (!check_cluster_id(connection, hello)) {
+    return false;
+  }
+  state.has_hello = true;
+  state.cluster_id = hello.cluster_id;
+  state.peer = hello.sender;
+  transport_.set_frame_limit(
+      connection, state.peer == NodeId::None ? max_client_frame_bytes : max_node_frame_bytes);
+  if (state.peer != NodeId::None) {
+    // Only the latest connection counts, so every message is of the boot that the link names.
+    if (const ConnectionId previous = links_.accept_connection(connection, hello);
+        previous != ConnectionId::None) {
+      find_connection(previous)->peer = NodeId::None;
+      drop_connection(previous);
+    }
+  }
+  return true;
+}
+
+bool InboundConnections::handle_client_frame(ConnectionId connection, Connection& state,
+                                             std::string_view payload) {
+  const auto type = get_frame_type<MessageType>(payload);
+  if (!state.is_admitted && (type == ClientRequest::type || type == ShardLookup::type) &&
+      !admit_client(connection, state)) {
+    return false;
+  }
+  if (type == ClientRequest::type) {
+    return worker_.add_request(connection, state.rights, payload.substr(1));
+  }
+  if (ShardLookup lookup; type == ShardLookup::type && decode_frame(payload, lookup) &&
+                          lookup.shard <= config_.get_metadata_shard()) {
+    worker_.get_replica_set().send_shard_info(connection, lookup.shard);
+    // A new client would otherwise need one round trip for each shard that this node leads.
+    if (!std::exchange(state.has_lookup, true)) {
+      for (const Replica* replica : worker_.get_replica_set().get_replicas()) {
+        if (replica->get_leader() != nullptr && replica->get_shard() != lookup.shard) {
+          worker_.get_replica_set().send_shard_info(connection, replica->get_shard());
+        }
+      }
+    }
+    return true;
+  }
+  if (IdentityLookup lookup;
+      type == IdentityLookup::type && state.rights.is_peer && decode_frame(payload, lookup)) {
+    identity_poll_.record_claim(lookup.sender, lookup.sender_address, lookup.cluster_id);
+    transport_.send_message(connection, IdentityReply{has_cluster() ? map_ : ClusterMap{}});
+    return true;
+  }
+  if (AdminRequest request;
+      type == AdminRequest::type && decode_frame(payload, request) && admin_handler_) {
+    admin_handler_(connection, request);
+    return true;
+  }
+  return false;
+}
+
+bool InboundConnections::handle_peer_frame(NodeId sender, std::string_view payload) {
+  if (Heartbeat heartbeat;
+      get_frame_type<MessageType>(payload) == Heartbeat::type && decode_frame(payload, heartbeat)) {
+    links_.handle_heartbeat(sender, heartbeat);
+    return true;
+  }
+  return worker_.handle_peer_frame(sender, payload);
+}
+
+}  // namespace tandemkv

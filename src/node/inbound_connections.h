@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <functional>
+
+#include "node/identity_poll.h"
+#include "node/node_identity.h"
+#include "node/peer_links.h"
+#include "worker/worker.h"
+
+namespace tandemkv {
+
+// Why an empty node refuses requests and commands.
+inline constexpr std::string_view empty_node_message =
+    "belongs to no cluster yet; it joins a running one, or `tandemkv cluster create` creates one";
+
+// Authorizes the connections of peers, clients and operators, and passes their frames on.
+class InboundConnections final : public TransportHandler {
+ public:
+  // Gets each AdminRequest, and sends it an AdminReply, at once or later.
+  using AdminHandler = std::function<void(ConnectionId, const AdminRequest&)>;
+
+  InboundConnections(const WorkerEnvironment& environment, const NodeIdentity& identity,
+                     IdentityPoll& identity_poll, PeerLinks& links, Worker& worker)
+      : node_id_(environment.node_id),
+        config_(environment.config),
+        map_(environment.map),
+        placement_hash_(hash_placement(worker.get_replica_set().get_initial_placement())),
+        transport_(environment.transport),
+        identity_(identity),
+        identity_poll_(identity_poll),
+        links_(links),
+        worker_(worker) {}
+
+  // Until then, every connection is closed at its Hello.
+  void start_accepting() { is_accepting_ = true; }
+  void set_admin_handler(AdminHandler handler) { admin_handler_ = std::move(handler); }
+  [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
+
+  void handle_open(ConnectionId connection) override;
+  void handle_frame(ConnectionId connection, std::string_view payload) override;
+  void handle_close(ConnectionId connection, const Status& reason) override;
+
+ private:
+  struct Connection {
+    bool has_hello = false;
+    bool has_lookup = false;
+    bool is_admitted = false;                // May send lookups and requests.
+    ClusterId cluster_id = ClusterId::None;  // Of the Hello.
+    Rights rights;
+    NodeId peer = NodeId::None;  // Set on a replication link.
+  };
+
+  Connection* find_connection(ConnectionId connection);
+  void drop_connection(ConnectionId connection);
+  [[nodiscard]] bool has_cluster() const { return map_.cluster_id != ClusterId::None; }
+  [[nodiscard]] Status check_hello(const Hello& hello, Rights rights) const;
+  // These return false if the frame is malformed or not allowed.
+  bool handle_hello(ConnectionId connection, Connection& state, std::string_view payload);
+  bool check_cluster_id(ConnectionId connection, const Hello& hello);
+  bool admit_client(ConnectionId connection, Connection& state);
+  bool handle_client_frame(ConnectionId connection, Connection& state, std::string_view payload);
+  bool handle_peer_frame(NodeId sender, std::string_view payload);
+
+  const NodeId node_id_;
+  const ClusterConfig& config_;
+  const ClusterMap& map_;
+  const std::uint64_t placement_hash_;
+  Transport& transport_;
+  const NodeIdentity& identity_;
+  IdentityPoll& identity_poll_;
+  PeerLinks& links_;
+  Worker& worker_;
+  AdminHandler admin_handler_;
+  bool is_accepting_ = false;
+  absl::node_hash_map<ConnectionId, Connection> connections_;
+  std::pair<ConnectionId, Connection*> recent_connection_{};
+};
+
+}  // namespace tandemkv

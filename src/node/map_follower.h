@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "client/client_core.h"
+#include "cluster/address_book.h"
+#include "cluster/cluster_map.h"
+#include "shard/cluster_clock.h"
+#include "worker/replica_set.h"
+
+namespace tandemkv {
+
+// The only writer of a node's cluster map. It updates everything that is derived from the map.
+class MapFollower {
+ public:
+  MapFollower(NodeId node_id, const ClusterConfig& config, ClusterMap& map, AddressBook& addresses,
+              ClientCore& client, ClusterClock& cluster_clock, ReplicaSet& replicas)
+      : node_id_(node_id),
+        config_(config),
+        map_(map),
+        addresses_(addresses),
+        client_(client),
+        cluster_clock_(cluster_clock),
+        replicas_(replicas) {}
+
+  void follow_map(ClusterMap map);
+  // X2: without replication no shard needs a link, so a node opens some only to compare clocks.
+  [[nodiscard]] const std::vector<NodeId>& get_clock_peers() const { return clock_peers_; }
+
+ private:
+  void select_clock_peers();
+
+  const NodeId node_id_;
+  const ClusterConfig& config_;
+  ClusterMap& map_;
+  AddressBook& addresses_;
+  ClientCore& client_;
+  ClusterClock& cluster_clock_;
+  ReplicaSet& replicas_;
+  std::vector<NodeId> clock_peers_;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,1 @@
+tandemkv_add_library(raft DETERMINISTIC DEPENDS tandemkv_wal)

@@ -1,0 +1,133 @@
+#include "raft/follower_link.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+
+namespace tandemkv {
+
+FollowerLink::FollowerLink(const RaftEnvironment& environment, const Log& log, NodeId member)
+    : node(member),
+      environment_(&environment),
+      log_(&log),
+      next_index_(log.get_last_index() + 1),
+      window_start_(next_index_ - 1),
+      reply_time_(environment.clock.get_time()) {}
+
+bool FollowerLink::is_responsive() const {
+  return environment_->peers.get_peer(node).is_alive &&
+         environment_->clock.get_time() - reply_time_ <= environment_->settings.get_shard_timeout();
+}
+
+void FollowerLink::send_header(Append& header, bool needs_reply) {
+  header.needs_reply = needs_reply;
+  header.run = {.previous = log_->get_position(next_index_ - 1)};
+  environment_->peers.send_message(node, header);
+  sent_commit_index_ = std::min(header.commit_index, next_index_ - 1);
+  contact_time_ = needs_reply ? environment_->clock.get_time() : contact_time_;
+}
+
+void FollowerLink::send_entries(Append& header, SendLimit limit, bool needs_contact) {
+  if (next_index_ <= log_->get_base_index()) {
+    COVER_BRANCH("follower_behind_trimmed_log");
+    next_index_ = log_->get_base_index() + 1;
+    is_probing_ = true;
+    needs_contact = needs_contact || !needs_snapshot();
+  }
+  needs_contact = std::exchange(has_new_probe_, false) || needs_contact;
+  PeerChannel& peers = environment_->peers;
+  const PeerState& peer = peers.get_peer(node);
+  while (next_index_ <= limit.last_index && !is_probing_ && peer.is_alive &&
+         log_->get_byte_count(window_start_, next_index_ - 1) < limit.window_bytes &&
+         peers.get_queued_bytes(peer) < max_queued_bytes) {
+    LogIndex run_end = 0;
+    header.needs_reply = true;
+    header.run = log_->get_run(next_index_, limit.last_index, run_end);
+    peers.send_message(peer, header);
+    next_index_ = run_end + 1;
+    sent_commit_index_ = std::min(header.commit_index, run_end);
+    contact_time_ = environment_->clock.get_time();
+    needs_contact = false;
+  }
+  if (needs_contact) {
+    send_header(header, true);
+  }
+}
+
+void FollowerLink::send_commit_index(Append& header) {
+  if (!is_probing_ && sent_commit_index_ < std::min(header.commit_index, next_index_ - 1)) {
+    send_header(header, trust != Trust::Verified);
+  }
+}
+
+void FollowerLink::handle_reply(const AppendReply& reply) {
+  reply_time_ = environment_->clock.get_time();
+  // A later boot may run on an old disk, so nothing that an earlier one reported counts for it.
+  if (const BootId current = environment_->peers.get_peer(node).boot_id; current != boot_id) {
+    boot_id = current;
+    epoch = Epoch::None;
+    match_index = 0;
+  }
+  trust = reply.trust;
+  condition = reply.condition;
+  epoch = std::max(epoch, reply.epoch);
+  view_index = std::max(view_index, reply.view_index);
+  if (reply.mismatch_index != 0) {
+    handle_mismatch(reply);
+    return;
+  }
+  CHECK_INVARIANT(reply.index <= log_->get_last_index(),
+                  "node {} acknowledges index={} of shard={} beyond last_index={}", node,
+                  reply.index, reply.shard, log_->get_last_index());
+  match_index = std::max(match_index, reply.index);
+  // D2: the log of a damaged follower matches all along, and only its condition ends the transfer.
+  if (is_probing_ && reply.index + 1 >= next_index_ &&
+      !(is_receiving_snapshot_ && is_damaged(condition))) {
+    is_probing_ = false;
+    end_snapshot();
+  }
+  next_index_ = std::max(next_index_, match_index + 1);
+  window_start_ = match_index;
+}
+
+void FollowerLink::handle_mismatch(const AppendReply& reply) {
+  const bool is_stale =
+      is_probing_ ? reply.mismatch_index != next_index_ - 1 : reply.mismatch_index < match_index;
+  if (is_stale) {
+    return;
+  }
+  COVER_BRANCH("append_mismatch");
+  const LogIndex base_index = log_->get_base_index();
+  is_probing_ = true;
+  match_index = std::min(match_index, reply.index);
+  next_index_ = std::max(reply.index, base_index) + 1;
+  is_behind_log_ = reply.mismatch_index <= base_index;
+  has_new_probe_ = !is_behind_log_;
+}
+
+void FollowerLink::handle_peer_change() {
+  // A transfer continues after a short interruption, from the last acknowledged chunk.
+  if (!is_receiving_snapshot_ || environment_->peers.get_peer(node).boot_id != boot_id) {
+    end_snapshot();
+  }
+  is_probing_ = true;
+  reply_time_ = environment_->clock.get_time();
+}
+
+bool FollowerLink::run_timers(Epoch proposed_epoch) {
+  const Instant now = environment_->clock.get_time();
+  const Settings& settings = environment_->settings;
+  if (const PeerState& peer = environment_->peers.get_peer(node); !peer.is_alive) {
+    if (now - peer.change_time > settings.get_shard_timeout()) {
+      end_snapshot();
+    }
+    return false;
+  }
+  const bool awaits_reply = is_probing_ || match_index + 1 < next_index_ ||
+                            epoch < proposed_epoch || trust != Trust::Verified;
+  return now - contact_time_ >=
+         (awaits_reply ? settings.get_retransmit_interval() : settings.get_idle_interval());
+}
+
+}  // namespace tandemkv

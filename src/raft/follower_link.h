@@ -1,0 +1,76 @@
+#pragma once
+
+#include "raft/raft_state.h"
+
+namespace tandemkv {
+
+// What a leader knows of one member, itself included, and the stream of entries to it (B3).
+class FollowerLink {
+ public:
+  // Bounds the time that heartbeats and other shards wait behind entries on one connection.
+  static constexpr std::size_t max_queued_bytes = 4 * mebibyte;
+
+  // What a leader may send now.
+  struct SendLimit {
+    LogIndex last_index = 0;
+    std::size_t window_bytes = 0;  // Of unacknowledged entries.
+  };
+
+  FollowerLink(const RaftEnvironment& environment, const Log& log, NodeId member);
+
+  // header is an Append without entries. Sends the entries that limit allows. If there are none and
+  // needs_contact is set, sends header alone.
+  void send_entries(Append& header, SendLimit limit, bool needs_contact);
+  // Sends header alone if the follower has not been told its commit index.
+  void send_commit_index(Append& header);
+  void handle_reply(const AppendReply& reply);
+  void handle_peer_change();
+  // Returns true if the follower is due for contact, since a message may have been lost.
+  bool run_timers(Epoch proposed_epoch);
+
+  [[nodiscard]] bool has_unsent_work(LogIndex last_index) const {
+    return next_index_ <= last_index || has_new_probe_;
+  }
+  // The link is up, and the replica has answered recently.
+  [[nodiscard]] bool is_responsive() const;
+
+  // The state machine transfers snapshots. The follower gets no entries during one.
+  [[nodiscard]] bool needs_snapshot() const { return is_behind_log_ || is_receiving_snapshot_; }
+  // The link ends a transfer itself when the follower has caught up, restarted or failed.
+  [[nodiscard]] bool is_receiving_snapshot() const { return is_receiving_snapshot_; }
+  // The follower's log is not known to match, so match_index may be too low.
+  [[nodiscard]] bool is_probing() const { return is_probing_; }
+  void begin_snapshot() { is_receiving_snapshot_ = is_probing_ = true; }
+  void record_delivered_snapshot(LogIndex index) { next_index_ = index + 1; }
+  // Another transfer starts if the next probe fails.
+  void end_snapshot() { is_receiving_snapshot_ = is_behind_log_ = false; }
+
+  NodeId node;
+  bool is_voter = false;
+  // These describe one boot of the member, as of its last reply.
+  BootId boot_id = BootId::None;
+  Trust trust = Trust::Excluded;
+  CellCondition condition = CellCondition::Intact;
+  Epoch epoch = Epoch::None;
+  LogIndex match_index = 0;
+  LogIndex view_index = 0;  // The member has answered after this view entry was appended.
+
+ private:
+  void send_header(Append& header, bool needs_reply);
+  void handle_mismatch(const AppendReply& reply);
+
+  // Pointers, so that links can move within a vector.
+  const RaftEnvironment* environment_;
+  const Log* log_;
+  LogIndex next_index_;
+  LogIndex window_start_;  // match_index, or before the first reply the initial guess.
+  LogIndex sent_commit_index_ = 0;
+  bool is_probing_ = false;  // No entries are sent until the follower confirms next_index_ - 1.
+  bool has_new_probe_ = false;
+  bool is_behind_log_ = false;
+  bool is_receiving_snapshot_ = false;
+  Instant reply_time_;
+  Instant contact_time_;  // Of the last message that asked for a reply.
+};
+
+}  // namespace tandemkv

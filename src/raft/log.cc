@@ -1,0 +1,143 @@
+#include "raft/log.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "wire/codec.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::size_t chunk_bytes = 16 * 1024;
+
+}  // namespace
+
+Position Log::get_position(LogIndex index) const {
+  if (index >= last_term_start_.index) {
+    return {last_term_start_.term, index};
+  }
+  const auto next = std::partition_point(term_starts_.begin(), term_starts_.end(),
+                                         [&](Position start) { return start.index <= index; });
+  return {next == term_starts_.begin() ? Term::None : std::prev(next)->term, index};
+}
+
+LogIndex Log::get_first_index_of(Term term) const {
+  const auto start = std::lower_bound(term_starts_.begin(), term_starts_.end(), Position{term, 0});
+  return start != term_starts_.end() && start->term == term ? start->index : 0;
+}
+
+LogIndex Log::get_last_index_of(Term term) const {
+  const auto start = std::lower_bound(term_starts_.begin(), term_starts_.end(), Position{term, 0});
+  if (start == term_starts_.end() || start->term != term) {
+    return 0;
+  }
+  return std::next(start) == term_starts_.end() ? last_index_ : std::next(start)->index - 1;
+}
+
+std::vector<Position> Log::get_term_starts(LogIndex index) const {
+  std::vector<Position> starts = term_starts_;
+  std::erase_if(starts, [&](Position start) { return start.index > index; });
+  return starts;
+}
+
+std::string_view Log::get_entry(LogIndex index) const {
+  CHECK_INVARIANT(index > base_index_ && index <= last_index_,
+                  "index={} is outside base_index={} to last_index={}", index, base_index_,
+                  last_index_);
+  const Slot& slot = get_slot(index);
+  std::string_view entry;
+  Decoder({slot.data, slot.end_offset - get_end_offset(index - 1)})(entry);
+  return entry;
+}
+
+EntryRun Log::get_run(LogIndex index, LogIndex max_index, LogIndex& run_end) const {
+  const Term term = get_position(index).term;
+  if (term != last_term_start_.term) {
+    max_index = std::min(max_index, get_last_index_of(term));
+  }
+  if (index < last_chunk_index_) {
+    const auto next = std::partition_point(chunks_.begin(), chunks_.end(), [&](const Chunk& chunk) {
+      return chunk.first_index <= index;
+    });
+    max_index = next == chunks_.end() ? max_index : std::min(max_index, next->first_index - 1);
+  }
+  run_end = max_index;
+  return {
+      get_position(index - 1), term, {get_slot(index).data, get_byte_count(index - 1, run_end)}};
+}
+
+std::size_t Log::get_byte_count(LogIndex after_index, LogIndex last_index) const {
+  return after_index >= last_index ? 0 : get_end_offset(last_index) - get_end_offset(after_index);
+}
+
+char* Log::allocate_bytes(std::size_t size) {
+  if (free_bytes_.size() < size) {
+    const std::size_t capacity = std::max(size, chunk_bytes);
+    last_chunk_index_ = last_index_ + 1;
+    chunks_.push_back({std::make_unique_for_overwrite<char[]>(capacity), last_chunk_index_});
+    free_bytes_ = {chunks_.back().bytes.get(), capacity};
+  }
+  return std::exchange(free_bytes_, free_bytes_.subspan(size)).data();
+}
+
+std::string_view Log::append_entry(Term term, std::string_view entry) {
+  if (term != last_term_start_.term) {
+    CHECK_INVARIANT(term > last_term_start_.term, "term={} follows term={}", term,
+                    last_term_start_.term);
+    last_term_start_ = term_starts_.emplace_back(Position{term, last_index_ + 1});
+  }
+  const std::size_t size = get_varint_size(entry.size()) + entry.size();
+  char* const data = allocate_bytes(size);
+  char* const payload = write_varint(data, entry.size());
+  std::copy(entry.begin(), entry.end(), payload);
+  end_offset_ += size;
+  slots_.push_back({data, end_offset_});
+  ++last_index_;
+  node_byte_count_ += size + sizeof(Slot);
+  return {payload, entry.size()};
+}
+
+void Log::truncate_after(LogIndex index) {
+  while (!chunks_.empty() && chunks_.back().first_index > index) {
+    chunks_.pop_back();
+  }
+  // Later entries start a new chunk, which keeps the entries within a chunk contiguous.
+  free_bytes_ = {};
+  node_byte_count_ -= get_byte_count(index, last_index_) + (last_index_ - index) * sizeof(Slot);
+  end_offset_ = get_end_offset(index);
+  slots_.resize(index - base_index_);
+  last_index_ = index;
+  term_starts_ = get_term_starts(index);
+  last_term_start_ = term_starts_.empty() ? Position{} : term_starts_.back();
+}
+
+void Log::trim_through(LogIndex index) {
+  if (index <= base_index_) {
+    return;
+  }
+  const std::uint64_t end_offset = get_end_offset(index);
+  node_byte_count_ -= end_offset - base_offset_ + (index - base_index_) * sizeof(Slot);
+  for (; base_index_ < index; ++base_index_) {
+    slots_.pop_front();
+  }
+  base_offset_ = end_offset;
+  while (chunks_.size() > 1 && chunks_[1].first_index <= index + 1) {
+    chunks_.pop_front();
+  }
+  if (slots_.empty() && free_bytes_.empty()) {
+    chunks_.clear();
+  }
+}
+
+void Log::reset_log(LogIndex base_index, std::vector<Position> term_starts) {
+  trim_through(last_index_);
+  chunks_.clear();
+  free_bytes_ = {};
+  base_index_ = base_index;
+  last_index_ = base_index;
+  term_starts_ = std::move(term_starts);
+  last_term_start_ = term_starts_.empty() ? Position{} : term_starts_.back();
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "common/types.h"
+#include "raft/messages.h"
+
+namespace tandemkv {
+
+// The in-memory tail of a shard's log, and the terms of the whole log (L1). Entry bytes never move,
+// and are stored as they are sent, so that replication encodes nothing per follower.
+class Log {
+ public:
+  // node_byte_count is the total over all logs of the node.
+  explicit Log(std::size_t& node_byte_count) : node_byte_count_(node_byte_count) {}
+  Log(const Log&) = delete;
+  Log& operator=(const Log&) = delete;
+  ~Log() { reset_log(0, {}); }
+
+  // Entries up to the base index are trimmed.
+  [[nodiscard]] LogIndex get_base_index() const { return base_index_; }
+  [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
+  // Precondition: index <= get_last_index().
+  [[nodiscard]] Position get_position(LogIndex index) const;
+  [[nodiscard]] Position get_last_position() const { return get_position(last_index_); }
+  [[nodiscard]] bool has_position(Position position) const {
+    return position.index <= last_index_ && get_position(position.index) == position;
+  }
+  // Return 0 if the log has no entry of term.
+  [[nodiscard]] LogIndex get_first_index_of(Term term) const;
+  [[nodiscard]] LogIndex get_last_index_of(Term term) const;
+  // The first position of every term, up to index.
+  [[nodiscard]] std::vector<Position> get_term_starts(LogIndex index) const;
+
+  // Precondition for these: get_base_index() < index <= get_last_index().
+  [[nodiscard]] std::string_view get_entry(LogIndex index) const;
+  // Returns at least the entry at index, and sets run_end to the last index of the run.
+  [[nodiscard]] EntryRun get_run(LogIndex index, LogIndex max_index, LogIndex& run_end) const;
+  // The size of the retained entries after after_index up to last_index.
+  [[nodiscard]] std::size_t get_byte_count(LogIndex after_index, LogIndex last_index) const;
+
+  // Returns the stored copy.
+  std::string_view append_entry(Term term, std::string_view entry);
+  void truncate_after(LogIndex index);
+  void trim_through(LogIndex index);
+  void reset_log(LogIndex base_index, std::vector<Position> term_starts);
+
+ private:
+  struct Slot {
+    const char* data = nullptr;  // The size prefix.
+    std::uint64_t end_offset = 0;
+  };
+  struct Chunk {
+    std::unique_ptr<char[]> bytes;
+    LogIndex first_index = 0;
+  };
+
+  [[nodiscard]] const Slot& get_slot(LogIndex index) const {
+    return slots_[index - base_index_ - 1];
+  }
+  [[nodiscard]] std::uint64_t get_end_offset(LogIndex index) const {
+    if (index == last_index_) {
+      return end_offset_;
+    }
+    return index <= base_index_ ? base_offset_ : get_slot(index).end_offset;
+  }
+  char* allocate_bytes(std::size_t size);
+
+  std::size_t& node_byte_count_;
+  LogIndex base_index_ = 0;
+  LogIndex last_index_ = 0;
+  Position last_term_start_;  // A copy of term_starts_.back(), which saves a cache miss.
+  std::uint64_t base_offset_ = 0;
+  std::uint64_t end_offset_ = 0;
+  // The free part and the first index of the last chunk, so that an append reads neither deque.
+  std::span<char> free_bytes_;
+  LogIndex last_chunk_index_ = 0;
+  std::deque<Slot> slots_;
+  std::deque<Chunk> chunks_;
+  std::vector<Position> term_starts_;
+};
+
+}  // namespace tandemkv

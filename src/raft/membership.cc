@@ -1,0 +1,70 @@
+#include "raft/membership.h"
+
+#include <absl/algorithm/container.h>
+
+namespace tandemkv {
+namespace {
+
+// Promotes a learner, or else removes the surplus voter, if enough ready voters remain to commit.
+// Views that differ in one voter have intersecting majorities.
+void change_one_voter(const RaftEnvironment& environment, const RaftState& state,
+                      const ProgressTracker& progress, std::vector<Member>& members) {
+  const auto is_ready = [&](const Member& member) {
+    return progress.is_ready(*progress.find_link(member.node));
+  };
+  const std::size_t voter_count = state.get_last_view().get_voter_count();
+  const std::size_t ready_count = absl::c_count_if(
+      members, [&](const Member& member) { return member.is_voter && is_ready(member); });
+  if (voter_count <= environment.replica_count) {
+    for (Member& member : members) {
+      if (!member.is_voter && is_ready(member) && ready_count + 1 > (voter_count + 1) / 2) {
+        COVER_BRANCH("V5_learner_promoted");
+        member.is_voter = true;
+        return;
+      }
+    }
+    return;
+  }
+  for (const bool may_be_ready : {false, true}) {
+    const auto surplus = absl::c_find_if(members, [&](const Member& member) {
+      return member.is_voter && member.node != environment.node_id &&
+             !state.is_placed(member.node) && is_ready(member) == may_be_ready;
+    });
+    if (surplus != members.end() && ready_count - (may_be_ready ? 1 : 0) > (voter_count - 1) / 2) {
+      COVER_BRANCH("V5_voter_removed");
+      members.erase(surplus);
+      return;
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<std::vector<Member>> plan_next_view(const RaftEnvironment& environment,
+                                                  const RaftState& state,
+                                                  const ProgressTracker& progress) {
+  const View& view = state.get_last_view();
+  const bool needs_boot_ids = absl::c_any_of(view.members, [&](const Member& member) {
+    const PeerState& peer = environment.peers.get_peer(member.node);
+    return peer.is_alive && peer.boot_id != member.boot_id;
+  });
+  if (state.has_pending_view() || (!needs_boot_ids && state.is_view_settled())) {
+    return std::nullopt;
+  }
+  std::vector<Member> members = view.members;
+  std::erase_if(members, [&](const Member& member) {
+    return !member.is_voter && !state.is_placed(member.node);
+  });
+  change_one_voter(environment, state, progress, members);
+  for (const NodeId node : state.get_placement()) {
+    if (view.find_member(node) == nullptr) {
+      members.push_back({.node = node, .is_voter = false});
+    }
+  }
+  if (!needs_boot_ids && members == view.members) {
+    return std::nullopt;
+  }
+  return members;
+}
+
+}  // namespace tandemkv

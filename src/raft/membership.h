@@ -1,0 +1,16 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "raft/progress_tracker.h"
+
+namespace tandemkv {
+
+// V1, V5. Returns the members of the next view entry, which takes one step toward the placement,
+// or nothing if no entry is needed. A member that has rebooted needs one to become verified.
+std::optional<std::vector<Member>> plan_next_view(const RaftEnvironment& environment,
+                                                  const RaftState& state,
+                                                  const ProgressTracker& progress);
+
+}  // namespace tandemkv

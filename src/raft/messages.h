@@ -1,0 +1,135 @@
+#pragma once
+
+// Messages between the members of a Raft group. A link's Hello names the sender and its boot id.
+// Any message may be lost, duplicated or reordered.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/cell_condition.h"
+#include "common/quorum.h"
+#include "common/types.h"
+#include "wire/messages.h"
+
+namespace tandemkv {
+
+// Consecutive entries of one term. Each is a LEB128 size and an encoded Entry.
+struct EntryRun {
+  Position previous;
+  Term term = Term::None;
+  std::string_view entries;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.previous, self.term, self.entries);
+  }
+};
+
+struct Append {
+  static constexpr MessageType type = MessageType::Append;
+  ShardId shard{};
+  Term term = Term::None;
+  Epoch epoch = Epoch::None;  // E2: proposed; persisted even if the entries do not match.
+  LogIndex commit_index = 0;
+  LogIndex replicated_index = 0;  // Every member holds the log up to here.
+  LogIndex view_index = 0;        // Of the last view entry in the leader's log.
+  bool needs_reply = true;
+  EntryRun run;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.term, self.epoch, self.commit_index, self.replicated_index,
+          self.view_index, self.needs_reply, self.run);
+  }
+};
+
+// Sent once everything that it reports is durable. A leader also sends it to itself.
+struct AppendReply {
+  static constexpr MessageType type = MessageType::AppendReply;
+  ShardId shard{};
+  Term term = Term::None;
+  Epoch epoch = Epoch::None;
+  Trust trust = Trust::Excluded;
+  // The last matching index; after a mismatch, the index that the leader should try next.
+  LogIndex index = 0;
+  LogIndex mismatch_index = 0;  // The Append's previous index if it did not match, or else 0.
+  LogIndex view_index = 0;      // The Append's, which shows that this reply follows that view.
+  CellCondition condition = CellCondition::Intact;  // Of a follower.
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.term, self.epoch, self.trust, self.index, self.mismatch_index,
+          self.view_index, self.condition);
+  }
+};
+
+struct VoteRequest {
+  static constexpr MessageType type = MessageType::VoteRequest;
+  ShardId shard{};
+  Term term = Term::None;  // For a pre-vote, the term that the sender would enter.
+  bool is_pre_vote = false;
+  bool is_eligible = true;  // False if the sender only looks for a leader.
+  Position last_entry;
+  Position view;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.term, self.is_pre_vote, self.is_eligible, self.last_entry, self.view);
+  }
+};
+
+struct VoteReply {
+  static constexpr MessageType type = MessageType::VoteReply;
+  ShardId shard{};
+  Term term = Term::None;  // The voter's, or the request's for a granted pre-vote.
+  bool is_pre_vote = false;
+  bool is_granted = false;
+  BootId candidate_boot_id = BootId::None;  // F1.
+  Trust trust = Trust::Excluded;
+  Epoch epoch = Epoch::None;
+  // F1: the encoded ClientRequests in the voter's witness that are stamped with the request's view.
+  std::vector<std::string_view> witness_records;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.term, self.is_pre_vote, self.is_granted, self.candidate_boot_id,
+          self.trust, self.epoch, self.witness_records);
+  }
+};
+
+enum class SignalKind : std::uint8_t {
+  ReportTerm = 2,  // From a candidate whose vote requests wait for its disk.
+  Campaign = 3,    // The leader has drained its log and hands over to the receiver.
+  Resign = 4,      // The sender no longer leads term.
+  Retire = 5,      // The committed view at (term, index) does not list the receiver.
+  Erase = 6,       // To itself, once its exclusion is durable.
+};
+
+struct ShardSignal {
+  static constexpr MessageType type = MessageType::ShardSignal;
+  ShardId shard{};
+  Term term = Term::None;
+  SignalKind kind = SignalKind::ReportTerm;
+  LogIndex index = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.term, self.kind, self.index);
+  }
+};
+
+// V7: a committed prefix that a member has stored. If its log is ever shorter, its disk is old.
+struct StoredIndex {
+  NodeId node = NodeId::None;
+  LogIndex index = 0;
+
+  bool operator==(const StoredIndex&) const = default;
+  static void visit_fields(auto& self, auto& visit) { visit(self.node, self.index); }
+};
+
+// From a leader. It stays true in later terms, so it names none.
+struct StoredIndexes {
+  static constexpr MessageType type = MessageType::StoredIndexes;
+  ShardId shard{};
+  std::vector<StoredIndex> members;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.shard, self.members); }
+};
+
+}  // namespace tandemkv

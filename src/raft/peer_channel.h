@@ -1,0 +1,57 @@
+#pragma once
+
+#include "common/types.h"
+#include "net/transport.h"
+#include "wal/group_commit.h"
+
+namespace tandemkv {
+
+struct PeerState {
+  ConnectionId connection = ConnectionId::None;  // For sending.
+  BootId boot_id = BootId::None;                 // Of the last Hello.
+  bool is_alive = false;                         // Frames pass in both directions.
+  bool is_stopping = false;
+  Instant change_time;           // When is_alive last changed, or the link was first needed.
+  Duration timeout_extension{};  // Added to the timeouts for silence while the link is congested.
+};
+
+// How the replicas of a node reach those of other nodes. Messages are encoded straight into the
+// connection's buffer, and any of them may be lost.
+class PeerChannel {
+ public:
+  PeerChannel(Transport& transport, GroupCommit& group_commit)
+      : transport_(transport), group_commit_(group_commit) {}
+  virtual ~PeerChannel() = default;
+
+  // Opens a link if there is none. For this node itself, it returns get_own_state().
+  virtual const PeerState& get_peer(NodeId node) = 0;
+  // E2: heartbeats spread the highest epoch of any shard.
+  virtual void announce_epoch(Epoch epoch) = 0;
+
+  [[nodiscard]] const PeerState& get_own_state() const { return own_state_; }
+  // True if frames wait long in queues on most live links, which points to this node's own network.
+  [[nodiscard]] bool is_congested() const { return is_congested_; }
+  void set_boot_id(BootId boot_id) { own_state_.boot_id = boot_id; }
+
+  [[nodiscard]] std::size_t get_queued_bytes(const PeerState& peer) const {
+    return transport_.get_queued_bytes(peer.connection);
+  }
+  void send_message(const PeerState& peer, const auto& message) {
+    transport_.send_message(peer.connection, message);
+  }
+  void send_message(NodeId node, const auto& message) { send_message(get_peer(node), message); }
+  // Sends once every WAL record so far is durable. node may be this node.
+  void send_after_sync(NodeId node, const auto& message) {
+    group_commit_.send_after_sync(get_peer(node).connection, message);
+  }
+
+ protected:
+  Transport& transport_;
+  PeerState own_state_{.connection = GroupCommit::own_connection, .is_alive = true};
+  bool is_congested_ = false;
+
+ private:
+  GroupCommit& group_commit_;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,141 @@
+#include "raft/progress_tracker.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "common/check.h"
+#include "common/keys.h"
+
+namespace tandemkv {
+
+void ProgressTracker::follow_view() {
+  const View& view = state_.get_last_view();
+  std::erase_if(links_, [&](const FollowerLink& link) { return !view.find_member(link.node); });
+  for (const Member& member : view.members) {
+    if (find_link(member.node) == nullptr) {
+      links_.emplace_back(environment_, state_.get_log(), member.node);
+    }
+    find_link(member.node)->is_voter = member.is_voter;
+  }
+  voter_count_ = view.get_voter_count();
+}
+
+const FollowerLink* ProgressTracker::find_link(NodeId node) const {
+  const auto link = std::ranges::find(links_, node, &FollowerLink::node);
+  return link == links_.end() ? nullptr : &*link;
+}
+
+// V2. An unverified voter may have forgotten a vote in a later term. That vote cannot count any
+// more if every voter has answered in this term since the voter's boot. So after a power loss, a
+// shard does not wait for the snapshots of a minority.
+Trust ProgressTracker::get_trust(const FollowerLink& link) const {
+  if (link.trust != Trust::Unverified) {
+    return link.trust;
+  }
+  const View& view = state_.get_last_view();
+  const auto has_answered = [&](const FollowerLink& other) {
+    return !other.is_voter || other.view_index == view.position.index ||
+           IS_MUTATED("V2_commit_without_answers");
+  };
+  const bool is_current = link.match_index >= view.position.index &&
+                          view.find_member(link.node)->boot_id == link.boot_id &&
+                          absl::c_all_of(links_, has_answered);
+  return is_current ? Trust::Verified : Trust::Unverified;
+}
+
+template <typename Value>
+Value ProgressTracker::get_quorum_value(Value FollowerLink::*field, Value current) const {
+  for (const FollowerLink& candidate : links_) {
+    if (candidate.*field <= current) {
+      continue;
+    }
+    QuorumCounter counter;
+    for (const FollowerLink& link : links_) {
+      if (link.is_voter && link.*field >= candidate.*field) {
+        counter.add_voter(get_trust(link));
+      }
+    }
+    current = counter.has_quorum(voter_count_) ? candidate.*field : current;
+  }
+  return current;
+}
+
+LogIndex ProgressTracker::get_quorum_index(LogIndex current) const {
+  return get_quorum_value(&FollowerLink::match_index, current);
+}
+
+Epoch ProgressTracker::get_quorum_epoch(Epoch current) const {
+  return get_quorum_value(&FollowerLink::epoch, current);
+}
+
+LogIndex ProgressTracker::get_replicated_index() const {
+  LogIndex index = state_.get_commit_index();
+  for (const FollowerLink& link : links_) {
+    index = std::min(index, link.match_index);
+  }
+  return index;
+}
+
+// A follower with a slow disk counts: a successor would need the same followers.
+bool ProgressTracker::has_live_majority() const {
+  const std::size_t alive_count = absl::c_count_if(links_, [&](const FollowerLink& link) {
+    return link.is_voter && environment_.peers.get_peer(link.node).is_alive;
+  });
+  return alive_count > voter_count_ / 2;
+}
+
+bool ProgressTracker::is_available(const FollowerLink& link) const {
+  return link.trust == Trust::Verified && link.is_responsive() && !is_damaged(link.condition) &&
+         !environment_.peers.get_peer(link.node).is_stopping;
+}
+
+bool ProgressTracker::is_ready(const FollowerLink& link) const {
+  return link.node == environment_.node_id ||
+         (is_available(link) && link.match_index >= previous_tick_commit_index_);
+}
+
+bool ProgressTracker::has_successor() const {
+  return absl::c_any_of(links_, [&](const FollowerLink& link) {
+    return link.is_voter && link.node != environment_.node_id && is_available(link);
+  });
+}
+
+NodeId ProgressTracker::choose_successor() const {
+  const auto get_order = [&](const FollowerLink& link) {
+    return std::tuple(!state_.is_placed(link.node), link.condition,
+                      state_.get_leader_priority(link.node));
+  };
+  const FollowerLink* successor = nullptr;
+  for (const FollowerLink& link : links_) {
+    if (link.is_voter && link.node != environment_.node_id && is_ready(link) &&
+        (successor == nullptr || get_order(link) < get_order(*successor))) {
+      successor = &link;
+    }
+  }
+  return successor == nullptr ? NodeId::None : successor->node;
+}
+
+bool ProgressTracker::is_snapshot_urgent(NodeId receiver) const {
+  QuorumCounter counter;
+  std::vector<NodeId> outdated_nodes;
+  for (const FollowerLink& link : links_) {
+    if (!link.is_voter || (link.node != environment_.node_id && !link.is_responsive())) {
+      continue;
+    }
+    if (link.needs_snapshot()) {
+      outdated_nodes.push_back(link.node);
+    } else {
+      counter.add_voter(get_trust(link));
+    }
+  }
+  // The hash spreads the urgent transfers of different shards over the outdated nodes.
+  const auto get_rank = [&](NodeId node) {
+    return hash_bytes(fmt::format("{} {}", state_.get_shard(), node));
+  };
+  return !counter.has_quorum(voter_count_) && !outdated_nodes.empty() &&
+         std::ranges::min(outdated_nodes, {}, get_rank) == receiver;
+}
+
+}  // namespace tandemkv

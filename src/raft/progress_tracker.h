@@ -1,0 +1,62 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "raft/follower_link.h"
+
+namespace tandemkv {
+
+// A leader's links, one for each member of the last view, and what follows from their progress.
+class ProgressTracker {
+ public:
+  ProgressTracker(const RaftEnvironment& environment, const RaftState& state)
+      : environment_(environment), state_(state) {
+    follow_view();
+  }
+
+  // Call after the last view has changed. It invalidates pointers to links.
+  void follow_view();
+  // Call at the end of each tick.
+  void record_tick() { previous_tick_commit_index_ = state_.get_commit_index(); }
+
+  [[nodiscard]] std::span<FollowerLink> get_links() { return links_; }
+  [[nodiscard]] std::span<const FollowerLink> get_links() const { return links_; }
+  // These return null if node is no member.
+  [[nodiscard]] const FollowerLink* find_link(NodeId node) const;
+  [[nodiscard]] FollowerLink* find_link(NodeId node) {
+    return const_cast<FollowerLink*>(std::as_const(*this).find_link(node));
+  }
+
+  // These return the highest value that a quorum of the voters has persisted, or else current.
+  [[nodiscard]] LogIndex get_quorum_index(LogIndex current) const;
+  [[nodiscard]] Epoch get_quorum_epoch(Epoch current) const;
+  // Every member holds the committed log up to this index.
+  [[nodiscard]] LogIndex get_replicated_index() const;
+  [[nodiscard]] bool has_live_majority() const;
+
+  // The member is available, and at most one tick behind the commit index.
+  [[nodiscard]] bool is_ready(const FollowerLink& link) const;
+  // Another voter is able to take over.
+  [[nodiscard]] bool has_successor() const;
+  // Returns the ready voter that should take over, or None.
+  [[nodiscard]] NodeId choose_successor() const;
+  // The voters that need no snapshot are no quorum, and receiver is the one selected to add to
+  // them.
+  [[nodiscard]] bool is_snapshot_urgent(NodeId receiver) const;
+
+ private:
+  // How far the acknowledgements of link count.
+  [[nodiscard]] Trust get_trust(const FollowerLink& link) const;
+  template <typename Value>
+  [[nodiscard]] Value get_quorum_value(Value FollowerLink::*field, Value current) const;
+  [[nodiscard]] bool is_available(const FollowerLink& link) const;
+
+  const RaftEnvironment& environment_;
+  const RaftState& state_;
+  std::vector<FollowerLink> links_;
+  std::size_t voter_count_ = 0;
+  LogIndex previous_tick_commit_index_ = 0;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,242 @@
+#include "raft/raft.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/check.h"
+
+namespace tandemkv {
+
+void Raft::vouch_for_disk() {
+  state_.set_trust(Trust::Verified);
+  election_.restart_timer();
+}
+
+void Raft::set_initial_trust(Trust trust) {
+  CHECK_INVARIANT(state_.get_term() == Term::None, "shard={} is already in term={}",
+                  state_.get_shard(), state_.get_term());
+  state_.set_trust(trust);
+  election_.schedule_first_campaign();
+}
+
+void Raft::exclude_damaged_disk() {
+  HardState hard_state = state_.get_hard_state();
+  hard_state.is_excluded = true;
+  hard_state.is_damaged = true;
+  // The store may have kept entries whose term the WAL has lost.
+  hard_state.term = std::max(hard_state.term, state_.get_log().get_last_position().term);
+  state_.set_hard_state(hard_state);
+}
+
+RaftEvents Raft::observe_term(Term term) {
+  if (term <= state_.get_term()) {
+    return {};
+  }
+  const bool was_leader = step_down();
+  election_.enter_term(term);
+  return {.has_lost_leadership = was_leader};
+}
+
+bool Raft::step_down() {
+  state_.set_leader_node(NodeId::None);
+  if (!leader_) {
+    return false;
+  }
+  spdlog::info("node {} stops leading shard {} in term {}", environment_.node_id,
+               state_.get_shard(), state_.get_term());
+  leader_->resign_leadership();
+  leader_.reset();
+  return true;
+}
+
+void Raft::forget_leader() {
+  step_down();
+  election_.restart_timer();
+  election_.run_timers();
+}
+
+RaftEvents Raft::handle_leader_contact(NodeId sender, Term term) {
+  if (term < state_.get_term()) {
+    environment_.peers.send_message(
+        sender, AppendReply{.shard = state_.get_shard(), .term = state_.get_term()});
+    return {};
+  }
+  const RaftEvents events = observe_term(term);
+  CHECK_INVARIANT(!leader_, "nodes {} and {} both lead term={} of shard={}", sender,
+                  environment_.node_id, term, state_.get_shard());
+  if (state_.get_leader_node() != sender) {
+    state_.set_leader_node(sender);
+    election_.stop_campaign();
+  }
+  leader_contact_time_ = environment_.clock.get_time();
+  return events;
+}
+
+RaftEvents Raft::handle_message(NodeId sender, const Append& message, bool has_capacity) {
+  RaftEvents events = handle_leader_contact(sender, message.term);
+  if (!is_following(message.term)) {
+    return events;
+  }
+  state_.raise_epoch(message.epoch);
+  if (!has_capacity && !message.run.entries.empty()) {
+    COVER_BRANCH("follower_cache_exhausted");
+    return events;
+  }
+  AppendReply reply{.shard = message.shard,
+                    .term = message.term,
+                    .epoch = message.epoch,
+                    .view_index = message.view_index,
+                    .condition = state_.get_condition()};
+  bool has_new_entries = false;
+  if (const std::optional<LogIndex> last_index = state_.merge_run(message.run, has_new_entries)) {
+    // Entries beyond the run may be left from an earlier term.
+    const LogIndex commit_index = std::min(message.commit_index, *last_index);
+    if (has_new_entries) {
+      environment_.group_commit.append_record(WalEntries{message.shard, commit_index, message.run});
+    }
+    announced_replicated_index_ = message.replicated_index;
+    events.has_committed = state_.commit_entries(commit_index);
+    state_.verify_by_view(message.view_index);
+    reply.index = *last_index;
+  } else {
+    reply.mismatch_index = message.run.previous.index;
+    CHECK_INVARIANT(reply.mismatch_index > state_.get_commit_index(),
+                    "the log of node {} differs from commit_index={} of shard={} after index={}",
+                    sender, state_.get_commit_index(), message.shard, reply.mismatch_index);
+    reply.index = find_retry_index(reply.mismatch_index);
+  }
+  reply.trust = state_.get_trust();
+  if (message.needs_reply || reply.mismatch_index != 0) {
+    IS_MUTATED("raft_acknowledge_before_sync") ? environment_.peers.send_message(sender, reply)
+                                               : environment_.peers.send_after_sync(sender, reply);
+  }
+  return events;
+}
+
+// Skips the whole conflicting term, so that the leader needs one probe per term and not per entry.
+LogIndex Raft::find_retry_index(LogIndex mismatch_index) const {
+  const Log& log = state_.get_log();
+  if (mismatch_index > log.get_last_index()) {
+    return log.get_last_index();
+  }
+  return std::max(log.get_first_index_of(log.get_position(mismatch_index).term) - 1,
+                  state_.get_commit_index());
+}
+
+RaftEvents Raft::handle_message(NodeId sender, const AppendReply& message) {
+  return leader_ && message.term == state_.get_term()
+             ? leader_->handle_append_reply(sender, message)
+             : observe_term(message.term);
+}
+
+RaftEvents Raft::handle_message(NodeId sender, const VoteRequest& message) {
+  if (leader_ && message.is_pre_vote) {
+    leader_->contact_node(sender);
+  }
+  if (state_.is_frozen()) {
+    return {};
+  }
+  const RaftEvents events = message.is_pre_vote ? RaftEvents{} : observe_term(message.term);
+  election_.handle_request(sender, message);
+  return events;
+}
+
+RaftEvents Raft::handle_message(NodeId sender, const VoteReply& message) {
+  if (!message.is_granted) {
+    return observe_term(message.term);
+  }
+  std::optional<std::vector<Vote>> votes = election_.handle_granted_vote(sender, message);
+  if (!votes) {
+    return {};
+  }
+  CHECK_INVARIANT(!leader_, "shard={} was won twice in term={}", message.shard, message.term);
+  spdlog::info("node {} leads shard {} in term {}", environment_.node_id, message.shard,
+               message.term);
+  ++environment_.counters.won_elections;
+  state_.set_leader_node(environment_.node_id);
+  leader_ = std::make_unique<RaftLeader>(environment_, state_, std::move(*votes));
+  return {.has_won_election = true};
+}
+
+RaftEvents Raft::handle_message(NodeId sender, const ShardSignal& message) {
+  const bool is_from_leader =
+      message.term == state_.get_term() && sender == state_.get_leader_node();
+  switch (message.kind) {
+    case SignalKind::ReportTerm:
+      return observe_term(message.term);
+    case SignalKind::Campaign:
+      if (is_from_leader && election_.is_eligible()) {
+        COVER_BRANCH("leadership_transfer");
+        election_.start_election();
+      }
+      break;
+    case SignalKind::Resign:
+      if (is_from_leader) {
+        forget_leader();
+      }
+      break;
+    case SignalKind::Retire:
+    case SignalKind::Erase:
+      return handle_removal(message);
+  }
+  return {};
+}
+
+// The exclusion is durable before the data goes, so the empty replica never counts as intact.
+RaftEvents Raft::handle_removal(const ShardSignal& message) {
+  const Position removal_view{message.term, message.index};
+  if (state_.is_placed(environment_.node_id) || state_.is_inactive() || state_.is_frozen() ||
+      leader_ || state_.get_last_view().position > removal_view) {
+    return {};
+  }
+  RaftEvents events = observe_term(message.term);
+  HardState hard_state = state_.get_hard_state();
+  if (message.kind == SignalKind::Retire) {
+    hard_state.is_excluded = true;
+    hard_state.verified_boot_id = BootId::None;
+    hard_state.removal_view = std::max(hard_state.removal_view, removal_view);
+    state_.set_hard_state(hard_state);
+    election_.stop_campaign();
+    environment_.peers.send_after_sync(
+        environment_.node_id,
+        ShardSignal{message.shard, message.term, SignalKind::Erase, message.index});
+  } else if (hard_state.is_excluded) {
+    state_.set_leader_node(NodeId::None);
+    events.has_retired = true;
+  }
+  return events;
+}
+
+RaftEvents Raft::handle_message(NodeId /*sender*/, const StoredIndexes& message) {
+  state_.raise_stored_indexes(message.members);
+  return {};
+}
+
+void Raft::handle_peer_change(NodeId node) {
+  if (leader_) {
+    leader_->handle_peer_change(node);
+  } else if (node == state_.get_leader_node() && !environment_.peers.get_peer(node).is_alive) {
+    forget_leader();
+  }
+}
+
+RaftEvents Raft::run_timers() {
+  if (leader_) {
+    const RaftEvents events = leader_->run_timers();
+    if (events.has_lost_leadership) {
+      forget_leader();
+    }
+    return events;
+  }
+  if (const NodeId leader_node = state_.get_leader_node(); leader_node != NodeId::None) {
+    const PeerState& peer = environment_.peers.get_peer(leader_node);
+    if (!peer.is_alive || environment_.clock.get_time() - leader_contact_time_ >
+                              environment_.settings.get_shard_timeout() + peer.timeout_extension) {
+      forget_leader();
+    }
+  } else if (!state_.is_inactive()) {
+    election_.run_timers();
+  }
+  return {};
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+
+#include "common/config.h"
+#include "common/pacer.h"
+#include "common/random_source.h"
+#include "raft/flush_schedule.h"
+#include "raft/peer_channel.h"
+
+namespace tandemkv {
+
+struct RaftCounters {
+  std::uint64_t elections = 0;  // Started, after a successful pre-vote or a transfer.
+  std::uint64_t won_elections = 0;
+  // Entries that a later leader's log has replaced, by their first byte.
+  std::array<std::uint64_t, 256> truncated_entries{};
+};
+
+// The services that are injected into a Raft. They must outlive it.
+struct RaftEnvironment {
+  NodeId node_id;
+  std::size_t replica_count;
+  const Settings& settings;
+  const Clock& clock;
+  RandomSource& random;
+  PeerChannel& peers;
+  GroupCommit& group_commit;
+  FlushSchedule& flush_schedule;
+  Pacer& transfer_pacer;  // Spreads the return of leaderships over time.
+  RaftCounters& counters;
+};
+
+}  // namespace tandemkv

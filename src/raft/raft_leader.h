@@ -1,0 +1,119 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "raft/election.h"
+#include "raft/progress_tracker.h"
+#include "raft/raft_events.h"
+
+namespace tandemkv {
+
+// One term of leadership: replication, commits, epochs, view changes and the handover.
+class RaftLeader {
+ public:
+  RaftLeader(const RaftEnvironment& environment, RaftState& state, std::vector<Vote> votes);
+
+  // A new leader's state machine calls these three in order. It may append entries between the last
+  // two.
+  [[nodiscard]] const std::vector<Vote>& get_votes() const { return votes_; }
+  // E3: proposes an epoch above those of the votes and above entry_epoch. Discards the votes.
+  void start_term(Epoch entry_epoch);
+  // F3: the leader serves once this entry has committed.
+  void append_first_view();
+
+  // Appends an entry, which the end of the batch window flushes. Returns the stored bytes.
+  // Precondition: the entry does not start with view_entry_kind.
+  std::string_view append_entry(std::string_view entry);
+  // Writes the new entries to the WAL and sends them to the followers.
+  void flush_log();
+  // Flushes with the next group commit instead of at the end of the batch window.
+  void expedite_commit(LogIndex index);
+  // Tells the followers within a batch window once index commits.
+  void announce_commit(LogIndex index) { announced_index_ = std::max(announced_index_, index); }
+
+  RaftEvents handle_append_reply(NodeId sender, const AppendReply& reply);
+  void handle_peer_change(NodeId node);
+  // node knows no leader. A member is contacted, and any other is told to retire.
+  void contact_node(NodeId node);
+  RaftEvents run_timers();
+  // Call before destruction.
+  void resign_leadership();
+
+  [[nodiscard]] Term get_term() const { return term_; }
+  // R1: the term's first view entry has committed.
+  [[nodiscard]] bool is_serving() const {
+    return first_view_index_ != 0 &&
+           (state_.get_commit_index() >= first_view_index_ || IS_MUTATED("F3_serve_before_view"));
+  }
+  // No entry may be appended for a client, because of a transfer, a shutdown or pause_writes.
+  [[nodiscard]] bool is_paused() const {
+    return transfer_target_ != NodeId::None || is_paused_by_operator_ ||
+           environment_.peers.get_own_state().is_stopping;
+  }
+  [[nodiscard]] ProgressTracker& get_progress() { return progress_; }
+  [[nodiscard]] const ProgressTracker& get_progress() const { return progress_; }
+  [[nodiscard]] LogIndex get_replicated_index() const { return replicated_index_; }
+  // The log is committed, and no member can take over.
+  [[nodiscard]] bool is_drained_without_successor() const;
+
+  // E2. Returns true if a request with this epoch may be served. Otherwise starts to confirm it.
+  bool admit_epoch(Epoch epoch);
+  void propose_epoch(Epoch epoch);
+  // E1: covers the election and every request that was admitted.
+  [[nodiscard]] Epoch get_served_epoch() const { return served_epoch_; }
+
+  // Drains the log and hands over. Returns false unless target is a live, verified voter without
+  // damage.
+  bool transfer_leadership(NodeId target);
+  // Makes is_paused() true for duration. A duration of 0 resumes.
+  void pause_writes(Duration duration);
+  [[nodiscard]] bool is_paused_by_operator() const { return is_paused_by_operator_; }
+  // Sends followers at most entries_per_second, which may be 0. A duration of 0 ends the throttle.
+  void throttle_replication(std::uint64_t entries_per_second, Duration duration);
+
+ private:
+  struct Throttle {
+    std::uint64_t entries_per_second = 0;
+    LogIndex start_index = 0;
+    Instant start_time;
+    Instant end_time;
+  };
+
+  [[nodiscard]] bool must_resign() const;
+  [[nodiscard]] Append make_header() const;
+  [[nodiscard]] FollowerLink::SendLimit get_send_limit() const;
+  void send_to_followers(const auto& message);
+  void acknowledge_own_log();
+  void advance_commit(RaftEvents& events);
+  void append_view(std::vector<Member> members);
+  void announce_stored_indexes();
+  void balance_leadership();
+  // Returns true if it has ended the transfer.
+  bool end_failed_transfer();
+  void continue_transfer();
+
+  const RaftEnvironment& environment_;
+  RaftState& state_;
+  const Term term_;
+  const LogIndex first_index_;  // Of this term.
+  LogIndex first_view_index_ = 0;
+  LogIndex flushed_index_;  // Invariant: at least the commit index.
+  LogIndex replicated_index_ = 0;
+  LogIndex announced_index_ = 0;
+  Epoch confirmed_epoch_ = Epoch::None;
+  Epoch served_epoch_ = Epoch::None;
+  Epoch sent_epoch_ = Epoch::None;
+  NodeId transfer_target_ = NodeId::None;
+  bool is_paused_by_operator_ = false;
+  ProgressTracker progress_;
+  std::optional<Throttle> throttle_;
+  std::vector<Vote> votes_;
+  Instant start_time_;
+  Instant transfer_deadline_;
+  Instant next_transfer_time_;
+  Instant pause_end_time_;
+  Instant next_announcement_time_;
+};
+
+}  // namespace tandemkv

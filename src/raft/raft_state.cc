@@ -1,0 +1,216 @@
+#include "raft/raft_state.h"
+
+#include <absl/algorithm/container.h>
+
+#include "common/check.h"
+#include "common/keys.h"
+
+namespace tandemkv {
+
+RaftState::RaftState(const RaftEnvironment& environment, ShardId shard,
+                     const std::vector<NodeId>& initial_voters, std::size_t& node_log_bytes)
+    : environment_(environment),
+      hard_state_{.shard = shard},
+      log_(node_log_bytes),
+      placement_(initial_voters),
+      leader_loss_time_(environment.clock.get_time()) {
+  CHECK_INVARIANT(!initial_voters.empty(), "shard={} has no initial voter", shard);
+  for (const NodeId node : initial_voters) {
+    initial_view_.members.push_back({.node = node});
+  }
+}
+
+void RaftState::set_hard_state(const HardState& hard_state) {
+  CHECK_INVARIANT(hard_state.term >= hard_state_.term && hard_state.epoch >= hard_state_.epoch,
+                  "term={} and epoch={} of shard={} would fall to {} and {}", hard_state_.term,
+                  hard_state_.epoch, get_shard(), hard_state.term, hard_state.epoch);
+  CHECK_INVARIANT(hard_state.term > hard_state_.term || hard_state_.voted_node == NodeId::None ||
+                      hard_state.voted_node == hard_state_.voted_node,
+                  "the vote for node {} in term={} of shard={} would go to node {}",
+                  hard_state_.voted_node, hard_state.term, get_shard(), hard_state.voted_node);
+  const Trust old_trust = get_trust();
+  hard_state_ = hard_state;
+  if (get_trust() > old_trust) {
+    previous_trust_ = old_trust;
+    trust_batch_ = environment_.group_commit.get_open_batch();
+  }
+  environment_.peers.announce_epoch(hard_state.epoch);
+  environment_.group_commit.append_record(hard_state_);
+}
+
+void RaftState::set_trust(Trust trust) {
+  HardState hard_state = hard_state_;
+  hard_state.is_excluded = trust == Trust::Excluded;
+  hard_state.is_damaged &= hard_state.is_excluded;
+  hard_state.verified_boot_id =
+      trust == Trust::Verified ? environment_.peers.get_own_state().boot_id : BootId::None;
+  set_hard_state(hard_state);
+}
+
+void RaftState::raise_epoch(Epoch epoch) {
+  if (epoch > hard_state_.epoch) {
+    HardState hard_state = hard_state_;
+    hard_state.epoch = epoch;
+    set_hard_state(hard_state);
+  }
+}
+
+bool RaftState::raise_stored_indexes(std::vector<StoredIndex> members) {
+  for (StoredIndex& member : members) {
+    for (const StoredIndex& known : hard_state_.stored_indexes) {
+      member.index = known.node == member.node ? std::max(member.index, known.index) : member.index;
+    }
+  }
+  if (members == hard_state_.stored_indexes) {
+    return false;
+  }
+  hard_state_.stored_indexes = std::move(members);
+  environment_.group_commit.append_record(hard_state_);
+  return true;
+}
+
+Trust RaftState::get_trust() const {
+  if (hard_state_.is_excluded) {
+    return Trust::Excluded;
+  }
+  return hard_state_.verified_boot_id == environment_.peers.get_own_state().boot_id ||
+                 IS_MUTATED("V1_trust_any_disk")
+             ? Trust::Verified
+             : Trust::Unverified;
+}
+
+Trust RaftState::get_durable_trust() const {
+  return environment_.group_commit.is_durable(trust_batch_)
+             ? get_trust()
+             : std::min(previous_trust_, get_trust());
+}
+
+std::string_view RaftState::append_entry(Term term, std::string_view entry) {
+  CHECK_INVARIANT(!entry.empty() && !is_frozen_,
+                  "an entry of {} bytes follows index={} of shard={}; is_frozen={}", entry.size(),
+                  log_.get_last_index(), get_shard(), is_frozen_);
+  if (entry.front() == view_entry_kind) {
+    pending_views_.push_back(decode_view_entry(entry));
+  }
+  return log_.append_entry(term, entry);
+}
+
+void RaftState::truncate_after(LogIndex index) {
+  COVER_BRANCH("log_truncation");
+  for (LogIndex lost = index + 1; lost <= log_.get_last_index(); ++lost) {
+    ++environment_.counters.truncated_entries[static_cast<std::uint8_t>(log_.get_entry(lost)[0])];
+  }
+  log_.truncate_after(index);
+  std::erase_if(pending_views_, [&](const View& view) { return view.position.index > index; });
+}
+
+std::optional<LogIndex> RaftState::merge_run(const EntryRun& run, bool& has_new_entries) {
+  has_new_entries = false;
+  if (!log_.has_position(run.previous)) {
+    return std::nullopt;
+  }
+  LogIndex index = run.previous.index;
+  for (Decoder decoder(run.entries); !decoder.is_at_end();) {
+    std::string_view entry;
+    decoder(entry);
+    ++index;
+    if (index <= log_.get_last_index()) {
+      if (log_.get_position(index).term == run.term) {
+        continue;
+      }
+      if (index <= commit_index_) {
+        return std::nullopt;
+      }
+      truncate_after(index - 1);
+    }
+    append_entry(run.term, entry);
+    has_new_entries = true;
+  }
+  return index;
+}
+
+bool RaftState::commit_entries(LogIndex index) {
+  if (index <= commit_index_) {
+    return false;
+  }
+  CHECK_INVARIANT(index <= log_.get_last_index(),
+                  "commit index={} of shard={} exceeds last_index={}", index, get_shard(),
+                  log_.get_last_index());
+  commit_index_ = index;
+  while (has_pending_view() && pending_views_.front().position.index <= index) {
+    committed_view_ = std::move(pending_views_.front());
+    pending_views_.erase(pending_views_.begin());
+  }
+  return true;
+}
+
+// The leader appended that view after this boot began, so the log up to it holds every entry that
+// an earlier boot may have acknowledged.
+void RaftState::verify_by_view(LogIndex leader_view_index) {
+  if (get_trust() == Trust::Verified) {
+    return;
+  }
+  const View& view = get_committed_view();
+  const Member* member = view.find_member(environment_.node_id);
+  if ((member != nullptr && member->boot_id == environment_.peers.get_own_state().boot_id &&
+       view.position.index == leader_view_index) ||
+      IS_MUTATED("V1_verify_without_view")) {
+    COVER_BRANCH("V1_verified");
+    set_trust(Trust::Verified);
+  }
+}
+
+void RaftState::write_entries(LogIndex first_index) {
+  CHECK_INVARIANT(first_index > log_.get_base_index(),
+                  "first_index={} of shard={} is trimmed; base_index={}", first_index, get_shard(),
+                  log_.get_base_index());
+  for (LogIndex run_end = first_index - 1; run_end < log_.get_last_index();) {
+    environment_.group_commit.append_record(WalEntries{
+        get_shard(), commit_index_, log_.get_run(run_end + 1, log_.get_last_index(), run_end)});
+  }
+}
+
+void RaftState::trim_log(LogIndex index) {
+  CHECK_INVARIANT(index <= commit_index_, "trimmed index={} of shard={} exceeds commit_index={}",
+                  index, get_shard(), commit_index_);
+  log_.trim_through(index);
+}
+
+void RaftState::reset_log(LogIndex index, std::vector<Position> term_starts, View view) {
+  commit_index_ = index;
+  log_.reset_log(index, std::move(term_starts));
+  pending_views_.clear();
+  committed_view_ = std::move(view);
+  is_frozen_ = false;
+}
+
+void RaftState::recover_record(const WalEntries& record) {
+  // The run does not match if a checkpoint or a snapshot has replaced its entries.
+  bool has_new_entries = false;
+  if (const std::optional<LogIndex> last_index = merge_run(record.run, has_new_entries)) {
+    commit_entries(std::min(record.commit_index, *last_index));
+  }
+}
+
+void RaftState::set_leader_node(NodeId node) {
+  if (std::exchange(leader_node_, node) != NodeId::None && node == NodeId::None) {
+    leader_loss_time_ = environment_.clock.get_time();
+  }
+}
+
+bool RaftState::is_placed(NodeId node) const { return absl::c_linear_search(placement_, node); }
+
+bool RaftState::is_view_settled() const {
+  const View& view = get_last_view();
+  return !has_pending_view() && view.members.size() == placement_.size() &&
+         absl::c_all_of(placement_, [&](NodeId node) { return view.has_voter(node); });
+}
+
+std::uint64_t RaftState::get_leader_priority(NodeId node) const {
+  if (!get_last_view().has_voter(node)) {
+    return UINT64_MAX;
+  }
+  return placement_.front() == node ? 0 : hash_bytes(encode_to_string(get_shard(), node)) | 1;
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "common/cell_condition.h"
+#include "raft/log.h"
+#include "raft/messages.h"
+#include "raft/raft_environment.h"
+#include "raft/view.h"
+#include "raft/wal_records.h"
+
+namespace tandemkv {
+
+// What one replica knows in every role: its promises, its log and views, and its leader. It sends
+// nothing, and recovery drives it through the same functions as replication.
+class RaftState {
+ public:
+  RaftState(const RaftEnvironment& environment, ShardId shard,
+            const std::vector<NodeId>& initial_voters, std::size_t& node_log_bytes);
+
+  [[nodiscard]] ShardId get_shard() const { return hard_state_.shard; }
+  [[nodiscard]] Term get_term() const { return hard_state_.term; }
+  [[nodiscard]] const HardState& get_hard_state() const { return hard_state_; }
+  // These append the new hard state to the WAL.
+  void set_hard_state(const HardState& hard_state);
+  void set_trust(Trust trust);
+  void raise_epoch(Epoch epoch);
+  // V7. Keeps the highest index of each of members, and none of other nodes. Returns true if that
+  // has changed the hard state.
+  bool raise_stored_indexes(std::vector<StoredIndex> members);
+
+  // May not be durable yet. A crash can only lower it, and loses no state that it stood for.
+  [[nodiscard]] Trust get_trust() const;
+  // The trust that a crash now would leave, which is what an operator may rely on.
+  [[nodiscard]] Trust get_durable_trust() const;
+
+  [[nodiscard]] const Log& get_log() const { return log_; }
+  [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
+  [[nodiscard]] const View& get_committed_view() const {
+    return committed_view_.position.is_set() ? committed_view_ : initial_view_;
+  }
+  [[nodiscard]] const View& get_last_view() const {
+    return pending_views_.empty() ? get_committed_view() : pending_views_.back();
+  }
+  [[nodiscard]] bool has_pending_view() const { return !pending_views_.empty(); }
+
+  // Appends to the log in memory and returns the stored bytes. Precondition: entry is not empty.
+  std::string_view append_entry(Term term, std::string_view entry);
+  // Raft's consistency rule. Returns the last index of the run, or nothing if the previous
+  // entry or a committed one does not match. Writes nothing to the WAL.
+  std::optional<LogIndex> merge_run(const EntryRun& run, bool& has_new_entries);
+  // Returns true if the commit index has risen.
+  bool commit_entries(LogIndex index);
+  // V1: verifies the replica if the leader's last view entry has committed and names this boot.
+  void verify_by_view(LogIndex leader_view_index);
+  // Writes the entries from first_index on to the WAL.
+  void write_entries(LogIndex first_index);
+  // Frees committed entries, which the caller has applied.
+  void trim_log(LogIndex index);
+  // Replaces the log by a committed prefix that ends at index. Keeps the hard state.
+  void reset_log(LogIndex index, std::vector<Position> term_starts, View view);
+
+  void recover_record(const HardState& record) { hard_state_ = record; }
+  void recover_record(const WalEntries& record);
+
+  // The live leader of the current term, or None.
+  [[nodiscard]] NodeId get_leader_node() const { return leader_node_; }
+  void set_leader_node(NodeId node);
+  // When the replica last stopped knowing a leader, or else when it was created.
+  [[nodiscard]] Instant get_leader_loss_time() const { return leader_loss_time_; }
+
+  // The replicas according to the cluster map, with the preferred leader first.
+  [[nodiscard]] const std::vector<NodeId>& get_placement() const { return placement_; }
+  void set_placement(std::vector<NodeId> placement) { placement_ = std::move(placement); }
+  [[nodiscard]] bool is_placed(NodeId node) const;
+  // True if it holds no state and the cluster map does not list it. It then sends nothing unasked.
+  [[nodiscard]] bool is_inactive() const {
+    return hard_state_.is_excluded && log_.get_last_index() == 0 &&
+           !is_placed(environment_.node_id);
+  }
+  // True if no view is pending, and the members are exactly the placement, all as voters.
+  [[nodiscard]] bool is_view_settled() const;
+  // Spreads the shards of a failed node over the others: in each shard the lowest priority goes
+  // first. The preferred leader has priority 0, and a node that is no voter goes last.
+  [[nodiscard]] std::uint64_t get_leader_priority(NodeId node) const;
+
+  // D2: a replica whose state machine is damaged keeps its log and its vote, but avoids leading.
+  [[nodiscard]] CellCondition get_condition() const { return condition_; }
+  void set_condition(CellCondition condition) { condition_ = condition; }
+  // True while a snapshot is about to replace the log, which must not change or be voted with.
+  [[nodiscard]] bool is_frozen() const { return is_frozen_; }
+  // Lasts until reset_log.
+  void freeze_log() { is_frozen_ = true; }
+
+ private:
+  void truncate_after(LogIndex index);
+
+  const RaftEnvironment& environment_;
+  HardState hard_state_;
+  LogIndex commit_index_ = 0;  // Invariant: between the log's base index and its last index.
+  NodeId leader_node_ = NodeId::None;
+  CellCondition condition_ = CellCondition::Intact;
+  bool is_frozen_ = false;
+  Log log_;
+  std::vector<View> pending_views_;  // Those after commit_index_, in log order.
+  View committed_view_;
+  View initial_view_;
+  std::vector<NodeId> placement_;
+  // The WAL batch that holds the last rise of the trust, and the trust before it.
+  BatchNumber trust_batch_ = 0;
+  Trust previous_trust_ = Trust::Excluded;
+  Instant leader_loss_time_;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "raft/messages.h"
+
+namespace tandemkv {
+
+enum class WalRecordType : std::uint8_t { HardState = 1, Entries = 2, Witness = 3, Checkpoint = 4 };
+
+// What a replica has promised.
+struct HardState {
+  static constexpr WalRecordType type = WalRecordType::HardState;
+  ShardId shard{};
+  Term term = Term::None;
+  NodeId voted_node = NodeId::None;
+  BootId voted_boot_id = BootId::None;
+  Epoch epoch = Epoch::None;
+  bool is_excluded = true;                 // V3.
+  BootId verified_boot_id = BootId::None;  // V1: verified while this is the current boot id.
+  bool is_damaged = false;  // V3: the exclusion is due to a corrupt or old disk, not an empty one.
+  Position removal_view;    // V5: the latest committed view for which the replica was retired.
+  std::vector<StoredIndex> stored_indexes;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.term, self.voted_node, self.voted_boot_id, self.epoch, self.is_excluded,
+          self.verified_boot_id, self.is_damaged, self.removal_view);
+    visit.visit_added(self.stored_indexes);
+  }
+};
+
+// Recovery treats it like an Append: it skips matching entries and truncates at a mismatch.
+struct WalEntries {
+  static constexpr WalRecordType type = WalRecordType::Entries;
+  ShardId shard{};
+  LogIndex commit_index = 0;
+  EntryRun run;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.commit_index, self.run);
+  }
+};
+
+// Marks the start of a checkpoint, and has no effect. Every other record starts with its shard.
+struct WalCheckpoint {
+  static constexpr WalRecordType type = WalRecordType::Checkpoint;
+
+  static void visit_fields(auto& /*self*/, auto& /*visit*/) {}
+};
+
+struct WalWitness {
+  static constexpr WalRecordType type = WalRecordType::Witness;
+  ShardId shard{};
+  std::string_view request;  // An encoded ClientRequest.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.shard, self.request); }
+};
+
+}  // namespace tandemkv

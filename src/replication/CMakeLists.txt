@@ -1,1 +1,0 @@
-tandemkv_add_library(replication DETERMINISTIC DEPENDS tandemkv_execution)

@@ -1,0 +1,1 @@
+tandemkv_add_library(runtime DEPENDS tandemkv_common Threads::Threads)

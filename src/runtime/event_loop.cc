@@ -1,0 +1,193 @@
+#include "runtime/event_loop.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+#include <utility>
+
+#include "common/check.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr Duration max_sleep = std::chrono::hours(1);
+// Keeps timers and output on schedule when input arrives faster than it is handled.
+constexpr Duration max_dispatch_duration = std::chrono::milliseconds(10);
+
+}  // namespace
+
+EventLoop::EventLoop(Duration poll_duration)
+    : polling_policy_(poll_duration),
+      epoll_(::epoll_create1(EPOLL_CLOEXEC)),
+      wake_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  // Edge-triggered, so the counter never has to be read. Its subscription has no handler.
+  const int descriptor = wake_event_.get_number();
+  epoll_event event{EPOLLIN | EPOLLET, {.u64 = static_cast<std::uint32_t>(descriptor)}};
+  if (!epoll_.is_open() || !wake_event_.is_open() ||
+      ::epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot create an event loop");
+  }
+  subscriptions_.resize(descriptor + 1);
+  update_time();
+}
+
+// A step back, as libfaketime or a faulty clock source makes, would otherwise stop every timer.
+Instant EventLoop::read_monotonic_time() {
+  const Instant reading = std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
+  clock_correction_ += std::max(std::exchange(last_clock_reading_, reading) - reading, Duration(0));
+  return reading + clock_correction_;
+}
+
+void EventLoop::update_time() {
+  time_ = read_monotonic_time();
+  wall_time_ =
+      std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
+}
+
+void EventLoop::add_work_hook(std::function<Instant()> hook) {
+  work_hooks_.push_back(std::move(hook));
+  hook_deadline_ = Instant();
+}
+
+void EventLoop::run_iteration(Duration timeout) {
+  time_ = read_monotonic_time();
+  Instant deadline = std::min(hook_deadline_, time_ + std::min(timeout, max_sleep));
+  for (const IoHook* hook : io_hooks_) {
+    deadline = std::min(deadline, hook->get_deadline());
+  }
+  const bool has_old_events = !unhandled_events_.empty();
+  if (!has_old_events) {
+    unhandled_events_ = std::span(events_).first(wait_for_events(deadline));
+  }
+  const std::size_t event_count = unhandled_events_.size();
+  const bool is_notified = state_.exchange(State::Awake) == State::Notified;
+  const Instant wait_start = time_;
+  update_time();
+  // Work that is already due says nothing about how soon input arrives.
+  if (deadline > wait_start || event_count > 0) {
+    polling_policy_.record_wait(time_ - wait_start);
+  }
+
+  dispatch_events();
+  is_backlogged_ = has_old_events || event_count == events_.size() || !unhandled_events_.empty();
+  if (is_notified) {
+    run_tasks();
+  }
+  // Handlers may add hooks, which invalidates iterators.
+  for (std::size_t index = 0; index < io_hooks_.size(); ++index) {
+    io_hooks_[index]->run_deferred_work();
+  }
+  hook_deadline_ = Instant::max();
+  for (const auto& hook : work_hooks_) {
+    hook_deadline_ = std::min(hook_deadline_, hook());
+  }
+  for (IoHook* hook : io_hooks_) {
+    hook->flush_output();
+  }
+}
+
+void EventLoop::run_until_stopped() {
+  do {
+    run_iteration();
+  } while (!is_stop_requested_.load());
+  is_stop_requested_ = false;
+}
+
+void EventLoop::request_stop() {
+  is_stop_requested_ = true;
+  wake_up();
+}
+
+void EventLoop::post_task(std::function<void()> task) {
+  {
+    const std::lock_guard lock(task_mutex_);
+    posted_tasks_.push_back(std::move(task));
+  }
+  wake_up();
+}
+
+void EventLoop::wake_up() {
+  if (state_.exchange(State::Notified) == State::Sleeping) {
+    ::eventfd_write(wake_event_.get_number(), 1);
+  }
+}
+
+bool EventLoop::watch_descriptor(int descriptor, std::uint32_t events, DescriptorHandler& handler) {
+  if (static_cast<std::size_t>(descriptor) >= subscriptions_.size()) {
+    subscriptions_.resize(descriptor + 1);
+  }
+  Subscription& subscription = subscriptions_[descriptor];
+  epoll_event event{events, {.u64 = std::uint64_t{subscription.generation} << 32 | descriptor}};
+  const int operation = subscription.handler != nullptr ? EPOLL_CTL_MOD : EPOLL_CTL_ADD;
+  if (::epoll_ctl(epoll_.get_number(), operation, descriptor, &event) != 0) {
+    return false;
+  }
+  subscription.handler = &handler;
+  return true;
+}
+
+void EventLoop::unwatch_descriptor(int descriptor) {
+  if (::epoll_ctl(epoll_.get_number(), EPOLL_CTL_DEL, descriptor, nullptr) == 0) {
+    subscriptions_[descriptor] = {nullptr, subscriptions_[descriptor].generation + 1};
+  }
+}
+
+void EventLoop::add_io_hook(IoHook& hook) { io_hooks_.push_back(&hook); }
+
+void EventLoop::remove_io_hook(IoHook& hook) { std::erase(io_hooks_, &hook); }
+
+int EventLoop::wait_for_events(Instant deadline) {
+  Instant now = time_;
+  const Instant poll_deadline = std::min(deadline, now + polling_policy_.choose_poll_duration(now));
+  while (now < poll_deadline) {
+    const int event_count = collect_events(Duration::zero());
+    if (event_count > 0 || state_.load() == State::Notified) {
+      return event_count;
+    }
+    now = read_monotonic_time();
+  }
+  State expected = State::Awake;
+  const bool may_sleep =
+      now < deadline && state_.compare_exchange_strong(expected, State::Sleeping);
+  return collect_events(may_sleep ? deadline - now : Duration::zero());
+}
+
+int EventLoop::collect_events(Duration timeout) {
+  const timespec limit{timeout.count() / 1000000, timeout.count() % 1000000 * 1000};
+  const int event_count = ::epoll_pwait2(epoll_.get_number(), events_.data(),
+                                         static_cast<int>(events_.size()), &limit, nullptr);
+  CHECK_INVARIANT(event_count >= 0 || errno == EINTR,
+                  "epoll_pwait2, which needs Linux 5.11, failed with errno={}", errno);
+  return std::max(event_count, 0);
+}
+
+void EventLoop::dispatch_events() {
+  const Instant deadline = time_ + max_dispatch_duration;
+  while (!unhandled_events_.empty()) {
+    const epoll_event event = unhandled_events_.front();
+    unhandled_events_ = unhandled_events_.subspan(1);
+    const int descriptor = static_cast<int>(event.data.u64);
+    const Subscription subscription = subscriptions_[descriptor];
+    if (subscription.handler != nullptr && subscription.generation == event.data.u64 >> 32) {
+      subscription.handler->handle_events(descriptor, event.events);
+    }
+    if (!unhandled_events_.empty() && read_monotonic_time() >= deadline) {
+      return;
+    }
+  }
+}
+
+void EventLoop::run_tasks() {
+  {
+    const std::lock_guard lock(task_mutex_);
+    running_tasks_.swap(posted_tasks_);
+  }
+  for (const auto& task : running_tasks_) {
+    task();
+  }
+  running_tasks_.clear();
+}
+
+}  // namespace tandemkv

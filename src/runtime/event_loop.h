@@ -1,0 +1,116 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "common/types.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/polling_policy.h"
+
+namespace tandemkv {
+
+// A single-threaded epoll loop. One iteration waits for an event, updates the cached time, and runs
+// descriptor handlers, posted tasks and work hooks, in that order, and then sends output.
+// Descriptor handlers get a bounded time; the events that remain are those of the next iteration.
+// Only post_task, wake_up and request_stop are thread-safe.
+class EventLoop final : public Clock {
+ public:
+  // Receives the epoll events of one descriptor.
+  class DescriptorHandler {
+   public:
+    virtual ~DescriptorHandler() = default;
+    virtual void handle_events(int descriptor, std::uint32_t events) = 0;
+  };
+  // The per-iteration steps of an I/O layer.
+  class IoHook {
+   public:
+    virtual ~IoHook() = default;
+    // Before the wait: returns the latest time for its end.
+    [[nodiscard]] virtual Instant get_deadline() const = 0;
+    // Before the work hooks.
+    virtual void run_deferred_work() = 0;
+    // After the work hooks.
+    virtual void flush_output() = 0;
+  };
+
+  // The loop polls for at most poll_duration before it sleeps; see PollingPolicy.
+  explicit EventLoop(Duration poll_duration = Duration::zero());
+
+  // Both are cached for one iteration.
+  [[nodiscard]] Instant get_time() const override { return time_; }
+  [[nodiscard]] Duration get_wall_time() const override { return wall_time_; }
+  // Refreshes the cached times, for a caller that uses the clock between iterations.
+  void update_time();
+
+  // True if this iteration has not handled every descriptor that was ready when it began.
+  [[nodiscard]] bool is_backlogged() const { return is_backlogged_; }
+
+  // hook runs in every iteration and returns the latest time for the next one, or Instant::max().
+  // Not callable from a hook.
+  void add_work_hook(std::function<Instant()> hook);
+
+  // Waits at most timeout. The first iteration, and the one after wake_up, do not wait.
+  void run_iteration(Duration timeout = Duration::max());
+  // Runs iterations until request_stop.
+  void run_until_stopped();
+  void request_stop();
+
+  // Tasks run in the order of the calls. Neither function makes a system call unless the loop
+  // sleeps. Writes before wake_up are visible to the work hooks of the iteration that it causes.
+  void post_task(std::function<void()> task);
+  void wake_up();
+
+  // Starts or changes the level-triggered subscription of descriptor. Returns false, with errno
+  // set, if the kernel refuses it.
+  [[nodiscard]] bool watch_descriptor(int descriptor, std::uint32_t events,
+                                      DescriptorHandler& handler);
+  // Call before closing a watched descriptor.
+  void unwatch_descriptor(int descriptor);
+  void add_io_hook(IoHook& hook);
+  void remove_io_hook(IoHook& hook);
+
+ private:
+  enum class State : std::uint8_t { Awake, Notified, Sleeping };
+
+  struct Subscription {
+    DescriptorHandler* handler = nullptr;
+    // Distinguishes the events of a closed descriptor from those of its number's next use.
+    std::uint32_t generation = 0;
+  };
+
+  int wait_for_events(Instant deadline);
+  int collect_events(Duration timeout);
+  void dispatch_events();
+  Instant read_monotonic_time();
+  void run_tasks();
+
+  PollingPolicy polling_policy_;
+  FileDescriptor epoll_;
+  FileDescriptor wake_event_;
+  Instant time_;
+  Duration wall_time_{};
+  Instant last_clock_reading_;
+  Duration clock_correction_{};  // The sum of the backward steps of the monotonic clock.
+  Instant hook_deadline_;
+  std::array<epoll_event, 256> events_;
+  std::span<const epoll_event> unhandled_events_;  // A part of events_.
+  bool is_backlogged_ = false;
+  std::vector<Subscription> subscriptions_;  // Indexed by descriptor.
+  std::vector<std::function<Instant()>> work_hooks_;
+  std::vector<IoHook*> io_hooks_;
+  std::vector<std::function<void()>> running_tasks_;
+
+  std::atomic<State> state_ = State::Notified;
+  std::atomic<bool> is_stop_requested_ = false;
+  std::mutex task_mutex_;
+  std::vector<std::function<void()>> posted_tasks_;  // Guarded by task_mutex_.
+};
+
+}  // namespace tandemkv

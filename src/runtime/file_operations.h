@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "runtime/file_descriptor.h"
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+// A file is deleted in steps of this size. A file system that discards freed blocks otherwise holds
+// up every sync, for 30 to 120 ms per GiB (journal/disk-stalls.md).
+inline constexpr std::size_t max_freed_bytes = std::size_t{4} << 20;
+
+// Logs message and exits with status 1 at once, so that nothing more is acknowledged. Thread-safe.
+[[noreturn]] void exit_on_storage_error(std::string_view message);
+
+// False also if directory does not exist.
+bool has_file_with_extension(const std::filesystem::path& directory, std::string_view extension);
+
+// Makes the entries of directory durable.
+Status sync_directory_entries(const std::filesystem::path& directory);
+
+// Creates directory and its parents durably if they are missing. Only the owner can enter them.
+Status create_private_directory(const std::filesystem::path& directory);
+
+// Creates directory durably if it is missing, and locks it until the result is closed.
+Result<FileDescriptor> lock_directory(const std::filesystem::path& directory);
+
+}  // namespace tandemkv

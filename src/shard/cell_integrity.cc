@@ -1,0 +1,58 @@
+#include "shard/cell_integrity.h"
+
+#include "store/store_keys.h"
+
+namespace tandemkv {
+namespace {
+
+struct StoredIntegrity {
+  std::uint32_t generation = 0;
+  CellCondition condition = CellCondition::Intact;
+  std::int64_t scrub_time_ms = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.generation, self.condition, self.scrub_time_ms);
+  }
+};
+
+}  // namespace
+
+void CellIntegrity::read_from_store() {
+  const std::optional<std::string> bytes = store_.read_value(get_integrity_key(raft_.get_shard()));
+  const auto stored = bytes ? decode_trusted<StoredIntegrity>(*bytes) : StoredIntegrity{};
+  scrub_time_ms_ = stored.scrub_time_ms;
+  raft_.set_condition(stored.generation == state_.get_generation() ? stored.condition
+                                                                   : CellCondition::Unconfirmed);
+}
+
+bool CellIntegrity::record_damage(CellCondition condition) {
+  if (condition <= get_condition()) {
+    return false;
+  }
+  raft_.set_condition(condition);
+  write_to_store();
+  return true;
+}
+
+void CellIntegrity::record_complete_read() {
+  if (get_condition() == CellCondition::Unreadable) {
+    raft_.set_condition(CellCondition::Unconfirmed);
+    write_to_store();
+  }
+}
+
+void CellIntegrity::record_confirmation(std::int64_t scrub_time_ms) {
+  raft_.set_condition(CellCondition::Intact);
+  scrub_time_ms_ = scrub_time_ms;
+  write_to_store();
+}
+
+void CellIntegrity::write_to_store() {
+  const StoredIntegrity stored{state_.get_generation(), get_condition(), scrub_time_ms_};
+  StoreBatch batch;
+  encode_fields(batch.pairs,
+                StorePair{get_integrity_key(raft_.get_shard()), encode_to_string(stored)});
+  store_.write_batch(std::move(batch), [] {});
+}
+
+}  // namespace tandemkv

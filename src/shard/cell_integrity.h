@@ -1,0 +1,38 @@
+#pragma once
+
+#include "raft/raft_state.h"
+#include "shard/shard_state.h"
+#include "store/record_store.h"
+
+namespace tandemkv {
+
+// Stores the condition of one replica's cells, which RaftState::get_condition returns. The stored
+// value applies to one generation, so the batch that installs a snapshot also ends the damage and
+// makes the cells unconfirmed.
+class CellIntegrity {
+ public:
+  CellIntegrity(RecordStore& store, RaftState& raft, const ShardState& state)
+      : store_(store), raft_(raft), state_(state) {}
+
+  // Blocks; for start-up.
+  void read_from_store();
+  [[nodiscard]] CellCondition get_condition() const { return raft_.get_condition(); }
+  [[nodiscard]] bool has_damage() const { return is_damaged(get_condition()); }
+  // The Unix time at which a scrub last confirmed the replica, or 0.
+  [[nodiscard]] std::int64_t get_scrub_time_ms() const { return scrub_time_ms_; }
+
+  // Returns false, with no effect, unless condition is worse than the present one.
+  bool record_damage(CellCondition condition);
+  // A scrub has read all cells, so an earlier read error was transient.
+  void record_complete_read();
+  void record_confirmation(std::int64_t scrub_time_ms);
+  void write_to_store();
+
+ private:
+  RecordStore& store_;
+  RaftState& raft_;
+  const ShardState& state_;
+  std::int64_t scrub_time_ms_ = 0;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,155 @@
+#include "shard/cluster_clock.h"
+
+#include <absl/container/inlined_vector.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include "common/instrumentation.h"
+
+namespace tandemkv {
+namespace {
+
+using namespace std::chrono_literals;
+using Durations = absl::InlinedVector<Duration, 8>;
+
+// Event loops cache their clocks, so samples have errors that must not move a correct clock.
+constexpr Duration sample_tolerance = 2ms;
+// Wall clocks agree if they differ by at most this, a message delay included.
+constexpr Duration agreement_tolerance = 250ms;
+constexpr Duration max_wall_clock_error = 1s;
+// A count and not a duration, since a jump of the monotonic clock makes every peer seem silent.
+constexpr std::size_t min_isolated_tick_count = 20;
+
+// The lowest value has rank 1.
+Duration select_lowest(Durations& values, std::size_t rank) {
+  auto* const value = values.begin() + rank - 1;
+  std::nth_element(values.begin(), value, values.end());
+  return *value;
+}
+
+Duration select_highest(Durations& values, std::size_t rank) {
+  return select_lowest(values, values.size() + 1 - rank);
+}
+
+// Returns value if it is in the range up to sample_tolerance, and otherwise the nearest end.
+Duration limit_offset(Duration value, Duration lower, Duration upper) {
+  if (value < lower - sample_tolerance) {
+    return lower;
+  }
+  return value > upper + sample_tolerance ? upper : value;
+}
+
+std::int64_t to_milliseconds(Duration time) {
+  return std::chrono::floor<std::chrono::milliseconds>(time).count();
+}
+
+}  // namespace
+
+ClusterClock::ClusterClock(const Clock& clock, std::size_t replica_count, Duration failure_timeout)
+    : clock_(clock),
+      replica_count_(replica_count),
+      max_uncertainty_(std::max<Duration>(1s, 2 * failure_timeout)),
+      steady_offset_(clock.get_wall_time() - get_monotonic_time()) {}
+
+std::size_t ClusterClock::get_quorum_size() const {
+  // Without replication, a node serves its shards while all other nodes are down.
+  const bool can_be_alone =
+      is_single_node_ || (is_confirmed_ && isolated_tick_count_ >= min_isolated_tick_count);
+  return std::max<std::size_t>(std::max(samples_.size() + 1, replica_count_) / 2 + 1,
+                               can_be_alone ? 1 : 2);
+}
+
+ClusterClock::OffsetRange ClusterClock::find_range(Duration ClockSample::*time, Duration own_offset,
+                                                   std::size_t quorum_size) const {
+  Durations min_offsets{own_offset};
+  Durations max_offsets{own_offset};
+  for (const auto& [peer, sample] : samples_) {
+    min_offsets.push_back(sample.*time - sample.max_read_time.time_since_epoch());
+    max_offsets.push_back(sample.*time - sample.min_read_time.time_since_epoch());
+  }
+  return {select_highest(min_offsets, quorum_size), select_lowest(min_offsets, quorum_size),
+          select_lowest(max_offsets, quorum_size)};
+}
+
+void ClusterClock::adjust_steady_time(std::size_t quorum_size) {
+  const Duration wall_offset = clock_.get_wall_time() - get_monotonic_time();
+  if (quorum_size == 1 && abs(wall_offset - steady_offset_) > agreement_tolerance) {
+    COVER_BRANCH("X1_jump_of_only_clock_ignored");
+    return;
+  }
+  const OffsetRange range = find_range(&ClockSample::wall_time, wall_offset, quorum_size);
+  const bool is_agreed = range.max_upper - range.lower <= agreement_tolerance;
+  const bool is_wall_clock_correct =
+      is_agreed && limit_offset(wall_offset, range.lower, range.max_upper) == wall_offset;
+  is_confirmed_ |= is_agreed;
+  steady_offset_ = is_wall_clock_correct || IS_MUTATED("X1_follow_own_wall_clock")
+                       ? wall_offset
+                       : limit_offset(steady_offset_, range.lower, range.max_upper);
+}
+
+void ClusterClock::update_bounds() {
+  const std::size_t quorum_size = get_quorum_size();
+  if (samples_.size() + 1 < quorum_size) {
+    steady_range_.reset();
+    return;
+  }
+  adjust_steady_time(quorum_size);
+  const OffsetRange range = find_range(&ClockSample::steady_time, steady_offset_, quorum_size);
+  steady_range_ = range;
+  latest_offset_ = limit_offset(steady_offset_, range.min_upper, range.max_upper);
+  // The lower bound adds nothing for the age of a sample, which this node's clock alone measures.
+  Durations times;
+  for (const auto& [peer, sample] : samples_) {
+    times.push_back(sample.steady_time);
+  }
+  min_earliest_time_ =
+      quorum_size <= times.size() ? select_highest(times, quorum_size) : Duration::min();
+  max_earliest_time_ = quorum_size > 1 ? select_highest(times, quorum_size - 1) : Duration::max();
+}
+
+void ClusterClock::run_timers() {
+  isolated_tick_count_ = samples_.empty() ? isolated_tick_count_ + 1 : 0;
+  update_bounds();
+}
+
+TimeBounds ClusterClock::get_bounds() const {
+  if (IS_MUTATED("X2_trust_own_clock")) {
+    const std::int64_t wall_time_ms = to_milliseconds(clock_.get_wall_time());
+    return {wall_time_ms, wall_time_ms, true};
+  }
+  if (!steady_range_) {
+    return {};
+  }
+  const Duration now = get_monotonic_time();
+  const Duration earliest =
+      std::clamp(now + steady_offset_, min_earliest_time_, max_earliest_time_);
+  const bool is_precise = abs(now + steady_range_->max_upper - earliest) <= max_uncertainty_;
+  const Duration latest = now + (is_precise ? latest_offset_ : steady_range_->max_upper);
+  return {to_milliseconds(earliest), to_milliseconds(std::max(latest, earliest)), is_precise};
+}
+
+Duration ClusterClock::get_wall_clock_error() const {
+  return clock_.get_wall_time() - get_steady_time();
+}
+
+std::string ClusterClock::describe_problem() const {
+  if (const Duration error = get_wall_clock_error(); abs(error) > max_wall_clock_error) {
+    return fmt::format("its clock is {:.1f} s {} the cluster time{}",
+                       std::chrono::duration<double>(abs(error)).count(),
+                       error > 0s ? "ahead of" : "behind",
+                       is_single_node_ ? "; if the clock is correct, restart the node" : "");
+  }
+  if (get_bounds().is_precise) {
+    return {};
+  }
+  if (!steady_range_) {
+    return "it reaches too few nodes to check its clock";
+  }
+  return fmt::format(
+      "its clock and those of the nodes that it reaches agree only within {:.1f} s",
+      std::chrono::duration<double>(steady_range_->max_upper - steady_range_->lower).count());
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <vector>
+
+#include "common/config.h"
+#include "wire/messages.h"
+
+namespace tandemkv {
+
+// R4: per connection and shard, the last causal write whose commit the client has not been told of.
+class CommitNotices {
+ public:
+  // Tells the connection the fate of write and returns true, or returns false if that is still
+  // open.
+  using Sender = absl::FunctionRef<bool(ConnectionId, const CommitNotice& write)>;
+
+  CommitNotices(const Settings& settings, const Clock& clock)
+      : settings_(settings), clock_(clock) {}
+
+  void add_connection(ConnectionId connection) { lists_.try_emplace(connection); }
+  void remove_connection(ConnectionId connection);
+  // Has no effect if the connection is closed.
+  void add_write(ConnectionId connection, ShardId shard, Position position);
+
+  // Call for each request, so that notices share the packet of its reply.
+  void send_with_reply(ConnectionId connection, Sender sender);
+  // Call once per tick. Serves the connections that have been idle for commit_notice_delay.
+  void send_to_idle_connections(Sender sender);
+
+ private:
+  struct NoticeList {
+    std::vector<CommitNotice> writes;  // Sorted by shard.
+    Instant piggyback_time;            // From then on, notices accompany any reply.
+    Instant push_time = Instant::max();
+  };
+
+  NoticeList* find_list(ConnectionId connection);
+  void send_notices(ConnectionId connection, NoticeList& list, Sender sender);
+
+  const Settings& settings_;
+  const Clock& clock_;
+  absl::node_hash_map<ConnectionId, NoticeList> lists_;
+  std::pair<ConnectionId, NoticeList*> recent_list_{};
+  std::deque<std::pair<Instant, ConnectionId>> push_queue_;
+};
+
+}  // namespace tandemkv

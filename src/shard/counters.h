@@ -1,0 +1,82 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include "common/latency_histogram.h"
+#include "common/types.h"
+#include "raft/raft_environment.h"
+#include "shard/entry.h"
+#include "wire/slow_request_log.h"
+
+namespace tandemkv {
+
+// Why a strong write was not fast at the leader (S2), or why a witness rejected it (S1).
+enum class SlowReason : std::uint8_t {
+  None,
+  NotStamped,
+  OldView,
+  Unverified,
+  Capacity,
+  WitnessConflict,
+  AlreadyResolved,
+  PendingDependency,
+  PendingWrite,
+  Time,
+};
+inline constexpr std::array slow_reason_names = {"none",
+                                                 "not_stamped",
+                                                 "old_view",
+                                                 "unverified",
+                                                 "capacity",
+                                                 "witness_conflict",
+                                                 "already_resolved",
+                                                 "pending_dependency",
+                                                 "pending_write",
+                                                 "time"};
+
+struct KeySample {
+  std::string key;
+  Instant time;
+};
+
+// Totals of one node since it started.
+struct Counters : RaftCounters {
+  static constexpr std::uint64_t key_sample_period = 64;
+
+  [[nodiscard]] std::uint64_t get_lost_causal_writes() const {
+    return truncated_entries[to_integer(EntryKind::CausalWrite)];
+  }
+
+  std::uint64_t causal_reads = 0;
+  std::uint64_t causal_writes = 0;
+  std::uint64_t strong_reads = 0;
+  std::uint64_t strong_writes = 0;
+  std::uint64_t prepares = 0;
+  std::uint64_t flushes = 0;  // Barriers (R4) and explicit flushes.
+  std::uint64_t overloaded_replies = 0;
+  std::uint64_t rolled_back_replies = 0;
+  std::uint64_t replayed_writes = 0;
+  std::uint64_t expired_records = 0;
+  std::uint64_t lock_timeouts = 0;
+  std::uint64_t installed_snapshots = 0;
+  std::uint64_t damaged_replicas = 0;
+  std::uint64_t sent_snapshot_bytes = 0;
+  std::uint64_t checkpoints = 0;
+  // Indexed by SlowReason. None counts fast entries and accepted records.
+  std::array<std::uint64_t, slow_reason_names.size()> leader_verdicts{};
+  std::array<std::uint64_t, slow_reason_names.size()> witness_verdicts{};
+
+  LatencyHistogram commit_wait_time;  // From execution to the reply that waited for a commit.
+  LatencyHistogram queue_wait_time;   // From arrival to execution, of requests that waited.
+  SlowRequestLog slow_requests;
+  // Times each request for slow_requests. The server sets it; a simulated request takes no time.
+  Duration (*read_coarse_clock)() = [] { return Duration::zero(); };
+  // A ring with the first key of every key_sample_period-th request.
+  std::array<KeySample, 512> key_samples;
+  std::uint64_t keyed_requests = 0;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,70 @@
+#pragma once
+
+// The format of a log entry. Its position is not part of it.
+
+#include <algorithm>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "common/check.h"
+#include "common/types.h"
+#include "data/effects.h"
+#include "raft/view.h"
+#include "wire/codec.h"
+
+namespace tandemkv {
+
+// The comments name the contents of Entry::detail.
+enum class EntryKind : std::uint8_t {
+  // These have a request id.
+  CausalWrite = 1,
+  StrongWrite = 2,  // StrongWriteDetail.
+  Prepare = 3,      // PrepareDetail.
+  Cancel = 4,
+  // These have none.
+  Decision = 5,        // TransactionId. A commit has the prepared effects.
+  DiscardResults = 6,  // A vector of the deciders' RequestIds.
+  ExpireRecord = 7,
+  ExpireClients = 8,       // A LogIndex: clients with no later entry expire.
+  View = view_entry_kind,  // View.
+  Marker = 10,             // An operator's label. Replicas can freeze their state at this entry.
+};
+
+struct Entry {
+  EntryKind kind = EntryKind::CausalWrite;
+  RequestId id;
+  std::uint64_t watermark = 0;
+  ErrorCode outcome = ErrorCode::Ok;
+  std::string_view result;
+  std::string_view detail;
+  std::string_view effects;  // Encoded Effects. It is the suffix of the encoded entry.
+
+  [[nodiscard]] bool has_request() const { return kind <= EntryKind::Cancel; }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.kind);
+    if (self.has_request()) {
+      visit(self.id, self.watermark, self.outcome, self.result);
+    }
+    visit(self.detail, self.effects);
+  }
+};
+
+struct StrongWriteDetail {
+  Epoch epoch = Epoch::None;  // The request's, in a replay entry (E3).
+  std::vector<ShardId> participants;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.epoch, self.participants); }
+};
+
+struct PrepareDetail {
+  TransactionId transaction;
+  std::string_view operations;  // The footprint to lock.
+  std::string_view prepared_effects;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.transaction, self.operations, self.prepared_effects);
+  }
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,77 @@
+#include "shard/expiry_scanner.h"
+
+#include <algorithm>
+
+#include "data/cells.h"
+#include "store/store_keys.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::size_t deadline_scan_bytes = 8 * kibibyte;
+
+}  // namespace
+
+void ExpiryScanner::run_timers() {
+  if (!expired_records_.empty()) {
+    std::erase_if(expired_records_, [&](Record* record) {
+      if (!executor_.is_expired(*record)) {
+        return true;
+      }
+      COVER_BRANCH("record_expired_in_background");
+      return executor_.expire_record(*record);
+    });
+    if (!expired_records_.empty()) {
+      return;
+    }
+    pins_.release_records();
+  }
+  const Instant now = environment_.clock.get_time();
+  if (is_scanning_ || now < next_scan_time_ || !environment_.expiry_scan_pacer.is_due(now) ||
+      executor_.get_pending_bytes() > environment_.settings.max_shard_pending_bytes / 2) {
+    return;
+  }
+  is_scanning_ = true;
+  environment_.expiry_scan_pacer.record_cost(now, environment_.settings.tick_interval / 2);
+  KeyRange range = get_prefix_range(cache_.get_generation_prefix() + expiry_section);
+  range.begin = std::max(range.begin, next_scan_key_);
+  environment_.store.scan_range(
+      std::move(range), deadline_scan_bytes, nullptr,
+      [this, lifetime = std::weak_ptr(lifetime_)](const Result<ScanResult>& result) {
+        if (lifetime.expired()) {
+          return;
+        }
+        if (result.is_ok()) {
+          load_expired_records(*result);
+        } else {
+          is_scanning_ = false;
+        }
+      });
+}
+
+void ExpiryScanner::load_expired_records(const ScanResult& result) {
+  const std::int64_t earliest_ms = environment_.cluster_clock.get_bounds().earliest_ms;
+  std::vector<Record*> records;
+  for (Decoder decoder(result.pairs.get_view()); !decoder.is_at_end();) {
+    StorePair pair;
+    decoder(pair);
+    if (parse_deadline(pair.value) <= earliest_ms) {
+      records.push_back(&cache_.get_record(pair.key.substr(generation_prefix_bytes + 1)));
+    }
+  }
+  next_scan_key_ = result.next_key;
+  const Duration pause = next_scan_key_.empty() ? environment_.settings.checkpoint_interval / 8
+                         : records.empty()      ? environment_.settings.get_retransmit_interval()
+                                                : Duration(0);
+  next_scan_time_ = environment_.clock.get_time() + environment_.random.add_jitter(pause);
+  executor_.load_records(records, pins_, [this, records](bool is_loaded) {
+    if (is_loaded) {
+      expired_records_ = records;
+    } else {
+      pins_.release_records();
+    }
+    is_scanning_ = false;
+  });
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "shard/executor.h"
+
+namespace tandemkv {
+
+// A serving leader's background work: abandoned locks and kept results (T4), and idle clients (R7).
+// Age is measured in log indexes, so no state needs a timestamp.
+class Maintenance {
+ public:
+  Maintenance(const ShardEnvironment& environment, const RaftState& raft, Executor& executor)
+      : environment_(environment), raft_(raft), executor_(executor) {}
+
+  void run_timers();
+
+ private:
+  class AgeTimer {
+   public:
+    // Once per period, returns the index that was the last a period ago. Otherwise returns 0.
+    LogIndex take_old_index(Instant now, Duration period, LogIndex last_index);
+
+   private:
+    Instant start_time_;
+    LogIndex index_ = 0;
+  };
+
+  void resolve_locks(LogIndex old_index);
+  void confirm_kept_results(LogIndex old_index);
+
+  const ShardEnvironment& environment_;
+  const RaftState& raft_;
+  Executor& executor_;
+  AgeTimer lock_timer_;
+  AgeTimer kept_result_timer_;
+  AgeTimer client_timer_;
+  std::shared_ptr<std::set<TransactionId>> resolving_transactions_ =
+      std::make_shared<std::set<TransactionId>>();
+};
+
+}  // namespace tandemkv

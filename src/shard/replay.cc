@@ -1,0 +1,91 @@
+#include "shard/replay.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+namespace tandemkv {
+
+Replay::Replay(const ShardEnvironment& environment, const Log& log, Executor& executor,
+               const std::vector<Vote>& votes)
+    : environment_(environment), log_(log), executor_(executor) {
+  std::size_t threshold = get_replay_threshold(environment.replica_count);
+  threshold = IS_MUTATED("F2_threshold_one") ? 1 : threshold;
+  threshold = IS_MUTATED("F2_threshold_plus_one") ? threshold + 1 : threshold;
+  // Voters have sent only the records that are stamped with this log's last view entry.
+  std::map<RequestId, std::vector<std::pair<std::int64_t, std::string_view>>> copies_by_id;
+  for (const Vote& vote : votes) {
+    for (const std::string& encoded_request : vote.witness_records) {
+      const auto request = decode_trusted<ClientRequest>(encoded_request);
+      copies_by_id[request.id].emplace_back(request.witness_time_ms, encoded_request);
+    }
+  }
+  // X5: if the request is complete, threshold of these copies precede its records' deadlines.
+  for (auto& [id, copies] : copies_by_id) {
+    if (copies.size() >= threshold && !IS_MUTATED("F2_skip_replay")) {
+      std::sort(copies.begin(), copies.end());
+      const std::size_t rank = IS_MUTATED("X5_replay_latest_copy") ? copies.size() : threshold;
+      requests_.emplace_back(copies[rank - 1].second);
+      epoch_ = std::max(epoch_, decode_trusted<ClientRequest>(requests_.back()).epoch);
+    }
+  }
+}
+
+ClientRequest Replay::open_request(const std::string& encoded_request) {
+  auto request = decode_trusted<ClientRequest>(encoded_request);
+  if (!request.transactions.empty()) {
+    request.kind = RequestKind::Prepare;  // A follower's copy has the kind Witness.
+  }
+  decode_trusted_operations(request.operations, operations_);
+  executor_.find_records(operations_, records_);
+  return request;
+}
+
+void Replay::replay_requests(std::function<void()> callback) {
+  std::vector<Record*> records;
+  for (const std::string& encoded_request : requests_) {
+    open_request(encoded_request);
+    records.insert(records.end(), records_.begin(), records_.end());
+  }
+  executor_.load_records(records, pins_, [this, callback = std::move(callback)](bool is_loaded) {
+    if (!is_loaded) {
+      return;  // The leader never serves, and resigns (D2).
+    }
+    for (const std::string& encoded_request : std::exchange(requests_, {})) {
+      execute_request(encoded_request);
+    }
+    pins_.release_records();
+    callback();
+  });
+}
+
+void Replay::execute_request(const std::string& encoded_request) {
+  const ClientRequest request = open_request(encoded_request);
+  const ControlState& latest = executor_.get_latest();
+  if (latest.find_request(request.id).state != RequestState::New &&
+      !IS_MUTATED("F2_ignore_request_id")) {
+    COVER_BRANCH("F2_request_in_log");
+  } else if (!log_.has_position(request.dependency) && !IS_MUTATED("F2_ignore_dependency")) {
+    COVER_BRANCH("F2_dependency_lost");
+  } else if (request.participants.empty() &&
+             latest.get_locks().find_conflict(operations_) != nullptr &&
+             !IS_MUTATED("F2_ignore_lock")) {
+    COVER_BRANCH("F2_record_locked");
+  } else if (executor_.follows_deadline(records_, request.witness_time_ms) &&
+             !IS_MUTATED("F2_ignore_deadline")) {
+    // It is not complete (X5), and would see a record after its deadline.
+    COVER_BRANCH("F2_record_overdue");
+  } else {
+    COVER_BRANCH("F2_replayed");
+    if (request.kind == RequestKind::Prepare) {
+      COVER_BRANCH("F2_prepare_replayed");
+    }
+    ++environment_.counters.replayed_writes;
+    executor_.append_write(
+        request, operations_,
+        executor_.evaluate_write(request, {operations_, records_}, request.witness_time_ms, true),
+        true);
+  }
+}
+
+}  // namespace tandemkv

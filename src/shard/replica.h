@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "raft/raft.h"
+#include "shard/cell_integrity.h"
+#include "shard/messages.h"
+#include "shard/shard_leader.h"
+#include "shard/snapshot_receiver.h"
+
+namespace tandemkv {
+
+// One replica of one shard: a Raft member, its state machine and its witness. It passes Raft's
+// events to the other parts. Deterministic and not thread-safe.
+class Replica {
+ public:
+  // node_log_bytes counts the log's memory.
+  Replica(const ShardEnvironment& environment, ShardId shard,
+          const std::vector<NodeId>& initial_voters, std::size_t& node_log_bytes);
+
+  // For the messages of raft/messages.h.
+  void handle_message(NodeId sender, const auto& message) {
+    handle_events(raft_.handle_message(sender, message));
+  }
+  void handle_message(NodeId sender, const Append& message);
+  void handle_message(NodeId sender, const SnapshotChunk& message);
+  void handle_message(NodeId sender, const SnapshotReply& message);
+  void handle_message(NodeId sender, const StaleRecord& message);
+  // request is valid. It and its operations are decoded from encoded_request.
+  void handle_request(ConnectionId connection, const ClientRequest& request,
+                      std::string_view encoded_request, Operations operations);
+  void run_timers();
+  void send_shard_info(ConnectionId connection) const;
+
+  [[nodiscard]] ShardId get_shard() const { return raft_.get_state().get_shard(); }
+  [[nodiscard]] Term get_term() const { return raft_.get_state().get_term(); }
+  [[nodiscard]] Raft& get_raft() { return raft_; }
+  [[nodiscard]] const RaftState& get_raft_state() const { return raft_.get_state(); }
+  [[nodiscard]] ShardState& get_state() { return state_; }
+  [[nodiscard]] const ShardState& get_state() const { return state_; }
+  [[nodiscard]] CellIntegrity& get_integrity() { return integrity_; }
+  [[nodiscard]] const CellIntegrity& get_integrity() const { return integrity_; }
+  [[nodiscard]] const Witness& get_witness() const { return witness_; }
+  // These two are null unless this replica leads.
+  [[nodiscard]] ShardLeader* get_leader() const { return leader_.get(); }
+  [[nodiscard]] RaftLeader* get_raft_leader() const { return raft_.get_leader(); }
+  // The present generation, and that of a snapshot that is being received.
+  [[nodiscard]] std::vector<std::uint32_t> list_live_generations() const;
+
+ private:
+  void handle_events(RaftEvents events);
+  void apply_entries();
+  // Frees the applied entries that every member has, if there are at least min_entry_count.
+  void trim_log(LogIndex min_entry_count);
+  void erase_state();
+  SlowReason record_request(const ClientRequest& request, Operations operations);
+  void report_stale_records();
+
+  const ShardEnvironment& environment_;
+  Witness witness_;
+  Raft raft_;
+  ShardState state_;
+  CellIntegrity integrity_;
+  std::unique_ptr<ShardLeader> leader_;
+  std::unique_ptr<SnapshotReceiver> snapshot_receiver_;
+  LogIndex previous_tick_commit_index_ = 0;
+  Instant next_report_time_;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,206 @@
+#include "shard/request_gate.h"
+
+#include "data/footprint.h"
+#include "shard/request_validation.h"
+
+namespace tandemkv {
+namespace {
+
+// Beyond this many writes that wait for capacity in the backlog, the next is refused at once.
+constexpr std::size_t max_backlog_waiter_count = 1024;
+
+}  // namespace
+
+void RequestGate::refuse_attempt(const Attempt& attempt, bool is_contended) {
+  replies_.send_reply(attempt.get_address(),
+                      {.kind = ReplyKind::Overloaded, .is_contended = is_contended});
+}
+
+Waiter* RequestGate::suspend_attempt(Attempt& attempt) {
+  if (attempt.waiter == nullptr) {
+    attempt.waiter =
+        queues_.add_waiter(attempt.connection, attempt.request, attempt.encoded_request);
+  }
+  attempt.is_waiting = attempt.waiter != nullptr;
+  if (!attempt.is_waiting) {
+    COVER_BRANCH("B2_wait_queue_full");
+    refuse_attempt(attempt);
+  }
+  return attempt.waiter;
+}
+
+void RequestGate::await_admission(Attempt& attempt) {
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.admission_queue.push_back(waiter->id);
+  }
+}
+
+void RequestGate::await_commit(Attempt& attempt, LogIndex index) {
+  leader_.expedite_commit(index);
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.commit_queue.emplace(index, waiter->id);
+  }
+}
+
+void RequestGate::await_lock(Attempt& attempt, const TransactionId& transaction) {
+  COVER_BRANCH("T3_request_waits_for_lock");
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.lock_queue.emplace(transaction, waiter->id);
+  }
+}
+
+void RequestGate::await_time(Attempt& attempt, std::int64_t deadline_ms) {
+  COVER_BRANCH("X3_request_waits_for_time");
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.time_queue.emplace(deadline_ms, waiter->id);
+    environment_.cluster_clock.request_samples();
+  }
+}
+
+bool RequestGate::has_backlog_capacity(AdmissionClass admission_class) const {
+  const Settings& settings = environment_.settings;
+  const MemoryBudget& budget = environment_.memory_budget;
+  const auto is_below = [&](std::size_t value, std::size_t capacity) {
+    return 8 * value < to_integer(admission_class) * capacity;
+  };
+  return is_below(raft_.get_log().get_last_index() - raft_.get_commit_index(),
+                  settings.max_shard_pending_entries) &&
+         is_below(executor_.get_pending_bytes(), settings.max_shard_pending_bytes) &&
+         is_below(budget.get_used_bytes(MemoryPool::PendingEntries),
+                  budget.get_limit(MemoryPool::PendingEntries)) &&
+         (admission_class == AdmissionClass::Control ||
+          !environment_.checkpoint_signals.is_cache_exhausted());
+}
+
+// At the cap, writes wait in arrival order for commits to free capacity, which paces them.
+bool RequestGate::reserve_entry(Attempt& attempt, AdmissionClass admission_class) {
+  if (leader_.is_paused()) {
+    await_admission(attempt);
+    return false;
+  }
+  if (has_backlog_capacity(admission_class)) {
+    return true;
+  }
+  COVER_BRANCH("B1_backlog_full");
+  leader_.expedite_commit(raft_.get_log().get_last_index());
+  if (queues_.backlog_queue.size() >= max_backlog_waiter_count) {
+    refuse_attempt(attempt, /*is_contended=*/true);
+  } else if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.backlog_queue.push_back(waiter->id);
+  }
+  return false;
+}
+
+bool RequestGate::open_records(Attempt& attempt) {
+  const bool is_diverged =
+      raft_.get_condition() == CellCondition::Diverged && !IS_MUTATED("D3_diverged_leader_serves");
+  if (is_diverged || !hash_conflict_.empty() ||
+      (attempt.waiter != nullptr && attempt.waiter->has_failed_load)) [[unlikely]] {
+    COVER_BRANCH("D1_request_meets_damage");
+    if (is_damaged(raft_.get_condition()) && leader_.get_progress().has_successor()) {
+      await_admission(attempt);  // The transfer of the leadership redirects it.
+    } else {
+      replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Damaged});
+    }
+    return false;
+  }
+  std::vector<Record*>& records = environment_.scratch.records;
+  if (!executor_.find_records(attempt.operations, records)) {
+    await_records(attempt, records);
+    return false;
+  }
+  attempt.records = records;
+  return enforce_deadlines(attempt);
+}
+
+void RequestGate::await_records(Attempt& attempt, const std::vector<Record*>& records) {
+  COVER_BRANCH("request_waits_for_load");
+  // Without this limit, loads beyond the store's capacity would queue until each finished after its
+  // request had timed out.
+  const std::deque<Instant>& start_times = environment_.cache_account.load_start_times;
+  if (attempt.waiter == nullptr && !start_times.empty() &&
+      environment_.clock.get_time() - start_times.front() >
+          std::chrono::milliseconds(attempt.request.timeout_ms) / 4) {
+    COVER_BRANCH("B2_load_queue_slow");
+    refuse_attempt(attempt);
+  } else if (Waiter* waiter = suspend_attempt(attempt)) {
+    executor_.load_records(records, waiter->pins, [this, id = waiter->id](bool is_loaded) {
+      if (!is_loaded) {
+        queues_.record_failed_load(id);
+      }
+      queues_.ready_queue.push_back(id);
+      environment_.waiter_scheduler.schedule_shard(raft_.get_shard());
+    });
+  }
+}
+
+// X3: no request runs on a record whose deadline may have passed.
+bool RequestGate::enforce_deadlines(Attempt& attempt) {
+  attempt.time = environment_.cluster_clock.get_bounds();
+  if (!attempt.time.is_precise && has_time_to_live(attempt.operations)) {
+    await_time(attempt, 0);
+    return false;
+  }
+  for (Record* record : attempt.records) {
+    const std::optional<std::int64_t> deadline = executor_.get_deadline(*record);
+    if (!deadline || *deadline > attempt.time.latest_ms) {
+      continue;
+    }
+    if (executor_.is_expired(*record)) {
+      if (!reserve_entry(attempt, AdmissionClass::Control)) {
+        return false;
+      }
+      if (!executor_.expire_record(*record)) {
+        await_commit(attempt, raft_.get_log().get_last_index());
+        return false;
+      }
+    } else if (const TransactionId* transaction = executor_.find_lock(*record)) {
+      // Parts of transactions that waited could deadlock, so evaluate_write gives them Conflict.
+      if (waits_for_locks(attempt.request) && !IS_MUTATED("X3_serve_locked_record")) {
+        await_lock(attempt, *transaction);
+        return false;
+      }
+    } else if (!IS_MUTATED("X3_serve_within_bounds")) {
+      await_time(attempt, *deadline);
+      return false;
+    }
+  }
+  return true;
+}
+
+// The backlog bounds the replies that wait for their own entries. This bounds all others.
+bool RequestGate::reserve_reply(const Attempt& attempt) {
+  if (replies_.get_size() < environment_.settings.max_shard_waiting_requests &&
+      !environment_.memory_budget.is_full(MemoryPool::WaitingRequests)) {
+    return true;
+  }
+  COVER_BRANCH("B2_reply_queue_full");
+  refuse_attempt(attempt);
+  return false;
+}
+
+// The transport stops reading from a connection whose output is long, but the reads that already
+// wait for loads would still add their results to it.
+bool RequestGate::reserve_output(const Attempt& attempt, std::size_t result_bytes) {
+  if (result_bytes <= environment_.settings.large_value_bytes ||
+      environment_.output_budget.reserve_bytes(attempt.connection, result_bytes,
+                                               environment_.clock.get_time())) {
+    return true;
+  }
+  COVER_BRANCH("B2_output_full");
+  refuse_attempt(attempt);
+  return false;
+}
+
+// R9. B1 bounds the results of pending entries.
+bool RequestGate::reserve_stored_result(const Attempt& attempt, std::size_t result_bytes) {
+  if (result_bytes <= max_small_result_bytes ||
+      !environment_.memory_budget.is_full(MemoryPool::StoredResults)) {
+    return true;
+  }
+  COVER_BRANCH("R9_stored_results_full");
+  refuse_attempt(attempt);
+  return false;
+}
+
+}  // namespace tandemkv

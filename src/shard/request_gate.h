@@ -1,0 +1,77 @@
+#pragma once
+
+#include "shard/executor.h"
+#include "shard/reply_queue.h"
+#include "shard/wait_queues.h"
+
+namespace tandemkv {
+
+// One run of a request from the top (R3). It ends in a reply or a wait.
+struct Attempt {
+  ConnectionId connection;
+  const ClientRequest& request;
+  std::string_view encoded_request;
+  Operations operations;
+  Waiter* waiter = nullptr;  // Null until the request first waits.
+  bool is_waiting = false;
+  // These two are set by RequestGate::open_records.
+  std::span<Record* const> records;
+  TimeBounds time;
+
+  [[nodiscard]] ReplyAddress get_address() const { return {connection, request.tag}; }
+  [[nodiscard]] BoundOperations get_bound_operations() const { return {operations, records}; }
+};
+
+// B1: the share of the backlog's capacity, in eighths, that a kind of entry may fill.
+enum class AdmissionClass : std::uint8_t { Causal = 8, Strong = 10, Control = 12 };
+
+// Obtains what an attempt needs in order to run: capacity, its records and the time. A function
+// that returns false has made the attempt wait, or has refused it.
+class RequestGate {
+ public:
+  RequestGate(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
+              Executor& executor, WaitQueues& queues, ReplyQueue& replies)
+      : environment_(environment),
+        raft_(raft),
+        leader_(leader),
+        executor_(executor),
+        queues_(queues),
+        replies_(replies) {}
+
+  // D4: the versions among which a scrub could not choose, or empty. This leader's may be wrong, so
+  // it then opens no record.
+  [[nodiscard]] const std::string& get_hash_conflict() const { return hash_conflict_; }
+  void set_hash_conflict(std::string description) { hash_conflict_ = std::move(description); }
+
+  [[nodiscard]] bool has_backlog_capacity(AdmissionClass admission_class) const;
+
+  bool reserve_entry(Attempt& attempt, AdmissionClass admission_class);
+  bool open_records(Attempt& attempt);
+  bool reserve_reply(const Attempt& attempt);
+  bool reserve_output(const Attempt& attempt, std::size_t result_bytes);
+  bool reserve_stored_result(const Attempt& attempt, std::size_t result_bytes);
+
+  // These refuse the attempt if the wait queues are full.
+  // For the first view, an epoch or the end of a pause.
+  void await_admission(Attempt& attempt);
+  void await_commit(Attempt& attempt, LogIndex index);
+  void await_lock(Attempt& attempt, const TransactionId& transaction);
+
+ private:
+  // Returns the waiter, which the caller puts in a queue, or null after a refusal.
+  Waiter* suspend_attempt(Attempt& attempt);
+  void await_records(Attempt& attempt, const std::vector<Record*>& records);
+  void await_time(Attempt& attempt, std::int64_t deadline_ms);
+  bool enforce_deadlines(Attempt& attempt);
+  void refuse_attempt(const Attempt& attempt, bool is_contended = false);
+
+  const ShardEnvironment& environment_;
+  const RaftState& raft_;
+  RaftLeader& leader_;
+  Executor& executor_;
+  WaitQueues& queues_;
+  ReplyQueue& replies_;
+  std::string hash_conflict_;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,396 @@
+#include "shard/request_rules.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+#include "data/footprint.h"
+#include "shard/fast_path.h"
+#include "shard/request_validation.h"
+
+namespace tandemkv {
+namespace {
+
+ClientReply make_reply(ReplyKind kind, const Evaluation& evaluation, LogIndex index = 0) {
+  return {.kind = kind, .index = index, .outcome = evaluation.outcome, .result = evaluation.result};
+}
+
+}  // namespace
+
+void RequestRules::run_attempt(Attempt& attempt) {
+  const ClientRequest& request = attempt.request;
+  if (!leader_.admit_epoch(request.epoch) || !leader_.is_serving()) {
+    gate_.await_admission(attempt);
+    return;
+  }
+  // R2: nothing may follow a causal write that a failover has lost.
+  if (request.dependency.is_set() && !log_.has_position(request.dependency) &&
+      !IS_MUTATED("R2_ignore_dependency")) {
+    COVER_BRANCH("R2_rolled_back");
+    ++environment_.counters.rolled_back_replies;
+    replies_.send_reply(
+        attempt.get_address(),
+        {.kind = ReplyKind::RolledBack, .index = log_.get_last_index_of(request.dependency.term)});
+    return;
+  }
+  if (const Position completion = request.fast_completion;
+      completion.index > raft_.get_commit_index() && log_.has_position(completion) &&
+      !absl::c_linear_search(completed_indexes_, completion.index)) {
+    completed_indexes_.push_back(completion.index);
+  }
+  switch (request.kind) {
+    case RequestKind::CausalRead:
+      return run_causal_read(attempt);
+    case RequestKind::StrongRead:
+      return run_strong_read(attempt);
+    case RequestKind::CausalWrite:
+    case RequestKind::StrongWrite:
+    case RequestKind::Prepare:
+      return run_write(attempt);
+    case RequestKind::Flush:
+      return run_flush(attempt);
+    case RequestKind::Cancel:
+      return run_cancel(attempt);
+    case RequestKind::CommitTransaction:
+    case RequestKind::AbortTransaction:
+      return run_decision(attempt);
+    case RequestKind::ConfirmRelease:
+      return run_confirmation(attempt);
+    case RequestKind::DiscardResults:
+      return run_discard(attempt);
+    case RequestKind::Witness:
+    case RequestKind::Probe:
+      break;
+  }
+  CHECK_INVARIANT(false, "a request of kind={} is not for a leader", request.kind);
+}
+
+void RequestRules::handle_commit() {
+  std::erase_if(completed_indexes_,
+                [&](LogIndex index) { return index <= raft_.get_commit_index(); });
+}
+
+// C2. Beyond the commit index, the read sees only what is lost together with the session's own
+// write.
+void RequestRules::run_causal_read(Attempt& attempt) {
+  if (!gate_.open_records(attempt)) {
+    return;
+  }
+  ReadPoint point{IS_MUTATED("C2_read_latest")
+                      ? log_.get_last_index()
+                      : std::max(raft_.get_commit_index(), attempt.request.dependency.index)};
+  // T3. The session may have seen another part of the lock's transaction. A transaction commits
+  // only after its prepares are committed or fast, and C3 covers the fast ones.
+  const TransactionId* transaction = committed_.get_locks().find_conflict(attempt.operations);
+  if (transaction != nullptr && !IS_MUTATED("T3_causal_read_ignores_lock")) {
+    if (latest_.get_locks().find_item(*transaction) != nullptr) {
+      gate_.await_lock(attempt, *transaction);
+    } else {
+      gate_.await_commit(attempt, log_.get_last_index());
+    }
+    return;
+  }
+  if (await_fast_entries(attempt, point)) {
+    return;
+  }
+  for (const Record* record : attempt.records) {
+    // The latest state has no such deadline, so a pending entry has expired or renewed the record.
+    if (const std::optional<std::int64_t> deadline = executor_.get_deadline(*record, point);
+        deadline && *deadline <= attempt.time.latest_ms) {
+      COVER_BRANCH("causal_read_waits_for_expiry");
+      gate_.await_commit(attempt,
+                         executor_.get_versions().get_last_write_index(*record->find_deadline()));
+      return;
+    }
+  }
+  ++environment_.counters.causal_reads;
+  const Evaluation evaluation =
+      executor_.evaluate_read(attempt.get_bound_operations(), attempt.time.latest_ms, point);
+  if (gate_.reserve_output(attempt, evaluation.result.size())) {
+    replies_.send_reply(attempt.get_address(), make_reply(ReplyKind::Executed, evaluation));
+  }
+}
+
+// C3. A fast entry may be complete at its client, and the session may follow it. The leader's
+// witness holds exactly the pending fast entries. If the read must wait for one of those that write
+// its cells, it waits for all of them, and then ignores later ones.
+bool RequestRules::await_fast_entries(Attempt& attempt, ReadPoint& point) {
+  const Witness::Records& records = witness_.get_records();
+  if (records.is_empty() ||
+      (attempt.waiter != nullptr && attempt.waiter->has_awaited_fast_entries) ||
+      IS_MUTATED("C3_ignore_fast_entries")) {
+    return false;
+  }
+  visible_indexes_.clear();
+  records.visit_conflicts(attempt.operations, [&](const RequestId&, const WitnessRecord& record) {
+    // A snapshot that includes a pending prepare includes neither its lock nor its effects.
+    const bool is_prepare = !decode_trusted<ClientRequest>(record.request).transactions.empty() &&
+                            !IS_MUTATED("C3_ignore_prepare_before_dependency");
+    if (record.fast_index > point.snapshot_index || is_prepare) {
+      visible_indexes_.push_back(record.fast_index);
+    }
+    return true;
+  });
+  const auto is_complete = [&](LogIndex index) {
+    // X5: a replay of the entry may write a slightly different deadline.
+    if (absl::c_any_of(attempt.operations, reads_deadline) &&
+        !IS_MUTATED("X5_read_fast_deadline")) {
+      return false;
+    }
+    return absl::c_linear_search(completed_indexes_, index) || IS_MUTATED("C3_read_unreported");
+  };
+  if (absl::c_all_of(visible_indexes_, is_complete)) {
+    if (!visible_indexes_.empty()) {
+      COVER_BRANCH("C3_read_of_reported_entry");
+    }
+    point.completed_indexes = visible_indexes_;
+    return false;
+  }
+  COVER_BRANCH("C3_read_waits");
+  gate_.await_commit(attempt, *absl::c_max_element(visible_indexes_));
+  if (attempt.is_waiting) {
+    attempt.waiter->has_awaited_fast_entries = true;
+  }
+  return true;
+}
+
+// S5. The reply waits until no failover can lose what it shows, or the session's earlier writes.
+void RequestRules::run_strong_read(Attempt& attempt) {
+  if (!gate_.reserve_reply(attempt) || !gate_.open_records(attempt)) {
+    return;
+  }
+  const TransactionId* transaction = latest_.get_locks().find_conflict(attempt.operations);
+  if (transaction != nullptr && !IS_MUTATED("T3_strong_read_ignores_lock")) {
+    gate_.await_lock(attempt, *transaction);
+    return;
+  }
+  ++environment_.counters.strong_reads;
+  const Evaluation evaluation =
+      executor_.evaluate_read(attempt.get_bound_operations(), attempt.time.latest_ms);
+  if (gate_.reserve_output(attempt, evaluation.result.size())) {
+    replies_.send_reply_after_commit(
+        attempt.get_address(), make_reply(ReplyKind::Executed, evaluation),
+        std::max(IS_MUTATED("S5_skip_write_wait") ? 0 : evaluation.last_write_index,
+                 IS_MUTATED("S5_skip_dependency_wait") ? 0 : attempt.request.dependency.index));
+  }
+}
+
+// C1, T1, T2.
+void RequestRules::run_write(Attempt& attempt) {
+  const ClientRequest& request = attempt.request;
+  // R3: a retry gets the outcome of its first attempt.
+  if (const RequestLookup lookup = latest_.find_request(request.id);
+      lookup.state != RequestState::New && !IS_MUTATED("R3_execute_retry")) {
+    answer_known_request(attempt, lookup, /*is_urgent=*/true);
+    return;
+  }
+  const bool is_causal = request.kind == RequestKind::CausalWrite;
+  if (!gate_.reserve_entry(attempt, is_causal ? AdmissionClass::Causal : AdmissionClass::Strong) ||
+      !gate_.open_records(attempt)) {
+    return;
+  }
+  if (request.waits_for_lock) {
+    executor_.get_write_intents().add_intents(attempt.operations, environment_.clock.get_time());
+  }
+  // T3: the lock's transaction has voted on the present values.
+  if (waits_for_locks(request) && !IS_MUTATED("T3_write_ignores_lock")) {
+    if (const TransactionId* transaction = latest_.get_locks().find_conflict(attempt.operations)) {
+      gate_.await_lock(attempt, *transaction);
+      return;
+    }
+  }
+  const std::int64_t first_deadline_ms =
+      request.view.is_set() ? executor_.find_first_deadline(attempt.records).value_or(0) : 0;
+  const Evaluation evaluation = executor_.evaluate_write(
+      request, attempt.get_bound_operations(), attempt.time.latest_ms, /*is_replay=*/false);
+  // The entry of a read-only part is small, so B1 does not bound its reply.
+  const std::size_t result_bytes = evaluation.result.size();
+  if (request.is_read_only
+          ? !(gate_.reserve_reply(attempt) && gate_.reserve_output(attempt, result_bytes))
+          : !gate_.reserve_stored_result(attempt, result_bytes)) {
+    return;
+  }
+  executor_.append_write(request, attempt.operations, evaluation, /*is_replay=*/false);
+  const LogIndex index = log_.get_last_index();
+  if (is_causal) {
+    ++environment_.counters.causal_writes;
+    replies_.send_reply(attempt.get_address(), make_reply(ReplyKind::Executed, evaluation, index));
+    environment_.commit_notices.add_write(attempt.connection, request.shard, {request.term, index});
+  } else if (request.kind == RequestKind::Prepare && IS_MUTATED("T1_vote_before_commit")) {
+    replies_.send_reply(attempt.get_address(), make_reply(ReplyKind::Committed, evaluation, index));
+  } else {
+    answer_strong_write(attempt, evaluation, first_deadline_ms);
+  }
+}
+
+// S2, S3. The leader's witness keeps only the records of fast entries: no other can complete.
+void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation& evaluation,
+                                       std::int64_t first_deadline_ms) {
+  const ClientRequest& request = attempt.request;
+  const LogIndex index = log_.get_last_index();
+  const LogIndex commit_index = raft_.get_commit_index();
+  SlowReason reason = find_slow_reason(
+      {commit_index, request.dependency.index, evaluation.last_write_index, evaluation.outcome,
+       evaluation.has_reached_size_limit, evaluation.depends_on_time});
+  if (reason == SlowReason::None) {
+    reason = witness_.record_request(request, attempt.operations, index, raft_, committed_);
+  }
+  Counters& counters = environment_.counters;
+  ++(request.kind == RequestKind::Prepare ? counters.prepares : counters.strong_writes);
+  ++counters.leader_verdicts[to_integer(reason)];
+  ClientReply reply = make_reply(ReplyKind::Committed, evaluation, index);
+  reply.is_contended =
+      evaluation.last_write_index > std::max(commit_index, request.dependency.index) ||
+      reason == SlowReason::WitnessConflict || !gate_.has_backlog_capacity(AdmissionClass::Causal);
+  replies_.queue_reply(attempt.get_address(), reply, index);
+  // The commit of a fast entry is urgent only if a witness rejects it, and the client then says so.
+  if (reason != SlowReason::None) {
+    leader_.expedite_commit(index);
+  }
+  if (request.view.is_set()) {
+    leader_.announce_commit(index);  // That frees the witnesses' records.
+  }
+  if (reason == SlowReason::None ||
+      (reason == SlowReason::WitnessConflict && IS_MUTATED("S2_ignore_own_witness"))) {
+    reply.kind = ReplyKind::Fast;
+    reply.view = request.view;
+    reply.time_ms = first_deadline_ms;
+    replies_.send_reply_after_sync(attempt.get_address(), reply);
+  }
+}
+
+// R3, R5. A verdict that rests on a pending entry is sent once that entry has committed.
+void RequestRules::answer_known_request(const Attempt& attempt, const RequestLookup& lookup,
+                                        bool is_urgent) {
+  COVER_BRANCH("R3_known_request");
+  const Completion* completion = lookup.completion;
+  const LogIndex index = completion != nullptr ? completion->index : log_.get_last_index();
+  const bool is_pending = index > raft_.get_commit_index();
+  ClientReply reply{.kind = ReplyKind::Committed};
+  switch (lookup.state) {
+    case RequestState::Executed:
+      reply.outcome = completion->outcome;
+      reply.result = completion->result;
+      if (attempt.request.kind == RequestKind::CausalWrite && is_pending) {
+        reply.kind = ReplyKind::Executed;
+        reply.index = index;
+        replies_.send_reply(attempt.get_address(), reply);
+        return;
+      }
+      break;
+    case RequestState::Cancelled:
+      reply.kind = ReplyKind::Cancelled;
+      break;
+    case RequestState::BelowWatermark:
+      reply.kind = ReplyKind::Forgotten;
+      break;
+    case RequestState::Expired:
+      COVER_BRANCH("R7_expired_request");
+      reply.kind = ReplyKind::Expired;
+      break;
+    case RequestState::New:
+      CHECK_INVARIANT(false, "sequence={} of shard={} has no verdict", attempt.request.id.sequence,
+                      raft_.get_shard());
+  }
+  if (is_pending && !gate_.reserve_reply(attempt)) {
+    return;
+  }
+  if (is_urgent) {
+    leader_.expedite_commit(index);
+  }
+  replies_.queue_reply(attempt.get_address(), reply,
+                       IS_MUTATED("R5_answer_before_commit") ? 0 : index);
+}
+
+// R4, L1. The last index of a past term tells the client which of its writes survived.
+void RequestRules::run_flush(Attempt& attempt) {
+  const Position dependency = attempt.request.dependency;
+  if (!dependency.is_set()) {
+    leader_.expedite_commit(log_.get_last_index());
+    return;
+  }
+  const LogIndex index = dependency.term == leader_.get_term()
+                             ? dependency.index
+                             : log_.get_last_index_of(dependency.term);
+  ++environment_.counters.flushes;
+  if (index <= raft_.get_commit_index() || gate_.reserve_reply(attempt)) {
+    replies_.send_reply_after_commit(attempt.get_address(),
+                                     {.kind = ReplyKind::Committed, .index = index}, index);
+  }
+}
+
+// R5, T4. The entry keeps a delayed attempt or a replay from executing the id later.
+void RequestRules::run_cancel(Attempt& attempt) {
+  const ClientRequest& request = attempt.request;
+  if (latest_.find_request(request.id).state == RequestState::New) {
+    if (!gate_.reserve_entry(attempt, AdmissionClass::Control)) {
+      return;
+    }
+    COVER_BRANCH("R5_id_cancelled");
+    executor_.append_entry(
+        {.kind = EntryKind::Cancel, .id = request.id, .watermark = request.watermark});
+  }
+  // R9: a cancel with a watermark only releases results, and no session waits for it.
+  answer_known_request(attempt, latest_.find_request(request.id),
+                       /*is_urgent=*/request.watermark == 0);
+}
+
+// T2. The reply promises that no failover can restore the lock.
+void RequestRules::run_decision(Attempt& attempt) {
+  const TransactionId& transaction = attempt.request.transactions.front();
+  const bool has_lock = latest_.get_locks().find_item(transaction) != nullptr;
+  if (has_lock ? !gate_.reserve_entry(attempt, AdmissionClass::Control)
+               : !gate_.reserve_reply(attempt)) {
+    return;
+  }
+  if (has_lock) {
+    executor_.execute_decision(transaction, attempt.request.kind == RequestKind::CommitTransaction);
+    queues_.wake_lock_queue(transaction);
+  }
+  // Without a lock, the prepare and its decision may both be pending, and a failover would replay
+  // only the prepare. Any request that needs the decision committed expedites it.
+  replies_.queue_reply(attempt.get_address(), {.kind = ReplyKind::Committed},
+                       IS_MUTATED("T2_ignore_pending_prepare") && !has_lock &&
+                               !committed_.get_locks().find_item(transaction)
+                           ? 0
+                           : log_.get_last_index());
+}
+
+// T4. The decider may forget a transaction once no participant can ask about it again.
+void RequestRules::run_confirmation(Attempt& attempt) {
+  const LockTable& locks =
+      IS_MUTATED("T4_ignore_pending_prepare") ? committed_.get_locks() : latest_.get_locks();
+  const bool has_lock = absl::c_any_of(attempt.request.transactions, [&](const TransactionId& id) {
+    return locks.find_item(id) != nullptr && !IS_MUTATED("T4_confirm_held_lock");
+  });
+  if (gate_.reserve_reply(attempt)) {
+    replies_.send_reply_after_commit(
+        attempt.get_address(),
+        {.kind = ReplyKind::Committed, .outcome = has_lock ? ErrorCode::Conflict : ErrorCode::Ok},
+        IS_MUTATED("T4_ignore_pending_prepare") ? 0 : log_.get_last_index());
+  }
+}
+
+void RequestRules::run_discard(Attempt& attempt) {
+  std::vector<RequestId> ids;
+  for (const TransactionId& transaction : attempt.request.transactions) {
+    if (latest_.get_kept_results().contains(transaction.request)) {
+      ids.push_back(transaction.request);
+    }
+  }
+  if (!ids.empty() && gate_.reserve_entry(attempt, AdmissionClass::Control)) {
+    executor_.append_entry({.kind = EntryKind::DiscardResults, .detail = encode_to_string(ids)});
+  }
+}
+
+// The request never reached this leader, and its record would otherwise block the witness for ever.
+void RequestRules::cancel_stale_record(const RequestId& id) {
+  if (leader_.is_serving() && !leader_.is_paused() &&
+      gate_.has_backlog_capacity(AdmissionClass::Control) &&
+      latest_.find_request(id).state == RequestState::New && !queues_.has_request(id)) {
+    COVER_BRANCH("S4_record_cancelled");
+    executor_.append_entry({.kind = EntryKind::Cancel, .id = id});
+  }
+}
+
+}  // namespace tandemkv

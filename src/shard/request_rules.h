@@ -1,0 +1,65 @@
+#pragma once
+
+#include <vector>
+
+#include "shard/request_gate.h"
+#include "shard/witness.h"
+
+namespace tandemkv {
+
+// When a leader executes each kind of request, on which state, and when it replies.
+class RequestRules {
+ public:
+  RequestRules(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
+               const ShardState& state, Witness& witness, Executor& executor, WaitQueues& queues,
+               ReplyQueue& replies, RequestGate& gate)
+      : environment_(environment),
+        raft_(raft),
+        log_(raft.get_log()),
+        leader_(leader),
+        committed_(state.get_committed()),
+        latest_(executor.get_latest()),
+        witness_(witness),
+        executor_(executor),
+        queues_(queues),
+        replies_(replies),
+        gate_(gate) {}
+
+  // Precondition: the request is valid, and names the leader's term.
+  void run_attempt(Attempt& attempt);
+  void handle_commit();
+  // S4: a witness has held the record of id for a long time.
+  void cancel_stale_record(const RequestId& id);
+
+ private:
+  void run_causal_read(Attempt& attempt);
+  // Returns true if the read waits. Otherwise adds to point the fast entries that it must see.
+  bool await_fast_entries(Attempt& attempt, ReadPoint& point);
+  void run_strong_read(Attempt& attempt);
+  void run_write(Attempt& attempt);
+  void answer_strong_write(const Attempt& attempt, const Evaluation& evaluation,
+                           std::int64_t first_deadline_ms);
+  // Without is_urgent, a reply that waits for a commit leaves that to the batch window.
+  void answer_known_request(const Attempt& attempt, const RequestLookup& lookup, bool is_urgent);
+  void run_flush(Attempt& attempt);
+  void run_cancel(Attempt& attempt);
+  void run_decision(Attempt& attempt);
+  void run_confirmation(Attempt& attempt);
+  void run_discard(Attempt& attempt);
+
+  const ShardEnvironment& environment_;
+  const RaftState& raft_;
+  const Log& log_;
+  RaftLeader& leader_;
+  const ControlState& committed_;
+  const ControlState& latest_;
+  Witness& witness_;
+  Executor& executor_;
+  WaitQueues& queues_;
+  ReplyQueue& replies_;
+  RequestGate& gate_;
+  std::vector<LogIndex> completed_indexes_;  // C3: pending fast entries reported as complete.
+  std::vector<LogIndex> visible_indexes_;    // Those of them that the current read sees.
+};
+
+}  // namespace tandemkv

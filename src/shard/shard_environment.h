@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "client/client_core.h"
+#include "data/evaluator.h"
+#include "raft/raft_environment.h"
+#include "runtime/memory_budget.h"
+#include "shard/cluster_clock.h"
+#include "shard/commit_notices.h"
+#include "shard/counters.h"
+#include "shard/entry.h"
+#include "shard/output_budget.h"
+#include "shard/shard_info_sender.h"
+#include "shard/shard_services.h"
+#include "shard/snapshot_limiter.h"
+#include "store/prefetcher.h"
+#include "store/record_store.h"
+
+namespace tandemkv {
+
+// Memory that the replicas of a worker reuse. No value in it outlives the call that wrote it.
+struct ScratchBuffers {
+  Evaluator evaluator;
+  std::vector<Operation> resumed_operations;
+  std::vector<Operation> lock_operations;
+  std::vector<Record*> records;
+  ByteBuffer encoded_record;  // An entry or a witness record.
+  ByteBuffer encoded_detail;
+  std::vector<Entry> entries;
+  Prefetcher prefetcher;
+};
+
+// The services that are injected into a Replica. They must outlive it.
+struct ShardEnvironment : RaftEnvironment {
+  Transport& transport;  // To clients.
+  RecordStore& store;
+  ClusterClock& cluster_clock;
+  ClientCore& client;  // For requests to other shards (T4).
+  const ShardInfoSender& info_sender;
+  CommitNotices& commit_notices;
+  MemoryBudget& memory_budget;
+  OutputBudget& output_budget;
+  CacheAccount& cache_account;
+  CheckpointSignals& checkpoint_signals;
+  WaiterScheduler& waiter_scheduler;
+  SnapshotLimiter& snapshot_limiter;
+  Pacer& expiry_scan_pacer;
+  MarkerListener& marker_listener;
+  Counters& counters;
+  ScratchBuffers& scratch;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,37 @@
+#include "shard/shard_info_sender.h"
+
+namespace tandemkv {
+
+void ShardInfoSender::send_placement(ConnectionId connection, ShardId shard) const {
+  send_info(connection, {.shard = shard}, map_.placement[to_integer(shard)]);
+}
+
+void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState& replica,
+                                        ClientId client_floor) const {
+  const ShardId shard = replica.get_shard();
+  if (replica.is_inactive()) {
+    send_placement(connection, shard);
+    return;
+  }
+  const View& view = replica.get_last_view();
+  send_info(connection,
+            {.shard = shard,
+             .term = replica.get_term(),
+             .leader = replica.get_leader_node(),
+             .view = view.position,
+             .client_floor = client_floor},
+            view.position.is_set() ? view.get_voters() : map_.placement[to_integer(shard)]);
+}
+
+void ShardInfoSender::send_info(ConnectionId connection, ShardInfo info,
+                                const std::vector<NodeId>& voters) const {
+  const TimeBounds time = cluster_clock_.get_bounds();
+  info.time_ms = time.is_precise ? time.latest_ms : 0;
+  info.cluster_id = map_.cluster_id;
+  for (const NodeId voter : voters) {
+    info.voters.push_back({voter, addresses_.get_address(voter)});
+  }
+  transport_.send_message(connection, info);
+}
+
+}  // namespace tandemkv

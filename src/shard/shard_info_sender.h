@@ -1,0 +1,33 @@
+#pragma once
+
+#include "cluster/address_book.h"
+#include "cluster/cluster_map.h"
+#include "net/transport.h"
+#include "raft/raft_state.h"
+#include "shard/cluster_clock.h"
+
+namespace tandemkv {
+
+// Tells clients where the replicas and the leader of a shard are.
+class ShardInfoSender {
+ public:
+  // map and addresses refer to the node's current ones.
+  ShardInfoSender(Transport& transport, const ClusterMap& map, const AddressBook& addresses,
+                  const ClusterClock& cluster_clock)
+      : transport_(transport), map_(map), addresses_(addresses), cluster_clock_(cluster_clock) {}
+
+  // For a shard of which this node has no replica.
+  void send_placement(ConnectionId connection, ShardId shard) const;
+  void send_replica_info(ConnectionId connection, const RaftState& replica,
+                         ClientId client_floor) const;
+
+ private:
+  void send_info(ConnectionId connection, ShardInfo info, const std::vector<NodeId>& voters) const;
+
+  Transport& transport_;
+  const ClusterMap& map_;
+  const AddressBook& addresses_;
+  const ClusterClock& cluster_clock_;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,151 @@
+#include "shard/shard_leader.h"
+
+#include "shard/request_validation.h"
+
+namespace tandemkv {
+
+ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& raft,
+                         RaftLeader& leader, ShardState& state, Witness& witness)
+    : environment_(environment),
+      raft_(raft),
+      leader_(leader),
+      executor_(environment, raft, leader, state),
+      queues_(environment.settings, environment.clock, environment.memory_budget),
+      replies_(environment, raft, leader, state),
+      gate_(environment, raft, leader, executor_, queues_, replies_),
+      rules_(environment, raft, leader, state, witness, executor_, queues_, replies_, gate_),
+      maintenance_(environment, raft, executor_),
+      expiry_scanner_(environment, state.get_cache(), executor_),
+      snapshot_transfers_(environment, raft, leader, state),
+      replay_(environment, raft.get_log(), executor_, leader.get_votes()) {
+  leader.start_term(std::max(executor_.get_latest().get_entry_epoch(), replay_.get_epoch()));
+  replay_.replay_requests([&leader] { leader.append_first_view(); });
+  leader.flush_log();
+}
+
+void ShardLeader::handle_request(ConnectionId connection, const ClientRequest& request,
+                                 std::string_view encoded_request, Operations operations) {
+  Attempt attempt{connection, request, encoded_request, operations};
+  run_timed_attempt(attempt);
+  // Those that waited for a lock run before a later request can take it again.
+  if (!queues_.ready_queue.empty()) {
+    run_ready_waiters();
+  }
+}
+
+// The cached time does not advance while a request runs.
+void ShardLeader::run_timed_attempt(Attempt& attempt) {
+  SlowRequestLog& log = environment_.counters.slow_requests;
+  const Duration start_time = environment_.counters.read_coarse_clock();
+  rules_.run_attempt(attempt);
+  const Duration run_time = environment_.counters.read_coarse_clock() - start_time;
+  if (log.is_slow(run_time)) [[unlikely]] {
+    log.record_request(environment_.clock.get_time(), attempt.request, "ran for", run_time);
+  }
+}
+
+void ShardLeader::resume_waiter(Waiter& waiter) {
+  const auto request = decode_trusted<ClientRequest>(waiter.encoded_request);
+  std::vector<Operation>& operations = environment_.scratch.resumed_operations;
+  operations.clear();
+  if (has_operations(request.kind)) {
+    decode_trusted_operations(request.operations, operations);
+  }
+  Attempt attempt{waiter.connection, request, waiter.encoded_request, operations, &waiter};
+  run_timed_attempt(attempt);
+  if (attempt.is_waiting) {
+    return;
+  }
+  const Instant now = environment_.clock.get_time();
+  environment_.counters.queue_wait_time.record_duration(now - waiter.arrival_time);
+  if (SlowRequestLog& log = environment_.counters.slow_requests;
+      log.is_slow(now - waiter.arrival_time)) {
+    log.record_request(now, request, "waited for", now - waiter.arrival_time);
+  }
+  queues_.erase_waiter(waiter.id);
+}
+
+void ShardLeader::run_ready_waiters() {
+  WaiterScheduler& scheduler = environment_.waiter_scheduler;
+  while (scheduler.has_budget()) {
+    Waiter* waiter = queues_.pop_waiter(queues_.ready_queue);
+    if (waiter == nullptr && !queues_.backlog_queue.empty() &&
+        gate_.has_backlog_capacity(AdmissionClass::Causal)) {
+      waiter = queues_.pop_waiter(queues_.backlog_queue);
+    }
+    if (waiter == nullptr) {
+      return;
+    }
+    scheduler.record_resumption();
+    resume_waiter(*waiter);
+  }
+  COVER_BRANCH("B2_waiter_budget_exhausted");
+  scheduler.schedule_shard(raft_.get_shard());
+}
+
+void ShardLeader::handle_commit() {
+  executor_.release_entries();
+  replies_.handle_commit();
+  rules_.handle_commit();
+  if (!queues_.get_waiters().empty()) {
+    queues_.wake_commit_queue(raft_.get_commit_index());
+    run_ready_waiters();
+  }
+}
+
+void ShardLeader::handle_time_change() {
+  if (!queues_.time_queue.empty()) {
+    queues_.wake_time_queue(environment_.cluster_clock.get_bounds());
+    run_ready_waiters();
+  }
+  if (!queues_.time_queue.empty()) {
+    environment_.cluster_clock.request_samples();
+  }
+}
+
+void ShardLeader::admit_requests() {
+  if (leader_.is_serving()) {
+    queues_.wake_admission_queue();
+    run_ready_waiters();
+  }
+}
+
+void ShardLeader::run_timers() {
+  snapshot_transfers_.run_timers();
+  queues_.expire_waiters([&](const Waiter& waiter) {
+    COVER_BRANCH("B2_waiter_timed_out");
+    SlowRequestLog& log = environment_.counters.slow_requests;
+    if (const Instant now = environment_.clock.get_time(); log.is_slow(now - waiter.arrival_time)) {
+      log.record_request(now, decode_trusted<ClientRequest>(waiter.encoded_request),
+                         "timed out after", now - waiter.arrival_time);
+    }
+    replies_.send_reply({waiter.connection, waiter.tag}, {.kind = ReplyKind::TimedOut});
+  });
+  run_ready_waiters();
+  if (leader_.is_serving() && !leader_.is_paused()) {
+    maintenance_.run_timers();
+    if (!is_damaged(raft_.get_condition()) && get_hash_conflict().empty()) {
+      expiry_scanner_.run_timers();
+    }
+  }
+}
+
+void ShardLeader::interrupt_requests() {
+  for (const auto& [id, waiter] : queues_.get_waiters()) {
+    replies_.redirect_request({waiter.connection, waiter.tag}, ReplyKind::NotLeader);
+  }
+  replies_.interrupt_replies();
+}
+
+void ShardLeader::pause_writes(Duration duration) {
+  leader_.pause_writes(duration);
+  admit_requests();
+}
+
+LogIndex ShardLeader::append_marker(std::string_view label) {
+  executor_.append_entry({.kind = EntryKind::Marker, .detail = label});
+  leader_.expedite_commit(raft_.get_log().get_last_index());
+  return raft_.get_log().get_last_index();
+}
+
+}  // namespace tandemkv

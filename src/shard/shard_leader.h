@@ -1,0 +1,72 @@
+#pragma once
+
+#include "shard/expiry_scanner.h"
+#include "shard/maintenance.h"
+#include "shard/replay.h"
+#include "shard/request_rules.h"
+#include "shard/snapshot_transfers.h"
+
+namespace tandemkv {
+
+// What a replica runs on top of a RaftLeader for one term: the failover, client requests,
+// background entries and snapshot transfers.
+class ShardLeader {
+ public:
+  // Starts the failover (F2, F3). Precondition: state has applied every committed entry.
+  ShardLeader(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
+              ShardState& state, Witness& witness);
+
+  // As Replica::handle_request, for the leader's own term.
+  void handle_request(ConnectionId connection, const ClientRequest& request,
+                      std::string_view encoded_request, Operations operations);
+  void cancel_stale_record(const RequestId& id) { rules_.cancel_stale_record(id); }
+
+  // Call after the committed entries have been applied.
+  void handle_commit();
+  // Call after ClusterClock::update_bounds, while samples are requested.
+  void handle_time_change();
+  // Call when the leader starts to serve, confirms an epoch or ends a pause.
+  void admit_requests();
+  // Resumes requests while the WaiterScheduler has budget, and schedules the shard if more remain.
+  void run_ready_waiters();
+  void run_timers();
+  // Answers every request that is still waiting. It is the only function that may be called once
+  // the RaftLeader is destroyed.
+  void interrupt_requests();
+
+  // Holds every request that would append an entry. A duration of 0 resumes.
+  void pause_writes(Duration duration);
+  // See MarkerListener. Precondition: the leader serves. Returns the entry's index.
+  LogIndex append_marker(std::string_view label);
+
+  // See RequestGate.
+  [[nodiscard]] const std::string& get_hash_conflict() const { return gate_.get_hash_conflict(); }
+  void set_hash_conflict(std::string description) {
+    gate_.set_hash_conflict(std::move(description));
+  }
+
+  [[nodiscard]] const ControlState& get_latest() const { return executor_.get_latest(); }
+  [[nodiscard]] SnapshotTransfers& get_snapshot_transfers() { return snapshot_transfers_; }
+  [[nodiscard]] std::size_t get_waiting_count() const {
+    return queues_.get_waiters().size() + replies_.get_size();
+  }
+
+ private:
+  void run_timed_attempt(Attempt& attempt);
+  void resume_waiter(Waiter& waiter);
+
+  const ShardEnvironment& environment_;
+  const RaftState& raft_;
+  RaftLeader& leader_;
+  Executor executor_;
+  WaitQueues queues_;
+  ReplyQueue replies_;
+  RequestGate gate_;
+  RequestRules rules_;
+  Maintenance maintenance_;
+  ExpiryScanner expiry_scanner_;
+  SnapshotTransfers snapshot_transfers_;
+  Replay replay_;
+};
+
+}  // namespace tandemkv

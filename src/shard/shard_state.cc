@@ -1,0 +1,144 @@
+#include "shard/shard_state.h"
+
+#include <algorithm>
+
+#include "raft/wal_records.h"
+#include "store/store_keys.h"
+
+namespace tandemkv {
+
+ShardState::ShardState(const ShardEnvironment& environment, RaftState& raft, Witness& witness)
+    : environment_(environment),
+      raft_(raft),
+      witness_(witness),
+      cache_(std::make_unique<CellCache>(environment.store, environment.cache_account,
+                                         get_generation_prefix(raft.get_shard(), 0), true)),
+      stored_results_(environment.memory_budget.reserve_bytes(MemoryPool::StoredResults, 0)) {}
+
+std::span<const Entry> ShardState::decode_entries() {
+  constexpr std::size_t max_prefetched_bytes = 8 * kibibyte;
+  LogIndex run_end = 0;
+  const std::string_view run =
+      raft_.get_log().get_run(applied_index_ + 1, raft_.get_commit_index(), run_end).entries;
+  prefetch_bytes(run.data(), std::min(run.size(), max_prefetched_bytes));
+  std::vector<Entry>& entries = environment_.scratch.entries;
+  Prefetcher& prefetcher = environment_.scratch.prefetcher;
+  entries.clear();
+  for (Decoder decoder(run); !decoder.is_at_end() && !prefetcher.is_full();) {
+    std::string_view bytes;
+    decoder(bytes);
+    Entry& entry = entries.emplace_back();
+    CHECK_INVARIANT(decode_fields(bytes, entry), "an entry after index={} is malformed",
+                    applied_index_);
+    committed_.prefetch_client(entry.id.client);
+    visit_effects(entry.effects, [&](const Effect& effect, bool /*is_new_record*/) {
+      prefetcher.add_target(cache_->get_table(), effect.key, effect.cell_name);
+    });
+  }
+  prefetcher.prefetch_targets();
+  return entries;
+}
+
+void ShardState::apply_entry(const Entry& entry) {
+  committed_.apply_entry(entry, ++applied_index_);
+  apply_effects(entry.effects, *cache_);
+  // S4: no failover can need these records any more.
+  if (entry.kind == EntryKind::StrongWrite || entry.kind == EntryKind::Prepare ||
+      entry.kind == EntryKind::Cancel) {
+    witness_.drop_record(entry.id);
+  } else if (entry.kind == EntryKind::View) {
+    witness_.drop_records_before(committed_.get_view().position);
+  } else if (entry.kind == EntryKind::Marker) {
+    environment_.marker_listener.handle_marker(raft_.get_shard(), entry.detail);
+  }
+}
+
+void ShardState::apply_entries() {
+  if (applied_index_ == raft_.get_commit_index() || raft_.is_frozen()) {
+    return;
+  }
+  while (applied_index_ < raft_.get_commit_index()) {
+    for (const Entry& entry : decode_entries()) {
+      apply_entry(entry);
+    }
+  }
+  stored_results_.set_byte_count(committed_.get_large_result_bytes());
+}
+
+ShardMetadata ShardState::get_metadata() const {
+  const Log& log = raft_.get_log();
+  return {generation_, log.get_position(applied_index_), log.get_term_starts(applied_index_),
+          committed_.encode_state()};
+}
+
+void ShardState::install_metadata(const ShardMetadata& metadata) {
+  generation_ = metadata.generation;
+  applied_index_ = checkpoint_index_ = metadata.position.index;
+  has_stale_generation_ = generation_ > 0;
+  committed_ = ControlState::decode_state(metadata.control_state);
+  stored_results_.set_byte_count(committed_.get_large_result_bytes());
+  raft_.reset_log(applied_index_, metadata.term_starts, committed_.get_view());
+  cache_ =
+      std::make_unique<CellCache>(environment_.store, environment_.cache_account,
+                                  get_generation_prefix(raft_.get_shard(), generation_), false);
+  witness_.drop_records_before(committed_.get_view().position);
+}
+
+void ShardState::rewrite_live_wal_records() {
+  environment_.group_commit.append_record(raft_.get_hard_state());
+  raft_.write_entries(applied_index_ + 1);
+  if (!IS_MUTATED("V6_drop_witness_records")) {
+    witness_.rewrite_wal_records();
+  }
+}
+
+KeyRange ShardState::get_stale_range() const {
+  return {get_generation_prefix(raft_.get_shard(), 0),
+          get_generation_prefix(raft_.get_shard(), generation_)};
+}
+
+KeyRange ShardState::take_stale_range() {
+  has_stale_generation_ = false;
+  return get_stale_range();
+}
+
+std::string ShardState::open_generation() {
+  next_generation_ = environment_.store.allocate_generation(generation_);
+  return get_generation_prefix(raft_.get_shard(), next_generation_);
+}
+
+void ShardState::replace_state(StoreBatch batch, ShardMetadata metadata,
+                               LogIndex newest_cell_index) {
+  CHECK_INVARIANT(next_generation_ > generation_ && !raft_.is_frozen(),
+                  "next_generation={} cannot replace generation={} of shard={}", next_generation_,
+                  generation_, raft_.get_shard());
+  raft_.freeze_log();
+  newest_cell_index_ = newest_cell_index;
+  metadata.generation = next_generation_;
+  encode_fields(batch.pairs,
+                StorePair{get_shard_metadata_key(raft_.get_shard()), encode_to_string(metadata)});
+  COVER_BRANCH("snapshot_metadata_write");
+  environment_.store.write_batch(std::move(batch), [this, metadata = std::move(metadata)] {
+    COVER_BRANCH("snapshot_installed");
+    install_metadata(metadata);
+    raft_.set_condition(CellCondition::Unconfirmed);
+    // A checkpoint in progress may add cells to the old generation, so its end deletes them again.
+    environment_.store.write_batch({.deleted_ranges = {get_stale_range()}}, [] {});
+  });
+}
+
+void ShardState::recover_record(std::string_view payload) {
+  const auto type = get_frame_type<WalRecordType>(payload);
+  payload.remove_prefix(1);
+  if (type == WalRecordType::HardState) {
+    raft_.recover_record(decode_trusted<HardState>(payload));
+  } else if (type == WalRecordType::Entries) {
+    raft_.recover_record(decode_trusted<WalEntries>(payload));
+    apply_entries();
+  } else {
+    CHECK_INVARIANT(type == WalRecordType::Witness, "WAL record type={} is unknown", type);
+    witness_.recover_record(decode_trusted<WalWitness>(payload).request, committed_);
+  }
+}
+
+}  // namespace tandemkv

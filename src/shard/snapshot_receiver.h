@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "shard/messages.h"
+#include "shard/shard_state.h"
+
+namespace tandemkv {
+
+// V6. Writes the chunks into a new generation, so that the replica keeps its state until the end.
+class SnapshotReceiver {
+ public:
+  SnapshotReceiver(const ShardEnvironment& environment, const RaftState& raft, ShardState& state,
+                   NodeId sender, const SnapshotChunk& chunk);
+
+  [[nodiscard]] Term get_term() const { return reply_.term; }
+  [[nodiscard]] std::uint64_t get_transfer_id() const { return reply_.transfer_id; }
+  // Returns true after the last chunk.
+  bool handle_chunk(const SnapshotChunk& chunk);
+
+ private:
+  void write_full_batch();
+
+  const ShardEnvironment& environment_;
+  const RaftState& raft_;
+  ShardState& state_;
+  const NodeId sender_;
+  const std::string generation_prefix_;
+  SnapshotReply reply_;
+  StoreBatch batch_;
+  bool is_writing_ = false;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,102 @@
+#include "shard/wait_queues.h"
+
+#include <algorithm>
+
+namespace tandemkv {
+
+Waiter* WaitQueues::add_waiter(ConnectionId connection, const ClientRequest& request,
+                               std::string_view encoded_request) {
+  std::optional<Reservation> reservation = budget_.try_reserve_bytes(
+      MemoryPool::WaitingRequests, 2 * sizeof(Waiter) + encoded_request.size());
+  if (!reservation || waiters_.size() >= settings_.max_shard_waiting_requests) {
+    return nullptr;
+  }
+  Waiter& waiter = waiters_.try_emplace(waiters_.end(), ++last_id_)->second;
+  waiter.id = last_id_;
+  waiter.connection = connection;
+  waiter.tag = request.tag;
+  waiter.request_id = request.id;
+  if (request.id.sequence != 0) {
+    request_ids_.insert(request.id);
+  }
+  waiter.encoded_request = encoded_request;
+  waiter.arrival_time = clock_.get_time();
+  waiter.reservation = std::move(reservation);
+  const std::chrono::milliseconds timeout(std::min(request.timeout_ms, max_leader_wait_ms));
+  deadlines_.emplace(waiter.arrival_time + timeout, waiter.id);
+  return &waiter;
+}
+
+void WaitQueues::erase_waiter(WaiterId id) {
+  const auto waiter = waiters_.find(id);
+  if (const RequestId& request_id = waiter->second.request_id; request_id.sequence != 0) {
+    request_ids_.erase(request_ids_.find(request_id));
+  }
+  waiters_.erase(waiter);
+}
+
+void WaitQueues::wake_admission_queue() {
+  ready_queue.insert(ready_queue.end(), admission_queue.begin(), admission_queue.end());
+  admission_queue.clear();
+}
+
+void WaitQueues::wake_commit_queue(LogIndex commit_index) {
+  while (!commit_queue.empty() && commit_queue.begin()->first <= commit_index) {
+    ready_queue.push_back(commit_queue.begin()->second);
+    commit_queue.erase(commit_queue.begin());
+  }
+}
+
+void WaitQueues::wake_lock_queue(const TransactionId& transaction) {
+  const auto [begin, end] = lock_queue.equal_range(transaction);
+  for (auto item = begin; item != end; ++item) {
+    ready_queue.push_back(item->second);
+  }
+  lock_queue.erase(begin, end);
+}
+
+void WaitQueues::wake_time_queue(const TimeBounds& time) {
+  const auto wake_range = [&](auto begin, auto end) {
+    std::for_each(begin, end, [&](const auto& item) { ready_queue.push_back(item.second); });
+    time_queue.erase(begin, end);
+  };
+  wake_range(time.is_precise ? time_queue.begin() : time_queue.upper_bound(0),
+             time_queue.upper_bound(std::max<std::int64_t>(time.earliest_ms, 0)));
+  wake_range(time_queue.upper_bound(std::max<std::int64_t>(time.latest_ms, 0)), time_queue.end());
+}
+
+Waiter* WaitQueues::pop_waiter(std::deque<WaiterId>& queue) {
+  while (!queue.empty()) {
+    const auto waiter = waiters_.find(queue.front());
+    queue.pop_front();
+    if (waiter != waiters_.end()) {
+      return &waiter->second;
+    }
+  }
+  return nullptr;
+}
+
+void WaitQueues::expire_waiters(const std::function<void(const Waiter&)>& handle_timeout) {
+  if (waiters_.empty()) {
+    deadlines_ = {};
+  }
+  for (; !deadlines_.empty() && deadlines_.top().first <= clock_.get_time(); deadlines_.pop()) {
+    if (const auto waiter = waiters_.find(deadlines_.top().second); waiter != waiters_.end()) {
+      handle_timeout(waiter->second);
+      erase_waiter(waiter->first);
+    }
+  }
+  const std::size_t id_count = admission_queue.size() + backlog_queue.size() + commit_queue.size() +
+                               lock_queue.size() + time_queue.size();
+  if (id_count > 2 * waiters_.size()) {
+    const auto is_gone = [&](WaiterId id) { return !waiters_.contains(id); };
+    const auto is_item_gone = [&](const auto& item) { return is_gone(item.second); };
+    std::erase_if(admission_queue, is_gone);
+    std::erase_if(backlog_queue, is_gone);
+    absl::erase_if(commit_queue, is_item_gone);
+    absl::erase_if(time_queue, is_item_gone);
+    std::erase_if(lock_queue, is_item_gone);
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <queue>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "common/config.h"
+#include "runtime/memory_budget.h"
+#include "shard/cluster_clock.h"
+#include "store/cell_cache.h"
+#include "wire/messages.h"
+
+namespace tandemkv {
+
+using WaiterId = std::uint64_t;
+
+// A request that has not executed yet.
+struct Waiter {
+  WaiterId id = 0;
+  ConnectionId connection = ConnectionId::None;
+  std::uint64_t tag = 0;
+  RequestId request_id;
+  std::string encoded_request;
+  Instant arrival_time;
+  bool has_awaited_fast_entries = false;  // C3.
+  bool has_failed_load = false;           // D1.
+  RecordPins pins;
+  std::optional<Reservation> reservation;
+};
+
+// B2: the waiting requests of one leader, each with a deadline. A waiter is in one queue at a time.
+// Queues hold ids, and skip those of waiters that have timed out.
+class WaitQueues {
+ public:
+  WaitQueues(const Settings& settings, const Clock& clock, MemoryBudget& budget)
+      : settings_(settings), clock_(clock), budget_(budget) {}
+
+  // Returns null if the shard or the node is at its capacity.
+  Waiter* add_waiter(ConnectionId connection, const ClientRequest& request,
+                     std::string_view encoded_request);
+  void erase_waiter(WaiterId id);
+  // Has no effect if the waiter has timed out.
+  void record_failed_load(WaiterId id) {
+    if (const auto item = waiters_.find(id); item != waiters_.end()) {
+      item->second.has_failed_load = true;
+    }
+  }
+  [[nodiscard]] const std::map<WaiterId, Waiter>& get_waiters() const { return waiters_; }
+  [[nodiscard]] bool has_request(const RequestId& id) const { return request_ids_.contains(id); }
+
+  // These move ids to the ready queue.
+  void wake_admission_queue();
+  void wake_commit_queue(LogIndex commit_index);
+  void wake_lock_queue(const TransactionId& transaction);
+  void wake_time_queue(const TimeBounds& time);
+
+  // Removes ids from queue until one names a waiter. Returns null if none does.
+  Waiter* pop_waiter(std::deque<WaiterId>& queue);
+  // Calls handle_timeout for each waiter that is past its deadline, and erases it.
+  void expire_waiters(const std::function<void(const Waiter&)>& handle_timeout);
+
+  std::deque<WaiterId> ready_queue;
+  std::vector<WaiterId> admission_queue;  // For the first view, an epoch or the end of a pause.
+  std::deque<WaiterId> backlog_queue;     // B1.
+  absl::btree_multimap<LogIndex, WaiterId> commit_queue;
+  std::multimap<TransactionId, WaiterId> lock_queue;  // T3.
+  // X3: by the deadline that is within the time bounds, or 0 to wait for precise bounds.
+  absl::btree_multimap<std::int64_t, WaiterId> time_queue;
+
+ private:
+  using Deadline = std::pair<Instant, WaiterId>;
+
+  const Settings& settings_;
+  const Clock& clock_;
+  MemoryBudget& budget_;
+  WaiterId last_id_ = 0;
+  std::map<WaiterId, Waiter> waiters_;
+  absl::btree_multiset<RequestId> request_ids_;  // Of the waiters that have one.
+  std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
+};
+
+}  // namespace tandemkv

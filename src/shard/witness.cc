@@ -1,0 +1,152 @@
+#include "shard/witness.h"
+
+#include <absl/algorithm/container.h>
+
+#include "data/footprint.h"
+#include "raft/wal_records.h"
+
+namespace tandemkv {
+namespace {
+
+// These bound the size of a vote and the time of a conflict test.
+constexpr std::size_t max_witness_bytes = 4 * mebibyte;
+constexpr std::size_t max_records_per_key = 32;
+
+}  // namespace
+
+// A record of an earlier view is in the candidate's log if it ever completed.
+std::vector<std::string_view> Witness::get_vote_records(Position view) const {
+  std::vector<std::string_view> requests;
+  for (const auto& [id, record] : records_.get_items()) {
+    if (record.view == view || IS_MUTATED("F2_ignore_stamp")) {
+      requests.emplace_back(record.request);
+    }
+  }
+  return requests;
+}
+
+// A vote carries the records that the witness had when it entered the later term, so it may accept
+// none afterwards. The superquorum is defined for replica_count voters of one view.
+SlowReason Witness::check_stamp(const ClientRequest& request, const RaftState& replica) const {
+  if (!request.view.is_set()) {
+    return SlowReason::NotStamped;
+  }
+  if (replica.get_trust() != Trust::Verified && !IS_MUTATED("S1_accept_unverified")) {
+    return SlowReason::Unverified;
+  }
+  const View& view = replica.get_last_view();
+  const bool is_view_current = (!replica.has_pending_view() && request.view == view.position) ||
+                               IS_MUTATED("S1_ignore_view");
+  const bool is_term_current =
+      request.view.term == replica.get_term() || IS_MUTATED("S1_ignore_term");
+  return is_view_current && is_term_current && view.get_voter_count() == environment_.replica_count
+             ? SlowReason::None
+             : SlowReason::OldView;
+}
+
+SlowReason Witness::check_footprint(const ClientRequest& request, Operations operations) const {
+  const std::size_t record_count = records_.get_items().size();
+  if (record_count >= environment_.settings.max_shard_witness_records ||
+      byte_count_ >= max_witness_bytes || operations.size() > max_witness_operation_count ||
+      request.operations.size() > max_witness_request_bytes) {
+    COVER_BRANCH("witness_full");
+    return SlowReason::Capacity;
+  }
+  if (record_count >= max_records_per_key &&
+      absl::c_any_of(operations, [&](const Operation& operation) {
+        return records_.count_items(operation.key) >= max_records_per_key;
+      })) {
+    return SlowReason::WitnessConflict;
+  }
+  if (records_.find_conflict(operations) != nullptr && !IS_MUTATED("S1_ignore_conflict")) {
+    COVER_BRANCH("witness_conflict");
+    return SlowReason::WitnessConflict;
+  }
+  return SlowReason::None;
+}
+
+SlowReason Witness::record_request(const ClientRequest& request, Operations operations,
+                                   LogIndex fast_index, const RaftState& replica,
+                                   const ControlState& committed) {
+  if (const SlowReason reason = check_stamp(request, replica); reason != SlowReason::None) {
+    return reason;
+  }
+  if (committed.find_request(request.id).state != RequestState::New) {
+    return SlowReason::AlreadyResolved;
+  }
+  const WitnessRecord* record = records_.find_item(request.id);
+  if (record != nullptr && record->view == request.view && record->fast_index == fast_index) {
+    return SlowReason::None;
+  }
+  if (const SlowReason reason = check_footprint(request, operations); reason != SlowReason::None) {
+    return reason;
+  }
+  const TimeBounds time = environment_.cluster_clock.get_bounds();
+  if (!time.is_precise && has_time_to_live(operations)) {
+    return SlowReason::Time;
+  }
+  // X5: a replay runs at the time at which the witnesses received the request.
+  ClientRequest timed_request = request;
+  timed_request.witness_time_ms = time.latest_ms;
+  ByteBuffer& encoded_request = environment_.scratch.encoded_record;
+  encoded_request.clear_contents();
+  encode_fields(encoded_request, timed_request);
+  add_record(encoded_request.get_view(),
+             environment_.clock.get_time() + environment_.settings.witness_report_delay,
+             fast_index);
+  if (!IS_MUTATED("S1_skip_witness_write")) {
+    environment_.group_commit.append_record(WalWitness{shard_, encoded_request.get_view()});
+  }
+  return SlowReason::None;
+}
+
+void Witness::add_record(std::string_view encoded_request, Instant report_time,
+                         LogIndex fast_index) {
+  const auto request = decode_trusted<ClientRequest>(encoded_request);
+  drop_record(request.id);
+  byte_count_ += encoded_request.size();
+  const auto offset = static_cast<std::size_t>(request.operations.data() - encoded_request.data());
+  records_.insert_item(
+      request.id, {std::string(encoded_request), offset, request.operations.size(), request.view,
+                   request.witness_time_ms, report_time, fast_index});
+}
+
+void Witness::drop_record(const RequestId& id) {
+  if (const WitnessRecord* record = records_.find_item(id)) {
+    byte_count_ -= record->request.size();
+    records_.erase_item(id);
+  }
+}
+
+void Witness::drop_records_before(Position view) {
+  std::vector<RequestId> ids;
+  for (const auto& [id, record] : records_.get_items()) {
+    if (record.view < view) {
+      ids.push_back(id);
+    }
+  }
+  for (const RequestId& id : ids) {
+    drop_record(id);
+  }
+}
+
+void Witness::drop_all_records() {
+  records_ = {};
+  byte_count_ = 0;
+}
+
+void Witness::rewrite_wal_records() const {
+  for (const auto& [id, record] : records_.get_items()) {
+    environment_.group_commit.append_record(WalWitness{shard_, record.request});
+  }
+}
+
+void Witness::recover_record(std::string_view encoded_request, const ControlState& committed) {
+  const auto request = decode_trusted<ClientRequest>(encoded_request);
+  if (request.view >= committed.get_view().position &&
+      committed.find_request(request.id).state == RequestState::New) {
+    add_record(encoded_request, environment_.clock.get_time(), 0);
+  }
+}
+
+}  // namespace tandemkv

@@ -1,2 +1,0 @@
-tandemkv_add_library(storage DETERMINISTIC DEPENDS tandemkv_wire)
-add_subdirectory(posix)

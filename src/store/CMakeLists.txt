@@ -1,0 +1,2 @@
+tandemkv_add_library(store DETERMINISTIC DEPENDS tandemkv_wire)
+add_subdirectory(posix)

@@ -1,0 +1,141 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/byte_buffer.h"
+#include "common/types.h"
+#include "store/record.h"
+#include "store/record_store.h"
+#include "store/record_table.h"
+
+namespace tandemkv {
+
+// What the caches of one node share.
+struct CacheAccount {
+  // A longer value stays in memory only while it is dirty or is read repeatedly.
+  std::size_t large_value_bytes = SIZE_MAX;
+  std::size_t total_bytes = 0;
+  std::size_t dirty_bytes = 0;  // Of dirty records, which cannot be evicted.
+  // The memory that replaying the WAL from the last checkpoint would take, approximately.
+  std::int64_t replay_bytes = 0;
+  // When the outstanding loads began, the oldest first. The store runs them about in that order.
+  std::deque<Instant> load_start_times;
+  std::uint64_t load_count = 0;
+  std::uint64_t eviction_count = 0;
+  std::uint64_t written_cell_count = 0;
+  // Records in a batch that is not durable stay cached.
+  StoreBatchNumber open_store_batch = 1;
+  StoreBatchNumber durable_store_batch = 0;
+};
+
+using LoadCallback = std::function<void(bool is_loaded)>;
+
+// The write-back cache of one generation of one shard. It holds committed values only. References
+// to records stay valid until evict_records; references to cells until the record next changes.
+class CellCache {
+ public:
+  CellCache(RecordStore& store, CacheAccount& account, std::string generation_prefix,
+            bool is_store_empty);
+  CellCache(const CellCache&) = delete;
+  CellCache& operator=(const CellCache&) = delete;
+  ~CellCache();
+
+  // Returns the record, which is created without cells if it is not cached.
+  Record& get_record(std::string_view key);
+  // Returns the cell, which is created as absent if it is not cached.
+  Cell& get_cell(Record& record, std::string_view name);
+  void write_cell(Record& record, std::string_view name, std::string_view value);
+
+  // Gives record all of its values and then calls callback, unless the cache is destroyed first. If
+  // the store cannot read it, the record is unchanged. Precondition: !record.has_all_values().
+  void load_record(Record& record, Instant now, LoadCallback callback);
+
+  // Selects the records that are dirty now for write_back_records.
+  void begin_write_back();
+  // Appends the dirty cells of up to max_record_count selected records to pairs, which belongs to
+  // the open store batch. Returns true when none is left.
+  bool write_back_records(ByteBuffer& pairs, std::size_t max_record_count);
+
+  // Advances the clock hand by up to max_record_count. Returns false if no record could be aged.
+  bool evict_records(std::size_t max_record_count);
+  // Truncates the large values that were loaded or written back and have been read at most once.
+  void truncate_new_values();
+  [[nodiscard]] bool is_nearly_all_dirty() const { return dirty_bytes_ >= total_bytes_ / 8 * 7; }
+
+  [[nodiscard]] const std::string& get_generation_prefix() const { return generation_prefix_; }
+
+  // The last batch to which write_back_records has added a record.
+  [[nodiscard]] StoreBatchNumber get_last_store_batch() const { return last_store_batch_; }
+
+  [[nodiscard]] const RecordTable& get_table() const { return table_; }
+
+  // Versions below this number are committed or discarded.
+  VersionNumber first_live_version = 1;
+
+ private:
+  void mark_dirty(Record& record);
+  void change_memory_bytes(Record& record, std::size_t old_bytes, std::size_t new_bytes);
+  void classify_value(Record& record, Cell& cell) const;
+  static void queue_truncation(Record& record, std::deque<Record*>& queue);
+  [[nodiscard]] bool is_stored(const Record& record) const;
+  void truncate_values(Record& record);
+  void merge_stored_cells(Record& record, std::string_view pairs);
+  void prefetch_dirty_records() const;
+  void write_back_record(Record& record, ByteBuffer& pairs);
+  void erase_record(Record& record);
+
+  RecordStore& store_;
+  CacheAccount& account_;
+  const std::string generation_prefix_;
+  // True while every record of the store is cached and complete, so that a miss needs no read.
+  bool is_fully_cached_;
+  RecordTable table_;
+  std::deque<Record*> clock_queue_;
+  std::deque<Record*> dirty_records_;
+  // These await truncation, and each entry holds a pin. A paced checkpoint can keep a batch open
+  // for many seconds, so loaded records must not queue behind written ones.
+  std::deque<Record*> loaded_records_;
+  std::deque<Record*> written_records_;
+  std::size_t selected_count_ = 0;  // A prefix of dirty_records_.
+  std::size_t total_bytes_ = 0;
+  std::size_t dirty_bytes_ = 0;
+  StoreBatchNumber last_store_batch_ = 0;
+  std::string store_key_;
+  // Store callbacks hold weak references, which expire with the cache.
+  using LoadCallbacks = absl::flat_hash_map<Record*, std::vector<LoadCallback>>;
+  std::shared_ptr<LoadCallbacks> load_callbacks_ = std::make_shared<LoadCallbacks>();
+};
+
+// Keeps records cached while a request waits. The cache must outlive it.
+class RecordPins {
+ public:
+  RecordPins() = default;
+  RecordPins(const RecordPins&) = delete;
+  RecordPins& operator=(const RecordPins&) = delete;
+  ~RecordPins() { release_records(); }
+
+  void pin_record(Record& record) {
+    ++record.pin_count;
+    records_.push_back(&record);
+  }
+  void release_records() {
+    for (Record* record : records_) {
+      --record->pin_count;
+    }
+    records_.clear();
+  }
+
+ private:
+  std::vector<Record*> records_;
+};
+
+}  // namespace tandemkv

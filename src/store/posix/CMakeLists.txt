@@ -1,0 +1,1 @@
+tandemkv_add_library(store_posix DEPENDS tandemkv_store tandemkv_runtime PkgConfig::rocksdb)

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "runtime/file_descriptor.h"
+#include "store/record_store.h"
+
+namespace tandemkv {
+
+struct RocksdbDatabase {
+  std::filesystem::path directory;
+  FileDescriptor lock;
+  std::atomic<bool> has_failed_compaction = false;  // Since it could not read a table file.
+  std::atomic<bool> is_closing = false;
+  std::unique_ptr<rocksdb::DB> handle;
+};
+
+// One copy of the record store's contents. The database has a second one only during a rewrite.
+// All functions block. Any thread may read, and one may write. A failed write exits the process.
+class ColumnFamily {
+ public:
+  // Takes the ownership of handle.
+  ColumnFamily(std::shared_ptr<RocksdbDatabase> database, rocksdb::ColumnFamilyHandle* handle)
+      : database_(std::move(database)), handle_(handle) {}
+
+  [[nodiscard]] const std::shared_ptr<RocksdbDatabase>& get_database() const { return database_; }
+  [[nodiscard]] rocksdb::ColumnFamilyHandle* get_handle() const { return handle_.get(); }
+
+  // As RecordStore::scan_range.
+  Result<ScanResult> read_range(rocksdb::ReadOptions options, const KeyRange& range,
+                                std::size_t max_bytes) const;
+  // Returns an empty string if key is absent.
+  Result<std::string> read_value(std::string_view key) const;
+
+  // Writes one table file and adds it, which bypasses the memtable. pairs are in key order. The
+  // next full compaction reclaims the space of deleted_ranges.
+  void write_batch(std::span<const KeyRange> deleted_ranges, std::span<const StorePair> pairs);
+  void set_compaction_enabled(bool is_enabled);
+  // Deletes all table files. Precondition: nothing reads them any more.
+  void erase_contents();
+
+ private:
+  void check_status(const rocksdb::Status& status) const;
+  void wait_for_compaction() const;
+
+  const std::shared_ptr<RocksdbDatabase> database_;
+  const std::unique_ptr<rocksdb::ColumnFamilyHandle> handle_;
+};
+
+// For a read of many records, which should not displace the blocks that loads need.
+rocksdb::ReadOptions make_scan_options(std::size_t max_bytes);
+
+// Exits the process unless status is ok. Thread-safe.
+void check_store_status(const rocksdb::Status& status, const std::filesystem::path& directory);
+
+}  // namespace tandemkv

@@ -1,0 +1,103 @@
+#include "store/record.h"
+
+#include <iterator>
+#include <limits>
+
+namespace tandemkv {
+namespace {
+
+constexpr std::size_t capacity_unit_bytes = 16;
+
+}  // namespace
+
+Cell::Cell(std::string_view name, std::string_view value)
+    : name_prefix_(name), name_size_(static_cast<std::uint16_t>(name.size())) {
+  allocate_bytes(name, value.size());
+  set_value(value);
+}
+
+void Cell::allocate_bytes(std::string_view name, std::size_t value_size) {
+  const std::size_t unit_count = (name.size() + value_size) / capacity_unit_bytes + 1;
+  auto bytes = std::make_unique_for_overwrite<char[]>(unit_count * capacity_unit_bytes);
+  std::copy(name.begin(), name.end(), bytes.get());
+  bytes_ = std::move(bytes);
+  value_size_ = static_cast<std::uint32_t>(value_size);
+  capacity_units_ = unit_count <= std::numeric_limits<std::uint8_t>::max() ? unit_count : 0;
+}
+
+// A value of similar size is overwritten in place, since a new block would be another cache miss.
+void Cell::set_value(std::string_view value) {
+  const std::size_t size = name_size_ + value.size();
+  const std::size_t capacity = capacity_units_ * capacity_unit_bytes;
+  if (value.size() != value_size_ && (size > capacity || 2 * size + 64 < capacity)) {
+    allocate_bytes(get_name(), value.size());
+  }
+  value_size_ = static_cast<std::uint32_t>(value.size());
+  std::copy(value.begin(), value.end(), bytes_.get() + name_size_);
+}
+
+CellList::Location CellList::find_lower_bound(std::string_view name) const {
+  const NamePrefix prefix(name);
+  const auto is_before = [&](const Cell& cell) { return cell.is_before(name, prefix); };
+  std::size_t chunk_index = 0;
+  if (later_chunks_ && is_before(first_chunk_.back())) [[unlikely]] {
+    // The last chunk also takes the names that follow all cells.
+    const auto chunk =
+        std::partition_point(later_chunks_->begin(), later_chunks_->end() - 1,
+                             [&](const Chunk& other) { return is_before(other.back()); });
+    chunk_index = static_cast<std::size_t>(chunk - later_chunks_->begin()) + 1;
+  }
+  const Chunk& cells = get_chunk(chunk_index);
+  std::size_t index = std::min(prefix.guess_index(), cells.size() - 1);
+  if (cells.size() > small_cell_count && cells[index].has_name(name, prefix)) {
+    return {chunk_index, index, true};
+  }
+  index = static_cast<std::size_t>(std::partition_point(cells.begin(), cells.end(), is_before) -
+                                   cells.begin());
+  return {chunk_index, index, index < cells.size() && cells[index].has_name(name, prefix)};
+}
+
+const Cell* CellList::find_cell(std::string_view name) const {
+  const Location location = find_lower_bound(name);
+  return location.is_equal ? &get_chunk(location.chunk)[location.index] : nullptr;
+}
+
+std::pair<Cell&, bool> CellList::insert_cell(std::string_view name, std::string_view value) {
+  const Location location = find_lower_bound(name);
+  Chunk& chunk = get_chunk(location.chunk);
+  if (location.is_equal) {
+    return {chunk[location.index], false};
+  }
+  if (chunk.size() == max_chunk_cell_count) {
+    split_chunk(location.chunk);
+    return insert_cell(name, value);
+  }
+  return {*chunk.emplace(chunk.begin() + static_cast<std::ptrdiff_t>(location.index), name, value),
+          true};
+}
+
+void CellList::split_chunk(std::size_t index) {
+  Chunk& chunk = get_chunk(index);
+  const auto middle = chunk.begin() + max_chunk_cell_count / 2;
+  Chunk second_half(std::make_move_iterator(middle), std::make_move_iterator(chunk.end()));
+  chunk.erase(middle, chunk.end());
+  chunk.shrink_to_fit();
+  if (!later_chunks_) {
+    later_chunks_ = std::make_unique<std::vector<Chunk>>();
+  }
+  later_chunks_->insert(later_chunks_->begin() + static_cast<std::ptrdiff_t>(index),
+                        std::move(second_half));
+}
+
+void CellList::erase_empty_chunks() {
+  std::erase_if(*later_chunks_, [](const Chunk& chunk) { return chunk.empty(); });
+  if (first_chunk_.empty() && !later_chunks_->empty()) {
+    first_chunk_ = std::move(later_chunks_->front());
+    later_chunks_->erase(later_chunks_->begin());
+  }
+  if (later_chunks_->empty()) {
+    later_chunks_.reset();
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,2 @@
+tandemkv_add_library(wal DETERMINISTIC DEPENDS tandemkv_wire)
+add_subdirectory(posix)

@@ -1,0 +1,224 @@
+#include "wal/posix/posix_wal.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <charconv>
+#include <limits>
+#include <utility>
+
+#include "common/check.h"
+#include "common/files.h"
+#include "runtime/file_operations.h"
+#include "runtime/worker_pool.h"
+#include "wal/posix/marker_file.h"
+#include "wal/segmented_wal.h"
+
+namespace tandemkv {
+namespace {
+
+// The physical sector size of current disks. A torn 512-byte write can destroy the rest of its
+// sector, and is no faster (journal/wal-io.md).
+constexpr std::uint32_t block_bytes = 4096;
+// A new segment is filled in writes of this size, so that a commit queues behind little.
+constexpr std::size_t fill_chunk_bytes = 256 * kibibyte;
+
+struct alignas(block_bytes) FillChunk {
+  std::array<char, fill_chunk_bytes> bytes{};
+};
+
+std::string get_segment_name(SegmentNumber segment) { return fmt::format("{:010}.wal", segment); }
+
+void check_call(bool is_ok, std::string_view operation, const std::filesystem::path& path) {
+  if (!is_ok) [[unlikely]] {
+    exit_on_storage_error(make_file_error(operation, path).message);
+  }
+}
+
+// A file whose every failure exits the process.
+class SegmentFile {
+ public:
+  SegmentFile(std::filesystem::path path, int flags)
+      : path_(std::move(path)), file_(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
+    check_call(file_.is_open(), "cannot open", path_);
+    if ((flags & O_WRONLY) != 0) {
+      // A file system without direct I/O, such as tmpfs, refuses this; durability is unaffected.
+      fcntl(file_.get_number(), F_SETFL, O_DIRECT);
+    }
+  }
+
+  void write_bytes(std::size_t offset, std::string_view bytes) const {
+    while (!bytes.empty()) {
+      const ssize_t byte_count = TEMP_FAILURE_RETRY(
+          pwrite(file_.get_number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+      check_call(byte_count > 0, "cannot write", path_);
+      bytes.remove_prefix(byte_count);
+      offset += byte_count;
+    }
+  }
+
+  [[nodiscard]] ByteBuffer read_prefix(std::size_t total_bytes) const {
+    ByteBuffer contents;
+    while (contents.get_size() < total_bytes) {
+      const std::size_t missing_bytes = total_bytes - contents.get_size();
+      const ssize_t byte_count = TEMP_FAILURE_RETRY(
+          read(file_.get_number(), contents.reserve_tail(missing_bytes), missing_bytes));
+      check_call(byte_count > 0, "cannot read", path_);
+      contents.set_size(contents.get_size() + byte_count);
+    }
+    // Cached pages would have to be invalidated by later direct writes.
+    posix_fadvise(file_.get_number(), 0, 0, POSIX_FADV_DONTNEED);
+    return contents;
+  }
+
+  // Returns false if the file system cannot allocate space without writing it. The emulation in
+  // posix_fallocate writes single bytes, which direct I/O refuses.
+  [[nodiscard]] bool allocate_space(std::size_t byte_count) const {
+    const bool is_allocated = TEMP_FAILURE_RETRY(fallocate(file_.get_number(), 0, 0,
+                                                           static_cast<off_t>(byte_count))) == 0;
+    check_call(is_allocated || errno == EOPNOTSUPP || errno == ENOSYS, "cannot allocate", path_);
+    return is_allocated;
+  }
+
+  void remove_gradually() const {
+    std::error_code error;
+    std::uintmax_t byte_count = file_size(path_, error);
+    check_call(!error && unlink(path_.c_str()) == 0, "cannot remove", path_);
+    while (byte_count > max_freed_bytes) {
+      byte_count -= max_freed_bytes;
+      check_call(ftruncate(file_.get_number(), static_cast<off_t>(byte_count)) == 0,
+                 "cannot truncate", path_);
+      sync_contents();
+    }
+  }
+
+  void sync_contents() const {
+    check_call(fdatasync(file_.get_number()) == 0, "cannot sync", path_);
+  }
+
+ private:
+  std::filesystem::path path_;
+  FileDescriptor file_;
+};
+
+class PosixWalDisk final : public WalDisk {
+ public:
+  PosixWalDisk(std::filesystem::path directory, FileDescriptor lock, MarkerFile marker,
+               EventLoop& loop)
+      : directory_(std::move(directory)),
+        lock_(std::move(lock)),
+        marker_(std::move(marker)),
+        commit_worker_(loop, "wal-commit", 1),
+        maintenance_worker_(loop, "wal-segments", 1) {}
+
+  [[nodiscard]] std::uint32_t get_block_bytes() const override { return block_bytes; }
+
+  SegmentMap list_segments() override {
+    sync_directory();
+    SegmentMap segments;
+    try {
+      for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+        const std::string name = entry.path().filename();
+        SegmentNumber segment = 0;
+        std::from_chars(name.data(), name.data() + name.size(), segment);
+        if (name == get_segment_name(segment)) {
+          segments[segment] =
+              std::min<std::uintmax_t>(entry.file_size(), std::numeric_limits<std::int32_t>::max());
+        }
+      }
+    } catch (const std::filesystem::filesystem_error& error) {
+      exit_on_storage_error(error.what());
+    }
+    return segments;
+  }
+
+  ByteBuffer read_segment(SegmentNumber segment, std::size_t byte_count) override {
+    const SegmentFile file(get_path(segment), O_RDONLY);
+    file.sync_contents();
+    return file.read_prefix(byte_count);
+  }
+
+  void write_blocks(WalPosition position, std::string_view blocks) override {
+    if (!open_file_ || open_segment_ != position.segment) {
+      open_file_.emplace(get_path(position.segment), O_WRONLY | O_DSYNC);
+      open_segment_ = position.segment;
+    }
+    open_file_->write_bytes(position.offset, blocks);
+  }
+
+  // Written blocks, unlike merely allocated ones, need no metadata commit when overwritten.
+  void create_segment(SegmentNumber segment, std::uint32_t byte_count, bool is_urgent) override {
+    const std::filesystem::path temporary_path = directory_ / "segment.tmp";
+    const SegmentFile file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
+    const bool needs_fill = !file.allocate_space(byte_count) || !is_urgent;
+    const auto zeros = std::make_unique<FillChunk>();
+    for (std::size_t offset = 0; needs_fill && offset < byte_count; offset += fill_chunk_bytes) {
+      file.write_bytes(offset,
+                       {zeros->bytes.data(), std::min(fill_chunk_bytes, byte_count - offset)});
+    }
+    file.sync_contents();
+    rename_file(temporary_path, segment);
+  }
+
+  void rename_segment(SegmentNumber old_number, SegmentNumber new_number) override {
+    rename_file(get_path(old_number), new_number);
+  }
+
+  void remove_segment(SegmentNumber segment) override {
+    SegmentFile(get_path(segment), O_WRONLY).remove_gradually();
+  }
+
+  void sync_directory() override {
+    check_call(fsync(lock_.get_number()) == 0, "cannot sync", directory_);
+  }
+
+  void start_job(DiskQueue queue, std::function<void()> job,
+                 std::function<void()> completion) override {
+    (queue == DiskQueue::Commit ? commit_worker_ : maintenance_worker_)
+        .submit_job(std::move(job), std::move(completion));
+  }
+
+  std::optional<WalMarker> read_marker() override { return marker_.read_marker(); }
+  void write_marker(const WalMarker& marker) override { marker_.write_marker(marker); }
+
+ private:
+  [[nodiscard]] std::filesystem::path get_path(SegmentNumber segment) const {
+    return directory_ / get_segment_name(segment);
+  }
+
+  void rename_file(const std::filesystem::path& old_path, SegmentNumber new_number) const {
+    const std::filesystem::path new_path = get_path(new_number);
+    check_call(::rename(old_path.c_str(), new_path.c_str()) == 0, "cannot rename", old_path);
+  }
+
+  const std::filesystem::path directory_;
+  const FileDescriptor lock_;
+  MarkerFile marker_;
+  std::optional<SegmentFile> open_file_;
+  SegmentNumber open_segment_ = 0;
+  // Last, so that the jobs end before the other members are destroyed.
+  WorkerPool commit_worker_;
+  WorkerPool maintenance_worker_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Wal>> open_posix_wal(const PosixWalOptions& options, EventLoop& loop) {
+  Result<FileDescriptor> lock = lock_directory(options.directory);
+  if (!lock.is_ok()) {
+    return lock.get_status();
+  }
+  Result<MarkerFile> marker = MarkerFile::open_file(options.marker_file);
+  if (!marker.is_ok()) {
+    return marker.get_status();
+  }
+  return {std::make_unique<SegmentedWal>(
+      std::make_unique<PosixWalDisk>(options.directory, std::move(*lock), std::move(*marker), loop),
+      options.segment_bytes)};
+}
+
+}  // namespace tandemkv

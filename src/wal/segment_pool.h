@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+
+#include "wal/wal_disk.h"
+#include "wal/wal_format.h"
+
+namespace tandemkv {
+
+// The segment files of a WAL: released ones, the live range, and spare space after it. Creates,
+// recycles and removes files in the background. Segment sizes and spare space follow the amount
+// written per checkpoint, so that a small node uses little disk.
+class SegmentPool {
+ public:
+  // Lists the segments. handle_growth is called after a background job has ended.
+  SegmentPool(WalDisk& disk, std::size_t max_segment_bytes, std::function<void()> handle_growth);
+
+  [[nodiscard]] const SegmentMap& get_segments() const { return segments_; }
+  [[nodiscard]] std::uint64_t get_live_bytes() const { return live_bytes_; }
+
+  // Blocks. Creates a segment whose number exceeds all others and min_segment.
+  WalPosition append_segment(SegmentNumber min_segment);
+  // Call once, before the functions below.
+  void set_live_range(WalPosition start, WalPosition end);
+
+  // Moves the end of the live range forward to end, across byte_count bytes.
+  void extend_live_range(WalPosition end, std::uint64_t byte_count);
+  // Moves the start of the live range forward.
+  void release_before(WalPosition start);
+  // Starts a background job if one is needed. blocked_bytes is the size of a batch that does not
+  // fit in the spare space, or 0.
+  void start_maintenance(std::uint64_t blocked_bytes);
+
+ private:
+  [[nodiscard]] std::uint64_t count_bytes(WalPosition start, WalPosition end) const;
+  [[nodiscard]] std::uint64_t get_demand_bytes() const;
+  [[nodiscard]] std::uint64_t get_min_spare_bytes() const;
+  void start_recycling();
+  void start_creation(std::uint64_t blocked_bytes);
+  void start_job(std::function<void()> job, SegmentMap added_segments);
+
+  WalDisk& disk_;
+  const std::uint64_t max_segment_bytes_;
+  const std::uint64_t min_segment_bytes_;
+  const std::function<void()> handle_growth_;
+  SegmentMap segments_;  // Without those that the running job changes.
+  SegmentNumber next_segment_ = 1;
+  WalPosition start_;
+  WalPosition end_;
+  std::uint64_t live_bytes_ = 0;
+  std::uint64_t spare_bytes_ = 0;
+  std::uint64_t cycle_bytes_ = 0;  // Freed by the last release.
+  bool is_recycling_due_ = false;
+  bool is_job_running_ = false;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,183 @@
+#include "wal/segmented_wal.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "common/config.h"
+#include "wal/wal_reader.h"
+#include "wire/frame.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::uint32_t max_fragment_bytes = mebibyte;
+constexpr std::size_t max_retained_buffer_bytes = 8 * mebibyte;
+
+}  // namespace
+
+SegmentedWal::SegmentedWal(std::unique_ptr<WalDisk> disk, std::size_t max_segment_bytes)
+    : disk_(*disk),
+      pool_(disk_, max_segment_bytes, [this] { start_pending_jobs(); }),
+      block_bytes_(disk_.get_block_bytes()),
+      owned_disk_(std::move(disk)) {}
+
+Result<WalRecovery> SegmentedWal::recover_frames(
+    std::string_view cursor, BootId fresh_boot_id,
+    const std::function<void(std::string_view)>& handle_frame) {
+  end_ = {.log_id = to_integer(fresh_boot_id)};
+  Result<WalRecovery> recovery = cursor.empty()
+                                     ? WalRecovery{WalCondition::Empty, fresh_boot_id}
+                                     : replay_batches(cursor, fresh_boot_id, handle_frame);
+  if (!recovery.is_ok()) {
+    return recovery;
+  }
+  const bool starts_chain = cursor.empty() || recovery->condition == WalCondition::Damaged;
+  if (starts_chain) {  // In a new segment, which leaves the old contents intact.
+    end_.position = pool_.append_segment(end_.position.segment);
+    end_.checksum = to_integer(fresh_boot_id);
+  }
+  pool_.set_live_range(cursor.empty() ? end_.position : decode_cursor(cursor).position,
+                       end_.position);
+  // This overwrites the header of a torn tail. Otherwise a later torn write could supply the
+  // missing blocks and restore a batch that this recovery has reported as absent.
+  write_empty_batch();
+  if (starts_chain) {
+    // Recovery from the old cursor finds either empty batch as a later one, so Damaged persists
+    // without the marker, even if one of them is corrupted.
+    write_empty_batch();
+  }
+  boot_id_ = recovery->boot_id;
+  disk_.write_marker({end_, boot_id_});
+  start_pending_jobs();
+  return recovery;
+}
+
+Result<WalRecovery> SegmentedWal::replay_batches(
+    std::string_view cursor, BootId fresh_boot_id,
+    const std::function<void(std::string_view)>& handle_frame) {
+  if (Status status = check_wal_version(cursor.front()); !status.is_ok()) {
+    return status;
+  }
+  end_ = decode_cursor(cursor);
+  const std::optional<WalMarker> marker = disk_.read_marker();
+  WalReader reader(disk_, pool_.get_segments(), end_);
+  bool has_cursor_batch = false;
+  bool contains_marker = false;
+  while (std::optional<std::string_view> batch = reader.read_batch()) {
+    while (const std::optional<std::string_view> payload = take_frame(*batch)) {
+      handle_frame(*payload);
+    }
+    CHECK_INVARIANT(batch->empty(), "a WAL batch ends with {} bytes of an incomplete frame",
+                    batch->size());
+    end_ = reader.get_end();
+    has_cursor_batch = true;
+    contains_marker |= marker && marker->durable_end == end_;
+  }
+  const bool is_damaged =
+      !has_cursor_batch || (marker && !contains_marker) || reader.has_later_batch();
+  if (!reader.get_version_status().is_ok()) {
+    return reader.get_version_status();
+  }
+  if (is_damaged) {
+    return WalRecovery{WalCondition::Damaged, fresh_boot_id};
+  }
+  return marker ? WalRecovery{WalCondition::Current, marker->boot_id}
+                : WalRecovery{WalCondition::Unknown, fresh_boot_id};
+}
+
+void SegmentedWal::write_empty_batch() {
+  while (!allocate_fragments()) {
+    pool_.append_segment(end_.position.segment);
+  }
+  write_fragments();
+}
+
+void SegmentedWal::start_write() {
+  CHECK_INVARIANT(!is_writing() && !open_buffer_.is_empty(),
+                  "open_batch={} has {} bytes and durable_batch={}", open_batch_,
+                  open_buffer_.get_size(), durable_batch_);
+  std::swap(open_buffer_, closed_buffer_);
+  ++open_batch_;
+  is_waiting_for_space_ = true;
+  start_pending_jobs();
+}
+
+std::string SegmentedWal::start_checkpoint() {
+  CHECK_INVARIANT(!is_writing(), "batch {} is being written", open_batch_ - 1);
+  return encode_cursor(end_);
+}
+
+void SegmentedWal::release_segments(std::string_view cursor) {
+  pool_.release_before(decode_cursor(cursor).position);
+  start_pending_jobs();
+}
+
+void SegmentedWal::start_pending_jobs() {
+  if (is_waiting_for_space_ && allocate_fragments()) {
+    is_waiting_for_space_ = false;
+    disk_.start_job(
+        DiskQueue::Commit, [this] { write_fragments(); },
+        [this] {
+          disk_.write_marker({end_, boot_id_});
+          ++durable_batch_;
+        });
+  }
+  pool_.start_maintenance(is_waiting_for_space_ ? closed_buffer_.get_size() : 0);
+}
+
+bool SegmentedWal::allocate_fragments() {
+  fragments_.clear();
+  const SegmentMap& segments = pool_.get_segments();
+  std::uint64_t remaining_bytes = closed_buffer_.get_size();
+  std::uint64_t allocated_bytes = 0;
+  std::uint32_t offset = end_.position.offset;
+  for (auto segment = segments.find(end_.position.segment); segment != segments.end();
+       ++segment, offset = 0) {
+    while (offset < segment->second) {
+      const auto payload_bytes = static_cast<std::uint32_t>(std::min<std::uint64_t>(
+          remaining_bytes,
+          std::min(segment->second - offset, max_fragment_bytes) - sizeof(FragmentHeader)));
+      fragments_.push_back({{segment->first, offset}, payload_bytes});
+      const std::uint64_t fragment_bytes = get_fragment_bytes(payload_bytes, block_bytes_);
+      offset += fragment_bytes;
+      allocated_bytes += fragment_bytes;
+      remaining_bytes -= payload_bytes;
+      if (remaining_bytes == 0) {
+        pool_.extend_live_range({segment->first, offset}, allocated_bytes);
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+void SegmentedWal::write_fragments() {
+  const WalPosition batch_start = end_.position;
+  std::string_view remainder = closed_buffer_.get_view();
+  for (const auto [position, payload_bytes] : fragments_) {
+    const std::size_t fragment_bytes = get_fragment_bytes(payload_bytes, block_bytes_);
+    std::size_t capacity = fragment_bytes + block_bytes_;
+    void* storage = staging_buffer_.reserve_tail(capacity);
+    char* const blocks =
+        static_cast<char*>(std::align(block_bytes_, fragment_bytes, storage, capacity));
+    char* const payload = blocks + sizeof(FragmentHeader);
+    std::fill(std::copy_n(remainder.data(), payload_bytes, payload), blocks + fragment_bytes, '\0');
+    remainder.remove_prefix(payload_bytes);
+    end_.checksum = extend_checksum(end_.checksum, {payload, payload_bytes});
+    encode_fragment_header({.is_last = remainder.empty(),
+                            .payload_bytes = payload_bytes,
+                            .batch_start = batch_start,
+                            .checksum = end_.checksum},
+                           end_.log_id, position, blocks);
+    disk_.write_blocks(position, {blocks, fragment_bytes});
+    end_.position = {position.segment,
+                     static_cast<std::uint32_t>(position.offset + fragment_bytes)};
+  }
+  closed_buffer_.clear_contents();
+  if (closed_buffer_.get_capacity() > max_retained_buffer_bytes) {
+    closed_buffer_ = {};
+  }
+}
+
+}  // namespace tandemkv

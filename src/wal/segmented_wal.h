@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "wal/segment_pool.h"
+#include "wal/wal.h"
+#include "wal/wal_disk.h"
+
+namespace tandemkv {
+
+// The WAL of the server and of the simulator. See docs/disk-format.md.
+class SegmentedWal final : public Wal {
+ public:
+  SegmentedWal(std::unique_ptr<WalDisk> disk, std::size_t max_segment_bytes);
+
+  Result<WalRecovery> recover_frames(
+      std::string_view cursor, BootId fresh_boot_id,
+      const std::function<void(std::string_view)>& handle_frame) override;
+  ByteBuffer& get_open_buffer() override { return open_buffer_; }
+  [[nodiscard]] BatchNumber get_open_batch() const override { return open_batch_; }
+  [[nodiscard]] BatchNumber get_durable_batch() const override { return durable_batch_; }
+  [[nodiscard]] bool is_writing() const override { return durable_batch_ + 1 != open_batch_; }
+  void start_write() override;
+  std::string start_checkpoint() override;
+  void release_segments(std::string_view cursor) override;
+  [[nodiscard]] std::uint64_t get_live_bytes() const override { return pool_.get_live_bytes(); }
+
+ private:
+  struct Fragment {
+    WalPosition position;
+    std::uint32_t payload_bytes = 0;
+  };
+
+  // Sets end_ to the end of the readable batches that follow cursor.
+  Result<WalRecovery> replay_batches(std::string_view cursor, BootId fresh_boot_id,
+                                     const std::function<void(std::string_view)>& handle_frame);
+  // Blocks.
+  void write_empty_batch();
+  // Submits the closed batch if it waits for space and now fits, and maintains the spare space.
+  void start_pending_jobs();
+  // Assigns space to closed_buffer_. Returns false, with no effect, if it does not fit.
+  bool allocate_fragments();
+  // Blocks. Writes closed_buffer_ and advances end_.
+  void write_fragments();
+
+  WalDisk& disk_;
+  SegmentPool pool_;
+  const std::uint32_t block_bytes_;
+  BootId boot_id_ = BootId::None;
+  ByteBuffer open_buffer_;
+  BatchNumber open_batch_ = 1;
+  BatchNumber durable_batch_ = 0;
+  bool is_waiting_for_space_ = false;
+
+  // The commit job owns these while it runs.
+  WalBoundary end_;
+  ByteBuffer closed_buffer_;
+  std::vector<Fragment> fragments_;
+  ByteBuffer staging_buffer_;
+
+  // Last, so that the jobs end before the other members are destroyed.
+  const std::unique_ptr<WalDisk> owned_disk_;
+};
+
+}  // namespace tandemkv

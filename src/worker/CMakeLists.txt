@@ -1,0 +1,1 @@
+tandemkv_add_library(worker DETERMINISTIC DEPENDS tandemkv_shard)

@@ -1,0 +1,245 @@
+#include "worker/checkpointer.h"
+
+#include <absl/algorithm/container.h>
+
+#include <utility>
+
+#include "store/store_keys.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::uint64_t max_unwritten_batches = 2;
+
+}  // namespace
+
+Checkpointer::Checkpointer(const ShardEnvironment& environment, Wal& wal, ReplicaSet& replicas)
+    : environment_(environment),
+      wal_(wal),
+      replicas_(replicas),
+      end_time_(environment.clock.get_time()),
+      // The nodes of a group fill their WALs at one rate, and should not checkpoint at one time.
+      wal_byte_limit_(environment.settings.checkpoint_wal_bytes / 16 *
+                      (8 + environment.random.draw_bits() % 9)) {}
+
+bool Checkpointer::is_cache_full() const {
+  const CacheAccount& cache = environment_.cache_account;
+  return cache.total_bytes > environment_.settings.cache_bytes &&
+         cache.dirty_bytes > environment_.settings.cache_bytes / 2;
+}
+
+// Unless someone waits for it, a checkpoint spreads its shards over most of the WAL that is written
+// until the next one. A burst of table files would delay the WAL's syncs, which flush the whole
+// disk.
+bool Checkpointer::is_ahead_of_schedule() const {
+  const Settings& settings = environment_.settings;
+  const auto get_ratio = [](auto part, auto whole) {
+    return static_cast<double>(part) / static_cast<double>(whole);
+  };
+  const double scheduled_share = std::max(
+      {1.125 * get_ratio(wal_.get_live_bytes() - start_wal_bytes_, settings.checkpoint_wal_bytes),
+       4 * get_ratio(environment_.cache_account.replay_bytes - start_replay_bytes_,
+                     settings.cache_bytes),
+       2 * get_ratio((environment_.clock.get_time() - start_time_).count(),
+                     settings.checkpoint_interval.count())});
+  return !is_urgent_ && !environment_.checkpoint_signals.is_cache_exhausted() && !is_cache_full() &&
+         current_replica_ == nullptr && !remaining_replicas_.empty() &&
+         1 - get_ratio(remaining_replicas_.size(), replicas_.get_replicas().size()) >
+             scheduled_share;
+}
+
+bool Checkpointer::is_due() const {
+  const Settings& settings = environment_.settings;
+  const CacheAccount& cache = environment_.cache_account;
+  const Duration idle_time = environment_.clock.get_time() - end_time_;
+  if (const bool is_requested = is_requested_ || is_all_metadata_requested_;
+      is_requested || idle_time < settings.tick_interval) {
+    return is_requested;
+  }
+  const auto has_stale_generation = [](const Replica* replica) {
+    return replica->get_state().has_stale_generation();
+  };
+  return (wal_.get_live_bytes() >= wal_byte_limit_ && wal_.get_durable_batch() > last_wal_batch_) ||
+         is_cache_full() || std::cmp_greater(cache.replay_bytes, settings.cache_bytes / 2) ||
+         (idle_time >= settings.checkpoint_interval &&
+          (cache.dirty_bytes > 0 ||
+           absl::c_any_of(replicas_.get_replicas(), has_stale_generation)));
+}
+
+bool Checkpointer::run_slice(std::size_t record_count) {
+  if (environment_.checkpoint_signals.take_request()) {
+    is_requested_ = is_urgent_ = true;
+  }
+  if (phase_ == Phase::Idle && !environment_.group_commit.is_writing() && is_due()) {
+    start_checkpoint();
+  }
+  const CacheAccount& cache = environment_.cache_account;
+  const Settings& settings = environment_.settings;
+  // Recovery cannot evict, so what it would replay has to fit in the cache too.
+  const std::size_t max_bytes = settings.cache_bytes + settings.checkpoint_batch_bytes;
+  environment_.checkpoint_signals.set_cache_exhausted(
+      phase_ != Phase::Idle &&
+      (cache.dirty_bytes > max_bytes || std::cmp_greater(cache.replay_bytes, max_bytes) ||
+       wal_.get_live_bytes() > 4 * (settings.checkpoint_wal_bytes + settings.max_pending_bytes)));
+  const auto has_due_cells = [&] {
+    return phase_ == Phase::WritingCells && !is_ahead_of_schedule();
+  };
+  const auto can_write = [&] {
+    return cache.open_store_batch - 1 - cache.durable_store_batch < max_unwritten_batches &&
+           (!requested_replicas_.empty() || has_due_cells());
+  };
+  if (can_write()) {
+    if (has_due_cells()) {
+      write_cells(record_count);
+    } else {
+      write_requested_cells(record_count);
+    }
+  }
+  if (phase_ == Phase::AwaitingWal && wal_.get_durable_batch() >= last_wal_batch_) {
+    commit_checkpoint();
+  }
+  return can_write();
+}
+
+void Checkpointer::start_checkpoint() {
+  COVER_BRANCH("checkpoint_started");
+  phase_ = Phase::WritingCells;
+  is_requested_ = false;
+  is_storing_all_metadata_ = std::exchange(is_all_metadata_requested_, false);
+  is_urgent_ |= is_storing_all_metadata_;
+  start_time_ = environment_.clock.get_time();
+  start_wal_bytes_ = wal_.get_live_bytes();
+  start_replay_bytes_ = environment_.cache_account.replay_bytes;
+  metadata_.wal_cursor = wal_.start_checkpoint();
+  // The cursor becomes valid with the open batch, which is written only if it is not empty.
+  environment_.group_commit.append_record(WalCheckpoint{});
+  last_wal_batch_ = wal_.get_open_batch();
+  // A replica that is created later has all of its records after the cursor.
+  remaining_replicas_.assign(replicas_.get_replicas().rbegin(), replicas_.get_replicas().rend());
+}
+
+void Checkpointer::capture_replica(Replica& replica) {
+  ShardState& state = replica.get_state();
+  state.rewrite_live_wal_records();
+  last_wal_batch_ = wal_.get_open_batch();
+  if (state.get_applied_index() != state.get_checkpoint_index() || is_storing_all_metadata_) {
+    captures_.push_back({&replica, state.get_metadata()});
+  }
+  state.get_cache().begin_write_back();
+}
+
+void Checkpointer::write_cells(std::size_t record_count) {
+  if (current_replica_ == nullptr && !remaining_replicas_.empty()) {
+    current_replica_ = remaining_replicas_.back();
+    remaining_replicas_.pop_back();
+    capture_replica(*current_replica_);
+  }
+  if (current_replica_ != nullptr && write_back_records(*current_replica_, record_count)) {
+    current_replica_ = nullptr;
+  }
+  if (current_replica_ == nullptr && remaining_replicas_.empty()) {
+    phase_ = Phase::AwaitingWal;
+  }
+  if (phase_ == Phase::AwaitingWal ||
+      pairs_.get_size() >= environment_.settings.checkpoint_batch_bytes) {
+    submit_cells();
+  }
+  if (phase_ == Phase::WritingCells) {
+    reserve_batch();
+  }
+}
+
+// Returns true when no selected record of replica is left.
+bool Checkpointer::write_back_records(Replica& replica, std::size_t record_count) {
+  const std::size_t offset = pairs_.get_size();
+  const bool is_complete = replica.get_state().get_cache().write_back_records(pairs_, record_count);
+  if (ShardLeader* leader = replica.get_leader()) {
+    leader->get_snapshot_transfers().handle_written_cells(pairs_.get_view().substr(offset));
+  }
+  return is_complete;
+}
+
+void Checkpointer::submit_cells() {
+  COVER_BRANCH("checkpoint_cells_submitted");
+  environment_.store.write_batch({.pairs = std::move(pairs_)},
+                                 [&account = environment_.cache_account,
+                                  batch = environment_.cache_account.open_store_batch++] {
+                                   account.durable_store_batch = batch;
+                                 });
+}
+
+void Checkpointer::write_back_replica(Replica& replica) {
+  replica.get_state().get_cache().begin_write_back();
+  while (!write_back_records(replica, SIZE_MAX)) {
+  }
+  submit_cells();
+}
+
+void Checkpointer::request_write_back(Replica& replica) {
+  if (!is_writing_back(replica)) {
+    replica.get_state().get_cache().begin_write_back();
+    requested_replicas_.push_back(&replica);
+  }
+}
+
+bool Checkpointer::is_writing_back(const Replica& replica) const {
+  return absl::c_linear_search(requested_replicas_, &replica);
+}
+
+void Checkpointer::write_requested_cells(std::size_t record_count) {
+  const bool is_complete = write_back_records(*requested_replicas_.front(), record_count);
+  if (is_complete) {
+    requested_replicas_.erase(requested_replicas_.begin());
+  }
+  if (is_complete || pairs_.get_size() >= environment_.settings.checkpoint_batch_bytes) {
+    submit_cells();
+  }
+  if (!is_complete) {
+    reserve_batch();
+  }
+}
+
+// Growing by doubling would stall the loop with large copies.
+void Checkpointer::reserve_batch() {
+  if (pairs_.get_capacity() < environment_.settings.checkpoint_batch_bytes) {
+    pairs_.reserve_tail(environment_.settings.checkpoint_batch_bytes / 8 * 9);
+  }
+}
+
+void Checkpointer::commit_checkpoint() {
+  COVER_BRANCH("checkpoint_commit_submitted");
+  phase_ = Phase::Committing;
+  // A snapshot that was installed meanwhile has stored newer metadata.
+  std::erase_if(captures_, [](const Capture& capture) {
+    return capture.replica->get_raft_state().is_frozen() ||
+           capture.replica->get_state().get_generation() != capture.metadata.generation;
+  });
+  StoreBatch batch;
+  for (Capture& capture : captures_) {
+    encode_fields(batch.pairs, StorePair{get_shard_metadata_key(capture.replica->get_shard()),
+                                         encode_to_string(capture.metadata)});
+  }
+  for (Replica* replica : replicas_.get_replicas()) {
+    if (replica->get_state().has_stale_generation()) {
+      batch.deleted_ranges.push_back(replica->get_state().take_stale_range());
+    }
+  }
+  encode_fields(batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata_)});
+  environment_.store.write_batch(std::move(batch), [this] {
+    COVER_BRANCH("checkpoint_committed");
+    for (const Capture& capture : std::exchange(captures_, {})) {
+      capture.replica->get_state().record_checkpoint(capture.metadata.position.index);
+    }
+    wal_.release_segments(metadata_.wal_cursor);
+    environment_.cache_account.replay_bytes -= start_replay_bytes_;
+    ++environment_.counters.checkpoints;
+    phase_ = Phase::Idle;
+    // Whoever still needs one asks again.
+    environment_.checkpoint_signals.take_request();
+    is_requested_ = is_urgent_ = false;
+    end_time_ = environment_.clock.get_time();
+    wal_byte_limit_ = environment_.settings.checkpoint_wal_bytes;
+  });
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "wal/wal.h"
+#include "worker/node_metadata.h"
+#include "worker/replica_set.h"
+
+namespace tandemkv {
+
+// Writes the dirty cells of all replicas to the store in small slices, and then frees the WAL (V6).
+//
+// A checkpoint notes a WAL cursor. For each shard in turn it captures the metadata, repeats in the
+// WAL what that does not cover, and writes back the cells that are dirty at that time, with the
+// values that they have when it reaches them. One last batch stores the metadata and the cursor.
+class Checkpointer {
+ public:
+  Checkpointer(const ShardEnvironment& environment, Wal& wal, ReplicaSet& replicas);
+
+  // Each checkpoint stores it, with its own WAL cursor.
+  void set_metadata(NodeMetadata metadata) { metadata_ = std::move(metadata); }
+  // Call before GroupCommit::start_write. Handles up to record_count records. Returns true if it
+  // can go on without an event.
+  bool run_slice(std::size_t record_count);
+  // Hands all dirty cells of one replica to the store now.
+  void write_back_replica(Replica& replica);
+  // The same in slices, for the cells that are dirty now.
+  void request_write_back(Replica& replica);
+  [[nodiscard]] bool is_writing_back(const Replica& replica) const;
+  // Requests a checkpoint that also stores the metadata that has not changed.
+  void request_all_metadata() { is_all_metadata_requested_ = true; }
+
+ private:
+  enum class Phase : std::uint8_t { Idle, WritingCells, AwaitingWal, Committing };
+  struct Capture {
+    Replica* replica = nullptr;
+    ShardMetadata metadata;
+  };
+
+  [[nodiscard]] bool is_due() const;
+  [[nodiscard]] bool is_cache_full() const;
+  [[nodiscard]] bool is_ahead_of_schedule() const;
+  void start_checkpoint();
+  void write_cells(std::size_t record_count);
+  void write_requested_cells(std::size_t record_count);
+  void capture_replica(Replica& replica);
+  bool write_back_records(Replica& replica, std::size_t record_count);
+  void reserve_batch();
+  void submit_cells();
+  void commit_checkpoint();
+
+  const ShardEnvironment& environment_;
+  Wal& wal_;
+  ReplicaSet& replicas_;
+  NodeMetadata metadata_;
+  Phase phase_ = Phase::Idle;
+  bool is_requested_ = false;
+  bool is_urgent_ = false;
+  bool is_all_metadata_requested_ = false;
+  bool is_storing_all_metadata_ = false;
+  std::vector<Replica*> requested_replicas_;  // Of request_write_back.
+  Instant start_time_;
+  Instant end_time_;
+  std::uint64_t start_wal_bytes_ = 0;
+  std::int64_t start_replay_bytes_ = 0;
+  std::size_t wal_byte_limit_ = 0;
+  std::vector<Replica*> remaining_replicas_;
+  Replica* current_replica_ = nullptr;
+  std::vector<Capture> captures_;
+  BatchNumber last_wal_batch_ = 0;  // Holds the last record that the checkpoint repeated.
+  ByteBuffer pairs_;                // The open store batch.
+};
+
+}  // namespace tandemkv

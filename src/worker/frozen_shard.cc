@@ -1,0 +1,59 @@
+#include "worker/frozen_shard.h"
+
+#include <utility>
+
+#include "common/config.h"
+#include "common/keys.h"
+#include "store/store_keys.h"
+
+namespace tandemkv {
+
+TransactionsReply FrozenShard::get_transactions() const {
+  TransactionsReply reply;
+  for (const auto& [transaction, lock] : control_state.get_locks().get_items()) {
+    reply.prepared_parts.push_back({transaction, lock.prepared_effects});
+  }
+  for (const auto& [id, result] : control_state.get_kept_results()) {
+    reply.committed.push_back({shard, id});
+  }
+  return reply;
+}
+
+ShardHasher::ShardHasher(RecordStore& store, const FrozenShard& frozen)
+    : store_(store),
+      snapshot_(frozen.snapshot),
+      remaining_range_(get_prefix_range(frozen.generation_prefix)),
+      control_hash_(hash_bytes(frozen.control_state.encode_state())) {}
+
+void ShardHasher::hash_next_chunk(std::function<void(const Result<std::size_t>&)> callback) {
+  store_.scan_range(remaining_range_, 256 * kibibyte, snapshot_,
+                    [self = shared_from_this(),
+                     callback = std::move(callback)](const Result<ScanResult>& result) {
+                      if (!result.is_ok()) {
+                        callback(result.get_status());
+                        return;
+                      }
+                      self->pairs_.add_pairs(result->pairs.get_view());
+                      self->remaining_range_.begin = result->next_key;
+                      callback(result->pairs.get_size());
+                    });
+}
+
+void ShardHasher::hash_all_chunks(std::function<void(const Result<ShardHashes>&)> callback) {
+  hash_next_chunk([this, callback = std::move(callback)](const Result<std::size_t>& result) {
+    if (!result.is_ok()) {
+      callback(result.get_status());
+    } else if (is_complete()) {
+      callback(get_hashes());
+    } else {
+      hash_all_chunks(callback);
+    }
+  });
+}
+
+ShardHashes ShardHasher::get_hashes() const {
+  return {hash_bytes(encode_to_string(control_hash_, pairs_.cell_hash, pairs_.index_hash)),
+          pairs_.cell_hash, pairs_.cell_count};
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,39 @@
+#include "worker/node_metadata.h"
+
+#include "common/keys.h"
+#include "wire/codec.h"
+
+namespace tandemkv {
+
+Status check_metadata(std::string_view bytes, NodeMetadata& expected) {
+  constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
+  NodeMetadata stored;
+  const bool is_decoded = decode_fields(bytes, stored);
+  if (!is_decoded || stored.version < legacy_data_format_version ||
+      stored.version > data_format_version) {
+    return make_error(invalid,
+                      "the data directory has format version {}; this program reads {} and {}",
+                      stored.version, legacy_data_format_version, data_format_version);
+  }
+  if (stored.cluster_name != expected.cluster_name || stored.node != expected.node) {
+    return make_error(invalid,
+                      "the data directory belongs to node {} of cluster {}, not node {} of {}",
+                      stored.node, quote_bytes(stored.cluster_name), expected.node,
+                      quote_bytes(expected.cluster_name));
+  }
+  if (stored.shard_count != expected.shard_count) {
+    return make_error(invalid, "shard_count={} differs from the data directory's shard_count={}",
+                      expected.shard_count, stored.shard_count);
+  }
+  if (stored.placement_hash != expected.placement_hash) {
+    return make_error(
+        invalid,
+        "replica_count, or the ids, zones or hosts of the founding nodes, differ from "
+        "those that the data directory was created with");
+  }
+  expected.version = stored.version;
+  expected.wal_cursor = stored.wal_cursor;
+  return {};
+}
+
+}  // namespace tandemkv

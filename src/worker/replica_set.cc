@@ -1,0 +1,113 @@
+#include "worker/replica_set.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace tandemkv {
+namespace {
+
+// Logs with a lower value lose their retained entries first.
+int get_retention_priority(const Replica& replica) {
+  ShardLeader* const leader = replica.get_leader();
+  if (leader == nullptr) {
+    return 0;
+  }
+  return leader->get_snapshot_transfers().is_empty() ? 1 : 2;
+}
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(const ShardEnvironment& environment, const ClusterMap& map)
+    : environment_(environment),
+      map_(map),
+      initial_placement_(map_.placement),
+      by_shard_(initial_placement_.size()) {}
+
+Replica& ReplicaSet::open_replica(ShardId shard) {
+  std::unique_ptr<Replica>& replica = by_shard_.at(to_integer(shard));
+  if (!replica) {
+    replica = std::make_unique<Replica>(environment_, shard, initial_placement_[to_integer(shard)],
+                                        log_bytes_);
+    replica->get_raft().get_state().set_placement(map_.placement[to_integer(shard)]);
+    const auto next =
+        absl::c_find_if(replicas_, [&](Replica* other) { return other->get_shard() > shard; });
+    replicas_.insert(next, replica.get());
+  }
+  return *replica;
+}
+
+void ReplicaSet::follow_placement() {
+  for (std::uint32_t shard = 0; shard < by_shard_.size(); ++shard) {
+    if (by_shard_[shard] || absl::c_linear_search(map_.placement[shard], environment_.node_id)) {
+      open_replica(ShardId{shard}).get_raft().get_state().set_placement(map_.placement[shard]);
+    }
+  }
+}
+
+bool ReplicaSet::run_timers() {
+  constexpr std::size_t replicas_per_call = 40;
+  for (std::size_t count = 0; count < replicas_per_call && timer_count_ > 0; ++count) {
+    --timer_count_;
+    timer_cursor_ = (timer_cursor_ + 1) % replicas_.size();
+    replicas_[timer_cursor_]->run_timers();
+    replicas_[timer_cursor_]->get_state().get_cache().truncate_new_values();
+  }
+  return timer_count_ > 0;
+}
+
+void ReplicaSet::send_shard_info(ConnectionId connection, ShardId shard) const {
+  if (const Replica* replica = find_replica(shard)) {
+    replica->send_shard_info(connection);
+  } else {
+    environment_.info_sender.send_placement(connection, shard);
+  }
+}
+
+void ReplicaSet::trim_logs() {
+  const auto is_over_limit = [&] {
+    return log_bytes_ > environment_.settings.retained_log_bytes +
+                            environment_.memory_budget.get_used_bytes(MemoryPool::PendingEntries);
+  };
+  for (int priority = 0; priority <= 2; ++priority) {
+    for (bool has_progress = true; has_progress && is_over_limit();) {
+      has_progress = false;
+      for (Replica* replica : replicas_) {
+        const Log& log = replica->get_raft_state().get_log();
+        const LogIndex retained_count =
+            replica->get_state().get_applied_index() - log.get_base_index();
+        if (retained_count > 0 && get_retention_priority(*replica) == priority) {
+          replica->get_raft().get_state().trim_log(log.get_base_index() +
+                                                   (retained_count + 63) / 64);
+          has_progress = true;
+        }
+      }
+    }
+  }
+}
+
+// A follower reads no cell, so leaders lose records only after a round in which no follower did.
+bool ReplicaSet::evict_records(std::size_t record_count) {
+  constexpr std::size_t records_per_visit = 16;
+  const auto is_over_limit = [&] {
+    return environment_.cache_account.total_bytes > environment_.settings.cache_bytes;
+  };
+  bool has_progress = false;
+  for (std::size_t count = 0; count < record_count && is_over_limit(); count += records_per_visit) {
+    eviction_cursor_ = (eviction_cursor_ + 1) % replicas_.size();
+    if (eviction_cursor_ == 0) {
+      are_leaders_spared_ = std::exchange(has_follower_progress_, false);
+    }
+    const Replica& replica = *replicas_[eviction_cursor_];
+    CellCache& cache = replica.get_state().get_cache();
+    if (replica.get_leader() != nullptr) {
+      has_progress |= are_leaders_spared_ || cache.evict_records(records_per_visit);
+    } else if (!cache.is_nearly_all_dirty() && cache.evict_records(records_per_visit)) {
+      has_progress = has_follower_progress_ = true;
+    }
+  }
+  return has_progress && is_over_limit();
+}
+
+}  // namespace tandemkv

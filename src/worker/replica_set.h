@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+#include "shard/replica.h"
+
+namespace tandemkv {
+
+// The replicas of one node: their creation, their timers, and the trimming of their logs and
+// caches.
+class ReplicaSet {
+ public:
+  // map refers to the node's current cluster map, which is still the initial one.
+  ReplicaSet(const ShardEnvironment& environment, const ClusterMap& map);
+
+  // Sorted by shard. A replica is never removed; it may become inactive.
+  [[nodiscard]] const std::vector<Replica*>& get_replicas() const { return replicas_; }
+  // Returns null if the node has no replica of shard, or there is no such shard.
+  [[nodiscard]] Replica* find_replica(ShardId shard) const {
+    return to_integer(shard) < by_shard_.size() ? by_shard_[to_integer(shard)].get() : nullptr;
+  }
+  // Creates an empty replica if there is none. Precondition: the shard exists.
+  Replica& open_replica(ShardId shard);
+
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  // Call after the map has changed.
+  void follow_placement();
+  void send_shard_info(ConnectionId connection, ShardId shard) const;
+  [[nodiscard]] const Placement& get_initial_placement() const { return initial_placement_; }
+
+  // A tick runs the timers of a few replicas per call, so that requests pass in between.
+  void start_timers() { timer_count_ = replicas_.size(); }
+  // Returns true if more remain.
+  bool run_timers();
+
+  [[nodiscard]] std::size_t get_log_bytes() const { return log_bytes_; }
+  // Trims committed entries until the logs fit into retained_log_bytes.
+  void trim_logs();
+  // Evicts about record_count records if the cache is over its limit. Returns true if more remain.
+  bool evict_records(std::size_t record_count);
+
+ private:
+  const ShardEnvironment& environment_;
+  const ClusterMap& map_;
+  std::size_t log_bytes_ = 0;
+  const Placement initial_placement_;
+  std::vector<std::unique_ptr<Replica>> by_shard_;
+  std::vector<Replica*> replicas_;
+  std::size_t eviction_cursor_ = 0;
+  bool has_follower_progress_ = false;  // In this round of the eviction cursor.
+  bool are_leaders_spared_ = false;
+  std::size_t timer_cursor_ = 0;
+  std::size_t timer_count_ = 0;  // Replicas whose timers have yet to run in this tick.
+};
+
+}  // namespace tandemkv

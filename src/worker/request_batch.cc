@@ -1,0 +1,131 @@
+#include "worker/request_batch.h"
+
+#include <span>
+#include <utility>
+
+#include "data/cells.h"
+#include "data/footprint.h"
+#include "shard/request_validation.h"
+
+namespace tandemkv {
+namespace {
+
+// A larger request is not copied, and therefore runs before its frame is released.
+constexpr std::size_t max_copied_request_bytes = 4096;
+
+}  // namespace
+
+RequestBatch::RequestBatch(const ShardEnvironment& environment, const ClusterConfig& config,
+                           const ReplicaSet& replicas)
+    : environment_(environment), config_(config), replicas_(replicas) {
+  bytes_.reserve_tail(requests_.size() * max_copied_request_bytes);
+}
+
+bool RequestBatch::add_request(ConnectionId connection, Rights rights,
+                               std::string_view encoded_request) {
+  const bool is_copied = encoded_request.size() <= max_copied_request_bytes;
+  DecodedRequest& item = requests_[request_count_];
+  item.connection = connection;
+  item.encoded_request = encoded_request;
+  if (is_copied) {
+    char* const copy = bytes_.get_data() + bytes_.get_size();
+    item.encoded_request = {copy, std::copy(encoded_request.begin(), encoded_request.end(), copy)};
+  }
+  item.request = {};
+  const ClientRequest& request = item.request;
+  if (!decode_fields(item.encoded_request, item.request) ||
+      request.shard > config_.get_metadata_shard()) {
+    return false;
+  }
+  bytes_.set_size(bytes_.get_size() + (is_copied ? encoded_request.size() : 0));
+  item.status =
+      request.shard != config_.get_metadata_shard() || rights.is_operator || rights.is_peer
+          ? validate_request(request, config_, item.operations)
+          : make_error(ErrorCode::Unauthorized, "the metadata shard needs operator credentials");
+  if (!rights.is_client && item.status.is_ok() && has_operations(request.kind) &&
+      has_mutation(item.operations)) {
+    item.status = {ErrorCode::Unauthorized, "reader credentials do not permit a write"};
+  }
+  add_prefetch_targets(item);
+  if (++request_count_ == requests_.size() || !is_copied || prefetcher_.is_full()) {
+    run_requests();
+  }
+  return true;
+}
+
+void RequestBatch::add_prefetch_targets(const DecodedRequest& item) {
+  Replica* const replica = replicas_.find_replica(item.request.shard);
+  if (!item.status.is_ok() || !has_operations(item.request.kind) || replica == nullptr) {
+    return;
+  }
+  const ShardLeader* const leader = replica->get_leader();
+  if (item.request.id.sequence != 0) {
+    (leader != nullptr ? leader->get_latest() : replica->get_state().get_committed())
+        .prefetch_client(item.request.id.client);
+  }
+  if (leader == nullptr) {
+    return;
+  }
+  for (const Operation& operation : item.operations) {
+    prefetcher_.add_target(replica->get_state().get_cache().get_table(), operation.key,
+                           make_field_cell_name(cell_name_, operation.field));
+  }
+}
+
+void RequestBatch::run_requests() {
+  prefetcher_.prefetch_targets();
+  for (DecodedRequest& item : std::span(requests_.data(), std::exchange(request_count_, 0))) {
+    run_request(item);
+  }
+  bytes_.clear_contents();
+}
+
+void RequestBatch::sample_key(const DecodedRequest& item) {
+  Counters& counters = environment_.counters;
+  if (item.request.kind <= RequestKind::StrongWrite &&
+      item.request.shard != config_.get_metadata_shard() &&
+      ++counters.keyed_requests % Counters::key_sample_period == 0) {
+    KeySample& sample = counters.key_samples[counters.keyed_requests / Counters::key_sample_period %
+                                             counters.key_samples.size()];
+    sample.key = item.operations.front().key;
+    sample.time = environment_.clock.get_time();
+  }
+}
+
+void RequestBatch::run_request(const DecodedRequest& item) {
+  const ConnectionId connection = item.connection;
+  const ClientRequest& request = item.request;
+  const Status status = item.status.is_ok()
+                            ? check_request_counters(request, environment_.clock.get_wall_time_ms())
+                            : item.status;
+  Replica* const replica = replicas_.find_replica(request.shard);
+  // Causal requests make most of the traffic, and no witness holds them.
+  const bool is_shed = environment_.peers.is_congested() &&
+                       request.kind <= RequestKind::CausalWrite && status.is_ok() &&
+                       replica != nullptr && replica->get_leader() != nullptr;
+  if (status.is_ok() && replica != nullptr && !is_shed) [[likely]] {
+    sample_key(item);
+    replica->handle_request(connection, request, item.encoded_request, item.operations);
+    return;
+  }
+  ClientReply reply{.shard = request.shard, .tag = request.tag, .trust = Trust::Excluded};
+  if (request.kind == RequestKind::Witness || request.kind == RequestKind::Probe) {
+    reply.kind =
+        request.kind == RequestKind::Witness ? ReplyKind::Rejected : ReplyKind::ProbeAnswer;
+  } else if (is_shed) {
+    ++environment_.counters.overloaded_replies;
+    reply.kind = ReplyKind::Overloaded;
+    reply.term = request.term;
+  } else if (status.is_ok()) {
+    replicas_.send_shard_info(connection, request.shard);
+    reply.kind = ReplyKind::NotLeader;
+  } else {
+    reply.kind = status.code == ErrorCode::Overloaded ? ReplyKind::Overloaded : ReplyKind::Invalid;
+    reply.term = request.term;
+    reply.outcome = status.code;
+    reply.result = status.message;
+  }
+  environment_.transport.send_message(connection, reply);
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/byte_buffer.h"
+#include "net/transport.h"
+#include "store/prefetcher.h"
+#include "worker/replica_set.h"
+
+namespace tandemkv {
+
+struct DecodedRequest {
+  ConnectionId connection = ConnectionId::None;
+  ClientRequest request;
+  std::string_view encoded_request;
+  Status status;                      // Of its validation.
+  std::vector<Operation> operations;  // If it is valid and of a kind that has any.
+};
+
+// Collects the client requests of one loop iteration, over all connections, and prefetches their
+// cells together before they run in their order of arrival.
+class RequestBatch {
+ public:
+  RequestBatch(const ShardEnvironment& environment, const ClusterConfig& config,
+               const ReplicaSet& replicas);
+
+  // Returns false, and adds nothing, if the request is malformed or its shard does not exist.
+  bool add_request(ConnectionId connection, Rights rights, std::string_view encoded_request);
+  void run_requests();
+
+ private:
+  void add_prefetch_targets(const DecodedRequest& item);
+  void run_request(const DecodedRequest& item);
+  void sample_key(const DecodedRequest& item);
+
+  const ShardEnvironment& environment_;
+  const ClusterConfig& config_;
+  const ReplicaSet& replicas_;
+  std::array<DecodedRequest, Prefetcher::capacity> requests_;
+  std::size_t request_count_ = 0;
+  ByteBuffer bytes_;  // Never grows, so views into it stay valid.
+  Prefetcher prefetcher_;
+  std::string cell_name_;
+};
+
+}  // namespace tandemkv

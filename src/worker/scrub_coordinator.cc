@@ -1,0 +1,200 @@
+#include "worker/scrub_coordinator.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "common/hash_tally.h"
+
+namespace tandemkv {
+namespace {
+
+// Also delays the first scrub of a shard that has never had one, so that none follows a start.
+constexpr Duration max_retry_delay = std::chrono::hours(1);
+
+bool can_take_part(const Replica& replica, const FollowerLink& link) {
+  return link.node == replica.get_raft_state().get_leader_node() ||
+         (link.is_responsive() && !link.needs_snapshot());
+}
+
+std::string describe_conflict(const ScrubReplies& replies) {
+  std::map<std::uint64_t, std::vector<NodeId>> nodes_by_hash;
+  for (const auto& [node, reply] : replies) {
+    nodes_by_hash[reply.hash].push_back(node);
+  }
+  std::string text;
+  for (const auto& [hash, nodes] : nodes_by_hash) {
+    text += fmt::format("{}{} cells on node {}", text.empty() ? "" : "; ",
+                        replies.at(nodes.front()).cell_count, fmt::join(nodes, ", "));
+  }
+  return text;
+}
+
+}  // namespace
+
+ScrubCoordinator::Conditions ScrubCoordinator::get_conditions(const Replica& replica) const {
+  Conditions conditions;
+  for (const FollowerLink& link : replica.get_raft_leader()->get_progress().get_links()) {
+    if (can_take_part(replica, link)) {
+      conditions[link.node] = link.node == environment_.node_id
+                                  ? replica.get_integrity().get_condition()
+                                  : link.condition;
+    }
+  }
+  return conditions;
+}
+
+bool ScrubCoordinator::is_delayed(const Replica& replica) {
+  const History& history = histories_[replica.get_shard()];
+  return environment_.clock.get_time() < history.retry_time &&
+         (!history.failed_conditions || history.failed_conditions == get_conditions(replica));
+}
+
+// True if a replica awaits a verdict, and enough replicas are up for one. A damaged leader awaits
+// one since no snapshot can reach it, and its read error may have been transient.
+bool ScrubCoordinator::needs_confirmation(const Replica& replica) const {
+  const RaftLeader& leader = *replica.get_raft_leader();
+  const Conditions conditions = get_conditions(replica);
+  const auto count_members = [&](CellCondition condition) {
+    return std::ranges::count(conditions, condition, &Conditions::value_type::second);
+  };
+  return (count_members(CellCondition::Unconfirmed) > 0 ||
+          !replica.get_leader()->get_hash_conflict().empty() ||
+          (replica.get_integrity().has_damage() && !leader.get_progress().has_successor())) &&
+         (count_members(CellCondition::Intact) >= 2 ||
+          conditions.size() == leader.get_progress().get_links().size());
+}
+
+// A wrong clock only moves a scrub. The absolute value keeps it from suspending them.
+bool ScrubCoordinator::is_interval_over(const Replica& replica) const {
+  const Duration interval = environment_.settings.scrub_interval;
+  const std::int64_t scrub_time_ms = replica.get_integrity().get_scrub_time_ms();
+  if (scrub_time_ms == 0) {
+    return environment_.clock.get_time() - start_time_ >= std::min(interval, max_retry_delay);
+  }
+  return std::chrono::milliseconds(
+             std::abs(environment_.clock.get_wall_time_ms() - scrub_time_ms)) >= interval;
+}
+
+void ScrubCoordinator::run_timers() {
+  if (environment_.clock.get_time() < next_timer_time_) {
+    return;
+  }
+  next_timer_time_ = environment_.clock.get_time() + environment_.settings.failure_timeout;
+  advance_scrub();
+  if (!scrub_) {
+    start_next_scrub();
+  }
+  if (scrub_) {
+    send_requests(*scrub_);
+  }
+}
+
+void ScrubCoordinator::start_next_scrub() {
+  const std::vector<Replica*>& replicas = replicas_.get_replicas();
+  for (const auto is_due :
+       {&ScrubCoordinator::needs_confirmation, &ScrubCoordinator::is_interval_over}) {
+    for (std::size_t count = 0; count < replicas.size(); ++count) {
+      const Replica& replica = *replicas[replica_cursor_++ % replicas.size()];
+      const RaftLeader* const leader = replica.get_raft_leader();
+      if (leader == nullptr || !leader->is_serving() || !(this->*is_due)(replica) ||
+          is_delayed(replica)) {
+        continue;
+      }
+      COVER_BRANCH("D3_scrub_started");
+      scrub_ = Scrub{{replica.get_shard(), {replica.get_term(), ++last_sequence_}}};
+      for (const auto& [node, condition] : get_conditions(replica)) {
+        scrub_->replies[node] = {};
+      }
+      return;
+    }
+  }
+}
+
+void ScrubCoordinator::send_requests(const Scrub& scrub) {
+  for (const auto& [node, reply] : scrub.replies) {
+    environment_.peers.send_after_sync(node, scrub.request);
+  }
+}
+
+void ScrubCoordinator::handle_reply(NodeId sender, const ScrubReply& reply) {
+  if (!scrub_ || reply.shard != scrub_->request.shard || reply.id != scrub_->request.id ||
+      !scrub_->replies.contains(sender)) {
+    return;
+  }
+  ScrubReply& latest = scrub_->replies.at(sender);
+  // A job that began after the marker may be of a restarted process, whose cells can be newer.
+  if (reply.stage == ScrubStage::Ended || (latest.job_id != 0 && latest.job_id != reply.job_id)) {
+    scrub_->replies.erase(sender);
+  } else if (reply.stage >= latest.stage) {
+    latest = reply;
+  }
+  advance_scrub();
+}
+
+void ScrubCoordinator::advance_scrub() {
+  if (!scrub_) {
+    return;
+  }
+  Scrub& scrub = *scrub_;
+  const Replica& replica = *replicas_.find_replica(scrub.request.shard);
+  RaftLeader* const leader = replica.get_raft_leader();
+  if (leader == nullptr || leader->get_term() != scrub.request.id.term) {
+    scrub_.reset();
+    return;
+  }
+  std::erase_if(scrub.replies, [&](const auto& item) {
+    return absl::c_none_of(leader->get_progress().get_links(), [&](const FollowerLink& link) {
+      return link.node == item.first && can_take_part(replica, link);
+    });
+  });
+  const auto have_all_reached = [&](ScrubStage stage) {
+    return absl::c_all_of(scrub.replies,
+                          [&](const auto& item) { return item.second.stage >= stage; });
+  };
+  const bool has_failed = !scrub.request.has_verdict && have_all_reached(ScrubStage::Hashed) &&
+                          !choose_verdict(scrub, replica);
+  if (has_failed || scrub.replies.empty()) {
+    scrub_.reset();
+    next_timer_time_ = {};
+  } else if (!scrub.has_marker && have_all_reached(ScrubStage::AwaitingMarker) &&
+             !leader->is_paused()) {
+    scrub.has_marker = true;
+    leader->announce_commit(
+        replica.get_leader()->append_marker(scrub.request.id.get_marker_label()));
+  }
+}
+
+bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
+  RaftLeader& leader = *replica.get_raft_leader();
+  HashTally tally;
+  for (const auto& [node, reply] : scrub.replies) {
+    tally.add_hash(reply.hash, reply.condition == CellCondition::Intact);
+  }
+  const std::optional<std::uint64_t> hash =
+      tally.find_agreed_hash(leader.get_progress().get_links().size());
+  History& history = histories_[scrub.request.shard];
+  // The shortest delay lets the followers report their new conditions.
+  history.retry_delay =
+      std::max(environment_.settings.get_shard_timeout(),
+               hash ? Duration{} : std::min(2 * history.retry_delay, max_retry_delay));
+  history.retry_time = environment_.clock.get_time() + history.retry_delay;
+  history.failed_conditions = hash ? std::nullopt : std::optional(get_conditions(replica));
+  if (hash) {
+    replica.get_leader()->set_hash_conflict({});
+    scrub.request.has_verdict = true;
+    scrub.request.agreed_hash = *hash;
+    scrub.request.verdict_time_ms = environment_.clock.get_wall_time_ms();
+    send_requests(scrub);
+  } else if (tally.has_difference()) {
+    COVER_BRANCH("D4_replicas_conflict");
+    spdlog::error("the replicas of shard {} differ, and no version has a majority; see `status`",
+                  scrub.request.shard);
+    replica.get_leader()->set_hash_conflict(describe_conflict(scrub.replies));
+  }
+  return hash.has_value();
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,140 @@
+#include "worker/scrub_worker.h"
+
+#include "store/store_keys.h"
+
+namespace tandemkv {
+
+void ScrubWorker::handle_request(NodeId sender, const ScrubRequest& request) {
+  Replica* const replica = replicas_.find_replica(request.shard);
+  auto item = jobs_.find(request.shard);
+  if (replica != nullptr && !request.has_verdict &&
+      (item == jobs_.end() || item->second.reply.id < request.id)) {
+    start_job(*replica, sender, request.id);
+    item = jobs_.find(request.shard);
+  }
+  if (item == jobs_.end() || item->second.reply.id != request.id) {
+    environment_.peers.send_after_sync(sender,
+                                       ScrubReply{request.shard, request.id, 0, ScrubStage::Ended});
+    return;
+  }
+  Job& job = item->second;
+  job.expiry_time = environment_.clock.get_time() + 2 * environment_.settings.get_shard_timeout();
+  // The hash says nothing about the cells of a snapshot that was installed meanwhile.
+  const bool is_current = job.replica->get_state().get_generation() == job.generation;
+  if (is_current && request.has_verdict && job.reply.stage == ScrubStage::Hashed) {
+    apply_verdict(job, request);
+  }
+  enter_stage(job, is_current && !request.has_verdict ? job.reply.stage : ScrubStage::Ended);
+}
+
+void ScrubWorker::start_job(Replica& replica, NodeId leader, ScrubId id) {
+  const ShardId shard = replica.get_shard();
+  jobs_[shard] = {&replica,
+                  replica.get_state().get_generation(),
+                  leader,
+                  {shard, id, environment_.random.draw_bits() | 1}};
+  // The marker writes all remaining dirty cells in one step, which blocks the event loop.
+  checkpointer_.request_write_back(replica);
+  // Only a restart would read these otherwise, when memory no longer has a copy of them.
+  for (const std::string& key : {get_shard_metadata_key(shard), get_integrity_key(shard)}) {
+    environment_.store.load_value(key, [](const Result<std::string>& /*value*/) {});
+  }
+  for (const std::string_view key : node_store_keys) {
+    environment_.store.load_value(std::string(key), [](const Result<std::string>& /*value*/) {});
+  }
+}
+
+void ScrubWorker::enter_stage(Job& job, ScrubStage stage) {
+  if (stage != ScrubStage::Hashing) {
+    job.hasher.reset();
+  }
+  job.reply.stage = stage;
+  job.reply.condition = job.replica->get_integrity().get_condition();
+  environment_.peers.send_after_sync(job.leader, job.reply);
+}
+
+bool ScrubWorker::is_awaiting_marker(ShardId shard, std::string_view label) const {
+  const auto item = jobs_.find(shard);
+  return item != jobs_.end() && item->second.reply.stage == ScrubStage::AwaitingMarker &&
+         item->second.reply.id.get_marker_label() == label;
+}
+
+void ScrubWorker::handle_frozen_shard(const FrozenShard& frozen) {
+  if (!is_awaiting_marker(frozen.shard, frozen.label)) {
+    return;
+  }
+  Job& job = jobs_.at(frozen.shard);
+  if (frozen.is_exact && job.replica->get_state().get_generation() == job.generation) {
+    job.hasher = std::make_shared<ShardHasher>(environment_.store, frozen);
+  }
+  enter_stage(job, job.hasher ? ScrubStage::Hashing : ScrubStage::Ended);
+}
+
+Instant ScrubWorker::run_pending_work() {
+  if (jobs_.empty()) [[likely]] {
+    return Instant::max();
+  }
+  const Instant now = environment_.clock.get_time();
+  std::erase_if(jobs_, [&](const auto& item) { return item.second.expiry_time < now; });
+  const Job* next_job = nullptr;
+  for (auto& [shard, job] : jobs_) {
+    if (job.reply.stage == ScrubStage::WritingBack &&
+        !checkpointer_.is_writing_back(*job.replica)) {
+      enter_stage(job, ScrubStage::AwaitingMarker);
+    }
+    // Round robin, so that a small shard does not wait for a large one.
+    if (job.hasher &&
+        (next_job == nullptr || (next_job->reply.shard <= read_shard_ && shard > read_shard_))) {
+      next_job = &job;
+    }
+  }
+  if (next_job == nullptr || is_reading_) {
+    return Instant::max();
+  }
+  if (now < next_read_time_) {
+    return next_read_time_;
+  }
+  hash_next_chunk(*next_job);
+  return Instant::max();
+}
+
+void ScrubWorker::hash_next_chunk(const Job& job) {
+  is_reading_ = true;
+  read_shard_ = job.reply.shard;
+  next_read_time_ = environment_.clock.get_time();
+  job.hasher->hash_next_chunk([this, hasher = job.hasher](const Result<std::size_t>& byte_count) {
+    is_reading_ = false;
+    const auto item = jobs_.find(read_shard_);
+    if (item == jobs_.end() || item->second.hasher != hasher) {
+      return;
+    }
+    if (!byte_count.is_ok()) {
+      enter_stage(item->second, ScrubStage::Ended);
+      return;
+    }
+    next_read_time_ +=
+        Duration(*byte_count * std::micro::den / environment_.settings.scrub_bytes_per_second);
+    if (hasher->is_complete()) {
+      if (Replica& replica = *item->second.replica;
+          replica.get_state().get_generation() == item->second.generation) {
+        replica.get_integrity().record_complete_read();
+      }
+      item->second.reply.hash = hasher->get_hashes().state_hash;
+      item->second.reply.cell_count = hasher->get_hashes().cell_count;
+      enter_stage(item->second, ScrubStage::Hashed);
+    }
+  });
+}
+
+void ScrubWorker::apply_verdict(Job& job, const ScrubRequest& request) {
+  if (job.reply.hash == request.agreed_hash || IS_MUTATED("D3_ignore_divergence")) {
+    COVER_BRANCH("D3_replica_confirmed");
+    job.replica->get_integrity().record_confirmation(request.verdict_time_ms);
+  } else {
+    COVER_BRANCH("D3_replica_diverged");
+    damage_handler_.mark_replica(*job.replica, CellCondition::Diverged,
+                                 "its state hash differs from that of the other replicas");
+  }
+}
+
+}  // namespace tandemkv

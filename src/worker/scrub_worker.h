@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string_view>
+
+#include "worker/checkpointer.h"
+#include "worker/damage_handler.h"
+#include "worker/frozen_shard.h"
+#include "worker/scrub_messages.h"
+
+namespace tandemkv {
+
+// D3: the part of a scrub that every replica runs. It hashes the replica at the scrub's marker
+// entry, at scrub_bytes_per_second for the whole node, and applies the leader's verdict.
+class ScrubWorker {
+ public:
+  ScrubWorker(const ShardEnvironment& environment, ReplicaSet& replicas, Checkpointer& checkpointer,
+              DamageHandler& damage_handler)
+      : environment_(environment),
+        replicas_(replicas),
+        checkpointer_(checkpointer),
+        damage_handler_(damage_handler) {}
+
+  void handle_request(NodeId sender, const ScrubRequest& request);
+  [[nodiscard]] bool is_awaiting_marker(ShardId shard, std::string_view label) const;
+  void handle_frozen_shard(const FrozenShard& frozen);
+  // Returns the latest time for the next call.
+  Instant run_pending_work();
+
+ private:
+  struct Job {
+    Replica* replica = nullptr;
+    std::uint32_t generation = 0;
+    NodeId leader = NodeId::None;
+    ScrubReply reply;
+    Instant expiry_time;
+    std::shared_ptr<ShardHasher> hasher;  // In the stage Hashing.
+  };
+
+  void start_job(Replica& replica, NodeId leader, ScrubId id);
+  void enter_stage(Job& job, ScrubStage stage);
+  void hash_next_chunk(const Job& job);
+  void apply_verdict(Job& job, const ScrubRequest& request);
+
+  const ShardEnvironment& environment_;
+  ReplicaSet& replicas_;
+  Checkpointer& checkpointer_;
+  DamageHandler& damage_handler_;
+  std::map<ShardId, Job> jobs_;
+  bool is_reading_ = false;
+  ShardId read_shard_{};  // Of the last read.
+  Instant next_read_time_;
+};
+
+}  // namespace tandemkv

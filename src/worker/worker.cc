@@ -1,0 +1,225 @@
+#include "worker/worker.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include <functional>
+
+#include "raft/wal_records.h"
+#include "store/store_keys.h"
+
+namespace tandemkv {
+
+Worker::Worker(const WorkerEnvironment& environment)
+    : config_(environment.config),
+      wal_(environment.wal),
+      output_budget_(environment.transport, 3 * config_.settings.max_waiting_bytes),
+      cache_account_{.large_value_bytes = config_.settings.large_value_bytes},
+      flush_schedule_(config_, environment.clock),
+      info_sender_(environment.transport, environment.map, environment.addresses,
+                   environment.cluster_clock),
+      commit_notices_(config_.settings, environment.clock),
+      waiter_scheduler_(config_),
+      snapshot_limiter_(config_.settings, environment.clock),
+      freezer_(environment.store, replicas_, checkpointer_),
+      environment_{{environment.node_id, config_.replica_count, config_.settings, environment.clock,
+                    environment.random, environment.peers, environment.group_commit,
+                    flush_schedule_, transfer_pacer_, counters_},
+                   environment.transport,
+                   environment.store,
+                   environment.cluster_clock,
+                   environment.client,
+                   info_sender_,
+                   commit_notices_,
+                   memory_budget_,
+                   output_budget_,
+                   cache_account_,
+                   checkpoint_signals_,
+                   waiter_scheduler_,
+                   snapshot_limiter_,
+                   expiry_scan_pacer_,
+                   freezer_,
+                   counters_,
+                   scratch_},
+      replicas_(environment_, environment.map),
+      request_batch_(environment_, config_, replicas_),
+      checkpointer_(environment_, wal_, replicas_),
+      damage_handler_(environment_, replicas_, checkpointer_),
+      scrub_worker_(environment_, replicas_, checkpointer_, damage_handler_),
+      scrub_coordinator_(environment_, replicas_) {
+  memory_budget_.set_limit(MemoryPool::PendingEntries, config_.settings.max_pending_bytes);
+  memory_budget_.set_limit(MemoryPool::WaitingRequests, config_.settings.max_waiting_bytes);
+  memory_budget_.set_limit(MemoryPool::StoredResults, config_.settings.max_waiting_bytes);
+  freezer_.add_subscriber(std::bind_front(&ScrubWorker::is_awaiting_marker, &scrub_worker_),
+                          std::bind_front(&ScrubWorker::handle_frozen_shard, &scrub_worker_));
+}
+
+Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata) {
+  RecordStore& store = environment_.store;
+  for (ShardId shard{}; shard <= config_.get_metadata_shard(); shard = get_successor(shard)) {
+    if (const std::optional<std::string> stored = store.read_value(get_shard_metadata_key(shard))) {
+      replicas_.open_replica(shard).get_state().recover_metadata(
+          decode_trusted<ShardMetadata>(*stored));
+    }
+  }
+  const auto recover_record = [this](std::string_view payload) {
+    if (get_frame_type<WalRecordType>(payload) != WalRecordType::Checkpoint) {
+      ShardId shard{};
+      Decoder(payload.substr(1))(shard);
+      replicas_.open_replica(shard).get_state().recover_record(payload);
+      replicas_.trim_logs();
+    }
+  };
+  const Result<WalRecovery> recovery = wal_.recover_frames(
+      metadata.wal_cursor, BootId{environment_.random.draw_bits() | 1}, recover_record);
+  if (!recovery.is_ok()) {
+    return recovery.get_status();
+  }
+  environment_.peers.set_boot_id(recovery->boot_id);
+  checkpointer_.set_metadata(std::move(metadata));
+  for (Replica* replica : replicas_.get_replicas()) {
+    replica->get_integrity().read_from_store();
+    replica->get_state().finish_recovery();
+  }
+  if ((recovery->condition == WalCondition::Damaged || store.has_lost_contents()) &&
+      !IS_MUTATED("V3_keep_damaged_disk")) {
+    COVER_BRANCH("V3_damaged_disk");
+    spdlog::warn("node {} has a corrupt or old disk; its replicas catch up before they count",
+                 environment_.node_id);
+    for (Replica* replica : replicas_.get_replicas()) {
+      replica->get_raft().exclude_damaged_disk();
+    }
+  }
+  return recovery->condition;
+}
+
+bool Worker::send_commit_notice(ConnectionId connection, const CommitNotice& write) {
+  const Replica& replica = *replicas_.find_replica(write.shard);
+  if (replica.get_leader() == nullptr || replica.get_term() != write.commit.term) {
+    replica.send_shard_info(connection);
+    return true;
+  }
+  const Position commit{write.commit.term, replica.get_raft_state().get_commit_index()};
+  if (commit < write.commit) {
+    return false;
+  }
+  environment_.transport.send_message(connection, CommitNotice{write.shard, commit});
+  return true;
+}
+
+bool Worker::add_request(ConnectionId connection, Rights rights, std::string_view encoded_request) {
+  commit_notices_.send_with_reply(connection, std::bind_front(&Worker::send_commit_notice, this));
+  return request_batch_.add_request(connection, rights, encoded_request);
+}
+
+template <typename Message>
+bool Worker::deliver_message(NodeId sender, std::string_view payload) {
+  Message message;
+  if (get_frame_type<MessageType>(payload) != Message::type || !decode_frame(payload, message) ||
+      message.shard > config_.get_metadata_shard()) {
+    return false;
+  }
+  if constexpr (std::same_as<Message, ScrubRequest>) {
+    scrub_worker_.handle_request(sender, message);
+  } else if constexpr (std::same_as<Message, ScrubReply>) {
+    scrub_coordinator_.handle_reply(sender, message);
+  } else if constexpr (std::same_as<Message, Append> || std::same_as<Message, VoteRequest>) {
+    // The sender may know of a new replica before this node's cluster map does.
+    replicas_.open_replica(message.shard).handle_message(sender, message);
+  } else if (Replica* replica = replicas_.find_replica(message.shard)) {
+    replica->handle_message(sender, message);
+  }
+  return true;
+}
+
+bool Worker::handle_peer_frame(NodeId sender, std::string_view payload) {
+  const auto deliver_one_of = [&]<typename... Messages>() {
+    return (deliver_message<Messages>(sender, payload) || ...);
+  };
+  return deliver_one_of.
+  operator()<Append, AppendReply, StoredIndexes, VoteRequest, VoteReply, SnapshotChunk,
+             SnapshotReply, ShardSignal, StaleRecord, ScrubRequest, ScrubReply>();
+}
+
+void Worker::handle_peer_change(NodeId node) {
+  for (Replica* replica : replicas_.get_replicas()) {
+    replica->get_raft().handle_peer_change(node);
+  }
+}
+
+void Worker::handle_time_change() {
+  for (const Replica* replica : replicas_.get_replicas()) {
+    if (ShardLeader* leader = replica->get_leader()) {
+      leader->handle_time_change();
+    }
+  }
+}
+
+void Worker::propose_epoch(Epoch epoch) {
+  for (const Replica* replica : replicas_.get_replicas()) {
+    if (RaftLeader* leader = replica->get_raft_leader()) {
+      leader->propose_epoch(epoch);
+    }
+  }
+}
+
+void Worker::run_requests() {
+  waiter_scheduler_.run_turns([&](ShardId shard) {
+    if (ShardLeader* leader = replicas_.find_replica(shard)->get_leader()) {
+      leader->run_ready_waiters();
+    }
+  });
+  request_batch_.run_requests();
+  environment_.group_commit.release_messages([this](std::string_view payload) {
+    CHECK_INVARIANT(handle_peer_frame(environment_.node_id, payload),
+                    "the node cannot decode its own frame of {} bytes", payload.size());
+  });
+}
+
+void Worker::start_tick() {
+  replicas_.start_timers();
+  replicas_.trim_logs();
+  damage_handler_.run_timers();
+  scrub_coordinator_.run_timers();
+  commit_notices_.send_to_idle_connections(std::bind_front(&Worker::send_commit_notice, this));
+}
+
+Instant Worker::run_replicas() {
+  const bool has_more_timers = replicas_.run_timers();
+  const Instant scrub_time = scrub_worker_.run_pending_work();
+  const Instant flush_time =
+      flush_schedule_.run_due_flushes(environment_.group_commit.is_writing(), [&](ShardId shard) {
+        if (RaftLeader* leader = replicas_.find_replica(shard)->get_raft_leader()) {
+          leader->flush_log();
+        }
+      });
+  return has_more_timers ? environment_.clock.get_time() : std::min(scrub_time, flush_time);
+}
+
+Instant Worker::run_storage_work() {
+  const Instant now = environment_.clock.get_time();
+  // Background work takes a share of the time, so it keeps pace when iterations are long.
+  const auto record_count = static_cast<std::size_t>(std::clamp<Duration::rep>(
+      (now - std::exchange(previous_storage_time_, now)).count() / 2, 32, 512));
+  bool has_more_work = checkpointer_.run_slice(record_count);
+  has_more_work |= replicas_.evict_records(4 * record_count);
+  environment_.group_commit.start_write();
+  return has_more_work || waiter_scheduler_.has_scheduled_shard() ||
+                 environment_.group_commit.has_releasable_messages()
+             ? now
+             : Instant::max();
+}
+
+bool Worker::is_busy() const {
+  return snapshot_limiter_.get_sender_count() > 0 ||
+         memory_budget_.get_used_bytes(MemoryPool::WaitingRequests) > 0;
+}
+
+bool Worker::is_drained() const {
+  return absl::c_all_of(replicas_.get_replicas(), [](const Replica* replica) {
+    return replica->get_raft_leader() == nullptr ||
+           replica->get_raft_leader()->is_drained_without_successor();
+  });
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,110 @@
+#pragma once
+
+#include "worker/checkpointer.h"
+#include "worker/damage_handler.h"
+#include "worker/replica_set.h"
+#include "worker/request_batch.h"
+#include "worker/scrub_coordinator.h"
+#include "worker/scrub_worker.h"
+#include "worker/shard_freezer.h"
+
+namespace tandemkv {
+
+// What a Worker uses of its node. All of it must outlive the worker.
+struct WorkerEnvironment {
+  NodeId node_id;
+  const ClusterConfig& config;
+  const ClusterMap& map;  // The initial one at construction, and later the current one.
+  const AddressBook& addresses;
+  const Clock& clock;
+  RandomSource& random;
+  Transport& transport;
+  Wal& wal;
+  GroupCommit& group_commit;
+  RecordStore& store;
+  PeerChannel& peers;
+  ClusterClock& cluster_clock;
+  ClientCore& client;
+};
+
+// The replicas of one event loop, the limits that they share, and their background work.
+class Worker {
+ public:
+  explicit Worker(const WorkerEnvironment& environment);
+
+  // Rebuilds the replicas from the store and the WAL. Checkpoints then store metadata, with a new
+  // cursor.
+  Result<WalCondition> recover_replicas(NodeMetadata metadata);
+
+  void add_connection(ConnectionId connection) { commit_notices_.add_connection(connection); }
+  void remove_connection(ConnectionId connection) { commit_notices_.remove_connection(connection); }
+  // These two return false if the input is malformed.
+  bool add_request(ConnectionId connection, Rights rights, std::string_view encoded_request);
+  bool handle_peer_frame(NodeId sender, std::string_view payload);
+  // The link to node came up or went down.
+  void handle_peer_change(NodeId node);
+  // Call after ClusterClock::update_bounds, while samples are requested.
+  void handle_time_change();
+  void propose_epoch(Epoch epoch);
+
+  // One loop iteration calls these in order, and start_tick only if a tick is due.
+  // Runs the requests that have arrived or may resume, and sends what has become durable.
+  void run_requests();
+  void start_tick();
+  // These two return the latest time for the next iteration.
+  Instant run_replicas();
+  Instant run_storage_work();
+
+  // True if a request or a transfer depends on timely ticks.
+  [[nodiscard]] bool is_busy() const;
+  // True if no leadership remains that could be handed over.
+  [[nodiscard]] bool is_drained() const;
+
+  void request_checkpoint() { checkpoint_signals_.request_checkpoint(); }
+  [[nodiscard]] ReplicaSet& get_replica_set() { return replicas_; }
+  [[nodiscard]] const ReplicaSet& get_replica_set() const { return replicas_; }
+  [[nodiscard]] ShardFreezer& get_freezer() { return freezer_; }
+  [[nodiscard]] DamageHandler& get_damage_handler() { return damage_handler_; }
+  [[nodiscard]] Counters& get_counters() { return counters_; }
+  [[nodiscard]] const Counters& get_counters() const { return counters_; }
+  [[nodiscard]] const MemoryBudget& get_memory_budget() const { return memory_budget_; }
+  [[nodiscard]] const CacheAccount& get_cache_account() const { return cache_account_; }
+  [[nodiscard]] const CheckpointSignals& get_checkpoint_signals() const {
+    return checkpoint_signals_;
+  }
+  [[nodiscard]] const SnapshotLimiter& get_snapshot_limiter() const { return snapshot_limiter_; }
+
+ private:
+  template <typename Message>
+  bool deliver_message(NodeId sender, std::string_view payload);
+  // See CommitNotices::Sender.
+  bool send_commit_notice(ConnectionId connection, const CommitNotice& write);
+
+  const ClusterConfig& config_;
+  Wal& wal_;
+  Counters counters_;
+  MemoryBudget memory_budget_;
+  OutputBudget output_budget_;
+  CacheAccount cache_account_;
+  FlushSchedule flush_schedule_;
+  Pacer transfer_pacer_;
+  Pacer expiry_scan_pacer_;
+  ShardInfoSender info_sender_;
+  CommitNotices commit_notices_;
+  CheckpointSignals checkpoint_signals_;
+  WaiterScheduler waiter_scheduler_;
+  SnapshotLimiter snapshot_limiter_;
+  ShardFreezer freezer_;
+  ScratchBuffers scratch_;
+  const ShardEnvironment environment_;
+
+  ReplicaSet replicas_;
+  RequestBatch request_batch_;
+  Checkpointer checkpointer_;
+  DamageHandler damage_handler_;
+  ScrubWorker scrub_worker_;
+  ScrubCoordinator scrub_coordinator_;
+  Instant previous_storage_time_;
+};
+
+}  // namespace tandemkv

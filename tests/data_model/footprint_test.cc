@@ -1,0 +1,85 @@
+#include "data/footprint.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "data/footprint_table.h"
+
+namespace tandemkv {
+namespace {
+
+bool has_request_conflict(const Request& left, const Request& right) {
+  const bool is_conflict = has_conflict(left.get_operations(), right.get_operations());
+  EXPECT_EQ(has_conflict(right.get_operations(), left.get_operations()), is_conflict);
+  // Long lists are compared by another algorithm. These additions conflict with nothing.
+  Request long_left = left;
+  Request long_right = right;
+  for (int index = 0; index < 100; ++index) {
+    long_left.set_field(fmt::format("{}left", static_cast<char>(' ' + index)), "", "");
+    long_right.set_field(fmt::format("{}right", static_cast<char>(' ' + index)), "", "");
+  }
+  EXPECT_EQ(has_conflict(long_left.get_operations(), long_right.get_operations()), is_conflict);
+  return is_conflict;
+}
+
+TEST(FootprintTest, ConflictsOnlyOnAWrittenCell) {
+  const Request write = Request().set_field("key", "item:1", "");
+  EXPECT_TRUE(has_request_conflict(write, write));
+  EXPECT_TRUE(has_request_conflict(write, Request().require_absent("key", "item:1")));
+  EXPECT_TRUE(has_request_conflict(write, Request().get_prefix("key", "item:")));
+  EXPECT_TRUE(has_request_conflict(write, Request().require_record("key")));
+  EXPECT_FALSE(has_request_conflict(write, Request().get_prefix("key", "item:12")));
+  EXPECT_FALSE(has_request_conflict(write, Request().set_field("key", "item:", "")));
+  EXPECT_FALSE(has_request_conflict(write, Request().set_field("other", "item:1", "")));
+  EXPECT_FALSE(has_request_conflict(write, Request().get_expiry("key")));
+  EXPECT_FALSE(has_request_conflict(Request().get_record("key"), Request().get_record("key")));
+}
+
+TEST(FootprintTest, DeadlineWriteConflictsWithEveryRequestOnTheRecord) {
+  for (const Request& write : {Request().delete_record("key"), Request().clear_expiry("key")}) {
+    EXPECT_TRUE(has_request_conflict(write, Request().get_field("key", "field")));
+    EXPECT_TRUE(has_request_conflict(write, Request().get_expiry("key")));
+    EXPECT_FALSE(has_request_conflict(write, Request().get_record("other")));
+  }
+}
+
+TEST(FootprintTest, FindsAConflictAmongSeveralMutationsOfARecord) {
+  const Request write = Request().set_field("key", "z", "").set_field("key", "item:1", "");
+  EXPECT_TRUE(has_request_conflict(write, Request().get_field("key", "z")));
+  EXPECT_FALSE(has_request_conflict(write, Request().get_prefix("key", "j")));
+  EXPECT_TRUE(has_request_conflict(Request(write).set_field("key", "", "").clear_expiry("key"),
+                                   Request().get_expiry("key")));
+}
+
+TEST(FootprintTest, TestsAnItemOnceHoweverManyKeysItShares) {
+  struct Item {
+    Request request;
+    [[nodiscard]] std::string_view get_operations() const {
+      return request.get_encoded_operations();
+    }
+  };
+  const Request request = Request().set_field("first", "", "").set_field("second", "", "");
+  FootprintTable<int, Item> table;
+  table.insert_item(1, {request});
+  int visit_count = 0;
+  for (const int expected_count : {1, 2}) {
+    table.visit_conflicts(request.get_operations(),
+                          [&](int /*id*/, const Item& /*item*/) { return ++visit_count > 0; });
+    EXPECT_EQ(visit_count, expected_count);
+  }
+}
+
+TEST(FootprintTest, RefusesEveryWriteThatCouldTouchAStrongOnlyField) {
+  const auto is_allowed = [](const Request& request) {
+    const std::vector<std::string> patterns = {"coins", "item:*"};
+    return check_strong_only_fields(request.get_operations(), patterns).is_ok();
+  };
+  EXPECT_FALSE(is_allowed(Request().increment_field("key", "coins", 1)));
+  EXPECT_FALSE(is_allowed(Request().delete_field("key", "item:7")));
+  EXPECT_FALSE(is_allowed(Request().delete_record("key")));
+  EXPECT_FALSE(is_allowed(Request().set_expiry("key", std::chrono::seconds(1))));
+  EXPECT_TRUE(is_allowed(Request().require_exists("key", "coins").set_field("key", "coins2", "")));
+}
+
+}  // namespace
+}  // namespace tandemkv

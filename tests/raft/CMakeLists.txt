@@ -1,0 +1,1 @@
+tandemkv_add_test(raft DEPENDS tandemkv_raft)

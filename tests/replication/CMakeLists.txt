@@ -1,1 +1,0 @@
-tandemkv_add_test(replication DEPENDS tandemkv_replication)

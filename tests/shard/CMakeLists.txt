@@ -1,0 +1,1 @@
+tandemkv_add_test(shard DEPENDS tandemkv_shard)
