@@ -44,10 +44,15 @@ std::uint32_t get_server_timeout_ms(Instant now, Instant deadline) {
   return static_cast<std::uint32_t>(std::max<std::int64_t>(timeout.count() / 1000, 1));
 }
 
-Status make_refusal_error(ErrorCode code, ShardId shard) {
-  return code == ErrorCode::Overloaded
-             ? make_error(code, "shard {} is overloaded", shard)
-             : make_error(code, "shard {} did not execute the request within its timeout", shard);
+// reason is empty if the leader did not refuse the request, but let it time out.
+Status make_refusal_error(std::optional<RefusalReason> reason, ShardId shard) {
+  if (!reason) {
+    return make_error(ErrorCode::Unavailable,
+                      "shard {} did not execute the request within its timeout", shard);
+  }
+  const RefusalText text = get_refusal_text(*reason);
+  return make_error(ErrorCode::Overloaded, "shard {} is overloaded ({}): {}", shard, text.name,
+                    text.description);
 }
 
 }  // namespace
@@ -355,7 +360,7 @@ void ShardCaller::handle_unusable_id(Call& call, const ClientReply& reply) {
                 {make_error(ErrorCode::Indeterminate,
                             "shard {} no longer holds the outcome of the request", request.shard)});
   } else if (call.is_cancelling) {
-    finish_call(call, {make_refusal_error(call.cancellation_cause, request.shard)});
+    finish_call(call, {make_refusal_error(call.refusal_reason, request.shard)});
   } else if (call.has_caller_id) {
     finish_call(call, {{ErrorCode::Conflict, "a lock of the transaction timed out"}});
   } else {
@@ -369,25 +374,25 @@ void ShardCaller::handle_unusable_id(Call& call, const ClientReply& reply) {
 
 void ShardCaller::handle_refusal(Call& call, const ClientReply& reply) {
   end_attempt(call, true);
-  const ErrorCode code =
-      reply.kind == ReplyKind::Overloaded ? ErrorCode::Overloaded : ErrorCode::Unavailable;
+  const std::optional<RefusalReason> reason =
+      reply.kind == ReplyKind::Overloaded ? std::optional(reply.refusal_reason) : std::nullopt;
   if (is_control(call.request.kind) ||
       (reply.kind == ReplyKind::TimedOut && call.request.timeout_ms > max_leader_wait_ms)) {
     retry_later(call);
   } else if (is_write(call.request.kind) && call.has_uncertain_attempt) {
     COVER_BRANCH("client_cancels_refused_write");
-    call.cancellation_cause = code;
+    call.refusal_reason = reason;
     start_cancellation(call);
   } else if (call.request.waits_for_lock && reply.kind == ReplyKind::TimedOut) {
     finish_call(call, {{ErrorCode::Conflict, "another transaction holds a lock"}});
   } else if (reply.kind == ReplyKind::Damaged) {
     finish_call(
         call,
-        {make_error(code,
+        {make_error(ErrorCode::Unavailable,
                     "the stored data of shard {} is damaged, and no intact replica is available",
                     call.request.shard)});
   } else {
-    finish_call(call, {make_refusal_error(code, call.request.shard)});
+    finish_call(call, {make_refusal_error(reason, call.request.shard)});
   }
 }
 
@@ -397,7 +402,7 @@ void ShardCaller::handle_timer(Call& call) {
     abandon_call(call, make_error(ErrorCode::Unavailable, "the request timed out: {}",
                                   router_.describe_outage(call.request.shard)));
   } else if (call.state == CallState::Shed) {
-    finish_call(call, {make_refusal_error(ErrorCode::Overloaded, call.request.shard)});
+    finish_call(call, {make_refusal_error(RefusalReason::InputQueue, call.request.shard)});
   } else if (call.state == CallState::Backoff) {
     dispatch_call(call);
   } else if (router_.get_route(call.request.shard).view != call.poll.get_view()) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -66,7 +67,7 @@ class ShardCaller {
     bool has_witness_records = false;  // The current attempt went to the witnesses.
     bool has_leader_reply = false;     // leader_reply is of the current attempt.
     bool has_requested_flush = false;
-    ErrorCode cancellation_cause = ErrorCode::Unavailable;
+    std::optional<RefusalReason> refusal_reason;  // If Overloaded caused the cancellation.
     std::uint32_t retry_count = 0;
     InputQueueGauge::Stamp stamp;  // Of the last attempt, if there was one.
   };

@@ -32,6 +32,11 @@ void add_request_metrics(MetricList& list, const Counters& counters) {
   list.add_histogram("queue_wait_seconds", "Time until execution, of requests that had to wait",
                      counters.queue_wait_time);
   list.add_counter("overloaded_replies_total", "Requests refused", counters.overloaded_replies);
+  for (std::uint8_t reason = 0; reason < to_integer(RefusalReason::Unknown); ++reason) {
+    list.add_counter("refused_requests_total", "Requests refused, by reason",
+                     counters.refusals[reason],
+                     {{"reason", std::string(get_refusal_text(RefusalReason{reason}).name)}});
+  }
   list.add_counter("rolled_back_replies_total", "Reports of lost writes to sessions",
                    counters.rolled_back_replies);
   list.add_counter("slow_requests_total", "Requests that ran or waited for slow_request_threshold",

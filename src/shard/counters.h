@@ -9,6 +9,7 @@
 #include "common/types.h"
 #include "raft/raft_environment.h"
 #include "shard/entry.h"
+#include "wire/refusal_reason.h"
 #include "wire/slow_request_log.h"
 
 namespace tandemkv {
@@ -49,6 +50,10 @@ struct Counters : RaftCounters {
   [[nodiscard]] std::uint64_t get_lost_causal_writes() const {
     return truncated_entries[to_integer(EntryKind::CausalWrite)];
   }
+  void record_refusal(RefusalReason reason) {
+    ++overloaded_replies;
+    ++refusals[to_integer(reason)];
+  }
 
   std::uint64_t causal_reads = 0;
   std::uint64_t causal_writes = 0;
@@ -65,6 +70,7 @@ struct Counters : RaftCounters {
   std::uint64_t damaged_replicas = 0;
   std::uint64_t sent_snapshot_bytes = 0;
   std::uint64_t checkpoints = 0;
+  std::array<std::uint64_t, refusal_reason_count> refusals{};  // They total overloaded_replies.
   // Indexed by SlowReason. None counts fast entries and accepted records.
   std::array<std::uint64_t, slow_reason_names.size()> leader_verdicts{};
   std::array<std::uint64_t, slow_reason_names.size()> witness_verdicts{};

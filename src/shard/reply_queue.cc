@@ -21,8 +21,9 @@ void ReplyQueue::send_reply(ReplyAddress address, ClientReply reply) {
   complete_reply(address, reply);
   if (reply.kind == ReplyKind::Expired) {
     send_shard_info(address.connection);  // It has the floor that the client's next id must exceed.
+  } else if (reply.kind == ReplyKind::Overloaded) {
+    environment_.counters.record_refusal(reply.refusal_reason);
   }
-  environment_.counters.overloaded_replies += reply.kind == ReplyKind::Overloaded ? 1 : 0;
   environment_.transport.send_message(address.connection, reply);
 }
 

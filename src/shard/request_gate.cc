@@ -11,9 +11,10 @@ constexpr std::size_t max_backlog_waiter_count = 1024;
 
 }  // namespace
 
-void RequestGate::refuse_attempt(const Attempt& attempt, bool is_contended) {
-  replies_.send_reply(attempt.get_address(),
-                      {.kind = ReplyKind::Overloaded, .is_contended = is_contended});
+void RequestGate::refuse_attempt(const Attempt& attempt, RefusalReason reason) {
+  replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Overloaded,
+                                              .is_contended = reason == RefusalReason::Backlog,
+                                              .refusal_reason = reason});
 }
 
 Waiter* RequestGate::suspend_attempt(Attempt& attempt) {
@@ -24,7 +25,7 @@ Waiter* RequestGate::suspend_attempt(Attempt& attempt) {
   attempt.is_waiting = attempt.waiter != nullptr;
   if (!attempt.is_waiting) {
     COVER_BRANCH("B2_wait_queue_full");
-    refuse_attempt(attempt);
+    refuse_attempt(attempt, RefusalReason::WaitQueue);
   }
   return attempt.waiter;
 }
@@ -84,7 +85,7 @@ bool RequestGate::reserve_entry(Attempt& attempt, AdmissionClass admission_class
   COVER_BRANCH("B1_backlog_full");
   leader_.expedite_commit(raft_.get_log().get_last_index());
   if (queues_.backlog_queue.size() >= max_backlog_waiter_count) {
-    refuse_attempt(attempt, /*is_contended=*/true);
+    refuse_attempt(attempt, RefusalReason::Backlog);
   } else if (const Waiter* waiter = suspend_attempt(attempt)) {
     queues_.backlog_queue.push_back(waiter->id);
   }
@@ -122,7 +123,7 @@ void RequestGate::await_records(Attempt& attempt, const std::vector<Record*>& re
       environment_.clock.get_time() - start_times.front() >
           std::chrono::milliseconds(attempt.request.timeout_ms) / 4) {
     COVER_BRANCH("B2_load_queue_slow");
-    refuse_attempt(attempt);
+    refuse_attempt(attempt, RefusalReason::LoadQueue);
   } else if (Waiter* waiter = suspend_attempt(attempt)) {
     executor_.load_records(records, waiter->pins, [this, id = waiter->id](bool is_loaded) {
       if (!is_loaded) {
@@ -175,7 +176,7 @@ bool RequestGate::reserve_reply(const Attempt& attempt) {
     return true;
   }
   COVER_BRANCH("B2_reply_queue_full");
-  refuse_attempt(attempt);
+  refuse_attempt(attempt, RefusalReason::ReplyQueue);
   return false;
 }
 
@@ -188,7 +189,7 @@ bool RequestGate::reserve_output(const Attempt& attempt, std::size_t result_byte
     return true;
   }
   COVER_BRANCH("B2_output_full");
-  refuse_attempt(attempt);
+  refuse_attempt(attempt, RefusalReason::Output);
   return false;
 }
 
@@ -199,7 +200,7 @@ bool RequestGate::reserve_stored_result(const Attempt& attempt, std::size_t resu
     return true;
   }
   COVER_BRANCH("R9_stored_results_full");
-  refuse_attempt(attempt);
+  refuse_attempt(attempt, RefusalReason::StoredResults);
   return false;
 }
 

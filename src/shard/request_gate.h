@@ -50,6 +50,7 @@ class RequestGate {
   bool reserve_reply(const Attempt& attempt);
   bool reserve_output(const Attempt& attempt, std::size_t result_bytes);
   bool reserve_stored_result(const Attempt& attempt, std::size_t result_bytes);
+  void refuse_attempt(const Attempt& attempt, RefusalReason reason);
 
   // These refuse the attempt if the wait queues are full.
   // For the first view, an epoch or the end of a pause.
@@ -63,7 +64,6 @@ class RequestGate {
   void await_records(Attempt& attempt, const std::vector<Record*>& records);
   void await_time(Attempt& attempt, std::int64_t deadline_ms);
   bool enforce_deadlines(Attempt& attempt);
-  void refuse_attempt(const Attempt& attempt, bool is_contended = false);
 
   const ShardEnvironment& environment_;
   const RaftState& raft_;

@@ -10,6 +10,7 @@
 #include "common/quorum.h"
 #include "common/types.h"
 #include "tandemkv/status.h"
+#include "wire/refusal_reason.h"
 
 namespace tandemkv {
 
@@ -240,12 +241,15 @@ struct ClientReply {
   // X5. In Accepted, the witness_time_ms of the record. In Fast, the first deadline of the
   // request's records, or 0 if they have none. Not encoded for other kinds.
   std::int64_t time_ms = 0;
+  RefusalReason refusal_reason = RefusalReason::Unknown;  // Encoded only for Overloaded.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.kind, self.shard, self.tag, self.term, self.epoch, self.commit_index, self.index,
           self.view, self.trust, self.is_contended, self.outcome, self.result);
     if (self.kind == ReplyKind::Fast || self.kind == ReplyKind::Accepted) {
       visit(self.time_ms);
+    } else if (self.kind == ReplyKind::Overloaded) {
+      visit(self.refusal_reason);
     }
   }
 };

@@ -119,8 +119,13 @@ void RequestBatch::run_request(const DecodedRequest& item) {
   } else if (status.is_ok()) {
     replicas_.send_shard_info(connection, request.shard);
     reply.kind = ReplyKind::NotLeader;
+  } else if (status.code == ErrorCode::Overloaded) {
+    reply.kind = ReplyKind::Overloaded;
+    reply.term = request.term;
+    reply.refusal_reason = RefusalReason::ClockDifference;
+    environment_.counters.record_refusal(reply.refusal_reason);
   } else {
-    reply.kind = status.code == ErrorCode::Overloaded ? ReplyKind::Overloaded : ReplyKind::Invalid;
+    reply.kind = ReplyKind::Invalid;
     reply.term = request.term;
     reply.outcome = status.code;
     reply.result = status.message;

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+namespace tandemkv {
+
+// Why a request was refused with Overloaded: the resource that had no capacity for it.
+enum class RefusalReason : std::uint8_t {
+  Backlog,
+  WaitQueue,
+  ReplyQueue,
+  LoadQueue,
+  Output,
+  StoredResults,
+  ClientTable,
+  ClockDifference,
+  InputQueue,
+  Unknown,  // Must be the last. It also stands for any higher value in a message.
+};
+inline constexpr std::size_t refusal_reason_count =
+    static_cast<std::size_t>(RefusalReason::Unknown) + 1;
+
+struct RefusalText {
+  std::string_view name;  // In metrics and error messages. docs/operations.md lists them.
+  std::string_view description;
+};
+
+constexpr RefusalText get_refusal_text(RefusalReason reason) {
+  switch (reason) {
+    case RefusalReason::Backlog:
+      return {"backlog", "too many writes wait for replication or a checkpoint"};
+    case RefusalReason::WaitQueue:
+      return {"wait_queue", "too many requests wait at the leader"};
+    case RefusalReason::ReplyQueue:
+      return {"reply_queue", "too many replies wait for a commit"};
+    case RefusalReason::LoadQueue:
+      return {"load_queue", "the leader's disk would not read the record within the timeout"};
+    case RefusalReason::Output:
+      return {"output", "the leader's memory for replies in transit is full"};
+    case RefusalReason::StoredResults:
+      return {"stored_results", "the leader's memory for the results of writes is full"};
+    case RefusalReason::ClientTable:
+      return {"client_table", "the leader's memory for the state of clients is full"};
+    case RefusalReason::ClockDifference:
+      return {"clock_difference", "the request's epoch or client id is ahead of the node's clock"};
+    case RefusalReason::InputQueue:
+      return {"input_queue", "the leader is behind in reading this client's requests"};
+    case RefusalReason::Unknown:
+      break;
+  }
+  return {"unknown", "the leader gave no reason"};
+}
+
+}  // namespace tandemkv
