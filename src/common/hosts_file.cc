@@ -30,12 +30,21 @@ Status make_line_error(int line_number, std::string_view reason) {
   return make_error(ErrorCode::InvalidArgument, "line {}: {}", line_number, reason);
 }
 
+// Returns the size of line if it has no comment. A '#' inside a name starts none, nor does that of
+// a spreadsheet's error value, such as #N/A.
+std::size_t find_comment(const std::string& line) {
+  const std::size_t offset = std::min(line.find('#'), line.size());
+  if (offset == line.size() || offset == line.find_first_not_of(" \t")) {
+    return offset;
+  }
+  const char previous = line[offset - 1];
+  const bool is_error_value = previous != ' ' && absl::ascii_isupper(line[offset + 1]);
+  return absl::ascii_isalnum(previous) || is_error_value ? line.size() : offset;
+}
+
 // Only commas and semicolons delimit an empty column, since tabs and blanks also align text.
 std::vector<std::string> split_columns(std::string line) {
-  if (const std::size_t offset = line.find('#');
-      offset == 0 || (offset != std::string::npos && !absl::ascii_isalnum(line[offset - 1]))) {
-    line.resize(offset);
-  }
+  line.resize(find_comment(line));
   absl::StripAsciiWhitespace(&line);
   const bool is_csv = line.find_first_of(",;") != std::string::npos;
   const char* whitespace = line.find('\t') != std::string::npos ? "\t" : " ";

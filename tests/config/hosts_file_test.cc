@@ -50,6 +50,7 @@ TEST(HostsFileTest, AmbiguousLineIsErrorThatNamesIt) {
       {"kv1 row#1", "line 1: ZONE \"row#1\""},
       {"kv1 - 2", "line 1: ZONE \"-\""},
       {"kv1 zone\u2013a", "line 1: ZONE"},
+      {"kv1,a,#N/A", "line 1: expected HOST"},
       {"kv1,a,2,x", "line 1: expected HOST"},
       {"\xFF\xFEk\0v\0"s, "line 1: the file has zero bytes"}};
   for (const auto& [text, expected_message] : cases) {
