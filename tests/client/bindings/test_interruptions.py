@@ -13,7 +13,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import tandemkv
 from tandemkv import AsyncClient, Client, Request, RolledBackError, _native
-from tandemkv._handles import bind_request
 from tandemkv.reply import consume_event
 
 STEP = Request("causal").set_field("player", "step", 1)
