@@ -8,6 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "tandemkv/operation.h"
+
 namespace tandemkv {
 
 inline constexpr std::size_t max_key_bytes = 1024;
@@ -29,56 +31,6 @@ inline constexpr std::chrono::milliseconds default_idempotency_time_to_live =
 inline constexpr std::chrono::milliseconds max_request_timeout = std::chrono::hours(24);
 
 enum class Consistency : std::uint8_t { Causal = 0, Strong = 1 };
-
-// The values are part of the wire format and of the C API. An integer is stored as its canonical
-// decimal text, and an absent field counts as 0 in integer conditions and increments.
-enum class OperationKind : std::uint8_t {
-  // Conditions.
-  RequireExists = 1,
-  RequireAbsent = 2,
-  RequireEqual = 3,     // The field holds the bytes `value`.
-  RequireAtLeast = 4,   // The field is at least `integer`.
-  RequireAtMost = 5,    // The field is at most `integer`.
-  RequirePrefix = 6,    // Some field starts with `field`; with an empty `field`, the record exists.
-  RequireNoPrefix = 7,  // The negation of RequirePrefix.
-  RequireExpiryAtLeast = 8,  // Compares the deadline with `integer`. None counts as INT64_MAX.
-  RequireExpiryAtMost = 9,
-  RequireSizeAtMost = 10,         // GetSize is at most `integer`. An absent field has size 0.
-  RequireTimeToLiveAtLeast = 13,  // As RequireExpiryAtLeast, for the result of GetTimeToLive.
-  RequireTimeToLiveAtMost = 14,
-  // Mutations.
-  Set = 16,
-  DeleteField = 17,
-  Increment = 18,     // Adds `integer` and returns the sum.
-  Append = 19,        // Appends `value`, keeps the last `integer` elements, returns the length.
-  DeleteRecord = 20,  // Deletes every field and the expiry deadline.
-  ExpireAt = 21,      // `integer` is Unix time in ms, or 0 for never. Ignored without a record.
-  ExpireAfter = 22,   // `integer` is a time to live in ms, which counts from the execution.
-  TrimList = 23,      // Keeps the last `integer` elements, at least 1. Ignored without the field.
-  // Reads.
-  Get = 32,            // Returns the bytes of a field, or all elements of a list.
-  GetPrefix = 33,      // Returns the fields that start with `field`, in byte order.
-  GetListTail = 34,    // Returns the last `integer` elements, oldest first.
-  GetSize = 35,        // Returns the byte count of a field, or the element count of a list.
-  CountPrefix = 36,    // Returns the number of fields that start with `field`.
-  GetExpiry = 37,      // Returns the deadline in Unix ms, if the record has one.
-  GetTimeToLive = 38,  // Returns the ms until the deadline, if the record has one.
-};
-
-// One step of a request. The views do not own their bytes.
-struct Operation {
-  OperationKind kind = OperationKind::Get;
-  std::string_view key;
-  std::string_view field;
-  std::string_view value;
-  std::int64_t integer = 0;
-  // Conditions only. If not 0, a false condition skips this many following operations instead of
-  // failing the request. The skipped operations must be on the condition's shard.
-  std::uint32_t skip_count = 0;
-
-  [[nodiscard]] bool is_condition() const { return kind < OperationKind::Set; }
-  [[nodiscard]] bool is_mutation() const { return !is_condition() && kind < OperationKind::Get; }
-};
 
 // See Request::set_idempotency_key.
 struct IdempotencyKey {

@@ -13,6 +13,7 @@ std::string describe_expectation(const Operation& condition) {
     case OperationKind::RequireExists:
       return field + " to exist";
     case OperationKind::RequireAbsent:
+    case OperationKind::RequireUnclaimed:
       return field + " to be absent";
     case OperationKind::RequireEqual:
       return fmt::format("{} to equal {}", field, quote_bytes(condition.value));
@@ -35,9 +36,25 @@ std::string describe_expectation(const Operation& condition) {
       return fmt::format("{} to have at least {} ms to live", key, condition.integer);
     case OperationKind::RequireTimeToLiveAtMost:
       return fmt::format("{} to have at most {} ms to live", key, condition.integer);
-    default:
-      return fmt::format("kind={} to hold for {}", condition.kind, key);
+    case OperationKind::Set:
+    case OperationKind::DeleteField:
+    case OperationKind::Increment:
+    case OperationKind::Append:
+    case OperationKind::DeleteRecord:
+    case OperationKind::ExpireAt:
+    case OperationKind::ExpireAfter:
+    case OperationKind::TrimList:
+    case OperationKind::StoreOutcome:
+    case OperationKind::Get:
+    case OperationKind::GetPrefix:
+    case OperationKind::GetListTail:
+    case OperationKind::GetSize:
+    case OperationKind::CountPrefix:
+    case OperationKind::GetExpiry:
+    case OperationKind::GetTimeToLive:
+      break;
   }
+  return fmt::format("kind={} to hold for {}", condition.kind, key);
 }
 
 }  // namespace

@@ -54,13 +54,13 @@ Status IdempotencyPlanner::insert_operations(const Request& request,
     const std::string_view first_key = key.first_key.empty() ? operations[0].key : key.first_key;
     const std::string& version_1_record = record_keys_.emplace_back(make_version_1_record_key(
         key.key, first_key, shard_tags_[to_integer(get_key_shard(first_key, shard_count_))]));
-    checks.push_back({require_unclaimed_kind, record, outcome_field});
-    checks.push_back({require_unclaimed_kind, version_1_record, version_1_field});
+    checks.push_back({OperationKind::RequireUnclaimed, record, outcome_field});
+    checks.push_back({OperationKind::RequireUnclaimed, version_1_record, version_1_field});
     const bool is_first = claims.empty();
     claims.push_back({Set, record, outcome_field, applied_marker});
     claims.push_back({ExpireAfter, record, {}, {}, key.time_to_live.count()});
     if (is_first) {
-      claims.push_back({store_outcome_kind, record, outcome_field});
+      claims.push_back({OperationKind::StoreOutcome, record, outcome_field});
     }
   }
   if (const std::size_t count = checks.size() + claims.size();
@@ -114,9 +114,10 @@ std::string VoteCollector::encode_decider_operations(const RequestPlan& plan) co
                                      encode_to_string(part.operation_indexes);
   std::string encoded_operations;
   for (Operation& operation : decode_unchecked_operations(part.operations)) {
-    operation.value = operation.kind == store_outcome_kind ? outcome_prefix : operation.value;
+    operation.value =
+        operation.kind == OperationKind::StoreOutcome ? outcome_prefix : operation.value;
     append_operation(encoded_operations, operation);
-    if (operation.kind == store_outcome_kind && !failures_.empty()) {
+    if (operation.kind == OperationKind::StoreOutcome && !failures_.empty()) {
       break;
     }
   }

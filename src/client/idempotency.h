@@ -2,9 +2,9 @@
 
 // The client's side of idempotency keys (I1 to I4). A request with keys is sent as:
 //
-//   require_unclaimed_kind  on the record of each key, and on its version 1 record
+//   RequireUnclaimed        on the record of each key, and on its version 1 record
 //   Set, ExpireAfter        on the record of the first key, whose shard is the decider
-//   store_outcome_kind      on that record
+//   StoreOutcome            on that record
 //   Set, ExpireAfter        on the record of each further key
 //   the request's own operations
 

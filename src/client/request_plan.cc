@@ -42,7 +42,7 @@ std::pair<int, std::size_t> rank_outcome(const RequestPlan& plan, ErrorCode code
 Status check_reserved_operations(Operations operations, bool permits_reserved_keys) {
   for (const Operation& operation : operations) {
     const auto index = &operation - operations.data();
-    if (is_internal_kind(operation.kind)) {
+    if (get_traits(operation.kind).has_flag(OperationTraits::Internal)) {
       return make_error(ErrorCode::InvalidArgument, "operation {}: kind={} is internal", index,
                         operation.kind);
     }

@@ -53,7 +53,7 @@ Evaluation Evaluator::evaluate_operations(Operations operations, std::span<Recor
     }
     if (operation_index_ < skip_end) {
       add_item(ResultItemKind::Skipped);
-    } else if (is_internal_kind(operation_->kind)) {
+    } else if (get_traits(operation_->kind).has_flag(OperationTraits::Internal)) {
       run_internal_operation();
     } else if (operation_->is_mutation()) {
       run_mutation(operations.subspan(operation_index_ + 1));
@@ -81,7 +81,7 @@ Evaluation Evaluator::evaluate_operations(Operations operations, std::span<Recor
 }
 
 void Evaluator::run_internal_operation() {
-  if (operation_->kind == store_outcome_kind) {
+  if (operation_->kind == OperationKind::StoreOutcome) {
     savepoint_ = {operation_, record_, workspace_.get_effects().size()};
   } else if (const std::string_view value = read_field();
              !value.empty() && !IS_MUTATED("I1_execute_repeat")) {

@@ -43,7 +43,7 @@ class Evaluator {
                                    std::size_t max_cell_count, std::string& next_name);
 
  private:
-  // An operation of store_outcome_kind that has run, and the size of the effects before it.
+  // An operation of kind StoreOutcome that has run, and the size of the effects before it.
   struct Savepoint {
     const Operation* operation;
     Record* record;

@@ -10,33 +10,39 @@
 namespace tandemkv {
 namespace {
 
-bool reads_time_to_live(const Operation& operation) {
-  using enum OperationKind;
-  return operation.kind == GetTimeToLive || operation.kind == RequireTimeToLiveAtLeast ||
-         operation.kind == RequireTimeToLiveAtMost;
-}
-
 bool is_written_by(const Operation& operation, const Operation& mutation) {
-  using enum OperationKind;
+  using enum OperationTraits::Footprint;
   if (operation.key != mutation.key) {
     return false;
   }
-  if (is_record_mutation(operation) || is_record_mutation(mutation)) {
+  if (is_record_mutation(mutation)) {
     return true;
   }
-  if (reads_deadline(operation)) {
-    return false;
-  }
-  switch (operation.kind) {
-    case RequirePrefix:
-    case RequireNoPrefix:
-    case GetPrefix:
-    case CountPrefix:
-      return mutation.field.starts_with(operation.field);
-    default:
+  switch (get_traits(operation.kind).footprint) {
+    case Field:
       return operation.field == mutation.field;
+    case Prefix:
+      return mutation.field.starts_with(operation.field);
+    case Deadline:
+      return false;
+    case WholeRecord:
+      break;
   }
+  return true;
 }
+
+constexpr bool has_only_field_and_record_mutations() {
+  using enum OperationTraits::Footprint;
+  for (unsigned value = 0; value <= UINT8_MAX; ++value) {
+    if (const OperationTraits traits = get_traits(static_cast<OperationKind>(value));
+        traits.role == OperationTraits::Role::Mutation && traits.footprint != Field &&
+        traits.footprint != WholeRecord) {
+      return false;
+    }
+  }
+  return true;
+}
+static_assert(has_only_field_and_record_mutations(), "is_written_by lacks a write footprint");
 
 // With the mutations sorted, each operation needs two comparisons: with the first mutation of its
 // record, where record mutations sort, and with the first one at or after its field.
@@ -92,14 +98,12 @@ bool is_matched_by(std::string_view field, std::string_view pattern) {
 }  // namespace
 
 bool reads_deadline(const Operation& operation) {
-  using enum OperationKind;
-  return operation.kind == GetExpiry || operation.kind == RequireExpiryAtLeast ||
-         operation.kind == RequireExpiryAtMost || reads_time_to_live(operation);
+  return get_traits(operation.kind).footprint == OperationTraits::Footprint::Deadline;
 }
 
 bool has_time_to_live(Operations operations) {
   return std::any_of(operations.begin(), operations.end(), [](const Operation& operation) {
-    return operation.kind == OperationKind::ExpireAfter || reads_time_to_live(operation);
+    return get_traits(operation.kind).has_flag(OperationTraits::UsesTime);
   });
 }
 

@@ -10,8 +10,7 @@ namespace tandemkv {
 
 // True for a mutation that writes the deadline cell, which every request on the record reads.
 inline bool is_record_mutation(const Operation& operation) {
-  return operation.kind >= OperationKind::DeleteRecord &&
-         operation.kind <= OperationKind::ExpireAfter;
+  return get_traits(operation.kind).footprint == OperationTraits::Footprint::WholeRecord;
 }
 
 // True for an operation whose result depends on the value of its record's deadline.

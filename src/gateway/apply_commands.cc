@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/check.h"
 #include "common/keys.h"
 #include "gateway/command_table.h"
 
@@ -67,18 +68,18 @@ std::optional<Operation> take_operation(Command& command, Arguments& words) {
 }
 
 void write_result(OperationKind kind, const OperationResult& result, RespWriter& writer) {
-  switch (kind) {
-    case Increment:
-    case Append:
-      return writer.write_integer(result.get_integer().value_or(0));
-    case Get:
-      return write_value(result, writer);
-    case GetPrefix:
-      return write_field_map(result.fields, writer);
-    case GetListTail:
-      return writer.write_bulk_array(result.elements);
-    default:
-      return writer.write_status("OK");
+  if (kind == Increment || kind == Append) {
+    writer.write_integer(result.get_integer().value_or(0));
+  } else if (kind == Get) {
+    write_value(result, writer);
+  } else if (kind == GetPrefix) {
+    write_field_map(result.fields, writer);
+  } else if (kind == GetListTail) {
+    writer.write_bulk_array(result.elements);
+  } else {
+    CHECK_INVARIANT(get_traits(kind).role != OperationTraits::Role::Read,
+                    "APPLY has no reply format for kind={}", kind);
+    writer.write_status("OK");
   }
 }
 

@@ -15,17 +15,11 @@ void visit_operation(auto& operation, auto& visit) {
         operation.skip_count);
 }
 
-bool is_known_kind(OperationKind kind) {
-  using enum OperationKind;
-  return (kind >= RequireExists && kind <= RequireSizeAtMost) ||
-         (kind >= Set && kind <= TrimList) || (kind >= Get && kind <= GetTimeToLive) ||
-         kind == RequireTimeToLiveAtLeast || kind == RequireTimeToLiveAtMost;
-}
-
 // Returns the reason why operation is invalid, or an empty string.
 std::string find_violation(const Operation& operation) {
-  using enum OperationKind;
-  if (!is_known_kind(operation.kind) && !is_internal_kind(operation.kind)) {
+  using enum OperationTraits::Integer;
+  const OperationTraits traits = get_traits(operation.kind);
+  if (traits.role == OperationTraits::Role::Unknown) {
     return fmt::format("kind={} is unknown", operation.kind);
   }
   if (operation.key.empty() || operation.key.size() > max_key_bytes) {
@@ -39,18 +33,18 @@ std::string find_violation(const Operation& operation) {
     return fmt::format("value has {} bytes; the limit is {}", operation.value.size(),
                        max_value_bytes);
   }
-  if ((operation.kind == Append || operation.kind == TrimList) &&
+  if (traits.integer == Capacity &&
       (operation.integer < 1 || operation.integer > max_list_capacity)) {
     return fmt::format("capacity={}; expected 1 to {}", operation.integer, max_list_capacity);
   }
-  if (operation.integer < 0 && operation.kind == GetListTail) {
+  if (operation.integer < 0 && traits.integer == ElementCount) {
     return fmt::format("element_count={} is negative", operation.integer);
   }
-  if (operation.integer < 0 && (operation.kind == ExpireAt || operation.kind == ExpireAfter)) {
+  if (operation.integer < 0 && traits.integer == ExpiryTime) {
     return fmt::format("expiry time of {} ms is negative", operation.integer);
   }
   // The stored value, which also holds a failure's message, must be one that a restore can set.
-  if (operation.kind == store_outcome_kind &&
+  if (operation.kind == OperationKind::StoreOutcome &&
       (!is_idempotency_record(operation.key) ||
        operation.value.size() > (max_stored_outcome_bytes + max_value_bytes) / 2)) {
     return fmt::format("kind={} is reserved for idempotency keys", operation.kind);

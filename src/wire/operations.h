@@ -12,17 +12,6 @@ namespace tandemkv {
 
 using Operations = std::span<const Operation>;
 
-// Kinds that only the client library sends, for idempotency keys.
-// A condition like RequireAbsent, which fails with Duplicate and the field's value (I1).
-inline constexpr OperationKind require_unclaimed_kind{15};
-// A mutation that sets the field to `value` followed by the outcome and the result of the later
-// operations. If one of those fails, this and the earlier mutations still take effect (I2).
-inline constexpr OperationKind store_outcome_kind{24};
-
-inline bool is_internal_kind(OperationKind kind) {
-  return kind == require_unclaimed_kind || kind == store_outcome_kind;
-}
-
 // An encoded operation list is the concatenation of its encoded operations.
 void append_operation(std::string& encoded_operations, const Operation& operation);
 

@@ -14,7 +14,7 @@ Value = str | bytes | bytearray | memoryview | int
 
 
 class OperationKind(IntEnum):
-    """The operations of include/tandemkv/request.h."""
+    """The operations of include/tandemkv/operation.h."""
 
     REQUIRE_EXISTS = 1
     REQUIRE_ABSENT = 2

@@ -22,7 +22,8 @@ def normalize_name(name):
 
 
 def test_constants_agree_in_all_languages():
-    kinds = read_enumeration("request.h", "OperationKind")
+    kinds = read_enumeration("operation.h", "OperationKind")
+    del kinds["requireunclaimed"], kinds["storeoutcome"]  # Only the client library sends these.
     assert read_enumeration("tandemkv.h", "TandemkvOperationKind") == kinds
     assert {normalize_name(kind.name): kind for kind in tandemkv.OperationKind} == kinds
     codes = read_enumeration("status.h", "ErrorCode")
