@@ -69,7 +69,7 @@ checker::HistoryRecorder& SimulatedClient::get_recorder(SessionId session) {
 SessionId SimulatedClient::import_session(const SessionToken& token) {
   const SessionId session = open_session();
   process_.post_event([this, session, token] {
-    core_->raise_epoch(token.epoch);
+    core_->import_token(token.contents, session);
     get_recorder(session).record_import(scheduler_.take_timestamp(), {number_, session},
                                         token.handoff_id);
   });
@@ -112,7 +112,7 @@ void SimulatedClient::submit_export(SessionId session,
       callback(std::nullopt);
       return;
     }
-    const SessionToken token{core_->get_epoch(), scheduler_.get_random().draw_bits()};
+    const SessionToken token{core_->make_token(), scheduler_.get_random().draw_bits()};
     get_recorder(session).record_export(scheduler_.take_timestamp(), {number_, session},
                                         reply.request_number, ErrorCode::Ok, token.handoff_id);
     sessions_.at(session).is_exported = true;

@@ -16,7 +16,7 @@ namespace tandemkv::simulator {
 
 // E4: what a session takes to another client.
 struct SessionToken {
-  Epoch epoch = Epoch::None;
+  tandemkv::SessionToken contents;
   std::uint64_t handoff_id = 0;
 };
 

@@ -77,7 +77,8 @@ Result<BackupSummary> create_backup(AdminClient& admin, const std::filesystem::p
   if (!status.is_ok()) {
     return status;
   }
-  return writer.finish_file(admin.get_config().name, snapshot.get_cut_time_ms());
+  return writer.finish_file(admin.get_config().name, admin.find_cluster_id(),
+                            snapshot.get_cut_time_ms());
 }
 
 Status scan_keys(AdminClient& admin, std::string_view key_prefix,

@@ -17,7 +17,8 @@ namespace tandemkv {
 namespace {
 
 constexpr std::string_view file_magic = "TandemKV backup ";
-constexpr std::string_view file_version = "1\n";
+constexpr std::string_view file_version = "2\n";
+constexpr std::string_view legacy_file_version = "1\n";
 constexpr char operations_block = 'o';
 constexpr char summary_block = 's';
 constexpr std::size_t target_block_bytes = std::size_t{1} << 20;
@@ -89,12 +90,13 @@ void BackupWriter::add_operation(const Operation& operation) {
   }
 }
 
-Result<BackupSummary> BackupWriter::finish_file(std::string cluster_name,
+Result<BackupSummary> BackupWriter::finish_file(std::string cluster_name, ClusterId cluster_id,
                                                 std::uint64_t creation_time_ms) {
   if (!operations_.empty()) {
     write_block(operations_block, operations_);
   }
   summary_.cluster_name = std::move(cluster_name);
+  summary_.cluster_id = cluster_id;
   summary_.creation_time_ms = creation_time_ms;
   write_block(summary_block, encode_to_string(summary_));
   Status status = status_.is_ok() ? check_path_unused(path_) : status_;
@@ -138,8 +140,10 @@ Result<BackupSummary> read_backup(const std::filesystem::path& path,
   if (!read_payload(file_magic.size()) || payload != file_magic) {
     return make_format_error("is not a TandemKV backup");
   }
-  if (!read_payload(file_version.size()) || payload != file_version) {
-    return make_format_error("has an unsupported format version; this program reads version 1");
+  if (!read_payload(file_version.size()) ||
+      (payload != file_version && payload != legacy_file_version)) {
+    return make_format_error(
+        "has an unsupported format version; this program reads versions 1 and 2");
   }
   for (BlockHeader header;;) {
     const std::streamoff offset = file.tellg();

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/types.h"
 #include "tandemkv/request.h"
 #include "tandemkv/status.h"
 
@@ -19,9 +20,11 @@ struct BackupSummary {
   std::uint64_t creation_time_ms = 0;  // Unix time.
   std::uint64_t record_count = 0;
   std::uint64_t operation_count = 0;
+  ClusterId cluster_id = ClusterId::None;  // None in format version 1.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cluster_name, self.creation_time_ms, self.record_count, self.operation_count);
+    visit.visit_added(self.cluster_id);
   }
 };
 
@@ -37,7 +40,8 @@ class BackupWriter {
   void add_operation(const Operation& operation);
   [[nodiscard]] const Status& get_status() const { return status_; }
   [[nodiscard]] std::uint64_t get_record_count() const { return summary_.record_count; }
-  Result<BackupSummary> finish_file(std::string cluster_name, std::uint64_t creation_time_ms);
+  Result<BackupSummary> finish_file(std::string cluster_name, ClusterId cluster_id,
+                                    std::uint64_t creation_time_ms);
 
  private:
   void write_block(char type, std::string_view contents);

@@ -7,6 +7,7 @@
 #include "cli/admin_support.h"
 #include "cluster/admin/map_client.h"
 #include "common/check.h"
+#include "common/cluster_id.h"
 #include "common/keys.h"
 #include "wire/idempotency_record.h"
 
@@ -17,6 +18,7 @@ struct BackupOptions {
   std::filesystem::path path;
   int max_pause_ms = 250;
   bool can_overwrite = false;
+  std::optional<std::string> source_cluster;  // An id or a name.
   std::string key_prefix;
   std::uint64_t max_key_count = std::numeric_limits<std::uint64_t>::max();
 };
@@ -24,10 +26,49 @@ struct BackupOptions {
 // Makes admin reach the nodes that are in the cluster map but not in the configuration.
 Status discover_nodes(AdminClient& admin) { return MapClient(admin).fetch_map().get_status(); }
 
+std::string format_name_and_id(const std::string& name, ClusterId id) {
+  return id == ClusterId::None
+             ? quote_bytes(name)
+             : fmt::format("{} (id {})", quote_bytes(name), format_cluster_id(id));
+}
+
+std::string format_source_option(const BackupSummary& summary) {
+  return "--source-cluster " + (summary.cluster_id == ClusterId::None
+                                    ? quote_bytes(summary.cluster_name)
+                                    : format_cluster_id(summary.cluster_id));
+}
+
+Status check_source(AdminClient& admin, const BackupSummary& summary,
+                    const BackupOptions& options) {
+  const std::string source = format_name_and_id(summary.cluster_name, summary.cluster_id);
+  const bool has_id = summary.cluster_id != ClusterId::None;
+  if (options.source_cluster) {
+    return options.source_cluster == summary.cluster_name ||
+                   (has_id && options.source_cluster == format_cluster_id(summary.cluster_id))
+               ? Status{}
+               : make_error(ErrorCode::InvalidArgument,
+                            "the backup is of cluster {}, not of --source-cluster {}", source,
+                            quote_bytes(*options.source_cluster));
+  }
+  if (!options.can_overwrite) {
+    return {};
+  }
+  const Result<ClusterMap> map = MapClient(admin).fetch_map();
+  if (!map.is_ok() || (has_id ? summary.cluster_id == map->cluster_id
+                              : summary.cluster_name == admin.get_config().name)) {
+    return map.get_status();
+  }
+  return make_error(ErrorCode::InvalidArgument,
+                    "the backup is of cluster {}, but the target is cluster {}; to overwrite its "
+                    "records all the same, add {}",
+                    source, format_name_and_id(admin.get_config().name, map->cluster_id),
+                    format_source_option(summary));
+}
+
 Status print_summary(std::string_view action, const Result<BackupSummary>& summary) {
   if (summary.is_ok()) {
     fmt::print("{} {} records of cluster {} as of {:%F %T} UTC.\n", action, summary->record_count,
-               quote_bytes(summary->cluster_name),
+               format_name_and_id(summary->cluster_name, summary->cluster_id),
                fmt::gmtime(static_cast<std::time_t>(summary->creation_time_ms / 1000)));
   }
   return summary.get_status();
@@ -81,6 +122,9 @@ Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
   if (!summary.is_ok()) {
     return summary.get_status();
   }
+  if (Status status = check_source(admin, *summary, options); !status.is_ok()) {
+    return status;
+  }
   Result<Client> client = Client::open_cluster(
       connection.config_path, {.use_io_thread = false,
                                .use_witnesses = false,
@@ -91,8 +135,8 @@ Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
   const Status status = restore_backup(*client, options.path, options.can_overwrite,
                                        summary->record_count, report_progress);
   if (!status.is_ok()) {
-    return make_error(status.code, "{}; the restore is incomplete, repeat it with --overwrite",
-                      status.message);
+    return make_error(status.code, "{}; the restore is incomplete, repeat it with --overwrite {}",
+                      status.message, format_source_option(*summary));
   }
   return print_summary("Restored", summary);
 }
@@ -128,6 +172,9 @@ void add_backup_commands(CLI::App& program) {
   restore.add_option("FILE", options->path, "Backup file")->required();
   restore.add_flag("--overwrite", options->can_overwrite,
                    "Permit a cluster with data, and replace the records that are in the backup");
+  restore.add_option(
+      "--source-cluster", options->source_cluster,
+      "Id or name of the backup's cluster; --overwrite needs it for another cluster");
 
   CLI::App& verify = *program.add_subcommand("verify-backup", "Check the checksums of a backup");
   verify.add_option("FILE", options->path, "Backup file")->required();

@@ -142,6 +142,10 @@ Lines list_moves(const ClusterStatus& status) {
     lines.push_back(fmt::format("node {} is {}, and still votes in {} shards", evacuation.node,
                                 nlohmann::json(evacuation.reason).get<std::string>(), voter_count));
   }
+  if (!status.legacy_nodes.empty()) {
+    lines.push_back(fmt::format("not upgraded from version 0.1.0 yet: node {}",
+                                fmt::join(status.legacy_nodes, ", ")));
+  }
   for (const ReplicaMove& move : status.moves) {
     lines.push_back(
         fmt::format("shard {}: from node {} to node {}", move.shard, move.source, move.target));

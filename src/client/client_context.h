@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <random>
@@ -23,8 +24,10 @@ struct ClientContext {
   const Clock& clock;
   std::mt19937_64 random;
   TimerQueue timers;
-  ClusterId cluster_id = ClusterId::None;  // I4: None until a node has named a leader.
-  Epoch epoch = Epoch::None;               // E1: the highest that this client has seen.
+  // I4: None until a node has named a leader. Other threads read it to check session tokens.
+  std::atomic<ClusterId> cluster_id = ClusterId::None;
+  Status replacement_error;   // Set while another cluster answers in the place of that one.
+  Epoch epoch = Epoch::None;  // E1: the highest that this client has seen.
   Instant retry_budget_time;  // The earliest time at which the retry budget admits a retry.
   bool is_closed = false;     // No further request may start.
   ClientMetrics metrics;

@@ -115,10 +115,21 @@ void ClientCore::acknowledge_reply(SessionId session, RequestNumber number) {
   implementation_->scheduler.acknowledge_reply(session, number);
 }
 
-Epoch ClientCore::get_epoch() const { return implementation_->context.epoch; }
+SessionToken ClientCore::make_token() const {
+  return {implementation_->context.cluster_id, implementation_->context.epoch};
+}
+
+Status ClientCore::check_token(const SessionToken& token) const {
+  return check_token_cluster(token.cluster_id, implementation_->context.cluster_id);
+}
+
+void ClientCore::import_token(const SessionToken& token, std::optional<SessionId> session) {
+  raise_epoch(token.epoch);
+  implementation_->scheduler.require_cluster(token.cluster_id, session);
+}
 
 void ClientCore::raise_epoch(Epoch epoch) {
-  implementation_->context.epoch = std::max(get_epoch(), epoch);
+  implementation_->context.epoch = std::max(implementation_->context.epoch, epoch);
 }
 
 void ClientCore::send_control_request(ClientRequest request, Duration timeout,

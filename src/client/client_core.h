@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/interruption.h"
+#include "client/session_token.h"
 #include "common/config.h"
 #include "common/metric_list.h"
 #include "common/rate_limited_log.h"
@@ -50,9 +51,14 @@ class ClientCore {
   // if the reply is_interruption().
   void acknowledge_reply(SessionId session, RequestNumber number);
 
-  // E1, E4. A session token holds the epoch after a flush.
-  [[nodiscard]] Epoch get_epoch() const;
   void raise_epoch(Epoch epoch);
+  // E4. Valid for a session after its flush.
+  [[nodiscard]] SessionToken make_token() const;
+  // Fails if token is known to be of another cluster. Any thread may call it.
+  [[nodiscard]] Status check_token(const SessionToken& token) const;
+  // Later requests and flushes of all sessions wait until check_token can decide. If it fails, so
+  // does every request of session.
+  void import_token(const SessionToken& token, std::optional<SessionId> session = {});
 
   // Sends a Cancel, decision, ConfirmRelease or DiscardResults to the leader of request.shard, with
   // retries. Fills in tag, term, epoch and timeout_ms. callback, which may be empty, gets the final

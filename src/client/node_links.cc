@@ -100,6 +100,7 @@ void NodeLinks::check_silence(NodeLink& link) {
     return;
   }
   COVER_BRANCH("client_closes_silent_connection");
+  link.is_foreign = false;
   if (link.is_ready) {
     link.silence_timeout = std::min(2 * timeout, max_silence_timeout);
   }
@@ -126,6 +127,7 @@ void NodeLinks::handle_frame(ConnectionId connection, std::string_view payload) 
     link.is_ready = true;
     link.is_refused = link.is_foreign = false;
     link.failure_count = 0;
+    context_.replacement_error = {};
     link.last_error = {};
     listener_.handle_link_ready(link);
   }
@@ -166,23 +168,23 @@ void NodeLinks::close_foreign_links() {
 }
 
 // A minority of foreign nodes is no verdict: the others may only be restarting.
-Status NodeLinks::check_cluster_exists() const {
+void NodeLinks::detect_replacement(Instant start_time) {
   std::vector<const NodeLink*> foreign_links;
   for (const auto& link : links_) {
     if (link->is_ready) {
-      return {};
+      return;
     }
-    if (link->is_foreign) {
+    if (link->is_foreign && link->frame_time >= start_time) {
       foreign_links.push_back(link.get());
     }
   }
-  if (foreign_links.size() <= context_.replica_count / 2) {
-    return {};
+  if (foreign_links.size() > context_.replica_count / 2) {
+    context_.replacement_error =
+        make_error(ErrorCode::InvalidArgument,
+                   "the cluster was replaced by another, which may lack any earlier write; open a "
+                   "new client, or restart the gateway ({})",
+                   foreign_links.front()->last_error.message);
   }
-  return make_error(ErrorCode::InvalidArgument,
-                    "the cluster was replaced by another, which may lack any earlier write; open a "
-                    "new client, or restart the gateway ({})",
-                    foreign_links.front()->last_error.message);
 }
 
 void NodeLinks::handle_close(ConnectionId connection, const Status& reason) {

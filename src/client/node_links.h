@@ -76,8 +76,8 @@ class NodeLinks final : private TransportHandler {
   // I4. Takes the cluster id from the first ShardInfo that names a leader. Returns the part of
   // info that the client may use.
   ShardInfo learn_cluster_id(NodeLink& link, ShardInfo info);
-  // Returns an error if another cluster has taken the place of the client's.
-  [[nodiscard]] Status check_cluster_exists() const;
+  // Sets the context's replacement_error if the refusals since start_time show it.
+  void detect_replacement(Instant start_time);
 
  private:
   void handle_open(ConnectionId /*connection*/) override {}

@@ -32,6 +32,8 @@ class SessionScheduler final : private WriteListener {
   void refuse_request(SessionId session, RequestNumber number, Status error, ReplyCallback callback,
                       Delivery delivery);
   void acknowledge_reply(SessionId id, RequestNumber number);
+  // See ClientCore::import_token.
+  void require_cluster(ClusterId cluster_id, std::optional<SessionId> session);
   void close_session(SessionId id);
   // Makes every request that has no call in flight run at the next opportunity.
   void wake_waiting_tasks();
@@ -69,6 +71,7 @@ class SessionScheduler final : private WriteListener {
     const Task* unresolved_task = nullptr;  // R5
     std::vector<RequestNumber> lost_writes;
     std::vector<Interruption> undelivered_interruptions;  // While there is one, new tasks fail.
+    ClusterId token_cluster_id = ClusterId::None;         // Set until it has matched the client's.
     bool is_closed = false;
   };
 
@@ -82,6 +85,8 @@ class SessionScheduler final : private WriteListener {
   void advance_task(Task& task);
   [[nodiscard]] static bool needs_resolution(const Task& task);
   [[nodiscard]] static bool needs_barrier(const Task& task);
+  void wait_for_cluster_id(Task& task);
+  [[nodiscard]] Status check_cluster(const Task& task);
   void start_barrier(Task& task);
   void start_calls(Task& task);
   void start_part(Task& task, ShardId shard, std::string_view operations, const RequestPart* part);
@@ -109,6 +114,7 @@ class SessionScheduler final : private WriteListener {
   SlotPool<SessionState> session_pool_;
   SlotPool<Task> task_pool_;
   std::size_t unanswered_count_ = 0;
+  bool has_imported_token_ = false;
 };
 
 }  // namespace tandemkv

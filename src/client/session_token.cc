@@ -1,34 +1,49 @@
 #include "client/session_token.h"
 
+#include <absl/strings/str_split.h>
+
+#include <vector>
+
 #include "common/check.h"
+#include "common/cluster_id.h"
 #include "common/keys.h"
 
 namespace tandemkv {
 namespace {
 
-constexpr std::string_view token_prefix = "tkv1-";
+constexpr std::string_view token_prefix = "tkv2-";
 // Far above any real epoch, and far below those that nodes refuse. An imported epoch applies to
 // every session of the client, so a token that exceeded theirs would disable all of them.
 constexpr Epoch max_token_epoch{std::uint64_t{1} << 40};
 
 }  // namespace
 
-std::string encode_session_token(std::string_view cluster_name, Epoch epoch) {
-  return fmt::format("{}{}-{:016x}", token_prefix, epoch,
-                     hash_bytes(fmt::format("{}-{}", epoch, cluster_name)));
+std::string encode_session_token(const SessionToken& token) {
+  const std::string body =
+      fmt::format("{}{}-{}", token_prefix, format_cluster_id(token.cluster_id), token.epoch);
+  return fmt::format("{}-{:016x}", body, hash_bytes(body));
 }
 
-Result<Epoch> decode_session_token(std::string_view cluster_name, std::string_view token) {
-  if (token.starts_with(token_prefix)) {
-    const std::string_view body = token.substr(token_prefix.size());
-    const auto epoch =
-        static_cast<Epoch>(parse_integer(body.substr(0, body.find('-'))).value_or(0));
-    if (epoch <= max_token_epoch && token == encode_session_token(cluster_name, epoch)) {
-      return epoch;
+Result<SessionToken> decode_session_token(std::string_view text) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(text), absl::MaxSplits('-', 3));
+  if (parts.size() == 4) {
+    const SessionToken token{parse_cluster_id(parts[1]).value_or(ClusterId::None),
+                             static_cast<Epoch>(parse_integer(parts[2]).value_or(0))};
+    if (token.epoch <= max_token_epoch && text == encode_session_token(token)) {
+      return token;
     }
   }
-  return make_error(ErrorCode::InvalidArgument, "token={} is not a session token of cluster {}",
-                    quote_bytes(token), quote_bytes(cluster_name));
+  return make_error(ErrorCode::InvalidArgument, "token={} is not a session token of this version",
+                    quote_bytes(text));
+}
+
+Status check_token_cluster(ClusterId token_cluster_id, ClusterId cluster_id) {
+  if (token_cluster_id == ClusterId::None || cluster_id == ClusterId::None ||
+      token_cluster_id == cluster_id) {
+    return {};
+  }
+  return make_error(ErrorCode::InvalidArgument, "the session token belongs to {}, not to {}",
+                    describe_cluster(token_cluster_id), describe_cluster(cluster_id));
 }
 
 }  // namespace tandemkv

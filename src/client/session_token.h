@@ -8,9 +8,20 @@
 
 namespace tandemkv {
 
-// E4: a token is "tkv1-EPOCH-CHECKSUM". The checksum covers the epoch and the cluster's name, which
-// detects a damaged token and one of another cluster. It does not authenticate.
-std::string encode_session_token(std::string_view cluster_name, Epoch epoch);
-Result<Epoch> decode_session_token(std::string_view cluster_name, std::string_view token);
+// E4: what a session takes to another client.
+struct SessionToken {
+  ClusterId cluster_id = ClusterId::None;  // None if the session's client had reached no cluster.
+  Epoch epoch = Epoch::None;
+
+  bool operator==(const SessionToken&) const = default;
+};
+
+// The text is "tkv2-CLUSTER_ID-EPOCH-CHECKSUM". The checksum detects damage. It does not
+// authenticate.
+std::string encode_session_token(const SessionToken& token);
+Result<SessionToken> decode_session_token(std::string_view text);
+
+// Fails if both ids are known and differ.
+Status check_token_cluster(ClusterId token_cluster_id, ClusterId cluster_id);
 
 }  // namespace tandemkv

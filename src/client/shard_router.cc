@@ -241,8 +241,9 @@ void ShardRouter::report_refusal(ShardId shard) {
     }
     refusing_replica = replica->is_refused ? replica : refusing_replica;
   }
-  if (const Status reason = refusing_replica != nullptr ? refusing_replica->last_error
-                                                        : links_.check_cluster_exists();
+  links_.detect_replacement(get_route(shard).progress_time);
+  if (const Status reason =
+          refusing_replica != nullptr ? refusing_replica->last_error : context_.replacement_error;
       !reason.is_ok()) {
     listener_.handle_shard_refusal(shard, reason);
   }

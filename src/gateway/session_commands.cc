@@ -60,6 +60,26 @@ std::string get_session_id(const Command& command) {
   return fmt::format("{}-{}", command.environment.run_id, command.state.id);
 }
 
+// The flush waits until the gateway knows its cluster, which it may not have reached yet.
+void translate_import(Command& command, std::string_view text) {
+  ClientCore& client = command.environment.client;
+  const Result<SessionToken> token = decode_session_token(text);
+  if (const Status status = token.is_ok() ? client.check_token(*token) : token.get_status();
+      !status.is_ok()) {
+    command.set_error("ERR " + status.message);
+    return;
+  }
+  client.import_token(*token);
+  command.plan.action = Plan::Action::FlushSession;
+  command.plan.format_reply = [&client, token = *token](Results /*results*/, RespWriter& writer) {
+    if (const Status status = client.check_token(token); status.is_ok()) {
+      writer.write_status("OK");
+    } else {
+      writer.write_error("ERR " + status.message);
+    }
+  };
+}
+
 void translate_session(Command& command) {
   const Arguments arguments = command.arguments;
   const Environment& environment = command.environment;
@@ -81,17 +101,10 @@ void translate_session(Command& command) {
   } else if (arguments.size() == 2 && is_keyword(arguments[1], "export")) {
     command.plan.action = Plan::Action::FlushSession;
     command.plan.format_reply = [&environment](Results /*results*/, RespWriter& writer) {
-      writer.write_bulk(
-          encode_session_token(environment.config.name, environment.client.get_epoch()));
+      writer.write_bulk(encode_session_token(environment.client.make_token()));
     };
   } else if (arguments.size() == 3 && is_keyword(arguments[1], "import")) {
-    const Result<Epoch> epoch = decode_session_token(environment.config.name, arguments[2]);
-    if (epoch.is_ok()) {
-      environment.client.raise_epoch(*epoch);
-      command.reply_ok();
-    } else {
-      command.set_error("ERR " + epoch.get_status().message);
-    }
+    translate_import(command, arguments[2]);
   } else {
     command.set_error("ERR expected SESSION FLUSH | EXPORT | IMPORT token | ID | REQUIRE id");
   }

@@ -46,8 +46,7 @@ Reply run_blocking_call(ClientRuntime& runtime, SessionId session, const auto& s
 ReplyCallback add_token(ClientRuntime* runtime, ReplyCallback callback) {
   return [runtime, callback = std::move(callback)](Reply reply) {
     if (reply.is_ok()) {
-      reply.results = {
-          {.value = encode_session_token(runtime->get_host()->config.name, runtime->get_epoch())}};
+      reply.results = {{.value = encode_session_token(runtime->make_token())}};
     }
     callback(std::move(reply));
   };
@@ -186,12 +185,14 @@ Client::~Client() {
 Session Client::open_session() { return {runtime_, runtime_->allocate_session_id()}; }
 
 Result<Session> Client::import_session(std::string_view token) {
-  const Result<Epoch> epoch = decode_session_token(runtime_->get_host()->config.name, token);
-  if (!epoch.is_ok()) {
-    return epoch.get_status();
+  const Result<SessionToken> decoded = decode_session_token(token);
+  const SessionId session = runtime_->allocate_session_id();
+  Status status =
+      decoded.is_ok() ? runtime_->import_token(session, *decoded) : decoded.get_status();
+  if (!status.is_ok()) {
+    return status;
   }
-  runtime_->raise_epoch(*epoch);
-  return open_session();
+  return Session(runtime_, session);
 }
 
 void Client::poll_events(std::chrono::microseconds timeout) { runtime_->poll_events(timeout); }

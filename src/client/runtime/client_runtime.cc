@@ -154,10 +154,16 @@ void ClientRuntime::close_session(SessionId session) {
   }
 }
 
-void ClientRuntime::raise_epoch(Epoch epoch) {
-  if (const std::unique_lock lock = lock_state(); !is_closed_) {
-    run_on_loop([this, epoch] { core_->raise_epoch(epoch); });
+Status ClientRuntime::import_token(SessionId session, const SessionToken& token) {
+  const std::unique_lock lock = lock_state();
+  if (is_closed_) {
+    return {};
   }
+  Status status = core_->check_token(token);
+  if (status.is_ok()) {
+    run_on_loop([this, session, token] { core_->import_token(token, session); });
+  }
+  return status;
 }
 
 std::string ClientRuntime::format_metrics() {

@@ -46,9 +46,9 @@ class ClientRuntime {
                                Delivery delivery);
   void acknowledge_reply(SessionId session, RequestNumber number);
   void close_session(SessionId session);
-  void raise_epoch(Epoch epoch);
+  Status import_token(SessionId session, const SessionToken& token);
   // Callable only from the callback of a successful request.
-  [[nodiscard]] Epoch get_epoch() const { return core_->get_epoch(); }
+  [[nodiscard]] SessionToken make_token() const { return core_->make_token(); }
 
   std::string format_metrics();
   void poll_events(Duration timeout);

@@ -3,6 +3,7 @@
 // The reports of all nodes, merged. docs/operations.md describes the JSON form.
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,6 +52,8 @@ struct ClusterStatus {
   // No shard or clock has a problem, and every node that is not evacuated is up.
   bool is_healthy = false;
   ClusterId cluster_id = ClusterId::None;
+  // I5: the nodes from which some node still accepts a data directory of version 0.1.0.
+  std::set<NodeId> legacy_nodes;
   std::uint64_t map_version = 0;
   std::vector<NodeStatus> nodes;
   std::vector<ShardStatus> shards;
@@ -72,8 +75,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, id, address, zone, version, certi
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, shard, is_available, leader, term, voters,
                                    commit_index, pending_entry_count, max_follower_lag,
                                    waiting_request_count, scrub_time_ms, problem, vouchable_nodes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_healthy, cluster_id, map_version, nodes,
-                                   shards, metadata_shard, hot_keys, evacuations, moves,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_healthy, cluster_id, legacy_nodes, map_version,
+                                   nodes, shards, metadata_shard, hot_keys, evacuations, moves,
                                    waiting_move_count)
 
 using NodeReports = std::map<NodeId, Result<NodeReport>>;

@@ -69,6 +69,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessReport, version, certificate_expiry_ti
 // The counts leave out the metadata shard.
 struct NodeReport {
   std::uint64_t map_version = 0;
+  std::vector<NodeId> legacy_nodes;  // Of that map.
   std::uint64_t replica_count = 0;
   std::uint64_t leader_count = 0;
   std::uint64_t leaderless_count = 0;     // Replicas that know no leader.
@@ -95,8 +96,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, term, leader, is_servin
                                    stored_indexes, followers, waiting_request_count, condition,
                                    scrub_time_ms, hash_conflict)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, process, map_version, replica_count, leader_count,
-                                   leaderless_count, pending_entry_count, request_count,
-                                   clock_problem, hot_keys, replicas)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, legacy_nodes, process, map_version, replica_count,
+                                   leader_count, leaderless_count, pending_entry_count,
+                                   request_count, clock_problem, hot_keys, replicas)
 
 }  // namespace tandemkv

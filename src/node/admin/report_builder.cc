@@ -71,6 +71,7 @@ ReplicaReport build_replica_report(const Node& node, const Replica& replica) {
 
 NodeReport build_node_report(const Node& node, bool is_summary) {
   NodeReport report{.map_version = node.get_cluster_map().version,
+                    .legacy_nodes = node.get_cluster_map().legacy_nodes,
                     .request_count = node.get_counters().keyed_requests};
   for (const Replica* replica : node.get_replicas()) {
     if (replica->get_raft_state().is_inactive()) {

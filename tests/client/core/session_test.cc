@@ -176,13 +176,19 @@ TEST_F(SessionTest, ClosingAnswersEveryRequest) {
 }
 
 TEST(SessionTokenTest, AcceptsOnlyIntactTokenOfSameCluster) {
-  const std::string token = encode_session_token("game", Epoch{42});
-  EXPECT_EQ(*decode_session_token("game", token), Epoch{42});
-  EXPECT_FALSE(decode_session_token("other", token).is_ok());
-  EXPECT_FALSE(decode_session_token("game", "tkv1-9" + token.substr(5)).is_ok());
-  EXPECT_FALSE(decode_session_token("game", "").is_ok());
+  const SessionToken token{ClusterId{0xAB}, Epoch{42}};
+  const std::string text = encode_session_token(token);
+  EXPECT_EQ(*decode_session_token(text), token);
+  EXPECT_TRUE(check_token_cluster(token.cluster_id, ClusterId{0xAB}).is_ok());
+  EXPECT_FALSE(check_token_cluster(token.cluster_id, ClusterId{0xCD}).is_ok());
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    std::string damaged_text = text;
+    damaged_text[index] = text[index] == '9' ? '8' : '9';
+    EXPECT_FALSE(decode_session_token(damaged_text).is_ok()) << damaged_text;
+  }
+  EXPECT_FALSE(decode_session_token("").is_ok());
   EXPECT_FALSE(
-      decode_session_token("game", encode_session_token("game", Epoch{1ULL << 48})).is_ok());
+      decode_session_token(encode_session_token({token.cluster_id, Epoch{1ULL << 48}})).is_ok());
 }
 
 }  // namespace

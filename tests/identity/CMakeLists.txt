@@ -1,0 +1,4 @@
+# The interpreter cannot load a library that needs a sanitizer's runtime.
+if(NOT TANDEMKV_SANITIZERS)
+  tandemkv_add_python_tests(identity)
+endif()

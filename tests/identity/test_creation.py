@@ -1,0 +1,107 @@
+"""Only `cluster create` creates a cluster, and only on nodes that are all empty."""
+
+import signal
+import time
+
+import pytest
+from manual_cluster import prepare_cluster, wait_until
+from tandemkv import Client, Request
+
+KEYS = [f"player:{index}" for index in range(100)]
+
+
+def test_empty_nodes_name_the_command_and_serve_nothing():
+    with prepare_cluster() as cluster:
+        cluster.spawn_nodes(1, 2)
+        assert "node 3" in cluster.get_error("cluster", "create", "--wait-seconds=1")
+        cluster.spawn_nodes(3)
+
+        assert "cluster create" in cluster.get_error("set", "a", "b", "c", "--timeout-ms=2000")
+        assert "cluster create" in cluster.get_error("status")
+
+
+def test_concurrent_and_repeated_commands_create_one_cluster():
+    with prepare_cluster() as cluster:
+        commands = [cluster.start_command("cluster", "create", "--wait-seconds=60")
+                    for _ in range(4)]
+        cluster.spawn_nodes(1, 2, 3)
+        outputs = [command.communicate()[0] for command in commands]
+        cluster_id = cluster.get_status()["cluster_id"]
+        assert all(command.returncode == 0 for command in commands), outputs
+        assert all(cluster_id in output for output in outputs)
+        assert sum(output.startswith("Created") for output in outputs) == 1
+
+        cluster.wait_until_healthy()
+        cluster.run_client_command("set", "a", "b", "c")
+        cluster.wipe_nodes(1)
+        cluster.spawn_nodes(1)
+        assert f"already belong to cluster {cluster_id}" in cluster.run_client_command(
+            "cluster", "create")
+        cluster.wait_until_healthy()
+        assert cluster.run_client_command("get", "a", "b") == "c\n"
+
+
+@pytest.mark.parametrize("delay_seconds", [0.005, 0.01, 0.02, 0.04])
+def test_repeat_completes_a_creation_that_a_power_loss_interrupted(delay_seconds):
+    with prepare_cluster() as cluster:
+        cluster.spawn_nodes(1, 2, 3)
+        with cluster.start_command("cluster", "create") as command:
+            time.sleep(delay_seconds)
+            command.kill()
+        cluster.kill_nodes(1, 2, 3)
+        cluster.clear_markers()
+        cluster.spawn_nodes(1, 2, 3)
+
+        cluster.run_client_command("cluster", "create")
+        cluster.wait_until_healthy()
+
+
+def test_command_refuses_a_file_with_other_founders():
+    with prepare_cluster(replica_count=1) as cluster:
+        cluster.spawn_nodes(1, 2, 3)
+        cluster.config_path.write_text(
+            cluster.config_path.read_text().replace("founder = true", "founder = false", 1))
+
+        assert "founding nodes" in cluster.get_error("cluster", "create")
+
+
+def test_replaced_founders_never_serve():
+    with prepare_cluster() as cluster:
+        cluster.create_cluster(1, 2, 3)
+        cluster.run_client_command("set", "item", "owner", "ada")
+        cluster.declare_nodes(4, 5, 6)
+        cluster.spawn_nodes(4, 5, 6)
+        for node_id in (1, 2, 3):
+            cluster.run_client_command("node", "replace", str(node_id), str(node_id + 3))
+        cluster.wipe_nodes(1, 2, 3)
+        cluster.kill_nodes(4, 5, 6)
+        cluster.spawn_nodes(1, 2, 3)
+
+        assert "node 4" in cluster.get_error("cluster", "create", "--wait-seconds=1")
+        assert "unavailable" in cluster.get_error("get", "item", "owner", "--timeout-ms=2000")
+        cluster.spawn_nodes(4, 5, 6)
+        cluster.wait_until_healthy()
+        assert cluster.run_client_command("get", "item", "owner") == "ada\n"
+
+
+def test_wiped_sole_replica_takes_no_shard_while_its_peer_is_silent():
+    with prepare_cluster(replica_count=1, shard_count=12) as cluster:
+        cluster.create_cluster(1, 2, 3)
+        with Client(cluster.config_path, default_timeout=30) as client:
+            session = client.open_session()
+            for key in KEYS:
+                session.execute_request(Request().set_field(key, "name", key))
+            cluster.run_client_command("node", "drain", "3")
+            cluster.wipe_nodes(3)
+            silent_node = cluster.processes[3 - cluster.get_status()["metadata_shard"]["leader"]]
+            silent_node.send_signal(signal.SIGSTOP)
+            cluster.spawn_nodes(3)
+            cluster.run_client_command("node", "undrain", "3", "--no-wait")
+            time.sleep(3)
+            assert cluster.get_status()["moves"]
+            silent_node.send_signal(signal.SIGCONT)
+            wait_until(lambda: not cluster.get_status()["moves"])
+
+            for key in KEYS:
+                reply = session.execute_request(Request().get_field(key, "name"))
+                assert reply.results[0].value == key.encode()

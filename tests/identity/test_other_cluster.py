@@ -1,0 +1,119 @@
+"""Disks, clients, session tokens and backups of another cluster with the same configuration."""
+
+import pytest
+from gateway_process import start_gateway
+from manual_cluster import prepare_cluster
+from resp_connection import RespConnection
+from tandemkv import Client, IndeterminateError, InvalidArgumentError, Request
+
+KEYS = [f"player:{index}" for index in range(100)]
+
+
+def write_keys(cluster, value):
+    with Client(cluster.config_path, default_timeout=30) as client:
+        session = client.open_session()
+        for key in KEYS:
+            session.execute_request(Request().set_field(key, "state", value))
+
+
+def test_old_volume_of_a_recreated_cluster_is_refused():
+    with prepare_cluster() as cluster:
+        cluster.create_cluster(1, 2, 3)
+        old_id = cluster.get_status()["cluster_id"]
+        for _ in range(3):  # Raises the terms.
+            cluster.kill_nodes(1, 2, 3)
+            cluster.spawn_nodes(1, 2, 3)
+            write_keys(cluster, "old")
+        cluster.run_client_command("backup", cluster.directory / "backup")
+        old_volume = cluster.detach_volume(1)
+        cluster.wipe_nodes(2, 3)
+        cluster.create_cluster(1, 2, 3)
+        cluster.run_client_command("restore", cluster.directory / "backup")
+        write_keys(cluster, "new")
+        cluster.kill_nodes(2, 3)
+        new_volume = cluster.detach_volume(1)
+        old_volume.rename(cluster.get_data_directory(1))
+        cluster.clear_markers()
+        cluster.spawn_nodes(1, 2, 3)
+
+        status = cluster.get_status()
+        assert not status["is_healthy"]
+        assert (f"belongs to cluster {old_id}, not to cluster {status['cluster_id']}"
+                in status["nodes"][0]["error"])
+        assert "unavailable" in cluster.get_error("get", KEYS[0], "state", "--timeout-ms=2000")
+        cluster.wipe_nodes(1)
+        new_volume.rename(cluster.get_data_directory(1))
+        cluster.spawn_nodes(1)
+        with Client(cluster.config_path, default_timeout=30) as client:
+            for key in KEYS:
+                reply = client.open_session().execute_request(Request().get_field(key, "state"))
+                assert reply.results[0].value == b"new"
+
+
+def test_one_old_volume_captures_no_wiped_node():
+    with prepare_cluster() as cluster:
+        cluster.create_cluster(1, 2, 3)
+        old_id = cluster.get_status()["cluster_id"]
+        cluster.wipe_nodes(1, 2)
+        cluster.spawn_nodes(1, 2)
+
+        assert f"node 1, 2: no cluster; node 3: cluster {old_id}" in cluster.get_error(
+            "cluster", "create", "--wait-seconds=2")
+        cluster.wipe_nodes(3)
+        cluster.create_cluster(3)
+        assert cluster.get_status()["cluster_id"] != old_id
+
+
+def test_running_clients_and_old_tokens_get_the_cause():
+    with prepare_cluster() as cluster:
+        cluster.create_cluster(1, 2, 3)
+        old_id = cluster.get_status()["cluster_id"]
+        with (Client(cluster.config_path, default_timeout=30) as client,
+              start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection):
+            session = client.open_session()
+            session.execute_request(Request("causal").set_field("a", "b", "c"))
+            token = session.export_token()
+            assert connection.run_pipeline("HGET a b") == [b"c"]
+            unresolved_session = client.open_session()
+            cluster.pause_nodes()
+            with pytest.raises(IndeterminateError):
+                unresolved_session.execute_request(Request(timeout=0.2).set_field("a", "b", "d"))
+            cluster.wipe_nodes(1, 2, 3)
+            cluster.create_cluster(1, 2, 3)
+
+            for key in KEYS[:8]:
+                for old_session in (session, unresolved_session):
+                    with pytest.raises(InvalidArgumentError, match=f"was replaced.*{old_id}"):
+                        old_session.execute_request(Request("causal").set_field(key, "b", "c"))
+            for command in ("HGET a b", "HINCRBY a coins 1"):
+                assert "was replaced" in connection.run_pipeline(command)[0]
+
+        cause = f"token belongs to cluster {old_id}"
+        with Client(cluster.config_path, default_timeout=30) as client:
+            session = client.open_session(token)  # The client does not know its cluster yet.
+            with pytest.raises(InvalidArgumentError, match=cause):
+                session.execute_request(Request().set_field("a", "b", "c"))
+            with pytest.raises(InvalidArgumentError, match=cause):
+                client.open_session(token)
+        with start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection:
+            assert cause in connection.run_pipeline(["SESSION", "IMPORT", token])[0]
+        assert cluster.run_client_command("scan") == ""
+
+
+@pytest.mark.parametrize("source_name", ["staging", "game"])
+def test_overwrite_needs_the_name_of_another_source(source_name):
+    with prepare_cluster(1, 1, name=source_name) as source, prepare_cluster(1, 1) as target:
+        for cluster, value in ((source, "source"), (target, "target")):
+            cluster.create_cluster(1)
+            cluster.run_client_command("set", "a", "b", value)
+            cluster.run_client_command("backup", cluster.directory / "backup")
+        source_id = source.get_status()["cluster_id"]
+        command = ["restore", "--overwrite", source.directory / "backup"]
+
+        assert f"--source-cluster {source_id}" in target.get_error(*command)
+        assert "not of --source-cluster" in target.get_error(*command, "--source-cluster=test")
+        for name in (source_id, source_name):
+            assert target.run_client_command("get", "a", "b") == "target\n"
+            target.run_client_command(*command, "--source-cluster", name)
+            assert target.run_client_command("get", "a", "b") == "source\n"
+            target.run_client_command("restore", "--overwrite", target.directory / "backup")
