@@ -1,5 +1,7 @@
 # Creating a shard
 
+These rules were in version 0.1.0. [cluster-identity.md](cluster-identity.md) says why they went, and what replaced them.
+
 ## Problem
 
 Founders created a shard as soon as all of them were empty. Two faults followed.

@@ -24,7 +24,7 @@ struct ClusterOptions {
   // If true, the nodes keep the cluster map in the metadata shard and replace silent nodes.
   // Otherwise the map changes only by set_placement.
   bool has_admin_service = false;
-  // The cluster starts without an id, as after an upgrade (I5). Needs has_admin_service.
+  // The cluster starts without an id, as after an upgrade (N5). Needs has_admin_service.
   bool is_legacy = false;
   std::vector<std::string> strong_only_fields;
   Settings settings;

@@ -24,7 +24,7 @@ struct ClientContext {
   const Clock& clock;
   std::mt19937_64 random;
   TimerQueue timers;
-  // I4: None until a node has named a leader. Other threads read it to check session tokens.
+  // N4: None until a node has named a leader. Other threads read it to check session tokens.
   std::atomic<ClusterId> cluster_id = ClusterId::None;
   Status replacement_error;   // Set while another cluster answers in the place of that one.
   Epoch epoch = Epoch::None;  // E1: the highest that this client has seen.

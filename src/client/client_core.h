@@ -65,7 +65,7 @@ class ClientCore {
   // reply, or one of kind TimedOut. DiscardResults has no reply.
   void send_control_request(ClientRequest request, Duration timeout,
                             std::function<void(const ClientReply&)> callback);
-  // For a node's own client. Any other learns the id from the nodes (I4).
+  // For a node's own client. Any other learns the id from the nodes (N4).
   void set_cluster_id(ClusterId cluster_id);
   void set_node_address(NodeId node, const std::string& address);
   void add_metrics(MetricList& list) const;

@@ -146,7 +146,7 @@ ShardInfo NodeLinks::learn_cluster_id(NodeLink& link, ShardInfo info) {
     return info;
   }
   if (context_.cluster_id == ClusterId::None &&
-      (info.leader != NodeId::None || IS_MUTATED("I4_trust_first_node"))) {
+      (info.leader != NodeId::None || IS_MUTATED("N4_trust_first_node"))) {
     context_.cluster_id = info.cluster_id;
   }
   has_unchecked_links_ = context_.cluster_id != ClusterId::None;
@@ -161,7 +161,7 @@ void NodeLinks::close_foreign_links() {
   has_unchecked_links_ = false;
   for (const auto& link : links_) {
     if (link->cluster_id != ClusterId::None && link->cluster_id != context_.cluster_id) {
-      COVER_BRANCH("I4_foreign_link_closed");
+      COVER_BRANCH("N4_foreign_link_closed");
       close_link(*link, {ErrorCode::Unavailable, "it belongs to another cluster"}, false);
     }
   }

@@ -73,7 +73,7 @@ class NodeLinks final : private TransportHandler {
   // Precondition: link has a connection.
   void send_request(NodeLink& link, const ClientRequest& request);
 
-  // I4. Takes the cluster id from the first ShardInfo that names a leader. Returns the part of
+  // N4. Takes the cluster id from the first ShardInfo that names a leader. Returns the part of
   // info that the client may use.
   ShardInfo learn_cluster_id(NodeLink& link, ShardInfo info);
   // Sets the context's replacement_error if the refusals since start_time show it.

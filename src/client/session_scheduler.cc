@@ -186,7 +186,7 @@ void SessionScheduler::advance_task(Task& task) {
   }
 }
 
-// I4. A write whose cluster is gone is never resolved, so waiting for it would hide the cause.
+// N4. A write whose cluster is gone is never resolved, so waiting for it would hide the cause.
 Status SessionScheduler::check_cluster(const Task& task) {
   SessionState& session = *task.session;
   if (session.token_cluster_id == context_.cluster_id) {

@@ -61,7 +61,7 @@ Result<ClusterMap> plan_creation(const ClusterConfig& config, const IdentityRepo
                         "holds no cluster",
                         report.get_status().message);
     }
-    if (report->cluster_id != ClusterId::None && !IS_MUTATED("I1_create_again")) {
+    if (report->cluster_id != ClusterId::None && !IS_MUTATED("N1_create_again")) {
       return make_error(ErrorCode::InvalidArgument, "node {} already belongs to {}", node.id,
                         describe_cluster(report->cluster_id));
     }

@@ -21,7 +21,7 @@ using IdentityReports = std::map<NodeId, Result<IdentityReport>>;
 
 std::uint64_t hash_placement(const Placement& placement);
 
-// I1. Returns the first map of a new cluster, which the caller gives to its first node only.
+// N1. Returns the first map of a new cluster, which the caller gives to its first node only.
 // Fails unless every node of config has reported that it belongs to no cluster.
 // Precondition: reports has an item for each node of config.
 Result<ClusterMap> plan_creation(const ClusterConfig& config, const IdentityReports& reports,

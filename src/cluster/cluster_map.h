@@ -60,9 +60,9 @@ struct ClusterMap {
   // At most one per shard.
   std::vector<ReplicaMove> moves;
   ClusterId cluster_id = ClusterId::None;
-  // I1: the disks on which the cluster was created. Never changes.
+  // N1: the disks on which the cluster was created. Never changes.
   std::vector<DiskId> founding_disks;
-  // I5: the nodes that may still hold a disk of this cluster that lacks cluster_id.
+  // N5: the nodes that may still hold a disk of this cluster that lacks cluster_id.
   std::vector<NodeId> legacy_nodes;
 
   // These return null if there is no such item.

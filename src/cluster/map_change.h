@@ -19,7 +19,7 @@ enum class MapChangeKind : std::uint8_t {
   ReportLost,      // node has been silent for repair_delay.
   ReportReturned,  // node is running.
   CompleteMove,    // The voters of shard are members.
-  AssignId,        // I5: gives cluster_id to a cluster that has none.
+  AssignId,        // N5: gives cluster_id to a cluster that has none.
   ReportUpgraded,  // node has stored the id.
 };
 

@@ -14,7 +14,7 @@ enum class ShardId : std::uint32_t {};
 enum class Term : std::uint64_t { None = 0 };
 enum class Epoch : std::uint64_t { None = 0 };
 enum class BootId : std::uint64_t { None = 0 };
-// Random. Legacy stands for any cluster of data format 2, until its upgrade assigns an id (I5).
+// Random. Legacy stands for any cluster of data format 2, until its upgrade assigns an id (N5).
 enum class ClusterId : std::uint64_t { None = 0, Legacy = 1 };
 // Random. Names the data directory of a node that belongs to no cluster.
 enum class DiskId : std::uint64_t { None = 0 };

@@ -32,7 +32,7 @@ struct IdentityReply {
   static void visit_fields(auto& self, auto& visit) { visit(self.map); }
 };
 
-// I2: asks a sample of the other nodes for their clusters, in rounds, and lets an empty node join
+// N2: asks a sample of the other nodes for their clusters, in rounds, and lets an empty node join
 // the one that is running. A lookup also tells its receiver the sender's cluster, so one round of
 // each node that has joined spreads a new cluster to all founders.
 class IdentityPoll final : public TransportHandler {
@@ -44,7 +44,7 @@ class IdentityPoll final : public TransportHandler {
   void record_claim(NodeId node, std::string_view address, ClusterId cluster_id);
   // Returns the latest time for the next call.
   Instant run_pending_work();
-  // I4: false while a client that knows no cluster must not learn it from this node.
+  // N4: false while a client that knows no cluster must not learn it from this node.
   [[nodiscard]] bool may_serve_new_clients() const;
 
   void handle_open(ConnectionId /*connection*/) override {}

@@ -79,14 +79,15 @@ bool InboundConnections::check_cluster_id(ConnectionId connection, const Hello& 
   if (!identity_.is_other_cluster(hello)) {
     return true;
   }
-  COVER_BRANCH("I3_other_cluster_refused");
+  COVER_BRANCH("N3_other_cluster_refused");
   const std::string message =
       fmt::format("its data directory belongs to {}, not to {}",
                   describe_cluster(identity_.get_cluster_id()), describe_cluster(hello.cluster_id));
   // During an upgrade, a side without an id may belong to the same cluster.
   const bool is_certain =
       std::min(hello.cluster_id, identity_.get_cluster_id()) > ClusterId::Legacy;
-  transport_.send_message(connection, Refusal{ErrorCode::InvalidArgument, message, is_certain});
+  const ErrorCode code = is_certain ? ErrorCode::InvalidArgument : ErrorCode::Unavailable;
+  transport_.send_message(connection, Refusal{code, message, is_certain});
   return false;
 }
 

@@ -11,10 +11,6 @@
 
 namespace tandemkv {
 
-// Why an empty node refuses requests and commands.
-inline constexpr std::string_view empty_node_message =
-    "belongs to no cluster yet; it joins a running one, or `tandemkv cluster create` creates one";
-
 // Authorizes the connections of peers, clients and operators, and passes their frames on.
 class InboundConnections final : public TransportHandler {
  public:

@@ -11,7 +11,9 @@ void MapFollower::follow_map(ClusterMap map) {
     client_.set_node_address(node, address);
   };
   for (const MapNode& node : map_.nodes) {
-    set_address(node.id, node.address);
+    if (config_.find_node(node.id) == nullptr) {
+      set_address(node.id, node.address);
+    }
   }
   // The configuration wins, so that an operator can change an address by editing it.
   for (const NodeConfig& node : config_.nodes) {

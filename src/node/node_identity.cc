@@ -68,9 +68,9 @@ void NodeIdentity::join_cluster(ClusterMap map) {
     return;
   }
   Trust trust = Trust::Excluded;
-  if (is_founder_of(map) || IS_MUTATED("I2_any_disk_is_founder")) {
+  if (is_founder_of(map) || IS_MUTATED("N2_any_disk_is_founder")) {
     // After a restart, the disk may be a copy from before it first joined.
-    trust = is_disk_id_new_ || IS_MUTATED("I1_verify_restarted_founder") ? Trust::Verified
+    trust = is_disk_id_new_ || IS_MUTATED("N1_verify_restarted_founder") ? Trust::Verified
                                                                          : Trust::Unverified;
   }
   joining_map_ = std::move(map);
@@ -87,7 +87,7 @@ void NodeIdentity::join_cluster(ClusterMap map) {
       awaited_batch_ = group_commit_.get_open_batch();
     }
   }
-  COVER_BRANCH("I2_cluster_chosen");
+  COVER_BRANCH("N2_cluster_chosen");
 }
 
 void NodeIdentity::update_map(ClusterMap map) {
@@ -99,7 +99,7 @@ void NodeIdentity::update_map(ClusterMap map) {
   }
   map.founding_disks = current_map.founding_disks;
   if (map.cluster_id != get_cluster_id()) {
-    COVER_BRANCH("I5_id_received");
+    COVER_BRANCH("N5_id_received");
     joining_map_ = std::move(map);
     awaited_batch_ = 0;
     run_pending_work();
@@ -121,7 +121,7 @@ void NodeIdentity::run_pending_work() {
   add_map(batch, *joining_map_);
   encode_fields(batch.pairs, StorePair{disk_id_store_key, {}});
   store_.write_batch(std::move(batch), [this, map = *joining_map_]() mutable {
-    COVER_BRANCH("I2_cluster_joined");
+    COVER_BRANCH("N2_cluster_joined");
     spdlog::info("node {} now belongs to {}", node_id_, describe_cluster(map.cluster_id));
     disk_id_ = DiskId::None;
     joining_map_.reset();
@@ -136,12 +136,12 @@ bool NodeIdentity::is_other_cluster(const Hello& hello) const {
     return false;
   }
   if (hello.sender != NodeId::None) {
-    return !IS_MUTATED("I3_link_any_cluster");
+    return !IS_MUTATED("N3_link_any_cluster");
   }
   // A legacy node reads the id from the metadata shard as a client, which names no sender.
   const bool is_legacy_client = hello.cluster_id == ClusterId::Legacy && !map.legacy_nodes.empty();
   return hello.cluster_id != ClusterId::None && !is_legacy_client &&
-         !IS_MUTATED("I3_serve_any_client");
+         !IS_MUTATED("N3_serve_any_client");
 }
 
 }  // namespace tandemkv

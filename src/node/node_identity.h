@@ -12,7 +12,11 @@
 
 namespace tandemkv {
 
-// The cluster to which a node's disk belongs (I1 to I5). Its id is that of the stored cluster map.
+// Why an empty node refuses requests and commands.
+inline constexpr std::string_view empty_node_message =
+    "belongs to no cluster yet; it joins a running one, or `tandemkv cluster create` creates one";
+
+// The cluster to which a node's disk belongs (N1 to N5). Its id is that of the stored cluster map.
 // A node without one is empty: it has a disk id instead, and its replicas do not run.
 class NodeIdentity {
  public:
@@ -20,7 +24,7 @@ class NodeIdentity {
                MapFollower& map_follower);
 
   // Call these after recovery. They add to batch what must be durable before the node listens.
-  // I5: for a directory of data format 2.
+  // N5: for a directory of data format 2.
   void upgrade_directory(StoreBatch& batch);
   // An empty node takes new_disk_id unless it has stored one and has lost no state.
   void recover_disk_id(DiskId new_disk_id, bool has_lost_state, StoreBatch& batch);
@@ -42,7 +46,7 @@ class NodeIdentity {
   // Replaces an unreadable stored map, unless a newer one is about to be written.
   void rewrite_stored_map();
 
-  // I3: true if hello comes from a node or a client of another cluster.
+  // N3: true if hello comes from a node or a client of another cluster.
   [[nodiscard]] bool is_other_cluster(const Hello& hello) const;
 
  private:

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/cluster_creation.h"
+#include "node/node_identity.h"
 
 namespace tandemkv {
 namespace {
@@ -237,9 +238,9 @@ void PeerLinks::report_error(ConnectionId connection, std::string_view message) 
 
 void PeerLinks::handle_frame(ConnectionId connection, std::string_view payload) {
   Refusal refusal;
-  // Unavailable comes from an empty node, which is about to join.
+  // An empty node is about to join.
   if (get_frame_type<MessageType>(payload) == Refusal::type && decode_frame(payload, refusal) &&
-      refusal.code != ErrorCode::Unavailable) {
+      refusal.message != empty_node_message) {
     report_error(connection, refusal.message);
   }
 }

@@ -60,7 +60,7 @@ struct Hello {
   std::uint32_t shard_count = 0;
   NodeId target = NodeId::None;            // The node that the sender expects at this address.
   ClusterId cluster_id = ClusterId::None;  // None if the sender does not know it yet.
-  bool accepts_legacy_target = false;  // I5: the sender's map has target among its legacy_nodes.
+  bool accepts_legacy_target = false;  // N5: the sender's map has target among its legacy_nodes.
   // The remaining fields are set only by nodes.
   NodeId sender = NodeId::None;  // Makes the connection a replication link.
   BootId boot_id = BootId::None;

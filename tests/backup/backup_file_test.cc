@@ -57,7 +57,7 @@ TEST_F(BackupFileTest, DetectsEveryTruncationAndChangedByte) {
     EXPECT_NE(get_error(contents.substr(0, offset)), "") << offset;
   }
   EXPECT_THAT(get_error(contents + "x"), testing::HasSubstr("unexpected data"));
-  EXPECT_THAT(get_error("TandemKV backup 2\n"), testing::HasSubstr("unsupported format version"));
+  EXPECT_THAT(get_error("TandemKV backup 3\n"), testing::HasSubstr("unsupported format version"));
 }
 
 TEST_F(BackupFileTest, LeavesNoUnfinishedFileAndReplacesNone) {

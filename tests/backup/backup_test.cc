@@ -133,7 +133,8 @@ TEST(BackupTest, RestoresWholeTradesInCausalOrder) {
   }
   const TestCluster target({.node_count = 1, .shard_count = 3});
   for (const Backup& backup : backups) {
-    ASSERT_THAT(target.run_command({"restore", backup.path, "--overwrite"}),
+    ASSERT_THAT(target.run_command({"restore", backup.path, "--overwrite", "--source-cluster",
+                                    source.get_config().name}),
                 succeeds_with("Restored"));
     audit_cluster(target, backup.trade_count, backup.write_count);
   }

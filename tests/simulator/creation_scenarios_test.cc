@@ -1,4 +1,4 @@
-// I1, I2: when empty nodes create a cluster, and when they must not.
+// N1, N2: when empty nodes create a cluster, and when they must not.
 
 #include <absl/algorithm/container.h>
 

@@ -1,4 +1,4 @@
-// I2 to I5: disks and clients of another cluster, and the id of an upgraded one.
+// N2 to N5: disks and clients of another cluster, and the id of an upgraded one.
 
 #include <absl/algorithm/container.h>
 #include <gmock/gmock.h>

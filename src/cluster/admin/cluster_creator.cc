@@ -44,10 +44,13 @@ Result<CreationOutcome> create_cluster(AdminClient& admin, Duration timeout) {
     const IdentityReports reports = admin.fetch_identities();
     const NodesByCluster groups = group_nodes(reports);
     Status status;
-    if (groups.size() > 1) {
-      status = make_replacement_error(groups);  // Unless the empty nodes join in time.
-    } else if (!groups.empty() && !groups.contains(ClusterId::None)) {
-      return CreationOutcome{groups.begin()->first, groups.contains(proposed_id)};
+    const bool has_member = groups.size() > groups.count(ClusterId::None);
+    if (has_member) {
+      const auto& [cluster_id, nodes] = *groups.begin();
+      if (groups.size() == 1 && nodes.size() > admin.get_config().replica_count / 2) {
+        return CreationOutcome{cluster_id, cluster_id == proposed_id};
+      }
+      status = make_replacement_error(groups);  // Unless the other nodes join in time.
     } else if (const Result<ClusterMap> map =
                    plan_creation(admin.get_config(), reports, make_cluster_id(make_random_seed()));
                map.is_ok()) {
@@ -61,8 +64,8 @@ Result<CreationOutcome> create_cluster(AdminClient& admin, Duration timeout) {
     } else {
       status = map.get_status();
     }
-    const bool is_final = groups.size() <= 1 && (status.code == ErrorCode::InvalidArgument ||
-                                                 status.code == ErrorCode::Unauthorized);
+    const bool is_final = !has_member && (status.code == ErrorCode::InvalidArgument ||
+                                          status.code == ErrorCode::Unauthorized);
     if (is_final || std::chrono::steady_clock::now() >= deadline) {
       return status;
     }

@@ -9,9 +9,10 @@ struct CreationOutcome {
   bool is_new = false;  // False if an earlier or a concurrent call created the cluster.
 };
 
-// I1. Creates the cluster if every node of the configuration is empty, and never changes an
-// existing one. Succeeds once all nodes that answer belong to one cluster. Waits up to timeout for
-// nodes to start and to join. Precondition: admin has executed no command.
+// N1. Creates the cluster if every node of the configuration is empty, and never changes an
+// existing one. Succeeds once all nodes that answer belong to one cluster, and are enough to serve
+// a shard. Waits up to timeout for nodes to start and to join. Precondition: admin has executed no
+// command.
 Result<CreationOutcome> create_cluster(AdminClient& admin, Duration timeout);
 
 }  // namespace tandemkv

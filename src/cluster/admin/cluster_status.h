@@ -52,7 +52,7 @@ struct ClusterStatus {
   // No shard or clock has a problem, and every node that is not evacuated is up.
   bool is_healthy = false;
   ClusterId cluster_id = ClusterId::None;
-  // I5: the nodes from which some node still accepts a data directory of version 0.1.0.
+  // N5: the nodes from which some node still accepts a data directory of version 0.1.0.
   std::set<NodeId> legacy_nodes;
   std::uint64_t map_version = 0;
   std::vector<NodeStatus> nodes;

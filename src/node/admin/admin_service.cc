@@ -77,7 +77,7 @@ std::string describe_request(const Transport& transport, ConnectionId connection
                      quote_bytes(request.arguments, max_logged_text_bytes));
 }
 
-// I1. Of concurrent creations, the first one to reach this node wins.
+// N1. Of concurrent creations, the first one to reach this node wins.
 void create_cluster(Node& node, const Json& arguments, const AdminResponder& responder) {
   auto map = arguments.at("map").get<ClusterMap>();
   NodeIdentity& identity = node.get_identity();

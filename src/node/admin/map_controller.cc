@@ -70,7 +70,7 @@ std::vector<MapChange> MapController::find_completed_moves() const {
   return reports;
 }
 
-// I5. Every legacy node proposes an id, and the first to commit wins.
+// N5. Every legacy node proposes an id, and the first to commit wins.
 void MapController::report_upgrade(std::vector<MapChange>& reports) const {
   const ClusterMap& map = node_.get_cluster_map();
   if (map.cluster_id == ClusterId::Legacy) {
