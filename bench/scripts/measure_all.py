@@ -11,6 +11,7 @@ import json
 import os
 import signal
 import statistics
+import sys
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -57,8 +58,14 @@ class Section:
     def save_plot(self, name: str, document: object) -> None:
         path = self.options.output_directory / f"{name}.plot.json"
         path.write_text(json.dumps(document))
-        if not self.options.no_plots:
+        if self.options.no_plots:
+            return
+        # The figures do not depend on the plot, which can be drawn later from the file.
+        try:
             harness.run_command([SCRIPT_DIRECTORY / "plot.py", path, path.with_name(f"{name}.png")])
+        except (OSError, RuntimeError) as error:
+            print(f"warning: {name}.png was not drawn ({str(error).splitlines()[-1]}); install"
+                  f" python3-matplotlib and pass {path} to plot.py", file=sys.stderr)
 
 
 def choose_thread_option() -> str:

@@ -1,14 +1,20 @@
 groups:
   - name: tandemkv
     rules:
+      # A leader that is not scraped is no outage. A replica must miss it too, or so many nodes
+      # must be down or empty that none of its replicas may be left to say so.
       - alert: TandemKVShardUnavailable
         expr: >-
           sum by (cluster) (tandemkv_leaders) < max by (cluster) (tandemkv_cluster_shards)
+          and (sum by (cluster) (tandemkv_leaderless_replicas) > 0
+          or count by (cluster) (up{job="tandemkv"} == 0 or tandemkv_has_cluster == 0)
+          >= max by (cluster) (tandemkv_cluster_replicas_per_shard))
           or max by (cluster) (up{job="tandemkv"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "A shard has no leader. `tandemkv status` says why."
+          runbook: "Run `tandemkv status`, and start the nodes that it lists as down. operations.md has an action for each other reason."
       - alert: TandemKVNodeDown
         expr: >-
           up{job="tandemkv"} == 0
@@ -16,6 +22,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+          runbook: "Read the log of the node, and start it. If it is gone for good, run `tandemkv node replace`, and then `tandemkv metrics-targets`."
       - alert: TandemKVClockWrong
         expr: >-
           tandemkv_clock_problem > 0
@@ -23,6 +30,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} disagrees with the cluster. See `tandemkv status`."
+          runbook: "Correct the clock of the machine, and check NTP. `tandemkv status` shows the offset."
       - alert: TandemKVShardDegraded
         expr: >-
           sum by (cluster) (tandemkv_degraded_shards) > 0
@@ -30,6 +38,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} shards lack a replica. Add or replace a node."
+          runbook: "`tandemkv status` names the node. Start it, or run `tandemkv node replace`."
       - alert: TandemKVCausalWritesLost
         expr: >-
           sum by (cluster) (increase(tandemkv_rolled_back_replies_total[5m])) > 0
@@ -38,6 +47,7 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "A failover lost uncommitted causal writes."
+          runbook: "The sessions are told of the loss. Find out from the logs why the leader failed."
       - alert: TandemKVReplicationBacklog
         expr: >-
           tandemkv_pending_entries > 50000
@@ -45,6 +55,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} entries are uncommitted at {{ $labels.instance }}."
+          runbook: "`tandemkv top` shows the shards. Check the disks and links of their followers, and end any `tandemkv shard throttle`."
       - alert: TandemKVRequestsRefused
         expr: >-
           rate(tandemkv_overloaded_replies_total[1m]) > 0
@@ -52,14 +63,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is overloaded."
+          runbook: "Look for hot keys in `tandemkv top` and for `slow request` in the log. Run `tandemkv shard transfer`, or add nodes."
+      # A rolling restart moves each leadership two or three times.
       - alert: TandemKVFrequentElections
         expr: >-
           sum by (cluster) (increase(tandemkv_won_elections_total[15m]))
-          > 2 * max by (cluster) (tandemkv_cluster_shards)
+          > 4 * (max by (cluster) (tandemkv_cluster_shards) + 1)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Leaders change often. Look for a flapping node or link."
+          runbook: "Find the node that restarts, pauses or loses packets, and run `tandemkv node drain` on it."
       - alert: TandemKVFastPathShareLow
         expr: >-
           sum by (cluster) (rate(tandemkv_fast_path_verdicts_total{role="leader", reason="none"}[5m]))
@@ -68,6 +82,7 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "Most strong writes wait for a commit. The label `reason` says why."
+          runbook: "Look up the most frequent `reason` in monitoring.md. For conflicts, `tandemkv top` names the hot keys."
       - alert: TandemKVSlowDisk
         expr: >-
           histogram_quantile(0.99, sum by (le, cluster, instance) (rate(tandemkv_wal_sync_seconds_bucket[5m]))) > 0.02
@@ -75,6 +90,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The 99th percentile of WAL syncs is {{ $value }} s at {{ $labels.instance }}."
+          runbook: "Look for other writers on the disk. If there are none, run `tandemkv node drain` and replace it."
       - alert: TandemKVDiskAlmostFull
         expr: >-
           tandemkv_disk_available_bytes / tandemkv_disk_capacity_bytes < 0.15
@@ -82,3 +98,76 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} stops when its disk is full."
+          runbook: "Enlarge the file system, or run `tandemkv node add`. Delete nothing in the data directory."
+      - alert: TandemKVShardConcentrated
+        expr: >-
+          min by (cluster) (tandemkv_concentrated_shards) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one zone or machine would stop {{ $value }} shards."
+          runbook: "`tandemkv status` names the zone or machine. Start, undrain or add nodes elsewhere."
+      - alert: TandemKVCertificateExpiresSoon
+        expr: >-
+          tandemkv_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          runbook: "Run `tandemkv credentials issue`, and replace tls.crt and tls.key. No restart is needed."
+      - alert: TandemKVCertificateExpiresNow
+        expr: >-
+          tandemkv_certificate_expiry_timestamp_seconds - time() < 3 * 86400
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has expired, or does within 3 days."
+          runbook: "Renew it now with `tandemkv credentials issue`. After its end, open connections stay and new ones fail."
+      - alert: TandemKVCredentialsNotReloaded
+        expr: >-
+          tandemkv_credentials_reload_failed > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its changed credential files, and may not restart."
+          runbook: "The log names the file and the fault. Correct it before the process restarts."
+      - alert: TandemKVCertificatesRefused
+        expr: >-
+          rate(tandemkv_refused_certificates_total[1m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Connections to {{ $labels.instance }} keep failing to authenticate."
+          runbook: "The log names the host and the reason, after `refused`. Give that host valid credentials, or block it."
+      - alert: TandemKVVersionsDiffer
+        expr: >-
+          count by (cluster) (count by (cluster, version) (tandemkv_build_info)) > 1
+        for: 1d
+        labels: {severity: info}
+        annotations:
+          summary: "The nodes and gateways run {{ $value }} versions."
+          runbook: "Finish the upgrade. `tandemkv status` lists the nodes by version."
+      - alert: TandemKVGatewayDown
+        expr: >-
+          up{job="tandemkv-gateway"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} does not answer."
+          runbook: "Read the log of the gateway, and start it."
+      - alert: TandemKVGatewayAlmostFull
+        expr: >-
+          tandemkv_gateway_connections / tandemkv_gateway_max_connections > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} is near --max-connections."
+          runbook: "Look for a client that leaks connections, raise `--max-connections`, or add a gateway."
+      - alert: TandemKVClientRequestsFail
+        expr: >-
+          sum by (cluster, instance) (rate(tandemkv_client_errors_total{code=~"unavailable|indeterminate|overloaded|unauthorized"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests of {{ $labels.instance }} keep failing."
+          runbook: "If no other alert fires, check the network between this machine and the nodes. For `unauthorized`, check its credentials."

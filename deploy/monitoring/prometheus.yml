@@ -1,5 +1,5 @@
-# Scrapes the two nodes of one machine. `tandemkv configure` assigns loopback ports from 9400.
-# The rules and the dashboard need the job name and the label `cluster`.
+# `tandemkv metrics-targets --output NAME.targets.json` writes the targets of one cluster, with the
+# labels `job` and `cluster` that the rules and the dashboard need. Put that file beside this one.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s
@@ -7,7 +7,5 @@ rule_files:
   - alerts.yml
 scrape_configs:
   - job_name: tandemkv
-    static_configs:
-      - targets: ["127.0.0.1:9400", "127.0.0.1:9401"]
-        labels:
-          cluster: game
+    file_sd_configs:
+      - files: ["*.targets.json"]

@@ -80,6 +80,9 @@ std::vector<ShardId> get_data_shards(const ClusterConfig& config) {
 Status ClusterSnapshot::mark_shards(const std::vector<ShardId>& shards, Duration max_pause) {
   for (int attempt = 1;; ++attempt) {
     Status status = attempt_marking(shards, max_pause);
+    if (nodes_.empty() && !refusal_.is_ok()) {
+      return refusal_;
+    }
     if (status.is_ok() || attempt == max_attempt_count) {
       return status;
     }
@@ -197,6 +200,8 @@ void ClusterSnapshot::execute_on_nodes(
     if (const Result<nlohmann::json> reply = parse_admin_reply(replies[index]); reply.is_ok()) {
       nodes_.push_back(calls[index].node);
       handle_reply(calls[index].node, *reply);
+    } else if (reply.get_status().code == ErrorCode::Unauthorized) {
+      refusal_ = reply.get_status();
     }
   }
 }

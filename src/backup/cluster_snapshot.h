@@ -84,6 +84,7 @@ class ClusterSnapshot {
                         const std::function<void(NodeId, const nlohmann::json&)>& handle_reply);
 
   AdminClient& admin_;
+  Status refusal_;  // Set once a node has refused the credentials.
   std::string label_;
   std::vector<NodeId> nodes_;  // Those that have answered every call for this label.
   std::map<ShardId, ShardSnapshot> shards_;

@@ -35,7 +35,7 @@ Status add_hosts(std::string_view text, ConfigureOptions& options) {
       node.zone = zone;
       node.host = host;
       if (options.metrics_base_port != 0) {
-        node.metrics_address = fmt::format("127.0.0.1:{}", options.metrics_base_port + index);
+        node.metrics_address = format_address(host, options.metrics_base_port + index);
       }
     }
   }
@@ -95,7 +95,7 @@ void add_configure_command(CLI::App& program) {
   command.add_option("--nodes-per-host", options->nodes_per_host, "Default NODES_ON_HOST");
   command.add_option("--base-port", options->base_port, "Port of the first node on each host");
   command.add_option("--metrics-base-port", options->metrics_base_port,
-                     "Loopback metrics port of the first node on each host; 0 for none");
+                     "HTTP metrics port of the first node on each host; 0 for none");
   command.add_option("--credentials-directory", options->config.credentials_directory,
                      "Output of `tandemkv credentials create`, relative to the configuration");
   command.add_flag("--trusted-network", options->config.is_network_trusted,

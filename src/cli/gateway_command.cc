@@ -11,6 +11,8 @@
 #include "net/signal_watcher.h"
 #include "net/tcp_transport.h"
 #include "runtime/random_seed.h"
+#include "server/http_endpoint.h"
+#include "server/process_metrics.h"
 
 namespace tandemkv {
 namespace {
@@ -21,6 +23,7 @@ struct GatewayArguments {
   ConnectionOptions connection;
   std::string host = "127.0.0.1";
   std::uint16_t port = 0;
+  std::string metrics_address;
   std::uint32_t timeout_ms = ClientOptions().default_timeout.count();
   gateway::GatewayOptions gateway;
 };
@@ -40,13 +43,32 @@ Status run_gateway(const GatewayArguments& arguments) {
   const SignalWatcher signals(loop, security->credentials);
   TcpTransport transport(loop, *security);
   ClientCore client(*config, make_initial_map(*config).placement,
-                    {.default_timeout = std::chrono::milliseconds(arguments.timeout_ms)}, loop,
-                    transport, make_random_seed());
+                    {.default_timeout = std::chrono::milliseconds(arguments.timeout_ms),
+                     .slow_request_threshold = config->settings.slow_request_threshold,
+                     .on_warning = log_warning},
+                    loop, transport, make_random_seed());
   gateway::Gateway gateway(*config, arguments.gateway, loop, client, *security);
   const Result<std::uint16_t> port =
       gateway.start_listening(format_address(arguments.host, arguments.port));
   if (!port.is_ok()) {
     return port.get_status();
+  }
+  HttpEndpoint endpoint(loop);
+  endpoint.add_page("/health", [&] {
+    return signals.get_signal_count() > 0 ? HttpEndpoint::Page{503, "stopping\n"}
+                                          : make_credentials_health_page(*security);
+  });
+  endpoint.add_page("/metrics", [&] {
+    MetricList list;
+    add_process_metrics(list, *security);
+    gateway.add_metrics(list);
+    return HttpEndpoint::Page{.text = list.get_text()};
+  });
+  if (!arguments.metrics_address.empty()) {
+    if (Status status = endpoint.start_listening(arguments.metrics_address, *security);
+        !status.is_ok()) {
+      return status;
+    }
   }
   spdlog::info("gateway listens on {} {} TLS", format_address(arguments.host, *port),
                security->credentials ? "with" : "without");
@@ -70,6 +92,10 @@ void add_gateway_command(CLI::App& program) {
   add_connection_options(*command, arguments->connection);
   command->add_option("--port", arguments->port, "TCP port; 0 picks a free one")->required();
   command->add_option("--host", arguments->host, "Address to bind")->capture_default_str();
+  command
+      ->add_option("--metrics-address", arguments->metrics_address,
+                   "Serve /metrics and /health over HTTP")
+      ->type_name("HOST:PORT");
   command->add_option("--timeout-ms", arguments->timeout_ms, "Timeout of each request")
       ->check(CLI::Range(1, 600000))
       ->capture_default_str();

@@ -82,6 +82,15 @@ class NodeCommand {
       return make_error(reply.get_status().code, "start node {} first ({})", id,
                         reply.get_status().message);
     }
+    // Its peers would refuse every link, so the moves to it would never finish.
+    if (admin_.get_placement_hash() != 0 &&
+        reply->at("placement_hash") != admin_.get_placement_hash()) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "node {} cannot join, since its configuration differs from the cluster's "
+                        "in the founders or in replica_count; give every added node "
+                        "`founder = false` there, and restart it on an empty data directory",
+                        id);
+    }
     return make_map_node(*node);
   }
 

@@ -139,6 +139,34 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
 
 }  // namespace
 
+const char* get_map_change_name(MapChangeKind kind) {
+  switch (kind) {
+    case MapChangeKind::AddNode:
+      return "add_node";
+    case MapChangeKind::DrainNode:
+      return "drain_node";
+    case MapChangeKind::UndrainNode:
+      return "undrain_node";
+    case MapChangeKind::RemoveNode:
+      return "remove_node";
+    case MapChangeKind::PreferLeader:
+      return "prefer_leader";
+    case MapChangeKind::Rebalance:
+      return "rebalance";
+    case MapChangeKind::ReportLost:
+      return "report_lost";
+    case MapChangeKind::ReportReturned:
+      return "report_returned";
+    case MapChangeKind::CompleteMove:
+      return "complete_move";
+    case MapChangeKind::AssignId:
+      return "assign_id";
+    case MapChangeKind::ReportUpgraded:
+      return "report_upgraded";
+  }
+  return "";
+}
+
 Status apply_map_changes(ClusterMap& map, const std::vector<MapChange>& changes,
                          const Settings& settings) {
   const ClusterMap previous_map = map;

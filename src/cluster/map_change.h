@@ -23,6 +23,9 @@ enum class MapChangeKind : std::uint8_t {
   ReportUpgraded,  // node has stored the id.
 };
 
+// Returns an empty string for a value that is no kind.
+const char* get_map_change_name(MapChangeKind kind);
+
 struct MapChange {
   MapChangeKind kind = MapChangeKind::Rebalance;
   NodeId node = NodeId::None;

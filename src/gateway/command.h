@@ -54,6 +54,7 @@ struct ConnectionState {
   std::string name;
   const ClientLibrary* library = &find_client_library({});
   std::optional<OpenTransaction> transaction;
+  bool is_read_only = false;  // The client has reader credentials.
 };
 
 // Builds the plan of one command. After set_error, the plan is discarded and the first error is the

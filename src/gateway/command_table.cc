@@ -121,6 +121,9 @@ Plan translate_command(Arguments arguments, ConnectionState& state,
   }
   const bool is_queued = state.transaction && (definition == nullptr ||
                                                definition->kind != CommandKind::TransactionControl);
+  if (state.is_read_only && command.plan.has_mutation) {
+    command.set_error("NOPERM reader credentials do not permit a write");
+  }
   if (is_queued && command.get_error().empty()) {
     queue_command(command);
   }

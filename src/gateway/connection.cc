@@ -42,7 +42,7 @@ Connection::Connection(ConnectionId id, std::uint64_t session_id, ConnectionServ
     : id_(id),
       services_(services),
       clock_(services.environment.clock),
-      state_{.id = session_id},
+      state_{.id = session_id, .is_read_only = !services.streams.get_rights(id).is_client},
       guard_(services.histories, services.streams.get_remote_host(id), state_, activity_, clock_),
       session_(session_id, services.environment.config.shard_count, services.environment.client) {}
 
@@ -168,6 +168,7 @@ void Connection::update_backlog(bool is_backlogged) {
 void Connection::queue_plan(Plan plan) {
   const Instant time = clock_.get_time();
   queued_bytes_ += plan.byte_count;
+  plan.arrival_time = time;
   if (interruption_time_ || time < interruption_end_time_) {
     mark_interrupted(plan);
   } else if (time < stale_input_time_ && plan.needs_resend_guard()) {
@@ -395,6 +396,7 @@ void Connection::answer_first_plan(const auto& write_reply) {
     RespWriter writer(*output, plan.protocol);
     write_reply(plan, writer);
     guard_.handle_reply(plan);
+    services_.command_latency.record_duration(clock_.get_time() - plan.arrival_time);
   } else {
     has_unqueued_input_ = true;
   }

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/latency_histogram.h"
 #include "gateway/command.h"
 #include "gateway/committing_session.h"
 #include "gateway/history_store.h"
@@ -33,6 +34,7 @@ struct ConnectionServices {
   std::vector<ConnectionId> stalled_connections;
   // The gateway destroys these. No callback refers to them.
   std::vector<ConnectionId> finished_connections;
+  LatencyHistogram command_latency;
 };
 
 // One Redis client connection and its session. Plans run and are answered in order.

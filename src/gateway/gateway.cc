@@ -51,12 +51,24 @@ bool Gateway::is_drained() const {
   return connections_.empty() && !services_.histories.has_pending_request();
 }
 
+void Gateway::add_metrics(MetricList& list) const {
+  list.add_histogram("gateway_command_seconds", "Time from reading a command to its reply",
+                     services_.command_latency);
+  list.add_gauge("gateway_connections", "Connections of Redis clients", connections_.size());
+  list.add_gauge("gateway_max_connections", "The option --max-connections",
+                 options_.max_connection_count);
+  list.add_counter("gateway_refused_connections_total", "Refused at --max-connections",
+                   refused_connection_count_);
+  environment_.client.add_metrics(list);
+}
+
 void Gateway::handle_open(ConnectionId id) {
   detect_process_pause();
   std::string error;
-  if (!streams_.get_rights(id).is_client) {
+  if (streams_.get_rights(id) == no_rights) {
     error = "NOPERM the certificate has no client right";
   } else if (connections_.size() >= options_.max_connection_count) {
+    ++refused_connection_count_;
     error = "ERR max number of clients reached";
   } else if (!is_shutting_down_) {
     // A reset would make a client that is slow to read resend its commands.

@@ -31,6 +31,7 @@ class Gateway final : private StreamHandler {
   // Answers the running requests, closes all connections and stores their histories.
   void begin_shutdown();
   [[nodiscard]] bool is_drained() const;
+  void add_metrics(MetricList& list) const;
 
  private:
   void handle_open(ConnectionId id) override;
@@ -47,6 +48,7 @@ class Gateway final : private StreamHandler {
   // Includes closed connections until their requests have finished.
   absl::node_hash_map<ConnectionId, Connection> connections_;
   SessionId last_session_id_ = 0;
+  std::uint64_t refused_connection_count_ = 0;
   Instant maintenance_time_;  // When maintenance is next due.
   Instant iteration_time_;    // Of the last loop iteration.
   bool is_shutting_down_ = false;

@@ -72,6 +72,7 @@ struct Plan {
   bool refuses_repeat = false;  // APPLY ID key NX: a repeat of a success gets DUPLICATE.
 
   // Set by the connection and its ResendGuard.
+  Instant arrival_time;
   std::uint64_t fingerprint = 0;
   std::optional<std::uint64_t> history_index;
   bool is_in_first_pipeline = false;

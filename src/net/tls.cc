@@ -108,7 +108,7 @@ Status TlsSession::continue_handshake() {
   if (SSL_is_server(handle_.get()) == 0 && !rights.is_peer) {
     return {ErrorCode::Unauthorized, "the server does not hold a peer certificate"};
   }
-  if (!rights.is_client) {
+  if (rights == no_rights) {
     return {ErrorCode::Unauthorized, "the certificate names no known role"};
   }
   rights_ = rights;

@@ -5,7 +5,7 @@
 #include "cluster/failure_domains.h"
 #include "common/metric_list.h"
 #include "node/admin/report_builder.h"
-#include "server/version.h"
+#include "server/process_metrics.h"
 
 namespace tandemkv {
 namespace {
@@ -64,6 +64,8 @@ void add_replication_metrics(MetricList& list, const Node& node) {
     degraded_count += replica.is_serving && ready_count < node.get_config().replica_count ? 1 : 0;
     waiting_count += replica.waiting_request_count;
   }
+  list.add_gauge("has_cluster", "0 while the node is empty and has joined no cluster",
+                 node.has_cluster());
   list.add_gauge("cluster_shards", "Data shards in the cluster", node.get_config().shard_count);
   list.add_gauge("cluster_replicas_per_shard", "The setting replica_count",
                  node.get_config().replica_count);
@@ -144,10 +146,7 @@ void add_storage_metrics(MetricList& list, const Node& node, const Wal& wal) {
 std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonitor& monitor,
                            const Security& security) {
   MetricList list;
-  add_version_metric(list);
-  if (security.credentials) {
-    security.credentials->add_metrics(list);
-  }
+  add_process_metrics(list, security);
   add_request_metrics(list, node.get_counters());
   add_replication_metrics(list, node);
   add_storage_metrics(list, node, wal);
@@ -156,8 +155,6 @@ std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonito
   list.add_histogram("wal_sync_seconds", "Time of a group commit", usage.wal_sync_latency);
   list.add_histogram("request_batch_seconds", "Time to execute a batch of requests",
                      monitor.get_iteration_time());
-  list.add_counter("cpu_seconds_total", "CPU time of the process", usage.cpu_seconds);
-  list.add_gauge("resident_bytes", "Resident memory of the process", usage.resident_bytes);
   list.add_gauge("connections", "Inbound connections", node.get_connection_count());
   const std::filesystem::space_info space = monitor.get_disk_space();
   list.add_gauge("disk_available_bytes", "Free space for the data directory", space.available);

@@ -1,12 +1,11 @@
 #include "server/process_monitor.h"
 
-#include <sys/resource.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <utility>
 
 #include "node/admin/report_builder.h"
+#include "server/process_metrics.h"
 
 namespace tandemkv {
 
@@ -26,17 +25,9 @@ void ProcessMonitor::record_iteration() {
 }
 
 ProcessUsage ProcessMonitor::get_usage() const {
-  rusage usage{};
-  ::getrusage(RUSAGE_SELF, &usage);
-  const auto get_seconds = [](timeval time) {
-    return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_usec) / 1e6;
-  };
-  std::uint64_t virtual_pages = 0;
-  std::uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;
   return {.process_id = ::getpid(),
-          .cpu_seconds = get_seconds(usage.ru_utime) + get_seconds(usage.ru_stime),
-          .resident_bytes = resident_pages * ::getpagesize(),
+          .cpu_seconds = read_cpu_seconds(),
+          .resident_bytes = read_resident_bytes(),
           .wal_sync_latency = wal_sync_latency_,
           .pending_entry_count = build_node_report(node_, /*is_summary=*/true).pending_entry_count};
 }

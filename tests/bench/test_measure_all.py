@@ -28,3 +28,17 @@ def test_delays_all_connections_and_continues_after_a_failed_section(tmp_path):
     assert with_witnesses["idle_round_trip_us"] >= 2000
     # The commit adds a round trip between the nodes.
     assert without_witnesses["strong_p50_us"] >= 4000
+
+
+def test_reports_the_figures_without_matplotlib(tmp_path):
+    (tmp_path / "matplotlib.py").write_text("raise ModuleNotFoundError('matplotlib is absent')")
+    result = subprocess.run(
+        [sys.executable, SCRIPT_PATH, "--sections", "mass_expiry", "--nodes=1", "--shards=2",
+         "--bin-directory", os.environ["TANDEMKV_BIN_DIRECTORY"], "--output-directory", tmp_path,
+         "--temporary-directory", tmp_path, f"--base-port={reserve_ports(1)}", "--rate-factor=0.01",
+         "--sessions=100", "--spin-us=0", "--set=warmup_seconds=0"],
+        env={**os.environ, "PYTHONPATH": str(tmp_path)},
+        capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert "matplotlib is absent" in result.stderr
+    assert (tmp_path / "summary.txt").read_text() == result.stdout

@@ -69,7 +69,6 @@ TEST_F(CredentialReloadTest, BusyConnectionPresentsItsNewCertificateAndLosesNoFr
       issue_credential(new_root, Role::Client, new_root / "named", {.name = "renewed"}).message,
       "");
   const ConnectionId connection = replace_server_authority(new_root / "named");
-  // Frames of this size make the server's reads end inside the client's answer.
   const auto make_payload = [](std::size_t index) {
     return std::to_string(index) + std::string(15000 + index % 1400, 'x');
   };
@@ -86,6 +85,44 @@ TEST_F(CredentialReloadTest, BusyConnectionPresentsItsNewCertificateAndLosesNoFr
   }));
   EXPECT_TRUE(run_until(pair.loop, [&] { return received_count == sent_count; }));
   EXPECT_THAT(pair.client_handler.close_reasons, IsEmpty());
+}
+
+struct DiscardingHandler : StreamHandler {
+  void handle_open(ConnectionId id) override { connection = id; }
+  std::size_t handle_input(ConnectionId /*id*/, std::string_view input) override {
+    return input.size();
+  }
+  void handle_close(ConnectionId /*id*/, const Status& /*reason*/) override {}
+
+  ConnectionId connection = ConnectionId::None;
+};
+
+TEST_F(CredentialReloadTest, KeepsOutputThatIsQueuedWhileTheNewCertificateArrivesInParts) {
+  ASSERT_EQ(
+      issue_credential(new_root, Role::Client, new_root / "named", {.name = "renewed"}).message,
+      "");
+  DiscardingHandler handler;
+  TcpStreams streams(pair.loop, server);
+  pair.client.open_connection(
+      fmt::format("127.0.0.1:{}", *streams.start_listening("127.0.0.1:0", handler)),
+      pair.client_handler);
+  ASSERT_TRUE(run_until(pair.loop, [&] { return handler.connection != ConnectionId::None; }));
+  streams.set_read_limit(handler.connection, 16);
+  replace_server_authority(new_root / "named");
+  std::size_t sent_count = 0;
+  std::size_t remaining_count = 100;  // Once the certificate, but not yet its proof, has arrived.
+  ASSERT_TRUE(run_until(pair.loop, [&] {
+    if (ByteBuffer* output = streams.get_output(handler.connection);
+        output != nullptr && remaining_count > 0) {
+      output->append_bytes(make_frame("reply"));
+      ++sent_count;
+      remaining_count -=
+          streams.describe_remote(handler.connection).starts_with("\"renewed\"") ? 1 : 0;
+    }
+    return remaining_count == 0;
+  }));
+  EXPECT_TRUE(
+      run_until(pair.loop, [&] { return pair.client_handler.frames.size() == sent_count; }));
 }
 
 TEST_F(CredentialReloadTest, ClosesConnectionThatKeepsACertificateOfTheRemovedAuthority) {

@@ -40,13 +40,14 @@ class TlsTest : public testing::Test {
 };
 
 TEST_F(TlsTest, GrantsTheRightsOfTheCertificateRole) {
-  for (const Role role : {Role::Client, Role::Gateway, Role::Operator, Role::Peer}) {
+  for (const Role role : {Role::Client, Role::Gateway, Role::Operator, Role::Peer, Role::Reader}) {
     SCOPED_TRACE(get_role_name(role));
     TransportPair pair(load_role(own, Role::Peer), load_role(own, role));
     pair.open_connection();
     ASSERT_TRUE(run_until(pair.loop, [&] { return !pair.server_handler.opened.empty(); }));
     const Rights rights = pair.server.get_rights(pair.server_handler.opened[0]);
-    EXPECT_TRUE(rights.is_client);
+    EXPECT_EQ(rights.is_client, role != Role::Reader);
+    EXPECT_EQ(rights.is_reader, role != Role::Client && role != Role::Gateway);
     EXPECT_EQ(rights.is_operator, role == Role::Operator || role == Role::Peer);
     EXPECT_EQ(rights.is_peer, role == Role::Peer);
     EXPECT_FALSE(pair.server.get_rights(ConnectionId::None).is_client);

@@ -1,3 +1,7 @@
-tandemkv_add_test(operations DEPENDS tandemkv_cluster_admin tandemkv_store_posix tandemkv_wal_posix tandemkv_test_support)
-target_compile_definitions(operations_test PRIVATE
-  TANDEMKV_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+tandemkv_add_test(operations DEPENDS
+  tandemkv_cluster_admin tandemkv_store_posix tandemkv_wal_posix tandemkv_test_support)
+
+# The interpreter cannot load a library that needs a sanitizer's runtime.
+if(NOT TANDEMKV_SANITIZERS)
+  tandemkv_add_python_tests(operations)
+endif()

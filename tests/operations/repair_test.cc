@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "common/config_file.h"
 #include "tests/operations/operations_support.h"
 
 namespace tandemkv {
@@ -70,6 +71,48 @@ class RepairTest : public testing::Test {
   std::atomic<std::int64_t> increment_count_ = 0;
   std::jthread writer_;
 };
+
+TEST(ZoneTest, DrainsOneOfThreeZonesOnlyOnRequestAndThenIsNotHealthy) {
+  const TestCluster cluster({.node_count = 7, .adjust_config = [](ClusterConfig& config) {
+                               for (NodeConfig& node : config.nodes) {
+                                 node.zone =
+                                     std::string_view("aaabbcc").substr(to_integer(node.id) - 1, 1);
+                               }
+                             }});
+  ASSERT_TRUE(wait_for_status(cluster, "healthy"));
+  for (const char* verb : {"drain", "remove"}) {
+    EXPECT_THAT(cluster.run_command({"node", verb, "6", "7"}),
+                fails_with("one zone would get a majority"));
+  }
+  EXPECT_TRUE(get_status(cluster).evacuations.empty());
+
+  ASSERT_THAT(cluster.run_command({"node", "drain", "6", "7", "--allow-reduced-tolerance"}),
+              succeeds_with(""));
+  EXPECT_TRUE(wait_for_status(cluster, "shard 0-3: a majority of the voters is in zone \"a\""));
+  EXPECT_THAT(cluster.run_command({"status", "--check"}), fails_with("not healthy"));
+  ASSERT_THAT(cluster.run_command({"node", "undrain", "6", "7"}), succeeds_with(""));
+  EXPECT_TRUE(wait_for_status(cluster, "healthy"));
+}
+
+TEST_F(RepairTest, RefusesANewNodeThatCountsItselfAsAFounder) {
+  start_cluster(3, 1, 0s);
+  ClusterConfig config = cluster->get_config();
+  config.nodes.back().is_founder = true;
+  cluster->stop_node(NodeId{4});
+  std::filesystem::remove_all(cluster->get_node_directory(NodeId{4}) / "data");
+  ASSERT_TRUE(write_config(cluster->get_config_path(), config).is_ok());
+  cluster->start_node(NodeId{4});
+  EXPECT_THAT(cluster->run_command({"node", "add", "4"}), fails_with("`founder = false`"));
+  EXPECT_THAT(cluster->run_command({"node", "replace", "1", "4"}), fails_with("`founder = false`"));
+  EXPECT_EQ(get_status(*cluster).nodes.size(), 3);
+
+  cluster->stop_node(NodeId{4});
+  std::filesystem::remove_all(cluster->get_node_directory(NodeId{4}) / "data");
+  ASSERT_TRUE(write_config(cluster->get_config_path(), cluster->get_config()).is_ok());
+  cluster->start_node(NodeId{4});
+  EXPECT_THAT(cluster->run_command({"node", "replace", "1", "4"}), succeeds_with("Removed node 1"));
+  expect_data_on({2, 3, 4});
+}
 
 TEST_F(RepairTest, ReplacesTwoOfFiveDeadNodes) {
   start_cluster(5, 2, 0s);

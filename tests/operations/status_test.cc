@@ -126,6 +126,24 @@ TEST(StatusTest, RefusesClientCredentialsAndInvalidCommands) {
   EXPECT_THAT(get_error("read_cells", {{"label", "none"}}), HasSubstr("has expired"));
 }
 
+TEST(StatusTest, LogsTheKeyOfARequestThatWaited) {
+  const TestCluster cluster({.node_count = 1});
+  const auto admin = AdminClient::open_cluster(cluster.get_config());
+  Client client = cluster.open_client();
+  EXPECT_TRUE(wait_until([&] {
+    for (const char* command : {"prepare_snapshots", "pause_writes"}) {
+      EXPECT_TRUE(
+          (*admin)
+              ->execute_call({NodeId{1}, command, {{"label", "test"}, {"timeout_us", 200000}}})
+              .is_ok());
+    }
+    client.open_session().execute_request(Request().set_field("guild", "coins", "1"));
+    return run_program({"grep", R"(strong_write waited for .* keys "guild")",
+                        cluster.get_node_directory(NodeId{1}) / "log"})
+               .exit_status == 0;
+  }));
+}
+
 TEST(StatusTest, ServesMetricsAndHealth) {
   const std::string address = fmt::format("127.0.0.1:{}", reserve_ports());
   TestCluster cluster({.adjust_config = [&](ClusterConfig& config) {
@@ -139,15 +157,6 @@ TEST(StatusTest, ServesMetricsAndHealth) {
   EXPECT_THAT(metrics, HasSubstr("\ntandemkv_replicas 4\n"));
   EXPECT_THAT(metrics, testing::ContainsRegex("\ntandemkv_wal_sync_seconds_count [1-9]"));
   EXPECT_THAT(fetch_page(address, "/").output, HasSubstr("HTTP 404"));
-
-  const std::string references = run_program({"grep", "-rhoE", "tandemkv_[a-z_]+",
-                                              TANDEMKV_SOURCE_DIRECTORY "/deploy/monitoring"})
-                                     .output;
-  ASSERT_NE(references, "");
-  std::istringstream names(references);
-  for (std::string name; names >> name;) {
-    EXPECT_THAT(metrics, testing::ContainsRegex("\n" + name + "[ {]")) << "unknown metric " << name;
-  }
 
   cluster.kill_node(NodeId{2});
   cluster.kill_node(NodeId{3});

@@ -143,6 +143,12 @@ TEST_F(ClusterCommandTest, ReportsWhyANodeExited) {
   EXPECT_THAT(result.error_output, HasSubstr("that only user"));
 }
 
+TEST_F(ClusterCommandTest, RefusesARuntimeDirectoryOnADisk) {
+  const TemporaryDirectory disk_directory("/var/tmp");
+  ::setenv("TANDEMKV_RUNTIME_DIRECTORY", disk_directory.get_path().c_str(), 1);
+  EXPECT_THAT(create_cluster().error_output, HasSubstr("a reboot would not clear it"));
+}
+
 TEST(ServerTest, RefusesAWrongNodeAddressOrDataDirectory) {
   TestCluster cluster;
   const fs::path unused_directory = cluster.get_directory() / "unused";

@@ -8,12 +8,18 @@ import select
 import signal
 import socket
 import subprocess
+import sys
 import tempfile
 
 import pytest
 
 BIN_DIRECTORY = pathlib.Path(os.environ["TANDEMKV_BIN_DIRECTORY"])
+SOURCE_DIRECTORY = pathlib.Path(__file__).parents[2]
 MAX_NODE_COUNT = 5
+
+# Makes the checkout's Python package importable, with the library of this build.
+os.environ["TANDEMKV_LIBRARY"] = str(BIN_DIRECTORY.parent / "lib" / "libtandemkv.so")
+sys.path.insert(0, str(SOURCE_DIRECTORY / "clients" / "python"))
 
 
 def reserve_ports(port_count):

@@ -46,6 +46,8 @@ class AdminClient final : private TransportHandler {
 
   // None if no node that answers has an id.
   ClusterId find_cluster_id(Duration timeout = default_admin_timeout);
+  // Of the cluster that find_cluster_id has found. 0 if it has found none.
+  [[nodiscard]] std::uint64_t get_placement_hash() const { return identity_.placement_hash; }
   // These two look for no cluster, so nodes of any cluster answer unless one has been found.
   IdentityReports fetch_identities();
   Status send_initial_map(const ClusterMap& map);

@@ -16,6 +16,15 @@ inline void from_json(const nlohmann::json& json, ClusterId& id) {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(EvacuationReason, {{EvacuationReason::Drained, "drained"},
                                                 {EvacuationReason::Lost, "lost"}})
+// By name, so that the log of operators' commands is readable.
+inline void to_json(nlohmann::json& json, MapChangeKind kind) { json = get_map_change_name(kind); }
+inline void from_json(const nlohmann::json& json, MapChangeKind& kind) {
+  nlohmann::json values = nlohmann::json::object();
+  for (std::uint8_t value = 0; *get_map_change_name(MapChangeKind{value}) != '\0'; ++value) {
+    values[get_map_change_name(MapChangeKind{value})] = value;
+  }
+  kind = MapChangeKind{values.at(json.get<std::string>()).get<std::uint8_t>()};
+}
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MapNode, id, address, zone, host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evacuation, node, reason, successor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaMove, shard, source, target)

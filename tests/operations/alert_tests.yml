@@ -1,0 +1,83 @@
+rule_files: [../../deploy/monitoring/alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: only one machine is scraped
+    interval: 10s
+    input_series:
+      - {series: 'up{cluster="game", job="tandemkv", instance="1"}', values: "1x12"}
+      - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+      - {series: 'tandemkv_cluster_replicas_per_shard{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
+      - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "2x12"}
+      - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TandemKVShardUnavailable", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: []
+  - name: a leader serves, but its metrics are unreachable
+    interval: 10s
+    input_series:
+      - {series: 'up{cluster="game", job="tandemkv", instance="1"}', values: "1x12"}
+      - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+      - {series: 'tandemkv_cluster_replicas_per_shard{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
+      - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "2x12"}
+      - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
+      - {series: 'up{cluster="game", job="tandemkv", instance="2"}', values: "0x12"}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TandemKVShardUnavailable", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: []
+  - name: one replica is cut off from its leader
+    interval: 10s
+    input_series:
+      - {series: 'up{cluster="game", job="tandemkv", instance="1"}', values: "1x12"}
+      - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+      - {series: 'tandemkv_cluster_replicas_per_shard{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
+      - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+      - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
+      - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="2"}', values: "6x12"}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TandemKVShardUnavailable", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: []
+  - name: a shard has lost its majority
+    interval: 10s
+    input_series:
+      - {series: 'up{cluster="game", job="tandemkv", instance="1"}', values: "1x12"}
+      - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+      - {series: 'tandemkv_cluster_replicas_per_shard{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
+      - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
+      - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TandemKVShardUnavailable", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{value: 1}]
+  - name: all replicas of a shard are down
+    interval: 10s
+    input_series:
+      - {series: 'up{cluster="game", job="tandemkv", instance="1"}', values: "1x12"}
+      - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+      - {series: 'tandemkv_cluster_replicas_per_shard{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
+      - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
+      - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
+      - {series: 'up{cluster="game", job="tandemkv", instance="4"}', values: "0x12"}
+      - {series: 'up{cluster="game", job="tandemkv", instance="5"}', values: "0x12"}
+      - {series: 'up{cluster="game", job="tandemkv", instance="6"}', values: "0x12"}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TandemKVShardUnavailable", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{value: 1}]
+  - name: all replicas of a shard are down or empty
+    interval: 10s
+    input_series:
+      - {series: 'up{cluster="game", job="tandemkv", instance="1"}', values: "1x12"}
+      - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+      - {series: 'tandemkv_cluster_replicas_per_shard{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
+      - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
+      - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
+      - {series: 'tandemkv_has_cluster{cluster="game", job="tandemkv", instance="4"}', values: "0x12"}
+      - {series: 'up{cluster="game", job="tandemkv", instance="5"}', values: "0x12"}
+      - {series: 'up{cluster="game", job="tandemkv", instance="6"}', values: "0x12"}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TandemKVShardUnavailable", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{value: 1}]
