@@ -150,6 +150,8 @@ std::string describe_frame(std::string_view payload) {
       return FieldPrinter::describe_message<ScrubReply>("ScrubReply", body);
     case MessageType::StaleRecord:
       return FieldPrinter::describe_message<StaleRecord>("StaleRecord", body);
+    case MessageType::SettingsNotice:
+      return FieldPrinter::describe_message<SettingsNotice>("SettingsNotice", body);
     case MessageType::StoredIndexes:
       return FieldPrinter::describe_message<StoredIndexes>("StoredIndexes", body);
     case MessageType::Refusal:

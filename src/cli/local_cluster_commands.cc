@@ -5,6 +5,7 @@
 
 #include "cli/admin_support.h"
 #include "cluster/admin/cluster_creator.h"
+#include "cluster/admin/settings_client.h"
 #include "common/check.h"
 #include "common/cluster_id.h"
 #include "common/config_file.h"
@@ -124,6 +125,16 @@ Status start_cluster(const ClusterArguments& arguments) {
   }
   if (status.is_ok()) {
     status = cluster->wait_until_serving(serving_timeout);
+  }
+  // An explicit --set also changes a setting that an existing cluster stores.
+  std::vector<std::string> changes = arguments.assignments;
+  std::erase_if(changes, [](const std::string& change) {
+    return !resolve_stored_key(change.substr(0, change.find('='))).is_ok();
+  });
+  if (status.is_ok() && !changes.empty()) {
+    const auto admin = AdminClient::open_cluster(cluster->get_config());
+    status =
+        admin.is_ok() ? set_stored_settings(**admin, changes).get_status() : admin.get_status();
   }
   if (!status.is_ok()) {
     status.message += "; `tandemkv cluster stop` stops the nodes that are running";

@@ -30,6 +30,7 @@ struct ClientContext {
   Epoch epoch = Epoch::None;  // E1: the highest that this client has seen.
   Instant retry_budget_time;  // The earliest time at which the retry budget admits a retry.
   bool is_closed = false;     // No further request may start.
+  bool has_strong_only_fields = false;
   ClientMetrics metrics;
 
   [[nodiscard]] Instant get_time() const { return clock.get_time(); }

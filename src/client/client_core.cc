@@ -26,6 +26,7 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
         ids(context, router),
         caller(context, links, router, ids),
         scheduler(context, router, caller, ids) {
+    context.has_strong_only_fields = !config.strong_only_fields.empty();
     context.metrics.slow_requests = SlowRequestLog(context.options.slow_request_threshold,
                                                    get_warning_handler(context.options));
     for (const NodeConfig& node : config.nodes) {
@@ -55,6 +56,8 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
     } else if (CommitNotice notice; decode_message(payload, notice)) {
       scheduler.get_write_tracker().confirm_writes(notice.shard, notice.commit);
     } else if (ShardInfo info; decode_message(payload, info)) {
+      context.client_expiry = Duration(info.client_expiry_us);
+      context.has_strong_only_fields = info.has_strong_only_fields;
       router.handle_shard_info(link, links.learn_cluster_id(link, std::move(info)));
     } else {
       return false;
@@ -147,6 +150,10 @@ void ClientCore::send_control_request(ClientRequest request, Duration timeout,
 
 void ClientCore::set_cluster_id(ClusterId cluster_id) {
   implementation_->context.cluster_id = cluster_id;
+}
+
+bool ClientCore::has_strong_only_fields() const {
+  return implementation_->context.has_strong_only_fields;
 }
 
 void ClientCore::set_node_address(NodeId node, const std::string& address) {

@@ -67,6 +67,8 @@ class ClientCore {
                             std::function<void(const ClientReply&)> callback);
   // For a node's own client. Any other learns the id from the nodes (N4).
   void set_cluster_id(ClusterId cluster_id);
+  // As a node last reported it, or else as in the configuration.
+  [[nodiscard]] bool has_strong_only_fields() const;
   void set_node_address(NodeId node, const std::string& address);
   void add_metrics(MetricList& list) const;
 

@@ -50,6 +50,7 @@ Result<ClusterMap> plan_creation(const ClusterConfig& config, const IdentityRepo
     }
   }
   ClusterMap map = make_initial_map(config);
+  map.settings = {1, list_stored_assignments(config)};
   map.cluster_id = cluster_id;
   const std::uint64_t placement_hash = hash_placement(map.placement);
   // The nodes that are no founders count too, since a cluster may have moved to them.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/config.h"
+#include "common/stored_settings.h"
 #include "common/types.h"
 
 namespace tandemkv {
@@ -64,6 +65,8 @@ struct ClusterMap {
   std::vector<DiskId> founding_disks;
   // N5: the nodes that may still hold a disk of this cluster that lacks cluster_id.
   std::vector<NodeId> legacy_nodes;
+  // In a node's map they may be newer than the rest, since peers also exchange them directly.
+  StoredSettings settings;
 
   // These return null if there is no such item.
   [[nodiscard]] const MapNode* find_node(NodeId id) const;
@@ -77,7 +80,7 @@ struct ClusterMap {
   bool operator==(const ClusterMap&) const = default;
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.nodes, self.placement, self.evacuations, self.moves);
-    visit.visit_added(self.cluster_id, self.founding_disks, self.legacy_nodes);
+    visit.visit_added(self.cluster_id, self.founding_disks, self.legacy_nodes, self.settings);
   }
 };
 

@@ -122,7 +122,10 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
       break;
     case MapChangeKind::AssignId:
       assign_id(map, change.cluster_id);
-      break;
+      return map.settings.version == 0 ? change_stored_settings(map.settings, change.assignments)
+                                       : Status{};
+    case MapChangeKind::ChangeSettings:
+      return change_stored_settings(map.settings, change.assignments);
     case MapChangeKind::ReportUpgraded:
       std::erase(map.legacy_nodes, change.node);
       break;
@@ -153,6 +156,8 @@ const char* get_map_change_name(MapChangeKind kind) {
       return "prefer_leader";
     case MapChangeKind::Rebalance:
       return "rebalance";
+    case MapChangeKind::ChangeSettings:
+      return "change_settings";
     case MapChangeKind::ReportLost:
       return "report_lost";
     case MapChangeKind::ReportReturned:

@@ -9,17 +9,18 @@
 namespace tandemkv {
 
 enum class MapChangeKind : std::uint8_t {
-  AddNode,       // Adds new_node, or updates its address and labels.
-  DrainNode,     // Evacuates node. If new_node has an id, adds it as the successor.
-  UndrainNode,   // Revokes any evacuation of node.
-  RemoveNode,    // Deletes node, which must have no replica.
-  PreferLeader,  // Makes node the preferred leader of shard.
-  Rebalance,     // Restores even preferred leaders.
+  AddNode,         // Adds new_node, or updates its address and labels.
+  DrainNode,       // Evacuates node. If new_node has an id, adds it as the successor.
+  UndrainNode,     // Revokes any evacuation of node.
+  RemoveNode,      // Deletes node, which must have no replica.
+  PreferLeader,    // Makes node the preferred leader of shard.
+  Rebalance,       // Restores even preferred leaders.
+  ChangeSettings,  // Applies assignments to the stored settings.
   // Reports from nodes.
   ReportLost,      // node has been silent for repair_delay.
   ReportReturned,  // node is running.
   CompleteMove,    // The voters of shard are members.
-  AssignId,        // N5: gives cluster_id to a cluster that has none.
+  AssignId,        // N5: gives cluster_id and assignments to a cluster that has no id.
   ReportUpgraded,  // node has stored the id.
 };
 
@@ -34,6 +35,7 @@ struct MapChange {
   std::vector<NodeId> members;
   bool allows_reduced_tolerance = false;  // Of DrainNode. See check_remaining_tolerance.
   ClusterId cluster_id = ClusterId::None;
+  std::vector<std::string> assignments;
 };
 
 // Applies changes and starts the moves that the limits allow; does not advance map.version. Every

@@ -1,5 +1,6 @@
 #include "common/config_file.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 #include <toml++/toml.h>
@@ -275,14 +276,37 @@ Status read_settings(const toml::table& table, Settings& settings) {
   return read_keys();
 }
 
+void erase_unknown_keys(toml::table& table, const auto& visit_keys) {
+  std::set<std::string_view> names = {"nodes"};
+  visit_keys([&](std::string_view name, auto&&...) { names.insert(name); });
+  for (auto item = table.begin(); item != table.end();) {
+    item = names.contains(item->first.str()) ? std::next(item) : table.erase(item);
+  }
+}
+
+void keep_client_keys(toml::table& document) {
+  const ClusterConfig config;
+  const NodeConfig node;
+  erase_unknown_keys(document, [&](const auto& visit) { visit_cluster_keys(config, visit); });
+  if (document["nodes"].is_array_of_tables()) {
+    for (toml::node& table : *document["nodes"].as_array()) {
+      erase_unknown_keys(*table.as_table(),
+                         [&](const auto& visit) { visit_node_keys(node, visit); });
+    }
+  }
+}
+
 // Overwrites the fields of config that text mentions.
-Status read_document(std::string_view text, ClusterConfig& config) {
+Status read_document(std::string_view text, ClusterConfig& config, bool is_for_client = false) {
   toml::table document;
   try {
     document = toml::parse(text);
   } catch (const toml::parse_error& error) {
     return make_error(ErrorCode::InvalidArgument, "line {}, column {}: {}",
                       error.source().begin.line, error.source().begin.column, error.description());
+  }
+  if (is_for_client) {
+    keep_client_keys(document);
   }
   if (const toml::node* settings = document.get("settings")) {
     Status status = !settings->is_table()
@@ -350,14 +374,24 @@ auto make_key_formatter(std::vector<FormattedKey>& keys) {
   };
 }
 
-}  // namespace
+Result<ClusterConfig> parse_text(std::string_view text, bool is_for_client) {
+  ClusterConfig config;
+  Status status = read_document(text, config, is_for_client);
+  if (status.is_ok()) {
+    status = validate_constraints(config);
+  }
+  if (!status.is_ok()) {
+    return status;
+  }
+  return config;
+}
 
-Result<ClusterConfig> load_config(const std::filesystem::path& path) {
+Result<ClusterConfig> load_file(const std::filesystem::path& path, bool is_for_client) {
   const Result<std::string> text = read_file(path, max_config_bytes);
   if (!text.is_ok()) {
     return Status{ErrorCode::InvalidArgument, text.get_status().message};
   }
-  Result<ClusterConfig> config = parse_config(*text);
+  Result<ClusterConfig> config = parse_text(*text, is_for_client);
   if (!config.is_ok()) {
     return make_error(ErrorCode::InvalidArgument, "{}: {}", path.native(),
                       config.get_status().message);
@@ -369,16 +403,18 @@ Result<ClusterConfig> load_config(const std::filesystem::path& path) {
   return config;
 }
 
+}  // namespace
+
+Result<ClusterConfig> load_config(const std::filesystem::path& path) {
+  return load_file(path, /*is_for_client=*/false);
+}
+
+Result<ClusterConfig> load_client_config(const std::filesystem::path& path) {
+  return load_file(path, /*is_for_client=*/true);
+}
+
 Result<ClusterConfig> parse_config(std::string_view text) {
-  ClusterConfig config;
-  Status status = read_document(text, config);
-  if (status.is_ok()) {
-    status = validate_constraints(config);
-  }
-  if (!status.is_ok()) {
-    return status;
-  }
-  return config;
+  return parse_text(text, /*is_for_client=*/false);
 }
 
 Status validate_config(const ClusterConfig& config) {
@@ -434,6 +470,19 @@ Status write_config(const std::filesystem::path& path, const ClusterConfig& conf
   return status.is_ok() ? replace_file(path, format_config(config)) : status;
 }
 
+std::vector<std::string> list_config_assignments(const ClusterConfig& config) {
+  std::vector<std::string> assignments;
+  const auto make_visitor = [&](std::string_view prefix) {
+    return [&assignments, prefix](std::string_view name, const auto& field, std::string_view,
+                                  ValueRange = {}) {
+      assignments.push_back(fmt::format("{}{}={}", prefix, name, format_value(name, field)));
+    };
+  };
+  visit_cluster_keys(config, make_visitor(""));
+  visit_settings_keys(config.settings, make_visitor("settings."));
+  return assignments;
+}
+
 Status apply_config_assignment(ClusterConfig& config, std::string_view assignment) {
   const std::size_t separator = assignment.find('=');
   if (separator == std::string_view::npos) {
@@ -441,6 +490,7 @@ Status apply_config_assignment(ClusterConfig& config, std::string_view assignmen
   }
   // A shell removes the quotes of a string, so a value that is not TOML is a string.
   std::string value(assignment.substr(separator + 1));
+  absl::StripAsciiWhitespace(&value);
   try {
     static_cast<void>(toml::parse("value=" + value));
   } catch (const toml::parse_error&) {

@@ -14,6 +14,9 @@ namespace tandemkv {
 
 // Reads and validates a file. Relative paths in it are resolved against its directory.
 Result<ClusterConfig> load_config(const std::filesystem::path& path);
+// For a client, which may be older than the servers that share the file. Ignores the settings, and
+// every key that it does not know.
+Result<ClusterConfig> load_client_config(const std::filesystem::path& path);
 Result<ClusterConfig> parse_config(std::string_view text);
 Status validate_config(const ClusterConfig& config);
 
@@ -22,6 +25,8 @@ std::string format_config(const ClusterConfig& config);
 // Validates config and replaces the file atomically.
 Status write_config(const std::filesystem::path& path, const ClusterConfig& config);
 
+// Returns KEY=VALUE for every key but the nodes, with one spelling for each value.
+std::vector<std::string> list_config_assignments(const ClusterConfig& config);
 // Applies one TOML assignment, such as "settings.cache_bytes=64MiB". Quotes are optional.
 Status apply_config_assignment(ClusterConfig& config, std::string_view assignment);
 

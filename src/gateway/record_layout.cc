@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "client/client_core.h"
+
 namespace tandemkv::gateway {
 
 using enum OperationKind;
@@ -45,7 +47,7 @@ std::size_t add_increment(Command& command, std::string_view key, std::string_vi
 }
 
 bool can_write_whole_record(const Command& command) {
-  return !command.plan.is_causal() || command.environment.config.strong_only_fields.empty();
+  return !command.plan.is_causal() || !command.environment.client.has_strong_only_fields();
 }
 
 void add_deadline_removal(Command& command, std::string_view key) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/stored_settings.h"
 #include "common/types.h"
 #include "wire/messages.h"
 
@@ -23,6 +24,14 @@ struct Heartbeat {
     visit(self.hears_receiver, self.needs_link, self.is_stopping, self.requests_reply, self.epoch,
           self.send_time_us, self.echo_time_us, self.wall_time_us, self.steady_time_us);
   }
+};
+
+// Follows the Hello of a link, and each change. So a candidate has the settings of its voters.
+struct SettingsNotice {
+  static constexpr MessageType type = MessageType::SettingsNotice;
+  StoredSettings settings;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.settings); }
 };
 
 }  // namespace tandemkv

@@ -193,6 +193,11 @@ bool InboundConnections::handle_peer_frame(NodeId sender, std::string_view paylo
     links_.handle_heartbeat(sender, heartbeat);
     return true;
   }
+  if (SettingsNotice notice; get_frame_type<MessageType>(payload) == SettingsNotice::type &&
+                             decode_frame(payload, notice)) {
+    identity_.update_settings(std::move(notice.settings));
+    return true;
+  }
   return worker_.handle_peer_frame(sender, payload);
 }
 

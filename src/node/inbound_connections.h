@@ -17,7 +17,7 @@ class InboundConnections final : public TransportHandler {
   // Gets each AdminRequest, and sends it an AdminReply, at once or later.
   using AdminHandler = std::function<void(ConnectionId, const AdminRequest&)>;
 
-  InboundConnections(const WorkerEnvironment& environment, const NodeIdentity& identity,
+  InboundConnections(const WorkerEnvironment& environment, NodeIdentity& identity,
                      IdentityPoll& identity_poll, PeerLinks& links, Worker& worker)
       : node_id_(environment.node_id),
         config_(environment.config),
@@ -64,7 +64,7 @@ class InboundConnections final : public TransportHandler {
   const ClusterMap& map_;
   const std::uint64_t placement_hash_;
   Transport& transport_;
-  const NodeIdentity& identity_;
+  NodeIdentity& identity_;
   IdentityPoll& identity_poll_;
   PeerLinks& links_;
   Worker& worker_;

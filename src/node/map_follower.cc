@@ -1,10 +1,21 @@
 #include "node/map_follower.h"
 
 #include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
 
 namespace tandemkv {
 
 void MapFollower::follow_map(ClusterMap map) {
+  if (map.settings.version != map_.settings.version) {
+    if (map_.settings.version == 0) {
+      for (const std::string& difference : describe_differences(map.settings, config_)) {
+        spdlog::warn("{}; the cluster's value applies, and `tandemkv config set` changes it",
+                     difference);
+      }
+    }
+    apply_stored_settings(map.settings, config_);
+    cluster_clock_.set_failure_timeout(config_.settings.failure_timeout);
+  }
   map_ = std::move(map);
   const auto set_address = [&](NodeId node, const std::string& address) {
     addresses_.set_address(node, address);

@@ -13,7 +13,7 @@ namespace tandemkv {
 // The only writer of a node's cluster map. It updates everything that is derived from the map.
 class MapFollower {
  public:
-  MapFollower(NodeId node_id, const ClusterConfig& config, ClusterMap& map, AddressBook& addresses,
+  MapFollower(NodeId node_id, ClusterConfig& config, ClusterMap& map, AddressBook& addresses,
               ClientCore& client, ClusterClock& cluster_clock, ReplicaSet& replicas)
       : node_id_(node_id),
         config_(config),
@@ -31,7 +31,7 @@ class MapFollower {
   void select_clock_peers();
 
   const NodeId node_id_;
-  const ClusterConfig& config_;
+  ClusterConfig& config_;
   ClusterMap& map_;
   AddressBook& addresses_;
   ClientCore& client_;

@@ -102,6 +102,7 @@ Instant Node::run_pending_work() {
   if (is_writing_startup_batch_) {
     return Instant::max();
   }
+  links_.spread_settings();
   worker_.run_requests();
   const bool is_tick_due = schedule_tick();
   Instant wake_time = next_tick_time_;
@@ -118,6 +119,7 @@ Instant Node::run_pending_work() {
     spread_epoch();
     wake_time = std::min(wake_time, worker_.run_replicas());
     wake_time = std::min(wake_time, client_.run_pending_work());
+    links_.spread_settings();  // The client's callbacks may have changed the map.
   }
   return std::min(wake_time, worker_.run_storage_work());
 }
@@ -143,8 +145,8 @@ bool Node::schedule_tick() {
 
 void Node::run_timers() {
   // Followers exchange nothing until an election, which should find their links open.
-  if (get_time() >= next_link_refresh_time_) {
-    next_link_refresh_time_ = get_time() + config_.settings.get_idle_interval();
+  if (get_time() >= link_refresh_time_ + config_.settings.get_idle_interval()) {
+    link_refresh_time_ = get_time();
     for (const NodeId peer : map_follower_.get_clock_peers()) {
       links_.get_peer(peer);
     }

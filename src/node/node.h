@@ -104,7 +104,7 @@ class Node {
   Instant next_tick_time_;
   Instant active_time_;               // Of the last request, WAL write or change of a link.
   std::uint64_t activity_count_ = 0;  // Of those, at that time.
-  Instant next_link_refresh_time_;
+  Instant link_refresh_time_ = Instant::min();
 };
 
 }  // namespace tandemkv

@@ -98,6 +98,9 @@ void NodeIdentity::update_map(ClusterMap map) {
     return;
   }
   map.founding_disks = current_map.founding_disks;
+  if (map.settings.version < current_map.settings.version) {
+    map.settings = current_map.settings;
+  }
   if (map.cluster_id != get_cluster_id()) {
     COVER_BRANCH("N5_id_received");
     joining_map_ = std::move(map);
@@ -109,6 +112,17 @@ void NodeIdentity::update_map(ClusterMap map) {
   add_map(batch, map);
   store_.write_batch(std::move(batch), [] {});
   map_follower_.follow_map(std::move(map));
+}
+
+void NodeIdentity::update_settings(StoredSettings settings) {
+  // A node without an id gets the settings together with it.
+  if (get_cluster_id() > ClusterId::Legacy &&
+      settings.version > replicas_.get_map().settings.version) {
+    ClusterMap map = replicas_.get_map();
+    map.settings = std::move(settings);
+    map_follower_.follow_map(std::move(map));
+    rewrite_stored_map();
+  }
 }
 
 // The disk id goes with the map's arrival, so a founder's trust must be durable before that.

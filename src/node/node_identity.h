@@ -41,6 +41,8 @@ class NodeIdentity {
   void join_cluster(ClusterMap map);
   // Stores and follows map if it is a later version of the current one.
   void update_map(ClusterMap map);
+  // The same for the stored settings alone.
+  void update_settings(StoredSettings settings);
   // Call after GroupCommit::release_messages.
   void run_pending_work();
   // Replaces an unreadable stored map, unless a newer one is about to be written.

@@ -77,6 +77,9 @@ void PeerLinks::connect_link(NodeId node, Link& link) {
       Hello{wire_version, config_.name, config_.shard_count, node, map_.cluster_id,
             map_.is_legacy_node(node), node_id_, own_state_.boot_id, placement_hash_,
             addresses_.get_address(node_id_)});
+  if (!IS_MUTATED("link_omits_settings")) {
+    transport_.send_message(link.state.connection, SettingsNotice{map_.settings});
+  }
   send_heartbeat(link);
 }
 
@@ -193,6 +196,21 @@ void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
     send_heartbeat(link);
   }
   update_liveness(node, link);
+}
+
+void PeerLinks::spread_settings() {
+  if (std::exchange(spread_settings_version_, map_.settings.version) == map_.settings.version) {
+    return;
+  }
+  for (auto& [node, link] : links_) {
+    transport_.send_message(link.state.connection, SettingsNotice{map_.settings});
+    // Silence that the old timeouts allowed must not count against shorter ones.
+    if (link.state.is_alive) {
+      link.contact_time = link.needed_time = clock_.get_time();
+      ++change_count_;
+      handle_change_(node);
+    }
+  }
 }
 
 void PeerLinks::run_timers() {

@@ -40,6 +40,8 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   // Call for every frame from node.
   void note_contact(NodeId node);
   void handle_heartbeat(NodeId node, const Heartbeat& heartbeat);
+  // Call in each iteration. Passes a change of the stored settings to the peers.
+  void spread_settings();
   void run_timers();
   void send_heartbeats();
   // Asks the live peers for heartbeats, at a limited rate. Returns when it can do so again.
@@ -89,6 +91,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   std::map<NodeId, Link> links_;
   Epoch highest_epoch_ = Epoch::None;
   std::uint64_t change_count_ = 0;
+  std::uint64_t spread_settings_version_ = 0;
   Instant next_heartbeat_time_;
   Instant next_request_time_;
 };

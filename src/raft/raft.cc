@@ -214,8 +214,11 @@ RaftEvents Raft::handle_message(NodeId /*sender*/, const StoredIndexes& message)
 void Raft::handle_peer_change(NodeId node) {
   if (leader_) {
     leader_->handle_peer_change(node);
-  } else if (node == state_.get_leader_node() && !environment_.peers.get_peer(node).is_alive) {
-    forget_leader();
+  } else if (node == state_.get_leader_node()) {
+    leader_contact_time_ = environment_.clock.get_time();
+    if (!environment_.peers.get_peer(node).is_alive) {
+      forget_leader();
+    }
   }
 }
 

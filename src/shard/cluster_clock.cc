@@ -50,8 +50,13 @@ std::int64_t to_milliseconds(Duration time) {
 ClusterClock::ClusterClock(const Clock& clock, std::size_t replica_count, Duration failure_timeout)
     : clock_(clock),
       replica_count_(replica_count),
-      max_uncertainty_(std::max<Duration>(1s, 2 * failure_timeout)),
-      steady_offset_(clock.get_wall_time() - get_monotonic_time()) {}
+      steady_offset_(clock.get_wall_time() - get_monotonic_time()) {
+  set_failure_timeout(failure_timeout);
+}
+
+void ClusterClock::set_failure_timeout(Duration failure_timeout) {
+  max_uncertainty_ = std::max<Duration>(1s, 2 * failure_timeout);
+}
 
 std::size_t ClusterClock::get_quorum_size() const {
   // Without replication, a node serves its shards while all other nodes are down.

@@ -38,6 +38,7 @@ class ClusterClock {
   // These take effect with the next update_bounds.
   void set_sample(NodeId peer, const ClockSample& sample) { samples_[peer] = sample; }
   void erase_sample(NodeId peer) { samples_.erase(peer); }
+  void set_failure_timeout(Duration failure_timeout);
   void set_single_node(bool is_single_node) { is_single_node_ = is_single_node; }
 
   void update_bounds();
@@ -73,7 +74,7 @@ class ClusterClock {
 
   const Clock& clock_;
   const std::size_t replica_count_;
-  const Duration max_uncertainty_;
+  Duration max_uncertainty_{};
   std::map<NodeId, ClockSample> samples_;
   Duration steady_offset_;
   bool is_single_node_ = false;

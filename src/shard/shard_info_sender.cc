@@ -27,6 +27,8 @@ void ShardInfoSender::send_info(ConnectionId connection, ShardInfo info,
                                 const std::vector<NodeId>& voters) const {
   const TimeBounds time = cluster_clock_.get_bounds();
   info.time_ms = time.is_precise ? time.latest_ms : 0;
+  info.client_expiry_us = config_.settings.client_expiry.count();
+  info.has_strong_only_fields = !config_.strong_only_fields.empty();
   info.cluster_id = map_.cluster_id;
   for (const NodeId voter : voters) {
     info.voters.push_back({voter, addresses_.get_address(voter)});

@@ -11,10 +11,14 @@ namespace tandemkv {
 // Tells clients where the replicas and the leader of a shard are.
 class ShardInfoSender {
  public:
-  // map and addresses refer to the node's current ones.
-  ShardInfoSender(Transport& transport, const ClusterMap& map, const AddressBook& addresses,
-                  const ClusterClock& cluster_clock)
-      : transport_(transport), map_(map), addresses_(addresses), cluster_clock_(cluster_clock) {}
+  // config, map and addresses refer to the node's current ones.
+  ShardInfoSender(Transport& transport, const ClusterConfig& config, const ClusterMap& map,
+                  const AddressBook& addresses, const ClusterClock& cluster_clock)
+      : transport_(transport),
+        config_(config),
+        map_(map),
+        addresses_(addresses),
+        cluster_clock_(cluster_clock) {}
 
   // For a shard of which this node has no replica.
   void send_placement(ConnectionId connection, ShardId shard) const;
@@ -25,6 +29,7 @@ class ShardInfoSender {
   void send_info(ConnectionId connection, ShardInfo info, const std::vector<NodeId>& voters) const;
 
   Transport& transport_;
+  const ClusterConfig& config_;
   const ClusterMap& map_;
   const AddressBook& addresses_;
   const ClusterClock& cluster_clock_;

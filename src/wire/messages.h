@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/config.h"
 #include "common/quorum.h"
 #include "common/types.h"
 #include "tandemkv/status.h"
@@ -43,6 +44,7 @@ enum class MessageType : std::uint8_t {
   ShardSignal = 39,
   StaleRecord = 40,
   StoredIndexes = 41,
+  SettingsNotice = 42,
   // See worker/scrub_messages.h.
   ScrubRequest = 48,
   ScrubReply = 49,
@@ -116,10 +118,13 @@ struct ShardInfo {
   ClientId client_floor;     // R7: a new client id must be greater.
   std::int64_t time_ms = 0;  // R7: the cluster time, or 0 if the sender does not know it.
   ClusterId cluster_id = ClusterId::None;
+  // What a client needs of the stored settings.
+  std::int64_t client_expiry_us = Settings().client_expiry.count();
+  bool has_strong_only_fields = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
-          self.time_ms, self.cluster_id);
+          self.time_ms, self.cluster_id, self.client_expiry_us, self.has_strong_only_fields);
   }
 };
 

@@ -125,6 +125,8 @@ void RequestBatch::run_request(const DecodedRequest& item) {
     reply.refusal_reason = RefusalReason::ClockDifference;
     environment_.counters.record_refusal(reply.refusal_reason);
   } else {
+    // The client may have built the request for settings that have changed since.
+    replicas_.send_shard_info(connection, request.shard);
     reply.kind = ReplyKind::Invalid;
     reply.term = request.term;
     reply.outcome = status.code;

@@ -16,7 +16,7 @@ Worker::Worker(const WorkerEnvironment& environment)
       output_budget_(environment.transport, 3 * config_.settings.max_waiting_bytes),
       cache_account_{.large_value_bytes = config_.settings.large_value_bytes},
       flush_schedule_(config_, environment.clock),
-      info_sender_(environment.transport, environment.map, environment.addresses,
+      info_sender_(environment.transport, config_, environment.map, environment.addresses,
                    environment.cluster_clock),
       commit_notices_(config_.settings, environment.clock),
       waiter_scheduler_(config_),

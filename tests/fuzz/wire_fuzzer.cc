@@ -39,8 +39,8 @@ void check_message(std::string_view payload) {
 void check_payload(std::string_view payload) {
   check_message<Hello, Refusal, ShardLookup, ShardInfo, ClientRequest, ClientReply, CommitNotice,
                 AdminRequest, AdminReply, Heartbeat, Append, AppendReply, VoteRequest, VoteReply,
-                SnapshotChunk, SnapshotReply, ShardSignal, StaleRecord, StoredIndexes, ScrubRequest,
-                ScrubReply, IdentityLookup>(payload);
+                SnapshotChunk, SnapshotReply, ShardSignal, StaleRecord, StoredIndexes,
+                SettingsNotice, ScrubRequest, ScrubReply, IdentityLookup>(payload);
 }
 
 void check_operations(std::string_view input) {

@@ -140,7 +140,7 @@ Result<Client> Client::open_cluster(const std::filesystem::path& config_path,
   if (Status status = validate_options(options); !status.is_ok()) {
     return status;
   }
-  Result<ClusterConfig> config = load_config(config_path);
+  Result<ClusterConfig> config = load_client_config(config_path);
   if (!config.is_ok()) {
     return config.get_status();
   }

@@ -75,7 +75,8 @@ void MapController::report_upgrade(std::vector<MapChange>& reports) const {
   const ClusterMap& map = node_.get_cluster_map();
   if (map.cluster_id == ClusterId::Legacy) {
     reports.push_back({.kind = MapChangeKind::AssignId,
-                       .cluster_id = make_cluster_id(node_.get_random().draw_bits())});
+                       .cluster_id = make_cluster_id(node_.get_random().draw_bits()),
+                       .assignments = list_stored_assignments(node_.get_config())});
   } else if (map.is_legacy_node(node_.get_id())) {
     reports.push_back({MapChangeKind::ReportUpgraded, node_.get_id()});
   }

@@ -25,7 +25,7 @@ struct MapLayout {
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.map.version, self.map.placement, self.map.evacuations, self.map.moves);
-    visit.visit_added(self.map.cluster_id, self.map.legacy_nodes);
+    visit.visit_added(self.map.cluster_id, self.map.legacy_nodes, self.map.settings);
   }
 };
 
