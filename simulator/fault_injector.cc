@@ -40,6 +40,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
   }
   for (SimulatedNode& node : cluster.get_nodes()) {
     node.get_storage().set_compaction_percent(random_.draw_item({0, 5, 50, 100}));
+    node.get_storage().set_wal_read_fault_percent(random_.draw_item({0, 0, 2, 30}));
   }
   if (cluster.has_frequent_scrubs()) {
     faults_.insert(faults_.end(), random_.draw_item({0, 1, 4}), &FaultInjector::damage_store_block);

@@ -44,6 +44,9 @@ Settings draw_settings(Random& random) {
   settings.confirm_epochs_ahead = random.draw_boolean(0.5);
   vary_size(settings.follower_window_bytes, {1, 300, 4096});
   vary_size(settings.retained_log_bytes, {1, 1, 2048, 16384});
+  // Not in proportion to probability, so that half of the lagging followers still need a snapshot.
+  settings.retained_wal_bytes =
+      random.draw_item<std::size_t>({0, 0, 32768, settings.retained_wal_bytes});
   vary_size(settings.expiry_step_cells, {1, 3});
   vary_size(settings.snapshot_chunk_bytes, {1, 200, 2048});
   vary_size(settings.max_shard_pending_entries, {4, 16, 64});

@@ -72,6 +72,8 @@ struct SimulatedMachine {
   bool are_writes_failing = false;
   bool has_failed = false;
   std::uint64_t compaction_percent = 100;
+  std::uint64_t wal_read_fault_percent = 0;
+  std::uint64_t wal_read_bytes = 0;
   std::shared_ptr<bool> is_running = std::make_shared<bool>(true);
   // By DiskQueue, the changes of the running job.
   std::map<DiskQueue, std::vector<DiskChange>> job_changes;

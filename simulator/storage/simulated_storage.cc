@@ -134,6 +134,12 @@ void SimulatedStorage::set_compaction_percent(std::uint64_t percent) {
   machine_->compaction_percent = percent;
 }
 
+void SimulatedStorage::set_wal_read_fault_percent(std::uint64_t percent) {
+  machine_->wal_read_fault_percent = percent;
+}
+
+std::uint64_t SimulatedStorage::get_wal_read_bytes() const { return machine_->wal_read_bytes; }
+
 void SimulatedStorage::set_writes_failing(bool are_writes_failing) {
   machine_->are_writes_failing = are_writes_failing;
 }

@@ -68,6 +68,9 @@ class SimulatedStorage {
   // The share of the batches after which a compaction removes their deleted ranges, and meets any
   // damage. It is 100 at first.
   void set_compaction_percent(std::uint64_t percent);
+  // These two cover the reads of the WAL after recovery. A faulty one fails or has a wrong bit.
+  void set_wal_read_fault_percent(std::uint64_t percent);
+  [[nodiscard]] std::uint64_t get_wal_read_bytes() const;
 
   // While set, the next background write fails and no later callback of that process runs.
   void set_writes_failing(bool are_writes_failing);

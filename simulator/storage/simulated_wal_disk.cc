@@ -17,11 +17,18 @@ SegmentMap SimulatedWalDisk::list_segments() {
   return segments;
 }
 
-ByteBuffer SimulatedWalDisk::read_segment(SegmentNumber segment, std::size_t byte_count) {
-  ByteBuffer contents;
-  contents.append_bytes(
-      std::string_view(machine_->durable.segments.at(segment)).substr(0, byte_count));
-  return contents;
+bool SimulatedWalDisk::read_blocks(WalPosition position, std::span<char> blocks) {
+  machine_->durable.segments.at(position.segment)
+      .copy(blocks.data(), blocks.size(), position.offset);
+  if (job_changes_ == nullptr) {
+    return true;
+  }
+  machine_->wal_read_bytes += blocks.size();
+  if (machine_->draw_below(100) >= machine_->wal_read_fault_percent) {
+    return true;
+  }
+  blocks[machine_->draw_below(blocks.size())] ^= 1;
+  return machine_->draw_below(4) > 0;
 }
 
 void SimulatedWalDisk::start_job(DiskQueue queue, std::function<void()> job,

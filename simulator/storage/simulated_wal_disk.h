@@ -17,7 +17,7 @@ class SimulatedWalDisk : public WalDisk {
 
   [[nodiscard]] std::uint32_t get_block_bytes() const override { return simulated_block_bytes; }
   SegmentMap list_segments() override;
-  ByteBuffer read_segment(SegmentNumber segment, std::size_t byte_count) override;
+  bool read_blocks(WalPosition position, std::span<char> blocks) override;
   void write_blocks(WalPosition position, std::string_view blocks) override {
     add_change(BlockWrite{position, std::string(blocks)});
   }

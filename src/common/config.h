@@ -41,6 +41,7 @@ struct Settings {
   bool confirm_epochs_ahead = true;
   std::size_t follower_window_bytes = 512 * kibibyte;  // Per shard and follower.
   std::size_t retained_log_bytes = memory_bytes / 16;  // Committed entries kept for slow followers.
+  std::size_t retained_wal_bytes = 8192 * mebibyte;    // The same on disk.
   std::size_t snapshot_chunk_bytes = 512 * kibibyte;
   std::size_t snapshot_bytes_per_second = 200 * mebibyte;
 

@@ -69,6 +69,8 @@ void visit_settings_keys(auto& settings, auto&& visit) {
         "Unacknowledged entries per shard and follower.");
   visit("retained_log_bytes", settings.retained_log_bytes,
         "Committed entries that a node keeps for slow followers.", ValueRange{.min = 0});
+  visit("retained_wal_bytes", settings.retained_wal_bytes,
+        "WAL from which an absent follower can catch up without a snapshot.", ValueRange{.min = 0});
   visit("snapshot_chunk_bytes", settings.snapshot_chunk_bytes, "Size of one snapshot message.",
         ValueRange{1, 256 * mebibyte});
   visit("snapshot_bytes_per_second", settings.snapshot_bytes_per_second,

@@ -29,7 +29,7 @@ void FollowerLink::send_header(Append& header, bool needs_reply) {
 }
 
 void FollowerLink::send_entries(Append& header, SendLimit limit, bool needs_contact) {
-  if (next_index_ <= log_->get_base_index()) {
+  if (is_wal_skipped_ && next_index_ <= log_->get_base_index()) {
     COVER_BRANCH("follower_behind_trimmed_log");
     next_index_ = log_->get_base_index() + 1;
     is_probing_ = true;
@@ -38,21 +38,34 @@ void FollowerLink::send_entries(Append& header, SendLimit limit, bool needs_cont
   needs_contact = std::exchange(has_new_probe_, false) || needs_contact;
   PeerChannel& peers = environment_->peers;
   const PeerState& peer = peers.get_peer(node);
-  while (next_index_ <= limit.last_index && !is_probing_ && peer.is_alive &&
+  while (next_index_ <= limit.last_index && next_index_ > log_->get_base_index() && !is_probing_ &&
+         peer.is_alive &&
          log_->get_byte_count(window_start_, next_index_ - 1) < limit.window_bytes &&
          peers.get_queued_bytes(peer) < max_queued_bytes) {
     LogIndex run_end = 0;
-    header.needs_reply = true;
-    header.run = log_->get_run(next_index_, limit.last_index, run_end);
-    peers.send_message(peer, header);
-    next_index_ = run_end + 1;
-    sent_commit_index_ = std::min(header.commit_index, run_end);
-    contact_time_ = environment_->clock.get_time();
+    const EntryRun run = log_->get_run(next_index_, limit.last_index, run_end);
+    send_run(peer, header, run, run_end);
     needs_contact = false;
   }
   if (needs_contact) {
     send_header(header, true);
   }
+}
+
+void FollowerLink::send_run(const PeerState& peer, Append& header, const EntryRun& run,
+                            LogIndex last_index) {
+  header.needs_reply = true;
+  header.run = run;
+  environment_->peers.send_message(peer, header);
+  next_index_ = last_index + 1;
+  sent_commit_index_ = std::min(header.commit_index, last_index);
+  contact_time_ = environment_->clock.get_time();
+}
+
+void FollowerLink::skip_wal_entries() {
+  COVER_BRANCH("W1_snapshot_fallback");
+  next_index_ = log_->get_base_index() + 1;
+  is_wal_skipped_ = is_probing_ = has_new_probe_ = true;
 }
 
 void FollowerLink::send_commit_index(Append& header) {
@@ -84,7 +97,7 @@ void FollowerLink::handle_reply(const AppendReply& reply) {
   // D2: the log of a damaged follower matches all along, and only its condition ends the transfer.
   if (is_probing_ && reply.index + 1 >= next_index_ &&
       !(is_receiving_snapshot_ && is_damaged(condition))) {
-    is_probing_ = false;
+    is_probing_ = is_wal_skipped_ = false;
     end_snapshot();
   }
   next_index_ = std::max(next_index_, match_index + 1);
@@ -98,7 +111,7 @@ void FollowerLink::handle_mismatch(const AppendReply& reply) {
     return;
   }
   COVER_BRANCH("append_mismatch");
-  const LogIndex base_index = log_->get_base_index();
+  const LogIndex base_index = is_wal_skipped_ ? log_->get_base_index() : 0;
   is_probing_ = true;
   match_index = std::min(match_index, reply.index);
   next_index_ = std::max(reply.index, base_index) + 1;

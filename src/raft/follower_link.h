@@ -1,6 +1,7 @@
 #pragma once
 
 #include "raft/raft_state.h"
+#include "raft/wal_stream.h"
 
 namespace tandemkv {
 
@@ -34,13 +35,23 @@ class FollowerLink {
   // The link is up, and the replica has answered recently.
   [[nodiscard]] bool is_responsive() const;
 
+  // W1: the follower's next entry is no longer in memory. The worker reads it from the WAL.
+  [[nodiscard]] bool needs_wal_entries() const {
+    return !is_probing_ && next_index_ <= log_->get_base_index();
+  }
+  [[nodiscard]] LogIndex get_next_index() const { return next_index_; }
+  // run holds the entries from the next index up to last_index.
+  void send_run(const PeerState& peer, Append& header, const EntryRun& run, LogIndex last_index);
+  // The WAL lacks the next entry, so the follower needs a snapshot unless it has the base index.
+  void skip_wal_entries();
+
   // The state machine transfers snapshots. The follower gets no entries during one.
   [[nodiscard]] bool needs_snapshot() const { return is_behind_log_ || is_receiving_snapshot_; }
   // The link ends a transfer itself when the follower has caught up, restarted or failed.
   [[nodiscard]] bool is_receiving_snapshot() const { return is_receiving_snapshot_; }
   // The follower's log is not known to match, so match_index may be too low.
   [[nodiscard]] bool is_probing() const { return is_probing_; }
-  void begin_snapshot() { is_receiving_snapshot_ = is_probing_ = true; }
+  void begin_snapshot() { is_receiving_snapshot_ = is_probing_ = is_wal_skipped_ = true; }
   void record_delivered_snapshot(LogIndex index) { next_index_ = index + 1; }
   // Another transfer starts if the next probe fails.
   void end_snapshot() { is_receiving_snapshot_ = is_behind_log_ = false; }
@@ -54,6 +65,7 @@ class FollowerLink {
   Epoch epoch = Epoch::None;
   LogIndex match_index = 0;
   LogIndex view_index = 0;  // The member has answered after this view entry was appended.
+  WalStream wal_stream;
 
  private:
   void send_header(Append& header, bool needs_reply);
@@ -67,6 +79,7 @@ class FollowerLink {
   LogIndex sent_commit_index_ = 0;
   bool is_probing_ = false;  // No entries are sent until the follower confirms next_index_ - 1.
   bool has_new_probe_ = false;
+  bool is_wal_skipped_ = false;  // Until a probe succeeds, none goes below the base index.
   bool is_behind_log_ = false;
   bool is_receiving_snapshot_ = false;
   Instant reply_time_;

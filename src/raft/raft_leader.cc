@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "raft/membership.h"
+#include "raft/trimmed_entries.h"
 
 namespace tandemkv {
 
@@ -119,6 +120,23 @@ void RaftLeader::flush_log() {
       link.send_commit_index(header);
     }
   }
+}
+
+void RaftLeader::send_wal_runs(FollowerLink& link, std::span<const EntryRun> runs) {
+  const PeerState& peer = environment_.peers.get_peer(link.node);
+  Append header = make_header();
+  const bool is_contiguous =
+      select_trimmed_entries(state_.get_log(), term_, link.get_next_index(), runs,
+                             [&](const EntryRun& run, LogIndex last_index) {
+                               COVER_BRANCH("W1_entries_sent");
+                               link.send_run(peer, header, run, last_index);
+                               link.wal_stream.record_sent_run(last_index, run.entries.size());
+                               environment_.counters.sent_wal_bytes += run.entries.size();
+                             });
+  if (!is_contiguous) {
+    link.skip_wal_entries();
+  }
+  link.send_entries(header, get_send_limit(), false);
 }
 
 void RaftLeader::expedite_commit(LogIndex index) {

@@ -32,6 +32,10 @@ class RaftLeader {
   // Tells the followers within a batch window once index commits.
   void announce_commit(LogIndex index) { announced_index_ = std::max(announced_index_, index); }
 
+  // W1. runs are this shard's among consecutive WAL records, which start at or before the next
+  // entry of link. Sends those entries that link needs. Precondition: link.needs_wal_entries().
+  void send_wal_runs(FollowerLink& link, std::span<const EntryRun> runs);
+
   RaftEvents handle_append_reply(NodeId sender, const AppendReply& reply);
   void handle_peer_change(NodeId node);
   // node knows no leader. A member is contacted, and any other is told to retire.

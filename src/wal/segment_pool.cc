@@ -70,6 +70,11 @@ void SegmentPool::release_before(WalPosition start) {
   is_recycling_due_ = true;
 }
 
+void SegmentPool::retain_segments(SegmentNumber first_segment) {
+  is_recycling_due_ |= segments_.begin()->first < std::min(first_segment, start_.segment);
+  first_retained_segment_ = first_segment;
+}
+
 void SegmentPool::start_maintenance(std::uint64_t blocked_bytes) {
   if (!is_job_running_ && std::exchange(is_recycling_due_, false)) {
     start_recycling();
@@ -109,7 +114,8 @@ void SegmentPool::start_recycling() {
     removals.push_back(last->first);
   }
   std::uint64_t expected_spare_bytes = spare_bytes_;
-  for (auto first = segments_.begin(); first->first < start_.segment;
+  for (auto first = segments_.begin();
+       first->first < std::min(start_.segment, first_retained_segment_);
        first = segments_.erase(first)) {
     if (expected_spare_bytes < target_bytes && first->second >= min_segment_bytes_) {
       expected_spare_bytes += first->second;

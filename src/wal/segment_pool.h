@@ -19,6 +19,7 @@ class SegmentPool {
 
   [[nodiscard]] const SegmentMap& get_segments() const { return segments_; }
   [[nodiscard]] std::uint64_t get_live_bytes() const { return live_bytes_; }
+  [[nodiscard]] std::uint64_t count_bytes(WalPosition start, WalPosition end) const;
 
   // Blocks. Creates a segment whose number exceeds all others and min_segment.
   WalPosition append_segment(SegmentNumber min_segment);
@@ -29,12 +30,13 @@ class SegmentPool {
   void extend_live_range(WalPosition end, std::uint64_t byte_count);
   // Moves the start of the live range forward.
   void release_before(WalPosition start);
+  // Keeps the released segments from first_segment on.
+  void retain_segments(SegmentNumber first_segment);
   // Starts a background job if one is needed. blocked_bytes is the size of a batch that does not
   // fit in the spare space, or 0.
   void start_maintenance(std::uint64_t blocked_bytes);
 
  private:
-  [[nodiscard]] std::uint64_t count_bytes(WalPosition start, WalPosition end) const;
   [[nodiscard]] std::uint64_t get_demand_bytes() const;
   [[nodiscard]] std::uint64_t get_min_spare_bytes() const;
   void start_recycling();
@@ -47,6 +49,7 @@ class SegmentPool {
   const std::function<void()> handle_growth_;
   SegmentMap segments_;  // Without those that the running job changes.
   SegmentNumber next_segment_ = 1;
+  SegmentNumber first_retained_segment_ = UINT32_MAX;
   WalPosition start_;
   WalPosition end_;
   std::uint64_t live_bytes_ = 0;

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::uint32_t max_fragment_bytes = mebibyte;
 constexpr std::size_t max_retained_buffer_bytes = 8 * mebibyte;
+constexpr std::size_t recovery_readahead_bytes = 8 * mebibyte;
 
 }  // namespace
 
@@ -48,6 +49,7 @@ Result<WalRecovery> SegmentedWal::recover_frames(
     write_empty_batch();
   }
   boot_id_ = recovery->boot_id;
+  durable_end_ = end_;
   disk_.write_marker({end_, boot_id_});
   start_pending_jobs();
   return recovery;
@@ -59,9 +61,9 @@ Result<WalRecovery> SegmentedWal::replay_batches(
   if (Status status = check_wal_version(cursor.front()); !status.is_ok()) {
     return status;
   }
-  end_ = decode_cursor(cursor);
+  end_ = durable_end_ = decode_cursor(cursor);
   const std::optional<WalMarker> marker = disk_.read_marker();
-  WalReader reader(disk_, pool_.get_segments(), end_);
+  WalReader reader(disk_, pool_.get_segments(), end_, recovery_readahead_bytes);
   bool has_cursor_batch = false;
   bool contains_marker = false;
   while (std::optional<std::string_view> batch = reader.read_batch()) {
@@ -70,14 +72,14 @@ Result<WalRecovery> SegmentedWal::replay_batches(
     }
     CHECK_INVARIANT(batch->empty(), "a WAL batch ends with {} bytes of an incomplete frame",
                     batch->size());
-    end_ = reader.get_end();
+    end_ = durable_end_ = reader.get_end();
     has_cursor_batch = true;
     contains_marker |= marker && marker->durable_end == end_;
   }
   const bool is_damaged =
       !has_cursor_batch || (marker && !contains_marker) || reader.has_later_batch();
-  if (!reader.get_version_status().is_ok()) {
-    return reader.get_version_status();
+  if (!reader.get_status().is_ok()) {
+    return reader.get_status();
   }
   if (is_damaged) {
     return WalRecovery{WalCondition::Damaged, fresh_boot_id};
@@ -113,6 +115,34 @@ void SegmentedWal::release_segments(std::string_view cursor) {
   start_pending_jobs();
 }
 
+void SegmentedWal::retain_segments(WalPosition start) {
+  pool_.retain_segments(start.segment);
+  start_pending_jobs();
+}
+
+void SegmentedWal::read_slice(const WalBoundary& start, std::size_t max_bytes,
+                              std::function<void(const WalSlice&)> callback) {
+  const auto slice = std::make_shared<WalSlice>();
+  // A segment that is recycled meanwhile fails the read or its checksums.
+  auto read_batches = [&disk = disk_, segments = pool_.get_segments(), end = durable_end_.position,
+                       start, max_bytes, slice] {
+    WalReader reader(disk, segments, start, max_bytes / 8 * 9);
+    slice->frames.reserve_tail(max_bytes / 8 * 9);
+    for (std::size_t byte_count = 0; byte_count < max_bytes && reader.get_end().position < end;) {
+      const std::optional<std::string_view> batch = reader.read_batch();
+      if (!batch) {
+        slice->is_next_unreadable = true;
+        break;
+      }
+      slice->frames.append_bytes(*batch);
+      byte_count += get_fragment_bytes(batch->size(), disk.get_block_bytes());
+    }
+    slice->end = reader.get_end();
+  };
+  disk_.start_job(DiskQueue::Read, std::move(read_batches),
+                  [slice, callback = std::move(callback)] { callback(*slice); });
+}
+
 void SegmentedWal::start_pending_jobs() {
   if (is_waiting_for_space_ && allocate_fragments()) {
     is_waiting_for_space_ = false;
@@ -120,6 +150,7 @@ void SegmentedWal::start_pending_jobs() {
         DiskQueue::Commit, [this] { write_fragments(); },
         [this] {
           disk_.write_marker({end_, boot_id_});
+          durable_end_ = end_;
           ++durable_batch_;
         });
   }
@@ -157,10 +188,7 @@ void SegmentedWal::write_fragments() {
   std::string_view remainder = closed_buffer_.get_view();
   for (const auto [position, payload_bytes] : fragments_) {
     const std::size_t fragment_bytes = get_fragment_bytes(payload_bytes, block_bytes_);
-    std::size_t capacity = fragment_bytes + block_bytes_;
-    void* storage = staging_buffer_.reserve_tail(capacity);
-    char* const blocks =
-        static_cast<char*>(std::align(block_bytes_, fragment_bytes, storage, capacity));
+    char* const blocks = reserve_blocks(staging_buffer_, fragment_bytes, block_bytes_).data();
     char* const payload = blocks + sizeof(FragmentHeader);
     std::fill(std::copy_n(remainder.data(), payload_bytes, payload), blocks + fragment_bytes, '\0');
     remainder.remove_prefix(payload_bytes);

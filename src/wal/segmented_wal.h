@@ -27,6 +27,13 @@ class SegmentedWal final : public Wal {
   std::string start_checkpoint() override;
   void release_segments(std::string_view cursor) override;
   [[nodiscard]] std::uint64_t get_live_bytes() const override { return pool_.get_live_bytes(); }
+  [[nodiscard]] const WalBoundary& get_durable_end() const override { return durable_end_; }
+  [[nodiscard]] std::uint64_t count_bytes_from(WalPosition start) const override {
+    return pool_.count_bytes(start, durable_end_.position);
+  }
+  void retain_segments(WalPosition start) override;
+  void read_slice(const WalBoundary& start, std::size_t max_bytes,
+                  std::function<void(const WalSlice&)> callback) override;
 
  private:
   struct Fragment {
@@ -54,6 +61,7 @@ class SegmentedWal final : public Wal {
   BatchNumber open_batch_ = 1;
   BatchNumber durable_batch_ = 0;
   bool is_waiting_for_space_ = false;
+  WalBoundary durable_end_;
 
   // The commit job owns these while it runs.
   WalBoundary end_;

@@ -9,6 +9,7 @@
 #include "common/byte_buffer.h"
 #include "common/types.h"
 #include "tandemkv/status.h"
+#include "wal/wal_format.h"
 
 namespace tandemkv {
 
@@ -25,6 +26,13 @@ enum class WalCondition : std::uint8_t {
 struct WalRecovery {
   WalCondition condition = WalCondition::Empty;
   BootId boot_id = BootId::None;  // The marker's if Current, or else fresh_boot_id.
+};
+
+// Consecutive batches whose checksums are verified.
+struct WalSlice {
+  ByteBuffer frames;
+  WalBoundary end;
+  bool is_next_unreadable = false;  // The batch after end is damaged or recycled.
 };
 
 // The write-ahead log that all shards of a node share: a sequence of atomic batches of frames
@@ -60,6 +68,17 @@ class Wal {
   virtual void release_segments(std::string_view cursor) = 0;
   // The disk space from the last released cursor, or else the recovery cursor, to the end.
   [[nodiscard]] virtual std::uint64_t get_live_bytes() const = 0;
+
+  // The end of the last durable batch. During recover_frames, the start of the current batch.
+  [[nodiscard]] virtual const WalBoundary& get_durable_end() const = 0;
+  // The disk space from start to the durable end.
+  [[nodiscard]] virtual std::uint64_t count_bytes_from(WalPosition start) const = 0;
+  // Keeps the segments from start on although they are released. Replaces the previous call.
+  virtual void retain_segments(WalPosition start) = 0;
+  // Reads about max_bytes of durable batches beside the event loop. A failed read does not stop the
+  // process. Precondition: start precedes the durable end, and no other read is in progress.
+  virtual void read_slice(const WalBoundary& start, std::size_t max_bytes,
+                          std::function<void(const WalSlice&)> callback) = 0;
 };
 
 }  // namespace tandemkv

@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "common/byte_buffer.h"
@@ -15,11 +17,19 @@ namespace tandemkv {
 // The size in bytes of each segment.
 using SegmentMap = std::map<SegmentNumber, std::uint32_t>;
 
+// Returns byte_count bytes in the spare capacity of buffer, aligned to block_bytes.
+inline std::span<char> reserve_blocks(ByteBuffer& buffer, std::size_t byte_count,
+                                      std::size_t block_bytes) {
+  std::size_t capacity = byte_count + block_bytes;
+  void* storage = buffer.reserve_tail(capacity);
+  return {static_cast<char*>(std::align(block_bytes, byte_count, storage, capacity)), byte_count};
+}
+
 // Jobs of different queues may run concurrently.
-enum class DiskQueue : std::uint8_t { Commit, Maintenance };
+enum class DiskQueue : std::uint8_t { Commit, Maintenance, Read };
 
 // The files of one WAL and its runtime marker. File operations block, so after recovery they are
-// called only from jobs. None returns an error: a failure stops the process, and the completion of
+// called only from jobs. A failure, except in read_blocks, stops the process, and the completion of
 // its job never runs.
 class WalDisk {
  public:
@@ -29,9 +39,10 @@ class WalDisk {
   // The unit and alignment of writes. An interrupted write damages no block outside its range.
   [[nodiscard]] virtual std::uint32_t get_block_bytes() const = 0;
 
-  // Both make what they return durable.
+  // Makes the segments and their contents durable.
   virtual SegmentMap list_segments() = 0;
-  virtual ByteBuffer read_segment(SegmentNumber segment, std::size_t byte_count) = 0;
+  // Returns false after an error. The address and the size of blocks are aligned.
+  [[nodiscard]] virtual bool read_blocks(WalPosition position, std::span<char> blocks) = 0;
 
   // Durable on return. The address and the size of blocks are aligned.
   virtual void write_blocks(WalPosition position, std::string_view blocks) = 0;

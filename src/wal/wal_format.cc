@@ -51,15 +51,13 @@ Status check_wal_version(std::uint8_t version) {
 }
 
 std::string encode_cursor(const WalBoundary& boundary) {
-  return encode_to_string(wal_format_version, boundary.log_id, boundary.position.segment,
-                          boundary.position.offset, boundary.checksum);
+  return encode_to_string(wal_format_version, boundary);
 }
 
 WalBoundary decode_cursor(std::string_view cursor) {
   std::uint8_t version = 0;
   WalBoundary boundary;
-  const bool is_valid = decode_fields(cursor, version, boundary.log_id, boundary.position.segment,
-                                      boundary.position.offset, boundary.checksum);
+  const bool is_valid = decode_fields(cursor, version, boundary);
   CHECK_INVARIANT(is_valid && version == wal_format_version,
                   "the WAL cursor of {} bytes with version={} is malformed", cursor.size(),
                   version);

@@ -34,6 +34,9 @@ struct WalBoundary {
   std::uint64_t checksum = 0;  // Chained over all preceding fragments.
 
   bool operator==(const WalBoundary&) const = default;
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.log_id, self.position.segment, self.position.offset, self.checksum);
+  }
 };
 
 // V4.

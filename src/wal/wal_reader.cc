@@ -1,5 +1,10 @@
 #include "wal/wal_reader.h"
 
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/instrumentation.h"
+
 namespace tandemkv {
 
 std::optional<std::string_view> WalReader::read_batch() {
@@ -13,17 +18,28 @@ std::optional<std::string_view> WalReader::read_batch() {
       continue;
     }
     next.position.segment = segment->first;
-    const std::string_view input = get_contents(segment).substr(next.position.offset);
+    const std::string_view input =
+        read_bytes(*segment, next.position.offset, sizeof(FragmentHeader), readahead_bytes_);
     const auto header = decode_header(input, next.position);
     if (!header || header->batch_start != end_.position) {
       break;
     }
-    const std::string_view payload = input.substr(sizeof *header, header->payload_bytes);
-    next.checksum = extend_checksum(next.checksum, payload);
+    const std::string_view fragment = read_bytes(
+        *segment, next.position.offset, sizeof *header + header->payload_bytes, readahead_bytes_);
+    if (fragment.empty()) {
+      break;
+    }
+    const std::string_view payload = fragment.substr(sizeof *header);
+    next.checksum = IS_MUTATED("W1_ignore_checksum") ? header->checksum
+                                                     : extend_checksum(next.checksum, payload);
     if (next.checksum != header->checksum) {
       break;
     }
     next.position.offset += get_fragment_bytes(payload.size(), disk_.get_block_bytes());
+    if (header->is_last != 0 && batch_.is_empty()) {
+      end_ = next;
+      return payload;
+    }
     batch_.append_bytes(payload);
     if (header->is_last != 0) {
       end_ = next;
@@ -35,27 +51,24 @@ std::optional<std::string_view> WalReader::read_batch() {
 
 bool WalReader::has_later_batch() {
   const std::uint32_t block_bytes = disk_.get_block_bytes();
-  const auto contains_later_batch = [&](SegmentNumber segment, std::string_view contents) {
-    for (std::uint32_t offset = 0; offset < contents.size(); offset += block_bytes) {
-      const auto header = decode_header(contents.substr(offset), {segment, offset});
-      if (header && header->batch_start > end_.position) {
-        return true;
-      }
-    }
-    return false;
-  };
   // Spare segments may amount to a whole checkpoint cycle, so only their first two blocks are
   // searched, unless they follow a segment that is in use.
   bool is_predecessor_used = true;
   for (auto entry = segments_.lower_bound(end_.position.segment); entry != segments_.end();
        ++entry) {
     const auto [segment, byte_count] = *entry;
-    const ByteBuffer start = disk_.read_segment(segment, std::min(2 * block_bytes, byte_count));
-    const bool is_used =
-        segment == end_.position.segment || decode_header(start.get_view(), {segment, 0});
-    if (contains_later_batch(
-            segment, is_used || is_predecessor_used ? get_contents(entry) : start.get_view())) {
-      return true;
+    bool is_used = segment == end_.position.segment;
+    for (std::uint32_t offset = 0;
+         offset < byte_count && (offset < 2 * block_bytes || is_used || is_predecessor_used);
+         offset += block_bytes) {
+      const std::size_t readahead_bytes =
+          offset == 0 ? std::size_t{2} * block_bytes : readahead_bytes_;
+      const auto header = decode_header(read_bytes(*entry, offset, block_bytes, readahead_bytes),
+                                        {segment, offset});
+      if (header && header->batch_start > end_.position) {
+        return true;
+      }
+      is_used |= header && offset == 0;
     }
     is_predecessor_used = is_used;
   }
@@ -66,18 +79,33 @@ std::optional<FragmentHeader> WalReader::decode_header(std::string_view input,
                                                        WalPosition position) {
   const auto header = decode_fragment_header(input, end_.log_id, position);
   if (header && header->version != wal_format_version) {
-    version_status_ = check_wal_version(header->version);
+    status_ = check_wal_version(header->version);
     return std::nullopt;
   }
   return header;
 }
 
-std::string_view WalReader::get_contents(SegmentMap::const_iterator segment) {
-  if (loaded_segment_ != segment->first) {
-    loaded_contents_ = disk_.read_segment(segment->first, segment->second);
-    loaded_segment_ = segment->first;
+std::string_view WalReader::read_bytes(const SegmentMap::value_type& segment, std::uint32_t offset,
+                                       std::size_t byte_count, std::size_t readahead_bytes) {
+  const std::size_t remaining_bytes = segment.second - offset;
+  byte_count = std::min(byte_count, remaining_bytes);
+  if (segment.first != loaded_position_.segment || offset < loaded_position_.offset ||
+      offset + byte_count > loaded_position_.offset + loaded_blocks_.size()) {
+    const std::size_t block_bytes = disk_.get_block_bytes();
+    const std::size_t block_count = (std::max(byte_count, readahead_bytes) - 1) / block_bytes + 1;
+    const std::span<char> blocks = reserve_blocks(
+        read_buffer_, std::min(block_count * block_bytes, remaining_bytes), block_bytes);
+    loaded_position_ = {segment.first, offset};
+    loaded_blocks_ = {};
+    if (!disk_.read_blocks(loaded_position_, blocks)) {
+      status_ =
+          make_error(ErrorCode::IoError, "cannot read {} bytes at offset {} of WAL segment {}",
+                     blocks.size(), offset, segment.first);
+      return {};
+    }
+    loaded_blocks_ = {blocks.data(), blocks.size()};
   }
-  return loaded_contents_.get_view();
+  return loaded_blocks_.substr(offset - loaded_position_.offset, byte_count);
 }
 
 }  // namespace tandemkv

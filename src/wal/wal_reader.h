@@ -12,8 +12,10 @@ namespace tandemkv {
 // Reads the batches that follow a boundary. Accepts any segment contents.
 class WalReader {
  public:
-  WalReader(WalDisk& disk, const SegmentMap& segments, const WalBoundary& start)
-      : disk_(disk), segments_(segments), end_(start) {}
+  // Each read of the disk asks for at least readahead_bytes, within one segment.
+  WalReader(WalDisk& disk, const SegmentMap& segments, const WalBoundary& start,
+            std::size_t readahead_bytes)
+      : disk_(disk), segments_(segments), readahead_bytes_(readahead_bytes), end_(start) {}
 
   // Returns the next batch, valid until the next call, or nothing if it is not complete and intact.
   std::optional<std::string_view> read_batch();
@@ -22,20 +24,25 @@ class WalReader {
   // Call after read_batch returned nothing. A batch is written only after its predecessor is
   // durable, so any fragment of a later batch proves that the unreadable one is not a torn tail.
   bool has_later_batch();
-  // An error once the reader has met an intact header of another format version. It skips those.
-  [[nodiscard]] const Status& get_version_status() const { return version_status_; }
+  // An error once a read has failed, or has met an intact header of another format version.
+  [[nodiscard]] const Status& get_status() const { return status_; }
 
  private:
   std::optional<FragmentHeader> decode_header(std::string_view input, WalPosition position);
-  std::string_view get_contents(SegmentMap::const_iterator segment);
+  // Returns byte_count bytes from offset on, or fewer at the segment's end or after an error. They
+  // are valid until the next call.
+  std::string_view read_bytes(const SegmentMap::value_type& segment, std::uint32_t offset,
+                              std::size_t byte_count, std::size_t readahead_bytes);
 
   WalDisk& disk_;
   const SegmentMap& segments_;
+  const std::size_t readahead_bytes_;
   WalBoundary end_;
-  std::optional<SegmentNumber> loaded_segment_;
-  ByteBuffer loaded_contents_;
+  ByteBuffer read_buffer_;
+  std::string_view loaded_blocks_;  // In read_buffer_.
+  WalPosition loaded_position_;
   ByteBuffer batch_;
-  Status version_status_;
+  Status status_;
 };
 
 }  // namespace tandemkv

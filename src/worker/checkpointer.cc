@@ -13,9 +13,11 @@ constexpr std::uint64_t max_unwritten_batches = 2;
 
 }  // namespace
 
-Checkpointer::Checkpointer(const ShardEnvironment& environment, Wal& wal, ReplicaSet& replicas)
+Checkpointer::Checkpointer(const ShardEnvironment& environment, Wal& wal, WalHistory& history,
+                           ReplicaSet& replicas)
     : environment_(environment),
       wal_(wal),
+      history_(history),
       replicas_(replicas),
       end_time_(environment.clock.get_time()),
       // The nodes of a group fill their WALs at one rate, and should not checkpoint at one time.
@@ -111,6 +113,7 @@ void Checkpointer::start_checkpoint() {
   start_wal_bytes_ = wal_.get_live_bytes();
   start_replay_bytes_ = environment_.cache_account.replay_bytes;
   metadata_.wal_cursor = wal_.start_checkpoint();
+  history_.add_index_entry();
   // The cursor becomes valid with the open batch, which is written only if it is not empty.
   environment_.group_commit.append_record(WalCheckpoint{});
   last_wal_batch_ = wal_.get_open_batch();
@@ -224,6 +227,7 @@ void Checkpointer::commit_checkpoint() {
       batch.deleted_ranges.push_back(replica->get_state().take_stale_range());
     }
   }
+  metadata_.wal_index = history_.get_index_before(decode_cursor(metadata_.wal_cursor).position);
   encode_fields(batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata_)});
   environment_.store.write_batch(std::move(batch), [this] {
     COVER_BRANCH("checkpoint_committed");

@@ -8,6 +8,7 @@
 #include "wal/wal.h"
 #include "worker/node_metadata.h"
 #include "worker/replica_set.h"
+#include "worker/wal_history.h"
 
 namespace tandemkv {
 
@@ -18,7 +19,8 @@ namespace tandemkv {
 // values that they have when it reaches them. One last batch stores the metadata and the cursor.
 class Checkpointer {
  public:
-  Checkpointer(const ShardEnvironment& environment, Wal& wal, ReplicaSet& replicas);
+  Checkpointer(const ShardEnvironment& environment, Wal& wal, WalHistory& history,
+               ReplicaSet& replicas);
 
   // Each checkpoint stores it, with its own WAL cursor.
   void set_metadata(NodeMetadata metadata) { metadata_ = std::move(metadata); }
@@ -54,6 +56,7 @@ class Checkpointer {
 
   const ShardEnvironment& environment_;
   Wal& wal_;
+  WalHistory& history_;
   ReplicaSet& replicas_;
   NodeMetadata metadata_;
   Phase phase_ = Phase::Idle;

@@ -33,6 +33,7 @@ Status check_metadata(std::string_view bytes, NodeMetadata& expected) {
   }
   expected.version = stored.version;
   expected.wal_cursor = stored.wal_cursor;
+  expected.wal_index = stored.wal_index;
   return {};
 }
 

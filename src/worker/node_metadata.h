@@ -3,9 +3,11 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/types.h"
 #include "tandemkv/status.h"
+#include "wal/wal_format.h"
 
 namespace tandemkv {
 
@@ -13,6 +15,21 @@ namespace tandemkv {
 inline constexpr std::uint32_t data_format_version = 3;
 // Has no cluster id. A node upgrades such a directory when it opens it.
 inline constexpr std::uint32_t legacy_data_format_version = 2;
+
+struct LogEnd {
+  std::uint32_t generation = 0;  // A snapshot starts another one, and skips entries.
+  LogIndex last_index = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.generation, self.last_index); }
+};
+
+// W2: the later entries of each log follow boundary in the WAL.
+struct WalIndexEntry {
+  WalBoundary boundary;
+  std::vector<LogEnd> log_ends;  // By shard.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.boundary, self.log_ends); }
+};
 
 // The value of node_metadata_key. Writing it completes a checkpoint.
 struct NodeMetadata {
@@ -22,15 +39,17 @@ struct NodeMetadata {
   std::uint32_t shard_count = 0;
   std::uint64_t placement_hash = 0;
   std::string wal_cursor;
+  std::vector<WalIndexEntry> wal_index;  // Of the segments that are retained before wal_cursor.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.cluster_name, self.node, self.shard_count, self.placement_hash,
           self.wal_cursor);
+    visit.visit_added(self.wal_index);
   }
 };
 
 // Fails unless bytes are the metadata of the node in expected, in a format that this program reads.
-// Gives expected the stored version and WAL cursor.
+// Gives expected the stored version, WAL cursor and WAL index.
 Status check_metadata(std::string_view bytes, NodeMetadata& expected);
 
 }  // namespace tandemkv

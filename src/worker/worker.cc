@@ -43,7 +43,9 @@ Worker::Worker(const WorkerEnvironment& environment)
                    scratch_},
       replicas_(environment_, environment.map),
       request_batch_(environment_, config_, replicas_),
-      checkpointer_(environment_, wal_, replicas_),
+      wal_history_(wal_, replicas_),
+      wal_catch_up_(environment_, wal_, wal_history_, replicas_),
+      checkpointer_(environment_, wal_, wal_history_, replicas_),
       damage_handler_(environment_, replicas_, checkpointer_),
       scrub_worker_(environment_, replicas_, checkpointer_, damage_handler_),
       scrub_coordinator_(environment_, replicas_) {
@@ -62,7 +64,9 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata) {
           decode_trusted<ShardMetadata>(*stored));
     }
   }
+  wal_history_.set_index(std::exchange(metadata.wal_index, {}));
   const auto recover_record = [this](std::string_view payload) {
+    wal_history_.follow_wal();
     if (get_frame_type<WalRecordType>(payload) != WalRecordType::Checkpoint) {
       ShardId shard{};
       Decoder(payload.substr(1))(shard);
@@ -75,6 +79,10 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata) {
   if (!recovery.is_ok()) {
     return recovery.get_status();
   }
+  if (recovery->condition == WalCondition::Damaged) {
+    wal_history_.set_index({});  // New batches do not continue the old ones.
+  }
+  wal_history_.follow_wal();
   environment_.peers.set_boot_id(recovery->boot_id);
   checkpointer_.set_metadata(std::move(metadata));
   for (Replica* replica : replicas_.get_replicas()) {
@@ -179,6 +187,13 @@ void Worker::run_requests() {
 void Worker::start_tick() {
   replicas_.start_timers();
   replicas_.trim_logs();
+  wal_history_.follow_wal();
+  // The stored indexes change at this interval (V7).
+  if (const Instant now = environment_.clock.get_time(); now >= next_wal_release_time_) {
+    next_wal_release_time_ = now + config_.settings.failure_timeout;
+    wal_history_.release_segments(config_.settings.retained_wal_bytes);
+  }
+  wal_catch_up_.start_tick();
   damage_handler_.run_timers();
   scrub_coordinator_.run_timers();
   commit_notices_.send_to_idle_connections(std::bind_front(&Worker::send_commit_notice, this));
@@ -187,13 +202,15 @@ void Worker::start_tick() {
 Instant Worker::run_replicas() {
   const bool has_more_timers = replicas_.run_timers();
   const Instant scrub_time = scrub_worker_.run_pending_work();
+  const Instant catch_up_time = wal_catch_up_.run_pending_work();
   const Instant flush_time =
       flush_schedule_.run_due_flushes(environment_.group_commit.is_writing(), [&](ShardId shard) {
         if (RaftLeader* leader = replicas_.find_replica(shard)->get_raft_leader()) {
           leader->flush_log();
         }
       });
-  return has_more_timers ? environment_.clock.get_time() : std::min(scrub_time, flush_time);
+  return has_more_timers ? environment_.clock.get_time()
+                         : std::min({scrub_time, catch_up_time, flush_time});
 }
 
 Instant Worker::run_storage_work() {

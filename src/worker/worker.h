@@ -7,6 +7,7 @@
 #include "worker/scrub_coordinator.h"
 #include "worker/scrub_worker.h"
 #include "worker/shard_freezer.h"
+#include "worker/wal_catch_up.h"
 
 namespace tandemkv {
 
@@ -100,11 +101,14 @@ class Worker {
 
   ReplicaSet replicas_;
   RequestBatch request_batch_;
+  WalHistory wal_history_;
+  WalCatchUp wal_catch_up_;
   Checkpointer checkpointer_;
   DamageHandler damage_handler_;
   ScrubWorker scrub_worker_;
   ScrubCoordinator scrub_coordinator_;
   Instant previous_storage_time_;
+  Instant next_wal_release_time_;
 };
 
 }  // namespace tandemkv

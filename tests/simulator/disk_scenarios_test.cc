@@ -30,6 +30,7 @@ class DiskScenario : public ScenarioTest {
   void use_tiny_storage() {
     options_.replica_count = 3;
     options_.settings.retained_log_bytes = 1;
+    options_.settings.retained_wal_bytes = 0;
     options_.settings.snapshot_chunk_bytes = 1;
     options_.settings.checkpoint_batch_bytes = 1;
   }
@@ -234,6 +235,7 @@ TEST_F(DiskScenario, CompletesSnapshotTransferThatOutlastsRetainedLog) {
   constexpr int field_count = 100;
   options_.replica_count = 3;
   options_.settings.retained_log_bytes = 8 * kibibyte;
+  options_.settings.retained_wal_bytes = 0;
   options_.settings.snapshot_chunk_bytes = 2 * kibibyte;
   options_.settings.snapshot_bytes_per_second = 10 * kibibyte;
   start_cluster();
@@ -370,6 +372,7 @@ TEST_F(DiskScenario, CommitsNothingWithOldDisksThatForgotLaterTerm) {
 
 TEST_F(DiskScenario, ServesAfterPowerLossWithoutSnapshotsOfMinority) {
   options_.settings.retained_log_bytes = 1;
+  options_.settings.retained_wal_bytes = 0;
   start_cluster();
   const auto followers = get_followers();
   followers[0]->stop_process(Failure::PowerLoss);

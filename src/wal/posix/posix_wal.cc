@@ -1,6 +1,7 @@
 #include "wal/posix/posix_wal.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -39,16 +40,16 @@ void check_call(bool is_ok, std::string_view operation, const std::filesystem::p
   }
 }
 
+// A file system without direct I/O, such as tmpfs, refuses this; durability is unaffected.
+void enable_direct_io(const FileDescriptor& file) { fcntl(file.get_number(), F_SETFL, O_DIRECT); }
+
 // A file whose every failure exits the process.
 class SegmentFile {
  public:
   SegmentFile(std::filesystem::path path, int flags)
       : path_(std::move(path)), file_(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
     check_call(file_.is_open(), "cannot open", path_);
-    if ((flags & O_WRONLY) != 0) {
-      // A file system without direct I/O, such as tmpfs, refuses this; durability is unaffected.
-      fcntl(file_.get_number(), F_SETFL, O_DIRECT);
-    }
+    enable_direct_io(file_);
   }
 
   void write_bytes(std::size_t offset, std::string_view bytes) const {
@@ -59,20 +60,6 @@ class SegmentFile {
       bytes.remove_prefix(byte_count);
       offset += byte_count;
     }
-  }
-
-  [[nodiscard]] ByteBuffer read_prefix(std::size_t total_bytes) const {
-    ByteBuffer contents;
-    while (contents.get_size() < total_bytes) {
-      const std::size_t missing_bytes = total_bytes - contents.get_size();
-      const ssize_t byte_count = TEMP_FAILURE_RETRY(
-          read(file_.get_number(), contents.reserve_tail(missing_bytes), missing_bytes));
-      check_call(byte_count > 0, "cannot read", path_);
-      contents.set_size(contents.get_size() + byte_count);
-    }
-    // Cached pages would have to be invalidated by later direct writes.
-    posix_fadvise(file_.get_number(), 0, 0, POSIX_FADV_DONTNEED);
-    return contents;
   }
 
   // Returns false if the file system cannot allocate space without writing it. The emulation in
@@ -113,7 +100,8 @@ class PosixWalDisk final : public WalDisk {
         lock_(std::move(lock)),
         marker_(std::move(marker)),
         commit_worker_(loop, "wal-commit", 1),
-        maintenance_worker_(loop, "wal-segments", 1) {}
+        maintenance_worker_(loop, "wal-segments", 1),
+        read_worker_(loop, "wal-read", 1, background_nice_value) {}
 
   [[nodiscard]] std::uint32_t get_block_bytes() const override { return block_bytes; }
 
@@ -126,6 +114,7 @@ class PosixWalDisk final : public WalDisk {
         SegmentNumber segment = 0;
         std::from_chars(name.data(), name.data() + name.size(), segment);
         if (name == get_segment_name(segment)) {
+          SegmentFile(entry.path(), O_RDONLY).sync_contents();
           segments[segment] =
               std::min<std::uintmax_t>(entry.file_size(), std::numeric_limits<std::int32_t>::max());
         }
@@ -136,10 +125,20 @@ class PosixWalDisk final : public WalDisk {
     return segments;
   }
 
-  ByteBuffer read_segment(SegmentNumber segment, std::size_t byte_count) override {
-    const SegmentFile file(get_path(segment), O_RDONLY);
-    file.sync_contents();
-    return file.read_prefix(byte_count);
+  // Direct, since readahead beside a direct write could leave a stale page in the cache.
+  bool read_blocks(WalPosition position, std::span<char> blocks) override {
+    const std::filesystem::path path = get_path(position.segment);
+    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    ssize_t byte_count = -1;
+    if (file.is_open()) {
+      enable_direct_io(file);
+      byte_count = TEMP_FAILURE_RETRY(
+          pread(file.get_number(), blocks.data(), blocks.size(), position.offset));
+    }
+    if (byte_count < 0) {
+      spdlog::warn("{}", make_file_error("cannot read", path).message);
+    }
+    return byte_count == std::ssize(blocks);
   }
 
   void write_blocks(WalPosition position, std::string_view blocks) override {
@@ -178,14 +177,20 @@ class PosixWalDisk final : public WalDisk {
 
   void start_job(DiskQueue queue, std::function<void()> job,
                  std::function<void()> completion) override {
-    (queue == DiskQueue::Commit ? commit_worker_ : maintenance_worker_)
-        .submit_job(std::move(job), std::move(completion));
+    get_worker(queue).submit_job(std::move(job), std::move(completion));
   }
 
   std::optional<WalMarker> read_marker() override { return marker_.read_marker(); }
   void write_marker(const WalMarker& marker) override { marker_.write_marker(marker); }
 
  private:
+  WorkerPool& get_worker(DiskQueue queue) {
+    if (queue == DiskQueue::Commit) {
+      return commit_worker_;
+    }
+    return queue == DiskQueue::Read ? read_worker_ : maintenance_worker_;
+  }
+
   [[nodiscard]] std::filesystem::path get_path(SegmentNumber segment) const {
     return directory_ / get_segment_name(segment);
   }
@@ -203,6 +208,7 @@ class PosixWalDisk final : public WalDisk {
   // Last, so that the jobs end before the other members are destroyed.
   WorkerPool commit_worker_;
   WorkerPool maintenance_worker_;
+  WorkerPool read_worker_;
 };
 
 }  // namespace
