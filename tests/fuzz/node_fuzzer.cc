@@ -7,6 +7,7 @@
 #include <map>
 
 #include "common/check.h"
+#include "common/cluster_id.h"
 #include "common/keys.h"
 #include "node/node.h"
 #include "tests/fuzz/fuzz_input.h"
@@ -61,13 +62,14 @@ class NodeHarness final : public Clock, public Transport {
     if (!outputs_.contains(client_)) {
       client_ = ConnectionId{++connection_count_};
       outputs_[client_];
-      node_->handle_open(client_);
-      node_->handle_frame(client_, encode_payload(Hello{.cluster_name = node_->get_config().name,
-                                                        .shard_count = shard_count,
-                                                        .target = node_id}));
+      node_->get_connections().handle_open(client_);
+      node_->get_connections().handle_frame(
+          client_, encode_payload(Hello{.cluster_name = node_->get_config().name,
+                                        .shard_count = shard_count,
+                                        .target = node_id}));
     }
     if (outputs_.contains(client_)) {
-      node_->handle_frame(client_, payload);
+      node_->get_connections().handle_frame(client_, payload);
     }
     read_replies();
   }
@@ -76,7 +78,7 @@ class NodeHarness final : public Clock, public Transport {
 
   void close_client() {
     if (outputs_.erase(client_) > 0) {
-      node_->handle_close(client_, {});
+      node_->get_connections().handle_close(client_, {});
     }
   }
 
