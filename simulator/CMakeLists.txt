@@ -2,7 +2,8 @@ get_property(product_sources GLOBAL PROPERTY TANDEMKV_DETERMINISTIC_SOURCES)
 file(GLOB_RECURSE simulator_sources CONFIGURE_DEPENDS *.cc)
 list(FILTER simulator_sources EXCLUDE REGEX "main\\.cc$")
 
-set(instrumented_files ${product_sources} ${PROJECT_SOURCE_DIR}/src/common/quorum.h)
+set(instrumented_files ${product_sources} ${PROJECT_SOURCE_DIR}/src/common/quorum.h
+  ${PROJECT_SOURCE_DIR}/src/common/hash_tally.h)
 set(name_lists "")
 foreach(macro COVER_BRANCH IS_MUTATED)
   set(name_list ${CMAKE_CURRENT_BINARY_DIR}/${macro}_names.inc)

@@ -91,6 +91,14 @@ groups:
         annotations:
           summary: "The 99th percentile of WAL syncs is {{ $value }} s at {{ $labels.instance }}."
           runbook: "Look for other writers on the disk. If there are none, run `tandemkv node drain` and replace it."
+      - alert: TandemKVDataDamaged
+        expr: >-
+          tandemkv_damaged_replicas + tandemkv_conflicting_shards + tandemkv_store_needs_rewrite > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged data that is not repaired yet."
+          runbook: "Run `tandemkv status`, and see Damaged data in operations.md."
       - alert: TandemKVDiskAlmostFull
         expr: >-
           tandemkv_disk_available_bytes / tandemkv_disk_capacity_bytes < 0.15

@@ -5,6 +5,20 @@
 namespace tandemkv {
 namespace {
 
+// D4. Without this, moves could leave only damaged replicas, or only copies of one replica.
+bool is_needed_for_confirmation(const ProgressTracker& progress, NodeId node) {
+  std::size_t intact_count = 0;
+  bool needs_confirmation = false;
+  for (const FollowerLink& link : progress.get_links()) {
+    if (link.node != node) {
+      const bool is_intact = progress.get_condition(link) == CellCondition::Intact;
+      intact_count += is_intact && progress.is_ready(link) ? 1 : 0;
+      needs_confirmation |= !is_intact;
+    }
+  }
+  return needs_confirmation && intact_count < 2 && !IS_MUTATED("D4_remove_before_confirmation");
+}
+
 // Promotes a learner, or else removes the surplus voter, if enough ready voters remain to commit.
 // Views that differ in one voter have intersecting majorities.
 void change_one_voter(const RaftEnvironment& environment, const RaftState& state,
@@ -25,10 +39,14 @@ void change_one_voter(const RaftEnvironment& environment, const RaftState& state
     }
     return;
   }
+  if (is_damaged(state.get_condition())) {
+    return;  // D2. Even a voter that is down may have the last intact cells.
+  }
   for (const bool may_be_ready : {false, true}) {
     const auto surplus = absl::c_find_if(members, [&](const Member& member) {
       return member.is_voter && member.node != environment.node_id &&
-             !state.is_placed(member.node) && is_ready(member) == may_be_ready;
+             !state.is_placed(member.node) && is_ready(member) == may_be_ready &&
+             !(may_be_ready && is_needed_for_confirmation(progress, member.node));
     });
     if (surplus != members.end() && ready_count - (may_be_ready ? 1 : 0) > (voter_count - 1) / 2) {
       COVER_BRANCH("V5_voter_removed");

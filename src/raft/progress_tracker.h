@@ -35,6 +35,9 @@ class ProgressTracker {
   [[nodiscard]] LogIndex get_replicated_index() const;
   [[nodiscard]] bool has_live_majority() const;
 
+  [[nodiscard]] CellCondition get_condition(const FollowerLink& link) const {
+    return link.node == environment_.node_id ? state_.get_condition() : link.condition;
+  }
   // The member is available, and at most one tick behind the commit index.
   [[nodiscard]] bool is_ready(const FollowerLink& link) const;
   // Another voter is able to take over.

@@ -305,7 +305,9 @@ void RaftLeader::balance_leadership() {
     return;
   }
   const NodeId successor = progress_.choose_successor();
-  if (successor == NodeId::None) {
+  // D4. A snapshot answers no request before it is confirmed, unless a failure requires that.
+  if (successor == NodeId::None ||
+      (!must_hand_over && progress_.find_link(successor)->condition != CellCondition::Intact)) {
     return;
   }
   const Instant now = environment_.clock.get_time();

@@ -69,7 +69,6 @@ class ShardState {
   // Recovery calls these in order.
   void recover_metadata(const ShardMetadata& metadata) { install_metadata(metadata); }
   void recover_record(std::string_view payload);
-  void finish_recovery() { newest_cell_index_ = raft_.get_log().get_last_index(); }
 
  private:
   // Replaces the log and the committed state. Keeps the hard state and undropped witness records.

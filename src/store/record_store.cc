@@ -4,7 +4,6 @@
 
 #include "common/check.h"
 #include "common/instrumentation.h"
-#include "store/store_keys.h"
 
 namespace tandemkv {
 

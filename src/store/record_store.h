@@ -14,6 +14,9 @@
 
 namespace tandemkv {
 
+// Data format 2 counted each shard's generations from 0. Later ones are above this.
+inline constexpr std::uint32_t max_format_2_generation = 1 << 24;
+
 // An empty value deletes the key; no stored value is empty.
 struct StorePair {
   std::string_view key;

@@ -36,8 +36,6 @@ inline constexpr std::string_view disk_id_store_key = "\xFF\xFFu";
 // All keys that belong to no shard.
 inline constexpr std::array node_store_keys = {node_metadata_key, cluster_map_store_key,
                                                disk_id_store_key};
-// Data format 2 counted each shard's generations from 0. Later ones are above this.
-inline constexpr std::uint32_t max_format_2_generation = 1 << 24;
 
 struct KeyOwner {
   ShardId shard{};

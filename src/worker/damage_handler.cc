@@ -1,5 +1,6 @@
 #include "worker/damage_handler.h"
 
+#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -54,7 +55,7 @@ void DamageHandler::handle_failed_read(std::string_view key, const Status& error
 LiveKeys DamageHandler::list_live_keys() const {
   std::vector<Replica*> replicas = replicas_.get_replicas();
   // An attempt that will fail should fail early.
-  std::ranges::stable_partition(
+  absl::c_stable_partition(
       replicas, [](const Replica* replica) { return replica->get_integrity().has_damage(); });
   LiveKeys live{
       .keys = list_metadata_keys(static_cast<ShardId>(replicas_.get_map().placement.size() - 1))};

@@ -17,7 +17,8 @@ struct FrozenShard {
   ShardId shard{};
   Position position;
   std::string label;
-  // False right after a snapshot installation or a restart, if cells may reflect later entries.
+  // False right after a snapshot installation, if cells may reflect later entries. They can after a
+  // restart too, so freeze only at a marker that was appended after the process had started.
   bool is_exact = true;
   ControlState control_state;
   std::string generation_prefix;

@@ -38,9 +38,7 @@ ScrubCoordinator::Conditions ScrubCoordinator::get_conditions(const Replica& rep
   Conditions conditions;
   for (const FollowerLink& link : replica.get_raft_leader()->get_progress().get_links()) {
     if (can_take_part(replica, link)) {
-      conditions[link.node] = link.node == environment_.node_id
-                                  ? replica.get_integrity().get_condition()
-                                  : link.condition;
+      conditions[link.node] = replica.get_raft_leader()->get_progress().get_condition(link);
     }
   }
   return conditions;
@@ -104,8 +102,9 @@ void ScrubCoordinator::start_next_scrub() {
         continue;
       }
       COVER_BRANCH("D3_scrub_started");
-      scrub_ = Scrub{{replica.get_shard(), {replica.get_term(), ++last_sequence_}}};
-      for (const auto& [node, condition] : get_conditions(replica)) {
+      scrub_ = Scrub{{replica.get_shard(), {replica.get_term(), ++last_sequence_}},
+                     get_conditions(replica)};
+      for (const auto& [node, condition] : scrub_->conditions) {
         scrub_->replies[node] = {};
       }
       return;
@@ -177,11 +176,11 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
       tally.find_agreed_hash(leader.get_progress().get_links().size());
   History& history = histories_[scrub.request.shard];
   // The shortest delay lets the followers report their new conditions.
-  history.retry_delay =
-      std::max(environment_.settings.get_shard_timeout(),
-               hash ? Duration{} : std::min(2 * history.retry_delay, max_retry_delay));
+  history.retry_delay = hash || history.failed_conditions != scrub.conditions
+                            ? environment_.settings.get_shard_timeout()
+                            : std::min(2 * history.retry_delay, max_retry_delay);
   history.retry_time = environment_.clock.get_time() + history.retry_delay;
-  history.failed_conditions = hash ? std::nullopt : std::optional(get_conditions(replica));
+  history.failed_conditions = hash ? std::nullopt : std::optional(scrub.conditions);
   if (hash) {
     replica.get_leader()->set_hash_conflict({});
     scrub.request.has_verdict = true;

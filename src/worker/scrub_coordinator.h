@@ -24,7 +24,8 @@ class ScrubCoordinator {
   using Conditions = std::map<NodeId, CellCondition>;
   struct Scrub {
     ScrubRequest request;
-    ScrubReplies replies;  // The latest of each replica that still takes part.
+    Conditions conditions;  // At the start.
+    ScrubReplies replies;   // The latest of each replica that still takes part.
     bool has_marker = false;
   };
   // Of a shard that this node has scrubbed.

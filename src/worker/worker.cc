@@ -87,7 +87,6 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata) {
   checkpointer_.set_metadata(std::move(metadata));
   for (Replica* replica : replicas_.get_replicas()) {
     replica->get_integrity().read_from_store();
-    replica->get_state().finish_recovery();
   }
   if ((recovery->condition == WalCondition::Damaged || store.has_lost_contents()) &&
       !IS_MUTATED("V3_keep_damaged_disk")) {

@@ -136,6 +136,28 @@ TEST_F(DamageScenario, RebuildKeepsEveryAcknowledgedEntry) {
   EXPECT_GE(followers[0]->get_raft_state(first_shard).get_log().get_last_index(), last_index);
 }
 
+TEST_F(DamageScenario, RewriteOfStoreKeepsPartlyReceivedSnapshot) {
+  options_.settings.checkpoint_batch_bytes = 1;
+  start_with_cold_record();
+  SimulatedNode& follower = *get_followers().front();
+  const FilterId filter = filter_messages<SnapshotChunk>(
+      FilterAction::Drop,
+      [](const Envelope&, const auto& chunk) { return !chunk.metadata.empty(); });
+  follower.stop_process(Failure::PowerLoss);
+  follower.get_storage().wipe_disk();
+  follower.start_process();
+  const std::string shard_prefix(2, '\0');
+  wait_until("it has the cells",
+             [&] { return !follower.get_storage().list_keys(shard_prefix).empty(); });
+  follower.get_storage().damage_key(get_generation_prefix(first_shard, 1));  // An unused one.
+  complete_checkpoint(follower);
+  wait_until("the store is rewritten", [&] { return !follower.get_storage().has_damaged_key(""); });
+  get_network().remove_filter(filter);
+
+  wait_for_condition(follower, CellCondition::Unconfirmed);
+  EXPECT_THAT(get_owner_key(follower), HasSubstr("owner"));
+}
+
 TEST_F(DamageScenario, KeepsAllCopiesIfEveryReplicaIsDamaged) {
   start_with_cold_record();
   for (SimulatedNode& node : cluster_->get_nodes()) {
@@ -160,6 +182,7 @@ TEST_F(DamageScenario, DivergedLeaderAnswersNothing) {
   options_.settings.scrub_interval = 1s;
   start_with_cold_record();
   SimulatedNode& leader = wait_for_leader();
+  ASSERT_EQ(read_value("owner"), "player:42");  // Not even a cached record can be trusted later.
   leader.get_storage().lose_key(get_owner_key(leader));
   filter_messages<ShardSignal>(FilterAction::Drop,
                                [](const Envelope&, const auto&) { return true; });
@@ -185,6 +208,31 @@ TEST_F(DamageScenario, TwoReplicasThatDifferAnswerNothingUntilThirdReturns) {
 
   follower.start_process();
   run_for(2s);
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+TEST_F(DamageScenario, MoveKeepsOnlyReplicaIfItsCopyDiffers) {
+  options_.replica_count = 1;
+  options_.spare_node_count = 1;
+  start_with_cold_record();
+  SimulatedNode& source = wait_for_leader();
+  SimulatedNode& target = cluster_->get_nodes().back();
+  cluster_->set_placement(first_shard, {target.get_id()});
+  cluster_->end_faults();
+  wait_until("it has a replica", [&] { return target.find_replica(first_shard) != nullptr; });
+  wait_for_condition(target, CellCondition::Unconfirmed);
+  target.get_storage().lose_key(get_owner_key(target));
+  run_for(10s);
+  ASSERT_TRUE(source.is_serving(first_shard));
+  source.get_process().post_event([&] {
+    source.find_replica(first_shard)->get_raft_leader()->transfer_leadership(target.get_id());
+  });
+  run_for(10s);
+  ASSERT_TRUE(target.is_serving(first_shard));
+  ASSERT_FALSE(source.find_replica(first_shard)->get_raft_state().is_inactive());
+
+  target.find_replica(first_shard)->get_integrity().record_damage(CellCondition::Diverged);
+  cluster_->check_convergence(60s);
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
