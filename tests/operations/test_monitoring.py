@@ -73,10 +73,10 @@ def test_rules_and_dashboard_use_existing_metrics_and_the_manual_has_them_all(cl
                  for sample in fetch_metrics(address)}
     for name in ("alerts.yml", "grafana-dashboard.json"):
         references = set(re.findall(r"tandemkv_(\w+)", (MONITORING_DIRECTORY / name).read_text()))
-        assert references and references <= names
+        assert references and references - names == set()
     manual = (SOURCE_DIRECTORY / "docs" / "monitoring.md").read_text()
     families = {re.sub(r"(?<=_seconds)_(bucket|sum|count)$", "", name) for name in names}
-    assert families <= set(re.findall(r"`(\w+)", manual))
+    assert families - set(re.findall(r"`(\w+)", manual)) == set()
 
 
 def test_every_alert_has_a_runbook_line():
