@@ -48,6 +48,7 @@ Settings draw_settings(Random& random) {
   settings.retained_wal_bytes =
       random.draw_item<std::size_t>({0, 0, 32768, settings.retained_wal_bytes});
   vary_size(settings.expiry_step_cells, {1, 3});
+  vary_size(settings.slice_cell_count, {1, 3, 8, 32});
   vary_size(settings.snapshot_chunk_bytes, {1, 200, 2048});
   vary_size(settings.max_shard_pending_entries, {4, 16, 64});
   vary_size(settings.max_shard_pending_bytes, {1024, 32768});

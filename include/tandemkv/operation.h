@@ -54,6 +54,7 @@ struct OperationTraits {
   enum Flag : std::uint8_t {
     UsesTime = 1,  // It sets, reads or tests a time to live.
     Internal = 2,  // Only the client library sends it, for idempotency keys.
+    Blind = 4,     // It replaces its field, and its result does not depend on the old value.
   };
 
   constexpr OperationTraits(Role role, Footprint footprint, Integer integer = Integer::AnyValue,
@@ -97,6 +98,7 @@ constexpr OperationTraits get_traits(OperationKind kind) {
       return {Condition, Field, AnyValue, OperationTraits::Internal};
     case Set:
     case DeleteField:
+      return {Mutation, Field, AnyValue, OperationTraits::Blind};
     case Increment:
       return {Mutation, Field};
     case Append:
@@ -109,7 +111,7 @@ constexpr OperationTraits get_traits(OperationKind kind) {
     case ExpireAfter:
       return {Mutation, WholeRecord, ExpiryTime, OperationTraits::UsesTime};
     case StoreOutcome:
-      return {Mutation, Field, AnyValue, OperationTraits::Internal};
+      return {Mutation, Field, AnyValue, OperationTraits::Internal | OperationTraits::Blind};
     case Get:
     case GetSize:
       return {Read, Field};

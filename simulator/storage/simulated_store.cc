@@ -17,11 +17,13 @@ struct SimulatedSnapshot final : StoreSnapshot {
   DiskImage frozen;
 };
 
-Result<ScanResult> read_range(const DiskImage& disk, const KeyRange& range, std::size_t max_bytes) {
+Result<ScanResult> read_range(const DiskImage& disk, const KeyRange& range, std::size_t max_bytes,
+                              std::size_t max_pair_count = SIZE_MAX) {
   ScanResult result;
   for (auto pair = disk.store.lower_bound(range.begin);
        pair != disk.store.end() && pair->first < range.end; ++pair) {
-    if (!result.pairs.is_empty() && result.pairs.get_size() >= max_bytes) {
+    if (max_pair_count-- == 0 ||
+        (!result.pairs.is_empty() && result.pairs.get_size() >= max_bytes)) {
       result.next_key = pair->first;
       break;
     }
@@ -115,8 +117,13 @@ void SimulatedStore::load_value(std::string key, ValueCallback callback) {
       std::move(callback));
 }
 
-void SimulatedStore::load_record(std::string record_prefix, ScanCallback callback) {
-  scan_range(get_prefix_range(record_prefix), SIZE_MAX, nullptr, std::move(callback));
+void SimulatedStore::load_cells(KeyRange range, std::size_t max_pair_count, ScanCallback callback) {
+  schedule_read(
+      range.begin,
+      [this, range, max_pair_count] {
+        return read_range(machine_->durable, range, max_load_bytes, max_pair_count);
+      },
+      std::move(callback));
 }
 
 void SimulatedStore::scan_range(KeyRange range, std::size_t max_bytes,

@@ -18,7 +18,7 @@ class SimulatedStore final : public RecordStore {
   [[nodiscard]] bool has_lost_contents() const override { return machine_->durable.has_lost_store; }
   std::optional<std::string> read_value(std::string_view key) override;
   void load_value(std::string key, ValueCallback callback) override;
-  void load_record(std::string record_prefix, ScanCallback callback) override;
+  void load_cells(KeyRange range, std::size_t max_pair_count, ScanCallback callback) override;
   void scan_range(KeyRange range, std::size_t max_bytes,
                   std::shared_ptr<const StoreSnapshot> snapshot, ScanCallback callback) override;
   void write_batch(StoreBatch batch, std::function<void()> callback) override;

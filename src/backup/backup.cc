@@ -8,6 +8,7 @@
 #include "backup/cluster_snapshot.h"
 #include "backup/record_exporter.h"
 #include "data/cells.h"
+#include "data/effects.h"
 #include "store/store_keys.h"
 #include "wire/codec.h"
 
@@ -37,6 +38,17 @@ Status resolve_locks(ClusterSnapshot& snapshot, Exporters& exporters) {
     }
   }
   return {};
+}
+
+// True if the effects, applied to an empty record, leave one that exists at time_ms.
+bool creates_record(std::string_view effects, std::int64_t time_ms) {
+  std::map<std::string_view, std::string_view> cells;
+  visit_effects(effects,
+                [&](const Effect& effect, bool) { cells[effect.cell_name] = effect.value; });
+  return parse_deadline(cells[deadline_cell_name]).value_or(INT64_MAX) > time_ms &&
+         std::ranges::any_of(cells, [](const auto& cell) {
+           return cell.first.starts_with(field_cell_tag) && !cell.second.empty();
+         });
 }
 
 }  // namespace
@@ -98,7 +110,9 @@ Status scan_keys(AdminClient& admin, std::string_view key_prefix,
       if (cell_name == deadline_cell_name && parse_deadline(pair.value) <= time_ms) {
         last_keys[shard] = get_record_key(pair.key);
       }
-      if (!cell_name.starts_with(field_cell_tag)) {
+      if (cell_name == replacement_cell_name && creates_record(pair.value, time_ms)) {
+        last_keys[shard].clear();
+      } else if (!cell_name.starts_with(field_cell_tag)) {
         continue;
       }
       const std::string key = get_record_key(pair.key);

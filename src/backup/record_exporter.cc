@@ -10,7 +10,9 @@ namespace tandemkv {
 
 void RecordExporter::add_effects(std::string_view effects) {
   visit_effects(effects, [&](const Effect& effect, bool /*is_new_record*/) {
-    overrides_[std::string(effect.key)][std::string(effect.cell_name)] = effect.value;
+    if (!effect.is_slot_range()) {
+      overrides_[std::string(effect.key)][std::string(effect.cell_name)] = effect.value;
+    }
   });
 }
 
@@ -36,11 +38,21 @@ void RecordExporter::finish_shard() {
   }
 }
 
-void RecordExporter::export_record() {
+void RecordExporter::apply_overrides() {
   if (auto record = overrides_.extract(key_)) {
     record.mapped().merge(cells_);
     cells_ = std::move(record.mapped());
     std::erase_if(cells_, [](const auto& cell) { return cell.second.empty(); });
+  }
+}
+
+void RecordExporter::export_record() {
+  apply_overrides();
+  // X4: a request has deleted the record and written it anew.
+  if (const auto replacement = cells_.find(replacement_cell_name); replacement != cells_.end()) {
+    add_effects(replacement->second);
+    cells_.clear();
+    apply_overrides();
   }
   if (is_gateway_record(key_)) {
     cells_.clear();

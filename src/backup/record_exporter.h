@@ -25,6 +25,7 @@ class RecordExporter {
  private:
   using Cells = std::map<std::string, std::string, std::less<>>;  // An empty value is a deletion.
 
+  void apply_overrides();
   void export_record();
   void export_list(std::string_view field, std::string_view encoded_header);
 

@@ -173,8 +173,9 @@ std::string format_status(const ClusterStatus& status) {
   }
   Lines hot_keys;
   for (const HotKey& key : status.hot_keys) {
-    hot_keys.push_back(fmt::format("{:>8} requests/s  shard {:<4} {}", key.requests_per_second,
-                                   key.shard, key.key));
+    hot_keys.push_back(
+        fmt::format("{:>8} requests/s {:>5.1f}% busy  shard {:<4} {}", key.requests_per_second,
+                    static_cast<double>(key.busy_us_per_second) / 1e4, key.shard, key.key));
   }
   std::string text = format_summary(status) + format_scrub_line(status);
   append_section(text, "Wrong clocks", list_clock_problems(status));

@@ -7,12 +7,16 @@
 
 namespace tandemkv {
 
+// U4: this tag and a field, in place of a cell name, delete the SlotRange in the effect's value.
+inline constexpr char slot_range_tag = 'r';
+
 // The new value of one cell. An empty key repeats the previous key; an empty value deletes.
 struct Effect {
   std::string_view key;
   std::string_view cell_name;
   std::string_view value;
 
+  [[nodiscard]] bool is_slot_range() const { return cell_name.starts_with(slot_range_tag); }
   static void visit_fields(auto& self, auto& visit) { visit(self.key, self.cell_name, self.value); }
 };
 
@@ -33,7 +37,12 @@ inline void apply_effects(std::string_view effects, CellCache& cache) {
   Record* record = nullptr;
   visit_effects(effects, [&](const Effect& effect, bool is_new_record) {
     record = is_new_record ? &cache.get_record(effect.key) : record;
-    cache.write_cell(*record, effect.cell_name, effect.value);
+    if (effect.is_slot_range()) [[unlikely]] {
+      cache.delete_slots(*record, effect.cell_name.substr(1),
+                         decode_trusted<SlotRange>(effect.value));
+    } else {
+      cache.write_cell(*record, effect.cell_name, effect.value);
+    }
   });
 }
 

@@ -3,18 +3,25 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <string>
 #include <string_view>
 #include <vector>
 
-#include "data/cells.h"
-#include "data/workspace.h"
+#include "data/operation_context.h"
 #include "wire/operations.h"
-#include "wire/results.h"
 
 namespace tandemkv {
 
-// The views are valid until the evaluator's next call.
+// The spans must stay valid until the evaluation is complete.
+struct EvaluationInput {
+  Operations operations;
+  std::span<Record* const> records;  // Of each operation. Their deadline cells are loaded.
+  ReadPoint point;
+  // See OperationContext.
+  std::int64_t time_ms = 0;
+  bool is_replay = false;
+};
+
+// The views are valid until the evaluator's next request.
 struct Evaluation {
   ErrorCode outcome = ErrorCode::Ok;
   std::string_view result;
@@ -28,81 +35,47 @@ struct Evaluation {
   bool depends_on_time = false;
 };
 
-// Computes the result and the effects of operations, and changes nothing.
+// Computes the result and the effects of operations in slices, and changes no cell.
 class Evaluator {
  public:
-  // records[i] is the complete record of operations[i]. A replay fails at no limit on the size of
-  // records, since its first execution may have found them smaller (F2).
-  // A time to live counts from time_ms.
-  Evaluation evaluate_operations(Operations operations, std::span<Record* const> records,
-                                 PendingVersions& versions, ReadPoint point, std::int64_t time_ms,
-                                 bool is_replay = false);
-  // Returns the effects of one step, which deletes up to max_cell_count cells from next_name on.
-  // next_name is empty before the first step and after the last.
-  std::string_view evaluate_expiry(Record& record, PendingVersions& versions,
-                                   std::size_t max_cell_count, std::string& next_name);
+  // See delete_record for max_deleted_field_count.
+  void begin_request(const EvaluationInput& input, const PendingVersions& versions,
+                     std::size_t max_deleted_field_count);
+  // Continues where the previous slice ended. Precondition: the records have been pinned since
+  // then, and no cell of theirs has changed its value at the read point.
+  SliceEnd run_slice(WorkLimit limit);
+
+  [[nodiscard]] std::size_t get_slice_work() const { return context_.workspace.get_slice_work(); }
+  // Of the last operation that the slice reached.
+  [[nodiscard]] std::string_view get_slice_key() const { return context_.operation->key; }
+  // After SliceEnd::MissingCells: those cells, and some that the following operations lack.
+  std::vector<CellLoad> list_missing_cells();
+  // After SliceEnd::Complete.
+  [[nodiscard]] Evaluation get_evaluation() const;
 
  private:
   // An operation of kind StoreOutcome that has run, and the size of the effects before it.
   struct Savepoint {
-    const Operation* operation;
-    Record* record;
+    std::uint32_t operation_index;
     std::size_t effect_bytes;
   };
 
+  // Sets the operation of context_, and what follows from its footprint. Returns false if it
+  // interrupts the slice.
+  bool open_operation(std::uint32_t index);
+  bool reserve_operation_work();
+  void run_operation();
+  void apply_condition(bool is_true);
+  bool is_record_used_again();
   void store_outcome(const Savepoint& savepoint);
 
-  // These act on operation_ and record_.
-  bool test_condition();
-  void run_mutation(Operations later_operations);
-  void run_read();
-  void run_internal_operation();
-  void append_element();
-  void trim_list();
-  void write_header(const ListHeader& header);
-  void resize_list(ListHeader& header, std::uint32_t capacity);
-  void delete_elements(std::string_view field);
-  void delete_oldest_elements(const ListHeader& header, std::uint32_t element_count);
-  void write_deadline(std::int64_t deadline_ms);
-  void delete_record(Operations later_operations);
-  void write_removal_deadline(Record& record);
-
-  std::string_view read_field();
-  std::optional<std::int64_t> read_size();
-  std::optional<std::int64_t> read_deadline();
-  std::optional<std::int64_t> read_time_to_live();
-  // These two fail the request if the field has another type.
-  std::optional<std::int64_t> read_integer();
-  std::optional<ListHeader> read_list();
-  std::string_view peek_element(std::string_view field, std::uint32_t slot);
-  // Calls visit_field(field, cell value) for each field with the prefix until it returns false.
-  void visit_prefix(std::string_view prefix, const auto& visit_field);
-  bool has_prefix(std::string_view prefix);
-
-  void add_item(ResultItemKind kind, std::string_view value = {}, std::string_view name = {});
-  void add_integer(std::optional<std::int64_t> value);
-  void add_elements(ResultItemKind kind, std::string_view field, const ListHeader& header,
-                    std::int64_t max_count);
-  void fail_request(ErrorCode outcome, std::string_view message);
-  void fail_field(std::string_view reason);
-
-  Workspace workspace_;
-  ByteBuffer result_;
-  ByteBuffer header_bytes_;
-  std::string name_;
-  std::vector<std::string_view> elements_;
-  Evaluation evaluation_;
-  std::optional<Savepoint> savepoint_;
-  bool is_replay_ = false;
-  std::int64_t time_ms_ = 0;
-  bool has_set_time_to_live_ = false;
-  std::size_t resized_bytes_ = 0;
-  std::size_t scanned_field_count_ = 0;
-  std::size_t absent_field_count_ = 0;
-  std::size_t deleted_cell_count_ = 0;
+  EvaluationInput input_;
+  std::size_t max_deleted_field_count_ = 0;
+  OperationContext context_;
   std::uint32_t operation_index_ = 0;
-  const Operation* operation_ = nullptr;
-  Record* record_ = nullptr;
+  bool has_operation_started_ = false;
+  std::size_t skip_end_ = 0;  // A false condition skips the operations before this index.
+  std::optional<Savepoint> savepoint_;
 };
 
 }  // namespace tandemkv

@@ -8,16 +8,13 @@
 
 namespace tandemkv {
 
-void PendingVersions::link_version(Cell& cell, Version version) {
+void PendingVersions::add_version(Record& record, std::string_view name, Version version) {
+  Cell& cell = cache_.get_cell(record, name);
   const Version* newest = find_version(cell.newest_version);
   version.older = newest != nullptr && !newest->has_effect ? newest->older : cell.newest_version;
   cell.newest_version = cache_.first_live_version + versions_.size();
   versions_.push_back(version);
-}
-
-void PendingVersions::add_version(Record& record, std::string_view name, const Version& version) {
-  Cell& cell = cache_.get_cell(record, name);
-  link_version(cell, version);
+  watched_version_count_ += record.is_watched ? 1 : 0;
   record.newest_version = cell.newest_version;
 }
 
@@ -25,7 +22,10 @@ void PendingVersions::add_effects(std::string_view effects, LogIndex index) {
   Record* record = nullptr;
   visit_effects(effects, [&](const Effect& effect, bool is_new_record) {
     record = is_new_record ? &cache_.get_record(effect.key) : record;
-    add_version(*record, effect.cell_name, {.index = index, .value = effect.value});
+    // A read that sees the entry also sees its list header, which no longer covers those slots.
+    if (!effect.is_slot_range()) {
+      add_version(*record, effect.cell_name, {.index = index, .value = effect.value});
+    }
   });
 }
 
@@ -69,21 +69,6 @@ std::string_view PendingVersions::read_cell(const Cell& cell, const ReadPoint& p
     }
   }
   return cell.get_value();
-}
-
-VersionNumber PendingVersions::push_tentative_version(Record& record, std::string_view name,
-                                                      std::string_view value) {
-  Cell& cell = cache_.get_cell(record, name);
-  const VersionNumber previous = cell.newest_version;
-  // It inherits the index, since an increment of the request's own write still follows that entry.
-  link_version(cell, {.index = get_last_write_index(cell), .value = value});
-  return previous;
-}
-
-void PendingVersions::pop_tentative_version(Record& record, std::string_view name,
-                                            VersionNumber previous) {
-  cache_.get_cell(record, name).newest_version = previous;
-  versions_.pop_back();
 }
 
 }  // namespace tandemkv

@@ -45,11 +45,9 @@ class PendingVersions {
     return version != nullptr ? version->index : 0;
   }
 
-  // A request's own writes, which its later operations read. They have no index, and the caller
-  // removes them, newest first, before any other change. Returns the argument for the removal.
-  VersionNumber push_tentative_version(Record& record, std::string_view name,
-                                       std::string_view value);
-  void pop_tentative_version(Record& record, std::string_view name, VersionNumber previous);
+  // Counts the versions that were added to records with is_watched.
+  [[nodiscard]] std::uint64_t get_watched_version_count() const { return watched_version_count_; }
+  [[nodiscard]] const CellCache& get_cache() const { return cache_; }
 
  private:
   struct Version {
@@ -63,11 +61,11 @@ class PendingVersions {
     return number < cache_.first_live_version ? nullptr
                                               : &versions_[number - cache_.first_live_version];
   }
-  void link_version(Cell& cell, Version version);
-  void add_version(Record& record, std::string_view name, const Version& version);
+  void add_version(Record& record, std::string_view name, Version version);
 
   CellCache& cache_;
   std::deque<Version> versions_;  // Numbered from cache_.first_live_version.
+  std::uint64_t watched_version_count_ = 0;
 };
 
 }  // namespace tandemkv

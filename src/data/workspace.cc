@@ -1,120 +1,135 @@
 #include "data/workspace.h"
 
-#include <algorithm>
-
 #include "wire/codec.h"
 
 namespace tandemkv {
 
-void Workspace::begin_request(PendingVersions& versions, ReadPoint point) {
+void Workspace::begin_request(const PendingVersions& versions, ReadPoint point) {
   versions_ = &versions;
   point_ = point;
-  is_tentative_ = true;
+  keeps_own_writes_ = true;
+  has_read_large_value_ = false;
   last_write_index_ = 0;
-  effects_.clear_contents();
-  last_written_record_ = nullptr;
+  truncate_effects(0);
+  if (!own_bytes_.empty()) {
+    own_cells_.clear();
+    own_bytes_.clear();
+  }
 }
 
 void Workspace::end_request() {
-  record_deletions_.clear();
-  for (; !tentative_writes_.empty(); tentative_writes_.pop_back()) {
-    const TentativeWrite& write = tentative_writes_.back();
-    versions_->pop_tentative_version(*write.record, write.name, write.previous);
+  for (const auto& [key, cleared] : cleared_records_) {
+    if (!cleared.replacement.is_empty()) {
+      COVER_BRANCH("X4_replacement_stored");
+      encode_fields(effects_, key, replacement_cell_name, cleared.replacement.get_view());
+    }
   }
 }
 
-std::string_view Workspace::read_cell(const Cell* cell) {
+void Workspace::begin_slice(WorkLimit limit) {
+  limit_ = limit;
+  slice_end_ = SliceEnd::Complete;
+  slice_work_ = 0;
+}
+
+void Workspace::require_load(Record& record, std::string_view first_name,
+                             std::size_t max_cell_count) {
+  slice_end_ = SliceEnd::MissingCells;
+  missing_cells_ = {&record, std::string(first_name), max_cell_count};
+}
+
+bool Workspace::find_value(Record& record, std::string_view name, const Cell* cell,
+                           bool needs_value, std::size_t readahead_count, std::string_view& value) {
+  value = {};
+  if (!own_cells_.empty()) {
+    if (const auto own_cell = own_cells_.find({&record, name}); own_cell != own_cells_.end()) {
+      value = own_cell->second;
+      return true;
+    }
+  }
+  if (is_cleared(record)) {
+    return true;
+  }
+  if (!versions_->get_cache().is_loaded(record, name) ||
+      (needs_value && cell != nullptr && cell->is_truncated &&
+       !IS_MUTATED("cache_read_truncated_value"))) {
+    require_load(record, name, readahead_count);
+    return false;
+  }
   if (cell != nullptr) {
-    last_write_index_ = std::max(last_write_index_, versions_->get_last_write_index(*cell));
+    has_read_large_value_ |= needs_value && cell->is_large;
+    value = get_shared_value(*cell);
   }
-  return peek_cell(cell);
+  return true;
 }
 
-std::string_view Workspace::peek_cell(const Cell* cell) const {
-  return cell != nullptr ? versions_->read_cell(*cell, point_) : std::string_view();
+bool Workspace::read_cell(Record& record, std::string_view name, std::string_view& value) {
+  const Cell* const cell = record.cells.find_cell(name);
+  add_dependency(cell);
+  return find_value(record, name, cell, /*needs_value=*/true, 1, value);
 }
 
-// Encodes an Effect up to the bytes of its value.
-void Workspace::begin_effect(Record& record, std::string_view name, std::size_t value_size) {
-  const std::string_view key =
-      &record == last_written_record_ ? std::string_view() : record.get_key();
-  last_written_record_ = &record;
-  encode_fields(effects_, key, name, value_size);
+bool Workspace::peek_cell(Record& record, std::string_view name, std::string_view& value,
+                          std::size_t readahead_count) {
+  return find_value(record, name, record.cells.find_cell(name), /*needs_value=*/false,
+                    readahead_count, value);
 }
 
-void Workspace::end_effect(Record& record, std::string_view name, std::size_t value_size) {
-  if (is_tentative_) {
-    TentativeWrite& write = tentative_writes_.emplace_back();
-    write.record = &record;
-    write.name = name;
-    write.value = get_effects().substr(effects_.get_size() - value_size);
-    write.previous = versions_->push_tentative_version(record, write.name, write.value);
+// Encodes an Effect up to the bytes of its value, and returns the buffer that takes them.
+ByteBuffer& Workspace::begin_effect(Record& record, std::string_view name, std::size_t value_size) {
+  if (const auto cleared = cleared_records_.find(record.get_key());
+      cleared != cleared_records_.end() && cleared->second.is_removed_in_steps) [[unlikely]] {
+    ByteBuffer& replacement = cleared->second.replacement;
+    encode_fields(replacement, replacement.is_empty() ? record.get_key() : "", name, value_size);
+    return replacement;
+  }
+  const bool is_same_record = std::exchange(last_written_record_, &record) == &record;
+  encode_fields(effects_, is_same_record ? "" : record.get_key(), name, value_size);
+  return effects_;
+}
+
+void Workspace::keep_own_write(Record& record, std::string_view name, std::string_view value) {
+  if (keeps_own_writes_) {
+    std::string& bytes = own_bytes_.emplace_back();
+    bytes.reserve(name.size() + value.size());
+    const std::string_view copy = bytes.append(name).append(value);
+    own_cells_[{&record, copy.substr(0, name.size())}] = copy.substr(name.size());
   }
 }
 
 void Workspace::write_cell(Record& record, std::string_view name, char value_tag,
                            std::string_view value) {
-  begin_effect(record, name, value.size() + 1);
-  effects_.append_byte(value_tag);
-  effects_.append_bytes(value);
-  end_effect(record, name, value.size() + 1);
+  ByteBuffer& effects = begin_effect(record, name, value.size() + 1);
+  const std::size_t value_offset = effects.get_size();
+  effects.append_byte(value_tag);
+  effects.append_bytes(value);
+  keep_own_write(record, name, effects.get_view().substr(value_offset));
 }
 
 void Workspace::delete_cell(Record& record, std::string_view name) {
-  begin_effect(record, name, 0);
-  end_effect(record, name, 0);
+  add_effect(record, name, {});
+  keep_own_write(record, name, {});
 }
 
-bool Workspace::needs_deletion(const Cell& cell) const {
-  return cell.get_name() != deadline_cell_name &&
-         (!cell.get_value().empty() || !peek_cell(&cell).empty() ||
-          versions_->get_last_write_index(cell) != 0);
+void Workspace::add_effect(Record& record, std::string_view name, std::string_view value) {
+  begin_effect(record, name, value.size()).append_bytes(value);
 }
 
-std::size_t Workspace::count_cells(const Record& record, std::size_t max_count) const {
-  std::size_t count = 0;
-  if (!record_deletions_.contains(&record)) {
-    record.cells.visit_cells(
-        "", [&](const Cell& cell) { return !needs_deletion(cell) || ++count < max_count; });
+void Workspace::clear_record(Record& record, bool is_removed_in_steps) {
+  ClearedRecord& cleared = cleared_records_[record.get_key()];
+  cleared.is_removed_in_steps |= is_removed_in_steps;
+  for (auto own_cell = own_cells_.lower_bound({&record, ""});
+       own_cell != own_cells_.end() && own_cell->first.first == &record;
+       own_cell = own_cells_.erase(own_cell)) {
+    add_effect(record, own_cell->first.second, {});
   }
-  return count;
+  cleared.replacement.clear_contents();
 }
 
-std::string Workspace::delete_cells(Record& record, std::string_view first_name,
-                                    std::size_t max_count) {
-  std::string next_name;
-  // These cells exist, so no tentative version inserts one during the loop.
-  record.cells.visit_cells(first_name, [&](const Cell& cell) {
-    if (!needs_deletion(cell)) {
-      return true;
-    }
-    if (max_count-- == 0) {
-      next_name = cell.get_name();
-      return false;
-    }
-    delete_cell(record, cell.get_name());
-    return true;
-  });
-  return next_name;
-}
-
-void Workspace::delete_record(Record& record) {
-  delete_cell(record, deadline_cell_name);
-  if (const auto deletion = record_deletions_.find(&record); deletion != record_deletions_.end()) {
-    // Only the request's own later writes remain, however large the record was.
-    for (std::size_t index = deletion->second, end = tentative_writes_.size(); index < end;
-         ++index) {
-      if (const TentativeWrite& write = tentative_writes_[index];
-          write.record == &record && !write.value.empty()) {
-        delete_cell(record, write.name);
-      }
-    }
-  } else {
-    delete_cells(record, "", SIZE_MAX);
-  }
-  if (is_tentative_) {
-    record_deletions_[&record] = tentative_writes_.size();
-  }
+void Workspace::truncate_effects(std::size_t size) {
+  effects_.set_size(size);
+  last_written_record_ = nullptr;
+  cleared_records_.clear();
 }
 
 }  // namespace tandemkv

@@ -43,9 +43,15 @@ struct KeySample {
   Instant time;
 };
 
+struct WorkSample : KeySample {
+  ShardId shard{};
+  std::uint64_t work = 0;  // Of all keys since the previous sample.
+};
+
 // Totals of one node since it started.
 struct Counters : RaftCounters {
   static constexpr std::uint64_t key_sample_period = 64;
+  static constexpr std::uint64_t work_sample_period = 16384;
 
   [[nodiscard]] std::uint64_t get_lost_causal_writes() const {
     return truncated_entries[to_integer(EntryKind::CausalWrite)];
@@ -53,6 +59,16 @@ struct Counters : RaftCounters {
   void record_refusal(RefusalReason reason) {
     ++overloaded_replies;
     ++refusals[to_integer(reason)];
+  }
+  void record_work(ShardId shard, std::string_view key, std::size_t work, const Clock& clock) {
+    iteration_work += work;
+    if ((unsampled_work += work) >= work_sample_period) [[unlikely]] {
+      work_samples[work_sample_count++ % work_samples.size()] = {
+          {std::string(key), clock.get_time()}, shard, std::exchange(unsampled_work, 0)};
+    }
+  }
+  void end_iteration() {
+    max_iteration_work = std::max(max_iteration_work, std::exchange(iteration_work, 0));
   }
 
   std::uint64_t causal_reads = 0;
@@ -83,6 +99,13 @@ struct Counters : RaftCounters {
   // A ring with the first key of every key_sample_period-th request.
   std::array<KeySample, 512> key_samples;
   std::uint64_t keyed_requests = 0;
+  // U1. The work of evaluations, and a ring with the key of every work_sample_period-th unit.
+  std::uint64_t sliced_requests = 0;
+  std::uint64_t iteration_work = 0;
+  std::uint64_t max_iteration_work = 0;
+  std::uint64_t unsampled_work = 0;
+  std::uint64_t work_sample_count = 0;
+  std::array<WorkSample, 512> work_samples;
 };
 
 }  // namespace tandemkv

@@ -5,36 +5,10 @@
 #include <utility>
 
 #include "data/cells.h"
+#include "data/record_deletion.h"
 #include "wire/results.h"
 
 namespace tandemkv {
-namespace {
-
-// Notes that operation reads a large value of record, and returns false if that is truncated.
-// Once the request has visited max_scanned_field_count cells, every value counts as read.
-bool access_large_values(Record& record, const Operation& operation, std::size_t& visited_count) {
-  if (operation.kind == OperationKind::Set || operation.kind == OperationKind::DeleteField) {
-    return true;
-  }
-  std::string name;
-  bool is_large = false;
-  bool is_truncated = false;
-  record.cells.visit_cells(make_field_cell_name(name, operation.field), [&](const Cell& cell) {
-    const bool is_read = operation.kind == OperationKind::GetPrefix
-                             ? cell.get_name().starts_with(name)
-                             : cell.get_name() == name;
-    is_large |= is_read && cell.is_large;
-    is_truncated = is_read && cell.is_truncated;
-    return is_read && !is_truncated && ++visited_count < max_scanned_field_count;
-  });
-  is_truncated |= visited_count >= max_scanned_field_count && record.has_truncated_value;
-  // A request that finds a truncated value runs again after the load, and is counted then.
-  const bool is_counted = is_large && !is_truncated && record.large_read_count < UINT8_MAX;
-  record.large_read_count += is_counted ? 1 : 0;
-  return !is_truncated || IS_MUTATED("cache_read_truncated_value");
-}
-
-}  // namespace
 
 Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
                    const ShardState& state)
@@ -79,24 +53,33 @@ void Executor::release_entries() {
 
 bool Executor::find_records(Operations operations, std::vector<Record*>& records) {
   records.clear();
-  bool is_complete = true;
+  bool is_loaded = true;
   Record* record = nullptr;
-  std::size_t visited_count = 0;
   for (const Operation& operation : operations) {
     if (record == nullptr || record->get_key() != operation.key) {
       record = &cache_.get_record(operation.key);
-      is_complete = is_complete && record->is_complete;
-    }
-    if (record->has_large_value) [[unlikely]] {
-      is_complete &= access_large_values(*record, operation, visited_count);
+      is_loaded = is_loaded && cache_.is_loaded(*record, deadline_cell_name);
     }
     records.push_back(record);
   }
-  return is_complete;
+  return is_loaded;
 }
 
-void Executor::load_records(const std::vector<Record*>& records, RecordPins& pins,
-                            LoadCallback callback) {
+void Executor::load_records(std::span<Record* const> records, std::vector<CellLoad> loads,
+                            RecordPins& pins, LoadCallback callback) {
+  const Record* previous_record = nullptr;
+  for (Record* record : records) {
+    if (std::exchange(previous_record, record) != record) {
+      pins.pin_record(*record);
+      if (!cache_.is_loaded(*record, deadline_cell_name)) {
+        loads.push_back({record});
+      }
+    }
+  }
+  load_cells(loads, std::move(callback));
+}
+
+void Executor::load_cells(const std::vector<CellLoad>& loads, LoadCallback callback) {
   struct Progress {
     std::size_t remaining_count = 1;
     bool is_loaded = true;
@@ -109,19 +92,11 @@ void Executor::load_records(const std::vector<Record*>& records, RecordPins& pin
       progress->callback(progress->is_loaded);
     }
   };
-  for (Record* record : records) {
-    pins.pin_record(*record);
-    if (!record->has_all_values()) {
-      ++progress->remaining_count;
-      cache_.load_record(*record, environment_.clock.get_time(), finish_load);
-    }
+  for (const CellLoad& load : loads) {
+    ++progress->remaining_count;
+    cache_.load_cells(load, environment_.clock.get_time(), finish_load);
   }
-  finish_load(records.empty() || raft_.get_condition() != CellCondition::Diverged);
-}
-
-Evaluation Executor::evaluate_read(BoundOperations bound, std::int64_t time_ms, ReadPoint point) {
-  return environment_.scratch.evaluator.evaluate_operations(bound.operations, bound.records,
-                                                            versions_, point, time_ms);
+  finish_load(raft_.get_condition() != CellCondition::Diverged);
 }
 
 std::string_view Executor::encode_detail(const auto& detail) {
@@ -130,8 +105,9 @@ std::string_view Executor::encode_detail(const auto& detail) {
   return environment_.scratch.encoded_detail.get_view();
 }
 
-Evaluation Executor::evaluate_write(const ClientRequest& request, BoundOperations bound,
-                                    std::int64_t time_ms, bool is_replay) {
+std::optional<Evaluation> Executor::find_transaction_conflict(const ClientRequest& request,
+                                                              BoundOperations bound,
+                                                              std::int64_t time_ms) {
   const bool is_prepare = request.kind == RequestKind::Prepare;
   // T1, T2: parts of transactions that waited for each other's locks could deadlock.
   if ((is_prepare || !request.participants.empty()) && !IS_MUTATED("T1_ignore_locks") &&
@@ -139,10 +115,9 @@ Evaluation Executor::evaluate_write(const ClientRequest& request, BoundOperation
        (follows_deadline(bound.records, time_ms) && !IS_MUTATED("X3_prepare_ignores_deadline")) ||
        (is_prepare &&
         write_intents_.blocks_prepare(bound.operations, environment_.clock.get_time())))) {
-    return {.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
+    return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
   }
-  return environment_.scratch.evaluator.evaluate_operations(bound.operations, bound.records,
-                                                            versions_, {}, time_ms, is_replay);
+  return std::nullopt;
 }
 
 void Executor::append_write(const ClientRequest& request, Operations operations,
@@ -223,25 +198,31 @@ bool Executor::is_expired(const Record& record) const {
           (find_lock(record) == nullptr || IS_MUTATED("T3_expire_locked_record")));
 }
 
-bool Executor::expire_record(Record& record) {
+ExpiryStep Executor::expire_record(Record& record) {
   const auto item = unfinished_expiries_.try_emplace(std::string(record.get_key())).first;
   ExpiryProgress& progress = item->second;
   if (progress.step_index > raft_.get_commit_index()) {
-    return false;
+    return {};
   }
-  append_entry(
-      {.kind = EntryKind::ExpireRecord,
-       .effects = environment_.scratch.evaluator.evaluate_expiry(
-           record, versions_, environment_.settings.expiry_step_cells, progress.next_name)});
-  if (!progress.next_name.empty()) {
+  Workspace& workspace = environment_.scratch.expiry_workspace;
+  workspace.begin_request(versions_, {});
+  std::string next_name = progress.next_name;
+  run_expiry_step(workspace, record, environment_.settings.expiry_step_cells, next_name);
+  ExpiryStep step{!workspace.is_interrupted(), workspace.get_slice_work()};
+  if (workspace.get_effects().empty() && workspace.get_slice_end() == SliceEnd::MissingCells) {
+    step.missing_cells = {workspace.get_missing_cells()};
+    return step;
+  }
+  append_entry({.kind = EntryKind::ExpireRecord, .effects = workspace.get_effects()});
+  if (step.is_last) {
+    COVER_BRANCH("record_expired");
+    ++environment_.counters.expired_records;
+    unfinished_expiries_.erase(item);
+  } else {
     COVER_BRANCH("record_expires_in_steps");
-    progress.step_index = log_.get_last_index();
-    return false;
+    progress = {std::move(next_name), log_.get_last_index()};
   }
-  COVER_BRANCH("record_expired");
-  ++environment_.counters.expired_records;
-  unfinished_expiries_.erase(item);
-  return true;
+  return step;
 }
 
 }  // namespace tandemkv

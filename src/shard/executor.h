@@ -11,10 +11,16 @@
 
 namespace tandemkv {
 
-// Operations and the record of each, which is complete and has the values that they read.
+// Operations and the record of each, whose deadline cell is loaded.
 struct BoundOperations {
   Operations operations;
   std::span<Record* const> records;
+};
+
+struct ExpiryStep {
+  bool is_last = false;  // A record of usual size needs only one.
+  std::size_t work = 0;
+  std::vector<CellLoad> missing_cells;  // If there are any, the step needs them and has not run.
 };
 
 // A leader's latest state: the committed state plus every pending entry. It turns requests into
@@ -30,20 +36,29 @@ class Executor {
   [[nodiscard]] std::size_t get_pending_bytes() const { return pending_entries_.get_byte_count(); }
   WriteIntents& get_write_intents() { return write_intents_; }
 
-  // Fills records. Returns true if they are complete and have the values that are read.
+  // Fills records. Returns true if their deadline cells are loaded.
   bool find_records(Operations operations, std::vector<Record*>& records);
-  // Pins records, loads those that lack a value, and then calls callback. It may call it at once.
-  // It never does once the executor is destroyed. No record of a diverged replica counts as loaded.
-  void load_records(const std::vector<Record*>& records, RecordPins& pins, LoadCallback callback);
+  // Pins records, and runs load_cells for `loads` and the first chunk of each record that lacks it.
+  void load_records(std::span<Record* const> records, std::vector<CellLoad> loads, RecordPins& pins,
+                    LoadCallback callback);
+  // May call callback at once, and never does once the executor is destroyed. Nothing of a diverged
+  // replica counts as loaded.
+  void load_cells(const std::vector<CellLoad>& loads, LoadCallback callback);
 
-  // The views in an Evaluation are valid until the next evaluation on this worker.
-  Evaluation evaluate_read(BoundOperations bound, std::int64_t time_ms, ReadPoint point = {});
-  // Evaluates a write or a prepare. Precondition: it conflicts with no lock, and no deadline of its
-  // records is at or before time_ms, unless it is a prepare or a decider's part, which then fail
-  // with Conflict.
-  Evaluation evaluate_write(const ClientRequest& request, BoundOperations bound,
-                            std::int64_t time_ms, bool is_replay);
-  // Precondition: request.id is new, and evaluation is that of the preceding evaluate_write.
+  void begin_evaluation(Evaluator& evaluator, const EvaluationInput& input) const {
+    evaluator.begin_request(input, versions_, environment_.settings.expiry_step_cells);
+  }
+  // Increases when a record with is_watched changes. A commit does not change the latest state.
+  [[nodiscard]] std::uint64_t count_watched_changes(bool is_latest_state) const {
+    return versions_.get_watched_version_count() +
+           (is_latest_state || IS_MUTATED("U2_ignore_commits") ? 0
+                                                               : cache_.get_watched_write_count());
+  }
+  // Returns the outcome Conflict if request is a prepare or a decider's part, and meets a lock or a
+  // deadline at or before time_ms.
+  std::optional<Evaluation> find_transaction_conflict(const ClientRequest& request,
+                                                      BoundOperations bound, std::int64_t time_ms);
+  // Precondition: request.id is new, and evaluation is that of the latest state.
   void append_write(const ClientRequest& request, Operations operations,
                     const Evaluation& evaluation, bool is_replay);
   // Precondition: the latest state has the transaction's lock.
@@ -52,7 +67,7 @@ class Executor {
   // Call after the committed entries have been applied, and before the log is trimmed.
   void release_entries();
 
-  // Precondition: the record is complete.
+  // Precondition: the record's deadline cell is loaded.
   [[nodiscard]] std::optional<std::int64_t> get_deadline(const Record& record,
                                                          ReadPoint point = {}) const;
   [[nodiscard]] std::optional<std::int64_t> find_first_deadline(
@@ -64,8 +79,7 @@ class Executor {
   // True if the record's deadline has certainly passed, and no lock delays its deletion.
   [[nodiscard]] bool is_expired(const Record& record) const;
   // Appends the next step of an expired record's deletion, unless the previous step is pending.
-  // Returns true after the last step, which is the only one for a record of usual size.
-  [[nodiscard]] bool expire_record(Record& record);
+  [[nodiscard]] ExpiryStep expire_record(Record& record);
 
  private:
   struct ExpiryProgress {

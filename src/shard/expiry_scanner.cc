@@ -12,16 +12,32 @@ constexpr std::size_t deadline_scan_bytes = 8 * kibibyte;
 
 }  // namespace
 
+void ExpiryScanner::continue_expiries() {
+  const std::size_t max_work = environment_.settings.expiry_step_cells * cell_write_work;
+  std::size_t work = 0;
+  std::vector<CellLoad> loads;
+  std::erase_if(expired_records_, [&](Record* record) {
+    if (!executor_.is_expired(*record)) {
+      return true;
+    }
+    if (work >= max_work) {
+      return false;
+    }
+    COVER_BRANCH("record_expired_in_background");
+    const ExpiryStep step = executor_.expire_record(*record);
+    work += step.work;
+    loads.insert(loads.end(), step.missing_cells.begin(), step.missing_cells.end());
+    return step.is_last;
+  });
+  if (!loads.empty()) {
+    load_records(std::exchange(expired_records_, {}), std::move(loads));
+  }
+}
+
 void ExpiryScanner::run_timers() {
   if (!expired_records_.empty()) {
-    std::erase_if(expired_records_, [&](Record* record) {
-      if (!executor_.is_expired(*record)) {
-        return true;
-      }
-      COVER_BRANCH("record_expired_in_background");
-      return executor_.expire_record(*record);
-    });
-    if (!expired_records_.empty()) {
+    continue_expiries();
+    if (is_scanning_ || !expired_records_.empty()) {
       return;
     }
     pins_.release_records();
@@ -64,7 +80,13 @@ void ExpiryScanner::load_expired_records(const ScanResult& result) {
                          : records.empty()      ? environment_.settings.get_retransmit_interval()
                                                 : Duration(0);
   next_scan_time_ = environment_.clock.get_time() + environment_.random.add_jitter(pause);
-  executor_.load_records(records, pins_, [this, records](bool is_loaded) {
+  load_records(records, {});
+}
+
+void ExpiryScanner::load_records(const std::vector<Record*>& records, std::vector<CellLoad> loads) {
+  is_scanning_ = true;
+  pins_.release_records();
+  executor_.load_records(records, std::move(loads), pins_, [this, records](bool is_loaded) {
     if (is_loaded) {
       expired_records_ = records;
     } else {

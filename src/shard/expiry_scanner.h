@@ -19,6 +19,9 @@ class ExpiryScanner {
 
  private:
   void load_expired_records(const ScanResult& result);
+  void load_records(const std::vector<Record*>& records, std::vector<CellLoad> loads);
+  // Does the work of about one full step, over all records.
+  void continue_expiries();
 
   const ShardEnvironment& environment_;
   CellCache& cache_;

@@ -6,9 +6,9 @@
 
 namespace tandemkv {
 
-Replay::Replay(const ShardEnvironment& environment, const Log& log, Executor& executor,
+Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Executor& executor,
                const std::vector<Vote>& votes)
-    : environment_(environment), log_(log), executor_(executor) {
+    : environment_(environment), raft_(raft), executor_(executor) {
   std::size_t threshold = get_replay_threshold(environment.replica_count);
   threshold = IS_MUTATED("F2_threshold_one") ? 1 : threshold;
   threshold = IS_MUTATED("F2_threshold_plus_one") ? threshold + 1 : threshold;
@@ -42,30 +42,91 @@ ClientRequest Replay::open_request(const std::string& encoded_request) {
 }
 
 void Replay::replay_requests(std::function<void()> callback) {
+  if (requests_.empty()) {
+    callback();
+    return;
+  }
+  callback_ = std::move(callback);
   std::vector<Record*> records;
   for (const std::string& encoded_request : requests_) {
     open_request(encoded_request);
     records.insert(records.end(), records_.begin(), records_.end());
   }
-  executor_.load_records(records, pins_, [this, callback = std::move(callback)](bool is_loaded) {
-    if (!is_loaded) {
-      return;  // The leader never serves, and resigns (D2).
-    }
-    for (const std::string& encoded_request : std::exchange(requests_, {})) {
-      execute_request(encoded_request);
-    }
-    pins_.release_records();
-    callback();
-  });
+  is_loading_ = true;
+  executor_.load_records(records, {}, pins_, std::bind_front(&Replay::handle_load, this));
 }
 
-void Replay::execute_request(const std::string& encoded_request) {
+// After a failed load the leader never serves, and resigns (D2).
+void Replay::handle_load(bool is_loaded) {
+  if (is_loaded) {
+    is_loading_ = false;
+    run_slice(environment_.slice_scheduler.get_slice_work());
+  }
+}
+
+// No request runs before the view, so no record changes between two slices.
+std::size_t Replay::run_slice(std::size_t max_work) {
+  if (is_loading_) {
+    return 0;  // The leader of an earlier term has scheduled the shard.
+  }
+  std::size_t work = 0;
+  for (; !requests_.empty(); requests_.pop_front()) {
+    if (!evaluator_ && !begin_request(requests_.front())) {
+      continue;
+    }
+    const SliceEnd slice_end =
+        evaluator_->run_slice({max_work - std::min(work, max_work), work == 0});
+    work += evaluator_->get_slice_work();
+    switch (slice_end) {
+      case SliceEnd::WorkLimit:
+        COVER_BRANCH("F2_replay_sliced");
+        environment_.slice_scheduler.schedule_shard(raft_.get_shard());
+        return work;
+      case SliceEnd::MissingCells:
+        is_loading_ = true;
+        executor_.load_cells(evaluator_->list_missing_cells(),
+                             std::bind_front(&Replay::handle_load, this));
+        return work;
+      case SliceEnd::Complete:
+        break;
+    }
+    const ClientRequest request = open_request(requests_.front());
+    executor_.append_write(request, operations_, evaluator_->get_evaluation(), /*is_replay=*/true);
+    evaluator_.reset();
+  }
+  pins_.release_records();
+  std::exchange(callback_, nullptr)();
+  return work;
+}
+
+bool Replay::begin_request(const std::string& encoded_request) {
   const ClientRequest request = open_request(encoded_request);
+  if (!must_execute(request)) {
+    return false;
+  }
+  COVER_BRANCH("F2_replayed");
+  if (request.kind == RequestKind::Prepare) {
+    COVER_BRANCH("F2_prepare_replayed");
+  }
+  ++environment_.counters.replayed_writes;
+  if (const std::optional<Evaluation> conflict = executor_.find_transaction_conflict(
+          request, {operations_, records_}, request.witness_time_ms)) {
+    executor_.append_write(request, operations_, *conflict, /*is_replay=*/true);
+    return false;
+  }
+  evaluator_ = std::make_unique<Evaluator>();
+  executor_.begin_evaluation(
+      *evaluator_, {operations_, records_, {}, request.witness_time_ms, /*is_replay=*/true});
+  return true;
+}
+
+bool Replay::must_execute(const ClientRequest& request) const {
   const ControlState& latest = executor_.get_latest();
   if (latest.find_request(request.id).state != RequestState::New &&
       !IS_MUTATED("F2_ignore_request_id")) {
     COVER_BRANCH("F2_request_in_log");
-  } else if (!log_.has_position(request.dependency) && !IS_MUTATED("F2_ignore_dependency")) {
+  } else if (!raft_.get_log().has_position(request.dependency) &&
+             !IS_MUTATED("F2_ignore_dependency")) {
     COVER_BRANCH("F2_dependency_lost");
   } else if (request.participants.empty() &&
              latest.get_locks().find_conflict(operations_) != nullptr &&
@@ -76,16 +137,9 @@ void Replay::execute_request(const std::string& encoded_request) {
     // It is not complete (X5), and would see a record after its deadline.
     COVER_BRANCH("F2_record_overdue");
   } else {
-    COVER_BRANCH("F2_replayed");
-    if (request.kind == RequestKind::Prepare) {
-      COVER_BRANCH("F2_prepare_replayed");
-    }
-    ++environment_.counters.replayed_writes;
-    executor_.append_write(
-        request, operations_,
-        executor_.evaluate_write(request, {operations_, records_}, request.witness_time_ms, true),
-        true);
+    return true;
   }
+  return false;
 }
 
 }  // namespace tandemkv

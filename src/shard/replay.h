@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -12,25 +14,34 @@ namespace tandemkv {
 // F2: executes the witness records that a client may have completed in the previous view.
 class Replay {
  public:
-  Replay(const ShardEnvironment& environment, const Log& log, Executor& executor,
+  Replay(const ShardEnvironment& environment, const RaftState& raft, Executor& executor,
          const std::vector<Vote>& votes);
 
   // E3: the highest epoch of a request that may be replayed.
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   // Loads the records, appends the entries, and calls callback, possibly at once.
   void replay_requests(std::function<void()> callback);
+  // U1: continues a replay that has scheduled its shard. Returns the work that was done.
+  std::size_t run_slice(std::size_t max_work);
+  [[nodiscard]] bool is_complete() const { return !callback_; }
 
  private:
   // Fills operations_ and records_.
   ClientRequest open_request(const std::string& encoded_request);
-  void execute_request(const std::string& encoded_request);
+  [[nodiscard]] bool must_execute(const ClientRequest& request) const;
+  // Returns true if the request needs an evaluation, which it has begun.
+  bool begin_request(const std::string& encoded_request);
+  void handle_load(bool is_loaded);
 
   const ShardEnvironment& environment_;
-  const Log& log_;
+  const RaftState& raft_;
   Executor& executor_;
-  std::vector<std::string> requests_;
+  std::deque<std::string> requests_;  // That have not been replayed.
   Epoch epoch_ = Epoch::None;
   RecordPins pins_;
+  bool is_loading_ = false;
+  std::function<void()> callback_;
+  std::unique_ptr<Evaluator> evaluator_;  // Of the first of requests_, or null.
   // Of the request that was opened last.
   std::vector<Operation> operations_;
   std::vector<Record*> records_;

@@ -106,15 +106,58 @@ bool RequestGate::open_records(Attempt& attempt) {
     return false;
   }
   std::vector<Record*>& records = environment_.scratch.records;
-  if (!executor_.find_records(attempt.operations, records)) {
-    await_records(attempt, records);
+  const bool is_loaded = executor_.find_records(attempt.operations, records);
+  attempt.records = records;
+  if (!is_loaded) {
+    await_records(attempt);
     return false;
   }
-  attempt.records = records;
   return enforce_deadlines(attempt);
 }
 
-void RequestGate::await_records(Attempt& attempt, const std::vector<Record*>& records) {
+// U2. Without this wait, frequent writes would restart a sliced evaluation for ever.
+bool RequestGate::open_records_for_write(Attempt& attempt) {
+  if (!open_records(attempt)) {
+    return false;
+  }
+  if (!sliced_requests_.blocks_write(attempt.waiter, attempt.records)) [[likely]] {
+    return true;
+  }
+  COVER_BRANCH("U2_write_waits");
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    sliced_requests_.add_blocked_write(*waiter);
+  }
+  return false;
+}
+
+std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPoint point) {
+  const EvaluationInput input{attempt.operations, attempt.records, point, attempt.time.latest_ms};
+  if (sliced_requests_.has_turn(attempt.waiter)) [[unlikely]] {
+    const std::optional<Evaluation> evaluation = sliced_requests_.take_evaluation(input);
+    attempt.is_waiting = !evaluation;
+    return evaluation;
+  }
+  Evaluator& evaluator = environment_.scratch.evaluator;
+  executor_.begin_evaluation(evaluator, input);
+  const SliceEnd slice_end =
+      evaluator.run_slice({sliced_requests_.get_immediate_work_limit(), /*must_progress=*/false});
+  sliced_requests_.record_immediate_work(evaluator.get_slice_key(), evaluator.get_slice_work());
+  switch (slice_end) {
+    case SliceEnd::Complete:
+      return evaluator.get_evaluation();
+    case SliceEnd::MissingCells:
+      await_records(attempt, evaluator.list_missing_cells());
+      break;
+    case SliceEnd::WorkLimit:
+      if (const Waiter* waiter = suspend_attempt(attempt)) {
+        sliced_requests_.add_waiter(*waiter, evaluator.get_slice_key());
+      }
+      break;
+  }
+  return std::nullopt;
+}
+
+void RequestGate::await_records(Attempt& attempt, std::vector<CellLoad> loads) {
   COVER_BRANCH("request_waits_for_load");
   // Without this limit, loads beyond the store's capacity would queue until each finished after its
   // request had timed out.
@@ -125,14 +168,38 @@ void RequestGate::await_records(Attempt& attempt, const std::vector<Record*>& re
     COVER_BRANCH("B2_load_queue_slow");
     refuse_attempt(attempt, RefusalReason::LoadQueue);
   } else if (Waiter* waiter = suspend_attempt(attempt)) {
-    executor_.load_records(records, waiter->pins, [this, id = waiter->id](bool is_loaded) {
-      if (!is_loaded) {
-        queues_.record_failed_load(id);
-      }
-      queues_.ready_queue.push_back(id);
-      environment_.waiter_scheduler.schedule_shard(raft_.get_shard());
-    });
+    waiter->pins.release_records();
+    executor_.load_records(attempt.records, std::move(loads), waiter->pins,
+                           [this, id = waiter->id](bool is_loaded) {
+                             if (!is_loaded) {
+                               queues_.record_failed_load(id);
+                             }
+                             queues_.ready_queue.push_back(id);
+                             environment_.waiter_scheduler.schedule_shard(raft_.get_shard());
+                           });
   }
+}
+
+bool RequestGate::expire_record(Attempt& attempt, Record& record) {
+  if (!reserve_entry(attempt, AdmissionClass::Control)) {
+    return false;
+  }
+  const Log& log = raft_.get_log();
+  // Beyond the quota, commits pace the deletions of many records.
+  ExpiryStep step;
+  if ((sliced_requests_.has_quota() &&
+       attempt.expiry_work < 4 * environment_.slice_scheduler.get_slice_work()) ||
+      log.get_last_index() == raft_.get_commit_index()) {
+    step = executor_.expire_record(record);
+    attempt.expiry_work += step.work;
+    sliced_requests_.record_immediate_work(record.get_key(), step.work);
+  }
+  if (!step.missing_cells.empty()) {
+    await_records(attempt, std::move(step.missing_cells));
+  } else if (!step.is_last) {
+    await_commit(attempt, log.get_last_index());
+  }
+  return step.is_last;
 }
 
 // X3: no request runs on a record whose deadline may have passed.
@@ -143,19 +210,17 @@ bool RequestGate::enforce_deadlines(Attempt& attempt) {
     return false;
   }
   for (Record* record : attempt.records) {
+    // The replacement of a record may have expired too.
+    while (executor_.is_expired(*record)) {
+      if (!expire_record(attempt, *record)) {
+        return false;
+      }
+    }
     const std::optional<std::int64_t> deadline = executor_.get_deadline(*record);
     if (!deadline || *deadline > attempt.time.latest_ms) {
       continue;
     }
-    if (executor_.is_expired(*record)) {
-      if (!reserve_entry(attempt, AdmissionClass::Control)) {
-        return false;
-      }
-      if (!executor_.expire_record(*record)) {
-        await_commit(attempt, raft_.get_log().get_last_index());
-        return false;
-      }
-    } else if (const TransactionId* transaction = executor_.find_lock(*record)) {
+    if (const TransactionId* transaction = executor_.find_lock(*record)) {
       // Parts of transactions that waited could deadlock, so evaluate_write gives them Conflict.
       if (waits_for_locks(attempt.request) && !IS_MUTATED("X3_serve_locked_record")) {
         await_lock(attempt, *transaction);

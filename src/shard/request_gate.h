@@ -2,6 +2,7 @@
 
 #include "shard/executor.h"
 #include "shard/reply_queue.h"
+#include "shard/sliced_requests.h"
 #include "shard/wait_queues.h"
 
 namespace tandemkv {
@@ -17,6 +18,7 @@ struct Attempt {
   // These two are set by RequestGate::open_records.
   std::span<Record* const> records;
   TimeBounds time;
+  std::size_t expiry_work = 0;
 
   [[nodiscard]] ReplyAddress get_address() const { return {connection, request.tag}; }
   [[nodiscard]] BoundOperations get_bound_operations() const { return {operations, records}; }
@@ -30,12 +32,14 @@ enum class AdmissionClass : std::uint8_t { Causal = 8, Strong = 10, Control = 12
 class RequestGate {
  public:
   RequestGate(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
-              Executor& executor, WaitQueues& queues, ReplyQueue& replies)
+              Executor& executor, WaitQueues& queues, SlicedRequests& sliced_requests,
+              ReplyQueue& replies)
       : environment_(environment),
         raft_(raft),
         leader_(leader),
         executor_(executor),
         queues_(queues),
+        sliced_requests_(sliced_requests),
         replies_(replies) {}
 
   // D4: the versions among which a scrub could not choose, or empty. This leader's may be wrong, so
@@ -47,6 +51,10 @@ class RequestGate {
 
   bool reserve_entry(Attempt& attempt, AdmissionClass admission_class);
   bool open_records(Attempt& attempt);
+  bool open_records_for_write(Attempt& attempt);
+  // Returns nothing if the attempt waits or was refused. Precondition: its records are open. The
+  // views are valid until the attempt ends or the worker evaluates another.
+  std::optional<Evaluation> evaluate_attempt(Attempt& attempt, ReadPoint point = {});
   bool reserve_reply(const Attempt& attempt);
   bool reserve_output(const Attempt& attempt, std::size_t result_bytes);
   bool reserve_stored_result(const Attempt& attempt, std::size_t result_bytes);
@@ -61,15 +69,17 @@ class RequestGate {
  private:
   // Returns the waiter, which the caller puts in a queue, or null after a refusal.
   Waiter* suspend_attempt(Attempt& attempt);
-  void await_records(Attempt& attempt, const std::vector<Record*>& records);
+  void await_records(Attempt& attempt, std::vector<CellLoad> loads = {});
   void await_time(Attempt& attempt, std::int64_t deadline_ms);
   bool enforce_deadlines(Attempt& attempt);
+  bool expire_record(Attempt& attempt, Record& record);
 
   const ShardEnvironment& environment_;
   const RaftState& raft_;
   RaftLeader& leader_;
   Executor& executor_;
   WaitQueues& queues_;
+  SlicedRequests& sliced_requests_;
   ReplyQueue& replies_;
   std::string hash_conflict_;
 };

@@ -103,11 +103,10 @@ void RequestRules::run_causal_read(Attempt& attempt) {
       return;
     }
   }
-  ++environment_.counters.causal_reads;
-  const Evaluation evaluation =
-      executor_.evaluate_read(attempt.get_bound_operations(), attempt.time.latest_ms, point);
-  if (gate_.reserve_output(attempt, evaluation.result.size())) {
-    replies_.send_reply(attempt.get_address(), make_reply(ReplyKind::Executed, evaluation));
+  const std::optional<Evaluation> evaluation = gate_.evaluate_attempt(attempt, point);
+  if (evaluation && gate_.reserve_output(attempt, evaluation->result.size())) {
+    ++environment_.counters.causal_reads;
+    replies_.send_reply(attempt.get_address(), make_reply(ReplyKind::Executed, *evaluation));
   }
 }
 
@@ -164,13 +163,12 @@ void RequestRules::run_strong_read(Attempt& attempt) {
     gate_.await_lock(attempt, *transaction);
     return;
   }
-  ++environment_.counters.strong_reads;
-  const Evaluation evaluation =
-      executor_.evaluate_read(attempt.get_bound_operations(), attempt.time.latest_ms);
-  if (gate_.reserve_output(attempt, evaluation.result.size())) {
+  const std::optional<Evaluation> evaluation = gate_.evaluate_attempt(attempt);
+  if (evaluation && gate_.reserve_output(attempt, evaluation->result.size())) {
+    ++environment_.counters.strong_reads;
     replies_.send_reply_after_commit(
-        attempt.get_address(), make_reply(ReplyKind::Executed, evaluation),
-        std::max(IS_MUTATED("S5_skip_write_wait") ? 0 : evaluation.last_write_index,
+        attempt.get_address(), make_reply(ReplyKind::Executed, *evaluation),
+        std::max(IS_MUTATED("S5_skip_write_wait") ? 0 : evaluation->last_write_index,
                  IS_MUTATED("S5_skip_dependency_wait") ? 0 : attempt.request.dependency.index));
   }
 }
@@ -186,7 +184,7 @@ void RequestRules::run_write(Attempt& attempt) {
   }
   const bool is_causal = request.kind == RequestKind::CausalWrite;
   if (!gate_.reserve_entry(attempt, is_causal ? AdmissionClass::Causal : AdmissionClass::Strong) ||
-      !gate_.open_records(attempt)) {
+      !gate_.open_records_for_write(attempt)) {
     return;
   }
   if (request.waits_for_lock) {
@@ -201,8 +199,13 @@ void RequestRules::run_write(Attempt& attempt) {
   }
   const std::int64_t first_deadline_ms =
       request.view.is_set() ? executor_.find_first_deadline(attempt.records).value_or(0) : 0;
-  const Evaluation evaluation = executor_.evaluate_write(
-      request, attempt.get_bound_operations(), attempt.time.latest_ms, /*is_replay=*/false);
+  std::optional<Evaluation> result = executor_.find_transaction_conflict(
+      request, attempt.get_bound_operations(), attempt.time.latest_ms);
+  result = result ? result : gate_.evaluate_attempt(attempt);
+  if (!result) {
+    return;
+  }
+  const Evaluation& evaluation = *result;
   // The entry of a read-only part is small, so B1 does not bound its reply.
   const std::size_t result_bytes = evaluation.result.size();
   if (request.is_read_only

@@ -13,6 +13,7 @@
 #include "shard/output_budget.h"
 #include "shard/shard_info_sender.h"
 #include "shard/shard_services.h"
+#include "shard/slice_scheduler.h"
 #include "shard/snapshot_limiter.h"
 #include "store/prefetcher.h"
 #include "store/record_store.h"
@@ -22,6 +23,7 @@ namespace tandemkv {
 // Memory that the replicas of a worker reuse. No value in it outlives the call that wrote it.
 struct ScratchBuffers {
   Evaluator evaluator;
+  Workspace expiry_workspace;
   std::vector<Operation> resumed_operations;
   std::vector<Operation> lock_operations;
   std::vector<Record*> records;
@@ -44,6 +46,7 @@ struct ShardEnvironment : RaftEnvironment {
   CacheAccount& cache_account;
   CheckpointSignals& checkpoint_signals;
   WaiterScheduler& waiter_scheduler;
+  SliceScheduler& slice_scheduler;
   SnapshotLimiter& snapshot_limiter;
   Pacer& expiry_scan_pacer;
   MarkerListener& marker_listener;

@@ -11,13 +11,14 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
       leader_(leader),
       executor_(environment, raft, leader, state),
       queues_(environment.settings, environment.clock, environment.memory_budget),
+      sliced_requests_(environment, raft.get_shard(), executor_, queues_),
       replies_(environment, raft, leader, state),
-      gate_(environment, raft, leader, executor_, queues_, replies_),
+      gate_(environment, raft, leader, executor_, queues_, sliced_requests_, replies_),
       rules_(environment, raft, leader, state, witness, executor_, queues_, replies_, gate_),
       maintenance_(environment, raft, executor_),
       expiry_scanner_(environment, state.get_cache(), executor_),
       snapshot_transfers_(environment, raft, leader, state),
-      replay_(environment, raft.get_log(), executor_, leader.get_votes()) {
+      replay_(environment, raft, executor_, leader.get_votes()) {
   leader.start_term(std::max(executor_.get_latest().get_entry_epoch(), replay_.get_epoch()));
   replay_.replay_requests([&leader] { leader.append_first_view(); });
   leader.flush_log();
@@ -81,6 +82,13 @@ void ShardLeader::run_ready_waiters() {
   }
   COVER_BRANCH("B2_waiter_budget_exhausted");
   scheduler.schedule_shard(raft_.get_shard());
+}
+
+std::size_t ShardLeader::run_slice(std::size_t max_work) {
+  return replay_.is_complete() ? sliced_requests_.run_slice(
+                                     max_work, [this](Waiter& waiter) { resume_waiter(waiter); },
+                                     [this] { run_ready_waiters(); })
+                               : replay_.run_slice(max_work);
 }
 
 void ShardLeader::handle_commit() {

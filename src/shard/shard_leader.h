@@ -29,6 +29,8 @@ class ShardLeader {
   void admit_requests();
   // Resumes requests while the WaiterScheduler has budget, and schedules the shard if more remain.
   void run_ready_waiters();
+  // Called by the SliceScheduler. Returns the work that was done.
+  std::size_t run_slice(std::size_t max_work);
   void run_timers();
   // Answers every request that is still waiting. It is the only function that may be called once
   // the RaftLeader is destroyed.
@@ -60,6 +62,7 @@ class ShardLeader {
   RaftLeader& leader_;
   Executor executor_;
   WaitQueues queues_;
+  SlicedRequests sliced_requests_;
   ReplyQueue replies_;
   RequestGate gate_;
   RequestRules rules_;

@@ -48,10 +48,15 @@ class WaitQueues {
   Waiter* add_waiter(ConnectionId connection, const ClientRequest& request,
                      std::string_view encoded_request);
   void erase_waiter(WaiterId id);
+  // Returns null if the waiter has timed out.
+  Waiter* find_waiter(WaiterId id) {
+    const auto item = waiters_.find(id);
+    return item != waiters_.end() ? &item->second : nullptr;
+  }
   // Has no effect if the waiter has timed out.
   void record_failed_load(WaiterId id) {
-    if (const auto item = waiters_.find(id); item != waiters_.end()) {
-      item->second.has_failed_load = true;
+    if (Waiter* waiter = find_waiter(id)) {
+      waiter->has_failed_load = true;
     }
   }
   [[nodiscard]] const std::map<WaiterId, Waiter>& get_waiters() const { return waiters_; }

@@ -1,12 +1,10 @@
 #include "store/cell_cache.h"
 
 #include <algorithm>
-#include <span>
 #include <utility>
 
 #include "common/instrumentation.h"
 #include "common/keys.h"
-#include "store/prefetcher.h"
 #include "store/store_keys.h"
 #include "wire/codec.h"
 
@@ -21,8 +19,8 @@ std::size_t get_empty_record_bytes(const Record& record) {
   return sizeof(Record) + record_overhead_bytes + record.get_key().size();
 }
 
-// True if a request counts on finding the record's cells in memory.
-bool is_in_use(const Record& record) { return record.is_loading || record.pin_count > 0; }
+// True if a request or a load counts on finding the record's cells in memory.
+bool is_in_use(const Record& record) { return record.pin_count > 0; }
 
 }  // namespace
 
@@ -36,6 +34,7 @@ CellCache::CellCache(RecordStore& store, CacheAccount& account, std::string gene
 CellCache::~CellCache() {
   account_.total_bytes -= total_bytes_;
   account_.dirty_bytes -= dirty_bytes_;
+  account_.discarded_tables.push_back(std::move(table_));
 }
 
 Record& CellCache::get_record(std::string_view key) {
@@ -63,13 +62,24 @@ Cell& CellCache::get_cell(Record& record, std::string_view name) {
 
 void CellCache::write_cell(Record& record, std::string_view name, std::string_view value) {
   Cell& cell = get_cell(record, name);
+  if (is_freezing_ || !slot_deletions_.is_empty() || !selected_slot_deletions_.empty())
+      [[unlikely]] {
+    prepare_overwrite(record, cell);
+  }
+  watched_write_count_ += record.is_watched ? 1 : 0;
   change_memory_bytes(record, cell.get_value().size(), value.size());
   account_.replay_bytes -= cell.is_dirty ? static_cast<std::int64_t>(cell.get_memory_bytes()) : 0;
   cell.set_value(value);
   account_.replay_bytes += static_cast<std::int64_t>(cell.get_memory_bytes());
   cell.is_written = true;
   cell.is_dirty = true;
+  cell.freeze_parity = freeze_parity_;
   classify_value(record, cell);
+}
+
+void CellCache::delete_slots(Record& record, std::string_view field, SlotRange range) {
+  mark_dirty(record);
+  slot_deletions_.add_slots(record.get_key(), field, range);
 }
 
 void CellCache::classify_value(Record& record, Cell& cell) const {
@@ -101,48 +111,64 @@ void CellCache::change_memory_bytes(Record& record, std::size_t old_bytes, std::
   }
 }
 
-void CellCache::load_record(Record& record, Instant now, LoadCallback callback) {
-  (*load_callbacks_)[&record].push_back(std::move(callback));
-  if (std::exchange(record.is_loading, true)) {
-    return;
+std::string_view CellCache::get_loaded_end(const Record& record, std::string_view name) const {
+  if (record.is_complete) {
+    return cell_name_end;
   }
-  ++account_.load_count;
-  account_.load_start_times.push_back(now);
-  std::string prefix;
-  append_record_prefix(prefix, generation_prefix_, record.get_key());
-  store_.load_record(std::move(prefix),
-                     [this, &record, &account = account_,
-                      alive = std::weak_ptr(load_callbacks_)](const Result<ScanResult>& result) {
-                       account.load_start_times.pop_front();
-                       if (alive.expired()) {
-                         return;
-                       }
-                       const bool is_loaded = result.is_ok() || IS_MUTATED("D1_ignore_read_error");
-                       record.is_loading = false;
-                       if (is_loaded) {
-                         merge_stored_cells(record, result.is_ok() ? result->pairs.get_view() : "");
-                       }
-                       if (record.has_large_value) {
-                         queue_truncation(record, loaded_records_);
-                       }
-                       const auto callbacks = load_callbacks_->extract(&record);
-                       for (const auto& waiting_callback : callbacks.mapped()) {
-                         waiting_callback(is_loaded);
-                       }
-                     });
+  const auto names = loaded_names_.find(&record);
+  const std::string* const end =
+      names != loaded_names_.end() ? names->second.find_end(name) : nullptr;
+  return end != nullptr ? std::string_view(*end) : name;
 }
 
-// The record has been cached since the read began, so it holds every cell written since then.
-void CellCache::merge_stored_cells(Record& record, std::string_view pairs) {
+void CellCache::load_cells(const CellLoad& load, Instant now, LoadCallback callback) {
+  Record& record = *load.record;
+  std::vector<LoadCallback>& callbacks = (*load_callbacks_)[{&record, load.first_name}];
+  callbacks.push_back(std::move(callback));
+  if (callbacks.size() > 1) {
+    return;
+  }
+  ++record.pin_count;
+  ++account_.load_count;
+  account_.load_start_times.push_back(now);
+  set_store_prefix(record.get_key());
+  KeyRange range = get_prefix_range(store_key_);
+  range.begin += load.first_name;
+  auto handle_result = [this, &record, first_name = load.first_name, &account = account_,
+                        alive = std::weak_ptr(load_callbacks_)](const Result<ScanResult>& result) {
+    account.load_start_times.pop_front();
+    if (alive.expired()) {
+      return;
+    }
+    const bool is_loaded = result.is_ok() || IS_MUTATED("D1_ignore_read_error");
+    --record.pin_count;
+    if (const ScanResult empty_result; is_loaded) {
+      merge_stored_cells(record, first_name, result.is_ok() ? *result : empty_result);
+    }
+    if (record.has_large_value) {
+      queue_truncation(record, loaded_records_);
+    }
+    const auto waiting = load_callbacks_->extract({&record, first_name});
+    for (const LoadCallback& waiting_callback : waiting.mapped()) {
+      waiting_callback(is_loaded);
+    }
+  };
+  store_.load_cells(std::move(range), std::min(load.max_cell_count, account_.slice_cell_count),
+                    std::move(handle_result));
+}
+
+// The record has been pinned since the read began, so it holds every cell written since then.
+void CellCache::merge_stored_cells(Record& record, std::string_view first_name,
+                                   const ScanResult& result) {
+  set_store_prefix(record.get_key());
+  const bool has_loaded_names = record.is_complete || loaded_names_.contains(&record);
   std::size_t added_bytes = 0;
-  std::size_t prefix_size = 0;
-  for (Decoder decoder(pairs); !decoder.is_at_end();) {
+  for (Decoder decoder(result.pairs.get_view()); !decoder.is_at_end();) {
     StorePair pair;
     decoder(pair);
-    prefix_size = prefix_size != 0 ? prefix_size : get_record_prefix_size(pair.key);
-    const std::string_view name = pair.key.substr(prefix_size);
-    // A complete record has forgotten its deleted cells, which the store may still have.
-    if (record.is_complete && !IS_MUTATED("cache_reload_deleted_cells")) {
+    const std::string_view name = pair.key.substr(store_prefix_size_);
+    // A loaded range has forgotten its deleted cells, which the store may still have.
+    if (has_loaded_names && is_loaded(record, name) && !IS_MUTATED("cache_reload_deleted_cells")) {
       const Cell* const cell = record.cells.find_cell(name);
       if (cell == nullptr || !cell->is_truncated) {
         continue;
@@ -160,81 +186,19 @@ void CellCache::merge_stored_cells(Record& record, std::string_view pairs) {
       classify_value(record, cell);
     }
   }
-  record.is_complete = true;
-  record.has_truncated_value = false;
   change_memory_bytes(record, 0, added_bytes);
-}
-
-void CellCache::begin_write_back() { selected_count_ = dirty_records_.size(); }
-
-bool CellCache::write_back_records(ByteBuffer& pairs, std::size_t max_record_count) {
-  constexpr std::size_t max_slice_bytes = 256 * 1024;
-  const std::size_t size_limit = pairs.get_size() + max_slice_bytes;
-  for (; selected_count_ > 0 && max_record_count > 0 && pairs.get_size() < size_limit;
-       --selected_count_, --max_record_count) {
-    prefetch_dirty_records();
-    write_back_record(*dirty_records_.front(), pairs);
-    dirty_records_.pop_front();
-  }
-  return selected_count_ == 0;
-}
-
-// Each record passes three steps on its way to the front, so their cache misses overlap.
-void CellCache::prefetch_dirty_records() const {
-  constexpr std::size_t step_distance = 5;
-  constexpr std::size_t max_cell_count = 64;
-  if (dirty_records_.size() <= 3 * step_distance) {
-    return;
-  }
-  const auto get_cells = [&](std::size_t index) {
-    const std::span<const Cell> cells = dirty_records_[index]->cells.get_first_chunk();
-    return cells.first(std::min(cells.size(), max_cell_count));
-  };
-  prefetch_bytes(dirty_records_[3 * step_distance], sizeof(Record));
-  const std::span<const Cell> cells = get_cells(2 * step_distance);
-  if (!cells.empty()) {
-    prefetch_bytes(cells.data(), cells.size_bytes());
-  }
-  for (const Cell& cell : get_cells(step_distance)) {
-    if (cell.is_dirty) {
-      prefetch_cell(cell);
+  if (!record.is_complete && (!first_name.empty() || !result.next_key.empty())) {
+    COVER_BRANCH("cache_partial_load");
+    loaded_names_[&record].add_range(std::string(first_name),
+                                     result.next_key.empty()
+                                         ? std::string(cell_name_end)
+                                         : result.next_key.substr(store_prefix_size_));
+    if (get_loaded_end(record, "") != cell_name_end && !IS_MUTATED("U3_chunk_completes_record")) {
+      return;
     }
   }
-}
-
-void CellCache::write_back_record(Record& record, ByteBuffer& pairs) {
-  record.is_dirty = false;
-  record.store_batch = last_store_batch_ = account_.open_store_batch;
-  dirty_bytes_ -= record.memory_bytes;
-  account_.dirty_bytes -= record.memory_bytes;
-  store_key_.clear();
-  append_record_prefix(store_key_, generation_prefix_, record.get_key());
-  const std::size_t prefix_size = store_key_.size();
-  bool has_written_large_value = false;
-  record.cells.update_cells([&](Cell& cell) {
-    if (cell.is_dirty) {
-      has_written_large_value |= cell.is_large;
-      cell.is_dirty = false;
-      ++account_.written_cell_count;
-      store_key_.resize(prefix_size);
-      store_key_ += cell.get_name();
-      encode_fields(pairs, StorePair{store_key_, cell.get_value()});
-      if (cell.get_name() == deadline_cell_name) {
-        const auto index_key = (generation_prefix_ + expiry_section).append(record.get_key());
-        encode_fields(pairs, StorePair{index_key, cell.get_value()});
-      }
-    }
-    // An incomplete record keeps its absent cells, which may have to override a load in progress.
-    const bool is_unused =
-        record.is_complete && cell.get_value().empty() && cell.newest_version < first_live_version;
-    if (is_unused) {
-      change_memory_bytes(record, cell.get_memory_bytes(), 0);
-    }
-    return !is_unused;
-  });
-  if (has_written_large_value) {
-    queue_truncation(record, written_records_);
-  }
+  record.is_complete = true;
+  loaded_names_.erase(&record);
 }
 
 void CellCache::queue_truncation(Record& record, std::deque<Record*>& queue) {
@@ -265,14 +229,27 @@ void CellCache::truncate_new_values() {
          written_records_.front()->store_batch <= account_.durable_store_batch) {
     truncate_front(written_records_);
   }
+  if (!unfinished_truncations_.empty()) {
+    const RecordCursor cursor = std::move(unfinished_truncations_.front());
+    unfinished_truncations_.pop_front();
+    --cursor.record->pin_count;
+    if (is_in_use(*cursor.record)) {
+      cursor.record->has_truncatable_value = true;
+    } else {
+      truncate_slice(*cursor.record, cursor.next_name);
+    }
+  }
 }
 
 void CellCache::truncate_values(Record& record) {
   // The clock hand would otherwise visit every cell of a record each time that it passes.
-  if (is_in_use(record) || !std::exchange(record.has_truncatable_value, false)) {
-    return;
+  if (!is_in_use(record) && std::exchange(record.has_truncatable_value, false)) {
+    truncate_slice(record, "");
   }
-  record.cells.update_cells([&](Cell& cell) {
+}
+
+void CellCache::truncate_slice(Record& record, std::string_view first_name) {
+  const auto truncate_cell = [&](Cell& cell) {
     if (!cell.is_large || cell.is_dirty || cell.is_truncated) {
       return true;
     }
@@ -286,9 +263,15 @@ void CellCache::truncate_values(Record& record) {
     cell.set_value({&bytes_value_tag, 1});
     cell.is_written = false;
     cell.is_truncated = true;
-    record.has_truncated_value = true;
     return true;
-  });
+  };
+  std::size_t visit_count = 0;
+  const auto has_budget = [&] { return ++visit_count <= 8 * account_.slice_cell_count; };
+  if (std::string name = record.cells.update_cells(first_name, has_budget, truncate_cell);
+      !name.empty()) {
+    ++record.pin_count;
+    unfinished_truncations_.push_back({&record, std::move(name)});
+  }
 }
 
 bool CellCache::evict_records(std::size_t max_record_count) {
@@ -301,6 +284,11 @@ bool CellCache::evict_records(std::size_t max_record_count) {
                               !is_in_use(record) && is_stored(record);
     has_progress |= is_evictable;
     if (is_evictable && !std::exchange(record.is_referenced, false)) {
+      if (record.cells.has_several_chunks()) {
+        erase_tail(record);
+        clock_queue_.push_front(&record);
+        break;
+      }
       erase_record(record);
       continue;
     }
@@ -312,7 +300,20 @@ bool CellCache::evict_records(std::size_t max_record_count) {
   return has_progress;
 }
 
+void CellCache::erase_tail(Record& record) {
+  const std::string name_end(cell_name_end);
+  RangeSet<std::string>& names = loaded_names_[&record];
+  if (std::exchange(record.is_complete, false)) {
+    names.add_range("", name_end);
+  }
+  is_fully_cached_ = false;
+  const CellList::ErasedTail tail = record.cells.erase_tail();
+  names.erase_range(tail.first_name, name_end);
+  change_memory_bytes(record, tail.memory_bytes, 0);
+}
+
 void CellCache::erase_record(Record& record) {
+  loaded_names_.erase(&record);
   COVER_BRANCH("cache_eviction");
   ++account_.eviction_count;
   is_fully_cached_ = is_fully_cached_ && record.cells.is_empty();

@@ -12,10 +12,12 @@
 #include <vector>
 
 #include "common/byte_buffer.h"
+#include "common/range_set.h"
 #include "common/types.h"
 #include "store/record.h"
 #include "store/record_store.h"
 #include "store/record_table.h"
+#include "store/slot_deletions.h"
 
 namespace tandemkv {
 
@@ -23,6 +25,8 @@ namespace tandemkv {
 struct CacheAccount {
   // A longer value stays in memory only while it is dirty or is read repeatedly.
   std::size_t large_value_bytes = SIZE_MAX;
+  // Of one load. A slice of a write-back visits a multiple of it.
+  std::size_t slice_cell_count = CellList::max_chunk_cell_count;
   std::size_t total_bytes = 0;
   std::size_t dirty_bytes = 0;  // Of dirty records, which cannot be evicted.
   // The memory that replaying the WAL from the last checkpoint would take, approximately.
@@ -35,9 +39,25 @@ struct CacheAccount {
   // Records in a batch that is not durable stay cached.
   StoreBatchNumber open_store_batch = 1;
   StoreBatchNumber durable_store_batch = 0;
+  std::vector<RecordTable> discarded_tables;  // Of destroyed caches.
+
+  // Frees a slice of discarded_tables. Returns true if more remains.
+  bool free_discarded_records() {
+    if (!discarded_tables.empty() && discarded_tables.back().destroy_slice()) {
+      discarded_tables.pop_back();
+    }
+    return !discarded_tables.empty();
+  }
 };
 
 using LoadCallback = std::function<void(bool is_loaded)>;
+
+// A part of a record to read from the store. The default is its first chunk.
+struct CellLoad {
+  Record* record = nullptr;
+  std::string first_name;
+  std::size_t max_cell_count = SIZE_MAX;  // slice_cell_count limits it too.
+};
 
 // The write-back cache of one generation of one shard. It holds committed values only. References
 // to records stay valid until evict_records; references to cells until the record next changes.
@@ -54,15 +74,29 @@ class CellCache {
   // Returns the cell, which is created as absent if it is not cached.
   Cell& get_cell(Record& record, std::string_view name);
   void write_cell(Record& record, std::string_view name, std::string_view value);
+  // Takes constant time: the write-back deletes the cells. Precondition: no list header covers them
+  // once the entry is applied.
+  void delete_slots(Record& record, std::string_view field, SlotRange range);
 
-  // Gives record all of its values and then calls callback, unless the cache is destroyed first. If
-  // the store cannot read it, the record is unchanged. Precondition: !record.has_all_values().
-  void load_record(Record& record, Instant now, LoadCallback callback);
+  // Returns the first name from name on whose cell only the store may have, or cell_name_end. The
+  // view is valid until the next load or eviction.
+  [[nodiscard]] std::string_view get_loaded_end(const Record& record, std::string_view name) const;
+  // True if record has the cell, possibly with a truncated value, or the cell does not exist.
+  [[nodiscard]] bool is_loaded(const Record& record, std::string_view name) const {
+    return record.is_complete || get_loaded_end(record, name) != name;
+  }
+  // Loads at least the cell load.first_name with its whole value, and then calls callback, unless
+  // the cache is destroyed first. If the store cannot read it, the record is unchanged.
+  void load_cells(const CellLoad& load, Instant now, LoadCallback callback);
 
-  // Selects the records that are dirty now for write_back_records.
+  // Selects the cells that are dirty now for write_back_records.
   void begin_write_back();
-  // Appends the dirty cells of up to max_record_count selected records to pairs, which belongs to
-  // the open store batch. Returns true when none is left.
+  // The same, but until write_back_records returns true it writes only the values of this instant.
+  // Precondition: !is_freezing().
+  void begin_freeze();
+  [[nodiscard]] bool is_freezing() const { return is_freezing_; }
+  // Appends a slice of the selected cells, from up to max_record_count records, to pairs, which
+  // belongs to the open store batch. Returns true when none is left.
   bool write_back_records(ByteBuffer& pairs, std::size_t max_record_count);
 
   // Advances the clock hand by up to max_record_count. Returns false if no record could be aged.
@@ -78,19 +112,46 @@ class CellCache {
 
   [[nodiscard]] const RecordTable& get_table() const { return table_; }
 
+  // Counts the writes to records with is_watched.
+  [[nodiscard]] std::uint64_t get_watched_write_count() const { return watched_write_count_; }
+
   // Versions below this number are committed or discarded.
   VersionNumber first_live_version = 1;
 
  private:
+  // A record whose cells are visited in slices. It holds a pin.
+  struct RecordCursor {
+    Record* record = nullptr;
+    std::string next_name;
+  };
+  // One call of write_back_records.
+  struct WriteBackSlice {
+    ByteBuffer& pairs;
+    std::size_t size_limit;
+    std::ptrdiff_t remaining_visit_count;
+
+    [[nodiscard]] bool has_budget() const {
+      return remaining_visit_count > 0 && pairs.get_size() < size_limit;
+    }
+  };
+
   void mark_dirty(Record& record);
   void change_memory_bytes(Record& record, std::size_t old_bytes, std::size_t new_bytes);
   void classify_value(Record& record, Cell& cell) const;
   static void queue_truncation(Record& record, std::deque<Record*>& queue);
   [[nodiscard]] bool is_stored(const Record& record) const;
   void truncate_values(Record& record);
-  void merge_stored_cells(Record& record, std::string_view pairs);
+  void truncate_slice(Record& record, std::string_view first_name);
+  void merge_stored_cells(Record& record, std::string_view first_name, const ScanResult& result);
   void prefetch_dirty_records() const;
-  void write_back_record(Record& record, ByteBuffer& pairs);
+  void prepare_overwrite(const Record& record, const Cell& cell);
+  // Precondition of the second: the first was called for the record.
+  void set_store_prefix(std::string_view key);
+  void append_pair(ByteBuffer& pairs, std::string_view key, std::string_view name,
+                   std::string_view value);
+  void write_back_slots(WriteBackSlice& slice);
+  void write_back_cells(WriteBackSlice& slice);
+  void erase_tail(Record& record);
   void erase_record(Record& record);
 
   RecordStore& store_;
@@ -105,13 +166,26 @@ class CellCache {
   // for many seconds, so loaded records must not queue behind written ones.
   std::deque<Record*> loaded_records_;
   std::deque<Record*> written_records_;
+  std::deque<RecordCursor> unfinished_truncations_;
   std::size_t selected_count_ = 0;  // A prefix of dirty_records_.
+  RecordCursor write_back_cursor_;  // Its record has left dirty_records_, or is null.
+  SlotDeletions slot_deletions_;
+  std::vector<SlotDeletions> selected_slot_deletions_;
+  // While freezing, a dirty cell with this parity was written after begin_freeze.
+  bool is_freezing_ = false;
+  bool freeze_parity_ = false;
+  ByteBuffer frozen_pairs_;  // The values that such writes replaced.
+  // The names whose cells are cached, of each record that is partly loaded.
+  absl::flat_hash_map<const Record*, RangeSet<std::string>> loaded_names_;
+  std::uint64_t watched_write_count_ = 0;
   std::size_t total_bytes_ = 0;
   std::size_t dirty_bytes_ = 0;
   StoreBatchNumber last_store_batch_ = 0;
   std::string store_key_;
+  std::size_t store_prefix_size_ = 0;
   // Store callbacks hold weak references, which expire with the cache.
-  using LoadCallbacks = absl::flat_hash_map<Record*, std::vector<LoadCallback>>;
+  using LoadCallbacks =
+      absl::flat_hash_map<std::pair<Record*, std::string>, std::vector<LoadCallback>>;
   std::shared_ptr<LoadCallbacks> load_callbacks_ = std::make_shared<LoadCallbacks>();
 };
 

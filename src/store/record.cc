@@ -89,15 +89,30 @@ void CellList::split_chunk(std::size_t index) {
                         std::move(second_half));
 }
 
-void CellList::erase_empty_chunks() {
-  std::erase_if(*later_chunks_, [](const Chunk& chunk) { return chunk.empty(); });
-  if (first_chunk_.empty() && !later_chunks_->empty()) {
-    first_chunk_ = std::move(later_chunks_->front());
-    later_chunks_->erase(later_chunks_->begin());
+bool CellList::erase_empty_chunk(std::size_t index) {
+  if (!later_chunks_ || !get_chunk(index).empty()) {
+    return false;
   }
+  if (index == 0) {
+    first_chunk_ = std::move(get_chunk(++index));
+  }
+  later_chunks_->erase(later_chunks_->begin() + static_cast<std::ptrdiff_t>(index - 1));
   if (later_chunks_->empty()) {
     later_chunks_.reset();
   }
+  return true;
+}
+
+CellList::ErasedTail CellList::erase_tail() {
+  constexpr std::ptrdiff_t max_erased_count = max_chunk_cell_count / 4;
+  Chunk& chunk = later_chunks_->back();
+  const auto first_cell = chunk.end() - std::min(std::ssize(chunk), max_erased_count);
+  ErasedTail tail{std::string(first_cell->get_name())};
+  std::for_each(first_cell, chunk.end(),
+                [&](const Cell& cell) { tail.memory_bytes += cell.get_memory_bytes(); });
+  chunk.erase(first_cell, chunk.end());
+  erase_empty_chunk(later_chunks_->size());
+  return tail;
 }
 
 }  // namespace tandemkv

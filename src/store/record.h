@@ -8,19 +8,16 @@
 #include <cstring>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
+#include "store/cell_names.h"
+
 namespace tandemkv {
 
-// The cell that holds a record's expiry deadline. It sorts before every other cell name.
-inline constexpr std::string_view deadline_cell_name = "d";
-inline constexpr char element_cell_tag = 'e';
-inline constexpr char field_cell_tag = 'f';
-inline constexpr char bytes_value_tag = 'b';
-
-// Identifies a pending version (execution/pending_versions.h). Numbers increase per shard.
+// Identifies a pending version (data/pending_versions.h). Numbers increase per shard.
 using VersionNumber = std::uint64_t;
 // Numbers the write-back batches of one process, from 1.
 using StoreBatchNumber = std::uint32_t;
@@ -97,8 +94,9 @@ class Cell {
  public:
   bool is_written : 1 = false;  // The value came from the log, so it overrides the store's.
   bool is_dirty : 1 = false;
-  bool is_large : 1 = false;      // A field whose bytes the cache may leave to the store.
-  bool is_truncated : 1 = false;  // It has done so, and the value is only its tag.
+  bool freeze_parity : 1 = false;  // That of the cache when the cell was last written.
+  bool is_large : 1 = false;       // A field whose bytes the cache may leave to the store.
+  bool is_truncated : 1 = false;   // It has done so, and the value is only its tag.
 
  private:
   std::uint8_t capacity_units_ = 0;  // Of bytes_, if it is small; otherwise 0.
@@ -133,16 +131,38 @@ class CellList {
     }
   }
 
-  // Calls update_cell(cell) for every cell in order, and erases those for which it returns false.
-  void update_cells(const auto& update_cell) {
-    for (std::size_t index = 0; index < get_chunk_count(); ++index) {
-      Chunk& chunk = get_chunk(index);
-      std::erase_if(chunk, [&](Cell& cell) { return !update_cell(cell); });
+  // Calls update_cell(cell) in order from first_name on, and erases the cells for which it returns
+  // false. Stops once has_budget() is false. Returns the name of the next cell, or an empty string.
+  std::string update_cells(std::string_view first_name, const auto& has_budget,
+                           const auto& update_cell) {
+    Location location = first_name.empty() ? Location{} : find_lower_bound(first_name);
+    while (location.chunk < get_chunk_count()) {
+      Chunk& chunk = get_chunk(location.chunk);
+      auto cell = chunk.begin() + static_cast<std::ptrdiff_t>(location.index);
+      auto kept_end = cell;
+      for (; cell != chunk.end() && has_budget(); ++cell) {
+        if (update_cell(*cell)) {
+          if (kept_end != cell) {
+            *kept_end = std::move(*cell);
+          }
+          ++kept_end;
+        }
+      }
+      if (cell = chunk.erase(kept_end, cell); cell != chunk.end()) {
+        return std::string(cell->get_name());
+      }
+      location = {erase_empty_chunk(location.chunk) ? location.chunk : location.chunk + 1};
     }
-    if (later_chunks_) {
-      erase_empty_chunks();
-    }
+    return {};
   }
+
+  [[nodiscard]] bool has_several_chunks() const { return later_chunks_ != nullptr; }
+  struct ErasedTail {
+    std::string first_name;
+    std::size_t memory_bytes = 0;
+  };
+  // Erases a bounded number of the last cells. Precondition: has_several_chunks().
+  ErasedTail erase_tail();
 
  private:
   using Chunk = std::vector<Cell>;
@@ -163,7 +183,8 @@ class CellList {
   }
   [[nodiscard]] Location find_lower_bound(std::string_view name) const;
   void split_chunk(std::size_t index);
-  void erase_empty_chunks();
+  // Returns false if the chunk has a cell, or is the only one.
+  bool erase_empty_chunk(std::size_t index);
 
   // Invariant: no chunk is empty, unless the list is.
   Chunk first_chunk_;
@@ -183,16 +204,12 @@ class alignas(64) Record {
     return is_found ? cell : nullptr;
   }
 
-  [[nodiscard]] bool has_all_values() const { return is_complete && !has_truncated_value; }
-
   CellList cells;
   bool is_complete = false;  // cells includes every cell of the store.
   bool is_dirty = false;     // The record is in the cache's dirty list.
   bool is_referenced = false;
-  bool is_loading = false;
-  // Each is true if some cell has the corresponding flag, and may stay true afterwards.
-  bool has_large_value = false;
-  bool has_truncated_value = false;
+  bool is_watched = false;             // A sliced evaluation uses it, and must learn of changes.
+  bool has_large_value = false;        // It may stay true when no cell is large any more.
   bool has_truncatable_value = false;  // A large value was loaded or written back, and is whole.
   std::uint8_t large_read_count = 0;   // Since the clock hand last passed. Saturates.
   std::uint32_t pin_count = 0;

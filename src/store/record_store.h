@@ -67,6 +67,8 @@ class RecordStore {
   using ValueCallback = std::function<void(Result<std::string>)>;
   using SnapshotCallback = std::function<void(std::shared_ptr<const StoreSnapshot>)>;
 
+  static constexpr std::size_t max_load_bytes = 256 * 1024;
+
   virtual ~RecordStore() = default;
 
   // True if a corrupt store was set aside, and nothing has been written to this empty one.
@@ -75,10 +77,11 @@ class RecordStore {
   virtual std::optional<std::string> read_value(std::string_view key) = 0;
   // Returns an empty string if key is absent. Damage to its older values has no effect.
   virtual void load_value(std::string key, ValueCallback callback) = 0;
-  // Returns all pairs of one record. record_prefix comes from append_record_prefix.
-  virtual void load_record(std::string record_prefix, ScanCallback callback) = 0;
+  // Returns up to max_pair_count pairs, and stops once they reach max_load_bytes. range is within
+  // the cells of one record.
+  virtual void load_cells(KeyRange range, std::size_t max_pair_count, ScanCallback callback) = 0;
   // Returns pairs until they reach max_bytes; at least one if there is any. snapshot may be null.
-  // Scans never delay load_record.
+  // Scans never delay load_cells.
   virtual void scan_range(KeyRange range, std::size_t max_bytes,
                           std::shared_ptr<const StoreSnapshot> snapshot, ScanCallback callback) = 0;
   // Batches become durable, and call back, in the order of the calls. A batch is atomic.

@@ -40,4 +40,17 @@ void RecordTable::erase_record(const Record& record, std::uint64_t hash) {
   }
 }
 
+bool RecordTable::destroy_slice() {
+  for (std::size_t cell_count = 0; cell_count < CellList::max_chunk_cell_count && !slots_.empty();
+       slots_.pop_back()) {
+    Record* const record = slots_.back().record.get();
+    if (record != nullptr && record->cells.has_several_chunks()) {
+      record->cells.erase_tail();
+      break;
+    }
+    cell_count += record != nullptr ? 2 + record->cells.get_first_chunk().size() : 1;
+  }
+  return slots_.empty();
+}
+
 }  // namespace tandemkv

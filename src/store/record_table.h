@@ -35,6 +35,8 @@ class RecordTable {
   // Precondition: no record has this key.
   Record& add_record(std::string_view key, std::uint64_t hash);
   void erase_record(const Record& record, std::uint64_t hash);
+  // Frees a bounded part of the table, which no lookup may use afterwards. Returns true at the end.
+  bool destroy_slice();
 
   void prefetch_slot(std::uint64_t hash) const { prefetch_line(&slots_[hash & get_mask()]); }
   // Like find_record, but does not read the record, so its key may differ.

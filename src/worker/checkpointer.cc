@@ -88,13 +88,13 @@ bool Checkpointer::run_slice(std::size_t record_count) {
   };
   const auto can_write = [&] {
     return cache.open_store_batch - 1 - cache.durable_store_batch < max_unwritten_batches &&
-           (!requested_replicas_.empty() || has_due_cells());
+           (!freezes_.empty() || has_due_cells());
   };
   if (can_write()) {
-    if (has_due_cells()) {
+    if (freezes_.empty()) {
       write_cells(record_count);
     } else {
-      write_requested_cells(record_count);
+      continue_freeze(freezes_.begin(), record_count);
     }
   }
   if (phase_ == Phase::AwaitingWal && wal_.get_durable_batch() >= last_wal_batch_) {
@@ -171,33 +171,27 @@ void Checkpointer::submit_cells() {
                                  });
 }
 
-void Checkpointer::write_back_replica(Replica& replica) {
-  replica.get_state().get_cache().begin_write_back();
-  while (!write_back_records(replica, SIZE_MAX)) {
+void Checkpointer::freeze_replica(Replica& replica, std::function<void()> callback) {
+  // A cache keeps the values of one instant only.
+  const auto find_freeze = [&] { return std::ranges::find(freezes_, &replica, &Freeze::replica); };
+  while (find_freeze() != freezes_.end()) {
+    continue_freeze(find_freeze(), SIZE_MAX);
   }
-  submit_cells();
+  replica.get_state().get_cache().begin_freeze();
+  freezes_.push_back({&replica, std::move(callback)});
 }
 
-void Checkpointer::request_write_back(Replica& replica) {
-  if (!is_writing_back(replica)) {
-    replica.get_state().get_cache().begin_write_back();
-    requested_replicas_.push_back(&replica);
-  }
-}
-
-bool Checkpointer::is_writing_back(const Replica& replica) const {
-  return absl::c_linear_search(requested_replicas_, &replica);
-}
-
-void Checkpointer::write_requested_cells(std::size_t record_count) {
-  const bool is_complete = write_back_records(*requested_replicas_.front(), record_count);
-  if (is_complete) {
-    requested_replicas_.erase(requested_replicas_.begin());
-  }
-  if (is_complete || pairs_.get_size() >= environment_.settings.checkpoint_batch_bytes) {
+void Checkpointer::continue_freeze(std::vector<Freeze>::iterator freeze, std::size_t record_count) {
+  if (!freeze->replica->get_state().get_cache().is_freezing()) {
+    freezes_.erase(freeze);
+  } else if (write_back_records(*freeze->replica, record_count)) {
     submit_cells();
-  }
-  if (!is_complete) {
+    freeze->callback();
+    freezes_.erase(freeze);
+  } else {
+    if (pairs_.get_size() >= environment_.settings.checkpoint_batch_bytes) {
+      submit_cells();
+    }
     reserve_batch();
   }
 }

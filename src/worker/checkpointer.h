@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -27,11 +28,9 @@ class Checkpointer {
   // Call before GroupCommit::start_write. Handles up to record_count records. Returns true if it
   // can go on without an event.
   bool run_slice(std::size_t record_count);
-  // Hands all dirty cells of one replica to the store now.
-  void write_back_replica(Replica& replica);
-  // The same in slices, for the cells that are dirty now.
-  void request_write_back(Replica& replica);
-  [[nodiscard]] bool is_writing_back(const Replica& replica) const;
+  // U5. Hands the cells of replica to the store in slices, with the values that they have now. Then
+  // calls callback, before the store gets a later value. Drops it if a snapshot replaces the cells.
+  void freeze_replica(Replica& replica, std::function<void()> callback);
   // Requests a checkpoint that also stores the metadata that has not changed.
   void request_all_metadata() { is_all_metadata_requested_ = true; }
 
@@ -41,13 +40,17 @@ class Checkpointer {
     Replica* replica = nullptr;
     ShardMetadata metadata;
   };
+  struct Freeze {
+    Replica* replica = nullptr;
+    std::function<void()> callback;
+  };
 
   [[nodiscard]] bool is_due() const;
   [[nodiscard]] bool is_cache_full() const;
   [[nodiscard]] bool is_ahead_of_schedule() const;
   void start_checkpoint();
   void write_cells(std::size_t record_count);
-  void write_requested_cells(std::size_t record_count);
+  void continue_freeze(std::vector<Freeze>::iterator freeze, std::size_t record_count);
   void capture_replica(Replica& replica);
   bool write_back_records(Replica& replica, std::size_t record_count);
   void reserve_batch();
@@ -64,7 +67,7 @@ class Checkpointer {
   bool is_urgent_ = false;
   bool is_all_metadata_requested_ = false;
   bool is_storing_all_metadata_ = false;
-  std::vector<Replica*> requested_replicas_;  // Of request_write_back.
+  std::vector<Freeze> freezes_;  // A checkpoint pauses until none is left.
   Instant start_time_;
   Instant end_time_;
   std::uint64_t start_wal_bytes_ = 0;

@@ -37,7 +37,7 @@ struct ScrubRequest {
 };
 
 enum class ScrubStage : std::uint8_t {
-  WritingBack = 0,
+  Requested = 0,  // The replica has not replied yet.
   AwaitingMarker = 1,
   Hashing = 2,
   Hashed = 3,
@@ -49,7 +49,7 @@ struct ScrubReply {
   ShardId shard{};
   ScrubId id;
   std::uint64_t job_id = 0;  // Random. It changes if the replica joins the scrub again.
-  ScrubStage stage = ScrubStage::WritingBack;
+  ScrubStage stage = ScrubStage::Requested;
   CellCondition condition = CellCondition::Intact;
   // These are set in the stage Hashed.
   std::uint64_t hash = 0;

@@ -32,9 +32,7 @@ void ScrubWorker::start_job(Replica& replica, NodeId leader, ScrubId id) {
   jobs_[shard] = {&replica,
                   replica.get_state().get_generation(),
                   leader,
-                  {shard, id, environment_.random.draw_bits() | 1}};
-  // The marker writes all remaining dirty cells in one step, which blocks the event loop.
-  checkpointer_.request_write_back(replica);
+                  {shard, id, environment_.random.draw_bits() | 1, ScrubStage::AwaitingMarker}};
   // Only a restart would read these otherwise, when memory no longer has a copy of them.
   for (const std::string& key : {get_shard_metadata_key(shard), get_integrity_key(shard)}) {
     environment_.store.load_value(key, [](const Result<std::string>& /*value*/) {});
@@ -77,11 +75,7 @@ Instant ScrubWorker::run_pending_work() {
   const Instant now = environment_.clock.get_time();
   std::erase_if(jobs_, [&](const auto& item) { return item.second.expiry_time < now; });
   const Job* next_job = nullptr;
-  for (auto& [shard, job] : jobs_) {
-    if (job.reply.stage == ScrubStage::WritingBack &&
-        !checkpointer_.is_writing_back(*job.replica)) {
-      enter_stage(job, ScrubStage::AwaitingMarker);
-    }
+  for (const auto& [shard, job] : jobs_) {
     // Round robin, so that a small shard does not wait for a large one.
     if (job.hasher &&
         (next_job == nullptr || (next_job->reply.shard <= read_shard_ && shard > read_shard_))) {

@@ -12,7 +12,6 @@ void ShardFreezer::handle_marker(ShardId shard, std::string_view label) {
   }
   Replica& replica = *replicas_.find_replica(shard);
   const ShardState& state = replica.get_state();
-  checkpointer_.write_back_replica(replica);
   FrozenShard frozen{shard,
                      replica.get_raft_state().get_log().get_position(state.get_applied_index()),
                      std::string(label),
@@ -20,11 +19,15 @@ void ShardFreezer::handle_marker(ShardId shard, std::string_view label) {
                      state.get_committed(),
                      state.get_cache().get_generation_prefix(),
                      replica.get_integrity().get_condition() == CellCondition::Intact};
-  store_.open_snapshot([handler = subscriber->second, frozen = std::move(frozen)](
-                           std::shared_ptr<const StoreSnapshot> snapshot) mutable {
+  auto handle_snapshot = [handler = subscriber->second, frozen = std::move(frozen)](
+                             std::shared_ptr<const StoreSnapshot> snapshot) mutable {
     frozen.snapshot = std::move(snapshot);
     handler(std::move(frozen));
-  });
+  };
+  checkpointer_.freeze_replica(replica,
+                               [this, handle_snapshot = std::move(handle_snapshot)]() mutable {
+                                 store_.open_snapshot(std::move(handle_snapshot));
+                               });
 }
 
 }  // namespace tandemkv

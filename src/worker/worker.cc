@@ -14,12 +14,14 @@ Worker::Worker(const WorkerEnvironment& environment)
     : config_(environment.config),
       wal_(environment.wal),
       output_budget_(environment.transport, 3 * config_.settings.max_waiting_bytes),
-      cache_account_{.large_value_bytes = config_.settings.large_value_bytes},
+      cache_account_{.large_value_bytes = config_.settings.large_value_bytes,
+                     .slice_cell_count = config_.settings.slice_cell_count},
       flush_schedule_(config_, environment.clock),
       info_sender_(environment.transport, config_, environment.map, environment.addresses,
                    environment.cluster_clock),
       commit_notices_(config_.settings, environment.clock),
       waiter_scheduler_(config_),
+      slice_scheduler_(config_),
       snapshot_limiter_(config_.settings, environment.clock),
       freezer_(environment.store, replicas_, checkpointer_),
       environment_{{environment.node_id, config_.replica_count, config_.settings, environment.clock,
@@ -36,6 +38,7 @@ Worker::Worker(const WorkerEnvironment& environment)
                    cache_account_,
                    checkpoint_signals_,
                    waiter_scheduler_,
+                   slice_scheduler_,
                    snapshot_limiter_,
                    expiry_scan_pacer_,
                    freezer_,
@@ -177,6 +180,12 @@ void Worker::run_requests() {
     }
   });
   request_batch_.run_requests();
+  slice_scheduler_.run_slice(
+      environment_.clock.get_time(), [&](ShardId shard, std::size_t max_work) {
+        ShardLeader* const leader = replicas_.find_replica(shard)->get_leader();
+        return leader != nullptr ? leader->run_slice(max_work) : 0;
+      });
+  counters_.end_iteration();
   environment_.group_commit.release_messages([this](std::string_view payload) {
     CHECK_INVARIANT(handle_peer_frame(environment_.node_id, payload),
                     "the node cannot decode its own frame of {} bytes", payload.size());
@@ -219,11 +228,12 @@ Instant Worker::run_storage_work() {
       (now - std::exchange(previous_storage_time_, now)).count() / 2, 32, 512));
   bool has_more_work = checkpointer_.run_slice(record_count);
   has_more_work |= replicas_.evict_records(4 * record_count);
+  has_more_work |= cache_account_.free_discarded_records();
   environment_.group_commit.start_write();
   return has_more_work || waiter_scheduler_.has_scheduled_shard() ||
                  environment_.group_commit.has_releasable_messages()
              ? now
-             : Instant::max();
+             : std::max(now, slice_scheduler_.get_next_slice_time());
 }
 
 bool Worker::is_busy() const {

@@ -94,6 +94,7 @@ class Worker {
   CommitNotices commit_notices_;
   CheckpointSignals checkpoint_signals_;
   WaiterScheduler waiter_scheduler_;
+  SliceScheduler slice_scheduler_;
   SnapshotLimiter snapshot_limiter_;
   ShardFreezer freezer_;
   ScratchBuffers scratch_;

@@ -6,9 +6,11 @@
 #include <map>
 #include <random>
 
+#include "data/record_deletion.h"
 #include "shard/entry.h"
 #include "store/store_keys.h"
 #include "tests/storage/storage_support.h"
+#include "tests/support/reference_record.h"
 
 namespace tandemkv {
 namespace {
@@ -25,13 +27,19 @@ class EvaluatorTest : public testing::Test {
     std::vector<Record*> records;
     for (const Operation& operation : operations) {
       records.push_back(&cache_.get_record(operation.key));
-      if (!records.back()->is_complete) {
-        cache_.load_record(*records.back(), {}, [](bool /*is_loaded*/) {});
-        tasks_.run_all_tasks();
+      if (!cache_.is_loaded(*records.back(), deadline_cell_name)) {
+        load_cells({{records.back()}});
+      }
+      remove_record(*records.back());
+    }
+    evaluator_.begin_request({operations, records, point, /*time_ms=*/1000}, versions_,
+                             step_cell_count_);
+    for (SliceEnd end{}; (end = evaluator_.run_slice({max_slice_work_})) != SliceEnd::Complete;) {
+      if (end == SliceEnd::MissingCells) {
+        load_cells(evaluator_.list_missing_cells());
       }
     }
-    const Evaluation evaluation =
-        evaluator_.evaluate_operations(operations, records, versions_, point, /*time_ms=*/1000);
+    const Evaluation evaluation = evaluator_.get_evaluation();
     last_write_index_ = evaluation.last_write_index;
     if (has_mutation(operations)) {
       const std::string& effects = log_.emplace_back(evaluation.effects);
@@ -44,6 +52,29 @@ class EvaluatorTest : public testing::Test {
     reply.results.resize(operations.size());
     EXPECT_TRUE(decode_result(evaluation.outcome, evaluation.result, {}, reply));
     return reply;
+  }
+
+  void load_cells(const std::vector<CellLoad>& loads) {
+    for (const CellLoad& load : loads) {
+      cache_.load_cells(load, {}, [](bool is_loaded) { EXPECT_TRUE(is_loaded); });
+    }
+    tasks_.run_all_tasks();
+  }
+
+  // Runs the steps that remain of the record's deletion.
+  void remove_record(Record& record) {
+    Workspace workspace;
+    std::string next_name;
+    while (record.find_deadline() != nullptr &&
+           parse_deadline(versions_.read_cell(*record.find_deadline(), {})) == removal_deadline) {
+      workspace.begin_request(versions_, {});
+      run_expiry_step(workspace, record, step_cell_count_, next_name);
+      const std::string& effects = log_.emplace_back(workspace.get_effects());
+      versions_.add_effects(effects, log_.size());
+      if (workspace.get_slice_end() == SliceEnd::MissingCells) {
+        load_cells({workspace.get_missing_cells()});
+      }
+    }
   }
 
   void commit_entries(LogIndex index) {
@@ -66,6 +97,32 @@ class EvaluatorTest : public testing::Test {
     }
   }
 
+  std::size_t count_stored_cells() {
+    std::size_t count = 0;
+    store_->scan_range(get_key_prefix_range(cache_.get_generation_prefix(), ""), SIZE_MAX, nullptr,
+                       [&](const Result<ScanResult>& result) {
+                         for (Decoder decoder(result->pairs.get_view()); !decoder.is_at_end();
+                              ++count) {
+                           StorePair pair;
+                           decoder(pair);
+                         }
+                       });
+    tasks_.run_all_tasks();
+    return count;
+  }
+
+  // Leaves the fields "0", "1" and so on in the store only.
+  void store_fields(std::size_t field_count, std::string_view value) {
+    Request request;
+    for (std::size_t index = 0; index < field_count; ++index) {
+      request.set_field("key", std::to_string(index), value);
+    }
+    run_request(request);
+    commit_entries(log_.size());
+    write_back_and_evict();
+    ASSERT_EQ(account_.total_bytes, 0);
+  }
+
   std::optional<std::string> read_field(std::string_view field, ReadPoint point = {}) {
     return run_request(Request().get_field("key", field), point).results[0].value;
   }
@@ -77,6 +134,8 @@ class EvaluatorTest : public testing::Test {
   CellCache cache_{*store_, account_, get_generation_prefix(ShardId{0}, 0), true};
   PendingVersions versions_{cache_};
   Evaluator evaluator_;
+  std::size_t max_slice_work_ = 2048;
+  std::size_t step_cell_count_ = 4096;
   std::deque<std::string> log_;
   LogIndex commit_index_ = 0;
   LogIndex last_write_index_ = 0;
@@ -234,6 +293,99 @@ TEST_F(EvaluatorTest, RepeatedRecordDeletionWritesEachOldFieldOnce) {
   run_request(deletions);
   EXPECT_LT(log_.back().size(), 10 * log_.front().size());
   EXPECT_THAT(run_request(Request().get_record("key")).results[0].fields, ElementsAre());
+}
+
+TEST_F(EvaluatorTest, LoadsUsualAccountWithOneRead) {
+  store_fields(1000, std::string(30, 'v'));
+  EXPECT_EQ(run_request(Request().get_record("key")).results[0].fields.size(), 1000);
+  EXPECT_EQ(account_.load_count, 1);
+}
+
+TEST_F(EvaluatorTest, LoadsOnlyNeededPartsOfLargeRecord) {
+  store_fields(100'000, "value");
+  EXPECT_EQ(read_field("77777"), "value");
+  EXPECT_EQ(read_field("777777"), std::nullopt);
+  EXPECT_EQ(account_.load_count, 2);
+  EXPECT_EQ(run_request(Request().count_prefix("key", "55")).results[0].value, "1111");
+  EXPECT_EQ(account_.load_count, 4);
+  EXPECT_LT(account_.total_bytes, 200'000);
+}
+
+// Each request is interrupted at almost every step, by its work limit or by a load.
+TEST_F(EvaluatorTest, MatchesReferenceWithSmallSlicesLoadsAndDeletionSteps) {
+  using enum OperationKind;
+  std::mt19937 random(1);
+  ReferenceRecord expected_record;
+  for (int step = 0; step < 6000; ++step) {
+    max_slice_work_ = random() % 30;
+    account_.slice_cell_count = 1 + random() % 4;
+    step_cell_count_ = 1 + random() % 12;
+    Request request;
+    std::vector<OperationResult> expected_results(1 + random() % 12);
+    for (OperationResult& expected_result : expected_results) {
+      constexpr std::array kinds = {Set,    Set,    DeleteField, Append,   Append,
+                                    Append, Append, Get,         GetPrefix};
+      const OperationKind kind = random() % 80 == 0 ? DeleteRecord : kinds[random() % kinds.size()];
+      const std::string field = std::to_string(random() % 3 * 10 + random() % 3)
+                                    .substr(0, kind == GetPrefix ? random() % 2 : 2);
+      const std::string value = std::to_string(random());
+      const bool has_bytes = expected_record.contains(field) && !expected_record[field].is_list;
+      const Operation operation{
+          kind == Append && has_bytes ? DeleteField : kind, "key", field, value,
+          static_cast<std::int64_t>(random() % 4 == 0 ? 1 + random() % 9 : 3)};
+      request.add_operation(operation);
+      apply_operation(operation, expected_record, expected_result);
+    }
+    ASSERT_TRUE(run_request(request).results == expected_results) << "step=" << step;
+    commit_entries(std::max<LogIndex>(commit_index_ + 1, log_.size() + random() % 2) - 1);
+    if (random() % 3 == 0) {
+      write_back_and_evict();
+    }
+    if (step % 20 == 0) {
+      read_field("0");  // It finishes a deletion.
+      commit_entries(log_.size());
+      write_back_and_evict();
+      std::size_t expected_cell_count = expected_record.size();
+      for (const auto& [name, field] : expected_record) {
+        expected_cell_count += field.elements.size();
+      }
+      ASSERT_EQ(count_stored_cells(), expected_cell_count) << "step=" << step;
+    }
+  }
+}
+
+TEST_F(EvaluatorTest, ResizesTrimsAndDeletesFullListWithFewEffects) {
+  std::deque<std::string> expected_elements;
+  const auto append_elements = [&](int element_count, std::int64_t capacity) {
+    Request request;
+    for (int index = 0; index < element_count; ++index) {
+      request.append_element(
+          "key", "list", expected_elements.emplace_back(fmt::format("{}:{}", log_.size(), index)),
+          capacity);
+    }
+    run_request(request);
+    expected_elements.erase(
+        expected_elements.begin(),
+        expected_elements.end() - std::min(capacity, std::ssize(expected_elements)));
+    commit_entries(log_.size());
+    write_back_and_evict();
+    ASSERT_TRUE(std::ranges::equal(
+        run_request(Request().get_field("key", "list")).results[0].elements, expected_elements));
+    ASSERT_EQ(count_stored_cells(), expected_elements.size() + 1);
+  };
+  append_elements(70'000, 60'000);
+  append_elements(1, max_list_capacity);
+  EXPECT_LT(log_.back().size(), 100);
+  append_elements(100'000, max_list_capacity);  // The overflow ring wraps.
+  append_elements(1, 50'000);
+  EXPECT_LT(log_.back().size(), 100);
+  run_request(Request()
+                  .add_operation({OperationKind::TrimList, "key", "list", {}, 40'000})
+                  .delete_field("key", "list"));
+  EXPECT_LT(log_.back().size(), 100);
+  commit_entries(log_.size());
+  write_back_and_evict();
+  EXPECT_EQ(count_stored_cells(), 0);
 }
 
 }  // namespace

@@ -121,8 +121,7 @@ TEST_F(CacheScenario, ReloadsValueForReplay) {
   EXPECT_EQ(wait_for_leader().get_counters().replayed_writes, 1);
 }
 
-// The search for truncated values would otherwise visit every field once per operation.
-TEST_F(CacheScenario, ReloadsWithoutSearchBeyondScanLimit) {
+TEST_F(CacheScenario, ReloadsNoUnreadValueEvenAtScanLimit) {
   constexpr std::size_t field_count = 1024;
   start_cluster();
   const TestSession session = open_session();
@@ -138,7 +137,7 @@ TEST_F(CacheScenario, ReloadsWithoutSearchBeyondScanLimit) {
   }
 
   EXPECT_EQ(execute_request(session, reads).status.code, ErrorCode::InvalidArgument);
-  EXPECT_EQ(get_load_count(), 1);
+  EXPECT_EQ(get_load_count(), 0);
 }
 
 TEST_F(CacheScenario, RefusesLoadWhileOldestLoadExceedsQuarterOfTimeout) {

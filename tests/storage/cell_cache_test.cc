@@ -52,7 +52,7 @@ class CellCacheTest : public testing::Test {
     cache_->truncate_new_values();
   }
   void load_record() {
-    cache_->load_record(get_record(), {}, [](bool is_loaded) { EXPECT_TRUE(is_loaded); });
+    cache_->load_cells({&get_record()}, {}, [](bool is_loaded) { EXPECT_TRUE(is_loaded); });
     tasks_.run_all_tasks();
   }
   // The record is referenced, so the clock hand does not erase it.
@@ -83,12 +83,10 @@ TEST_F(CellCacheTest, TruncatesOnlyLargeBytesFieldsAndReloadsThem) {
   EXPECT_EQ(read_cell("flimit"), limit_value);
   EXPECT_EQ(read_cell("flist"), list_header);
   EXPECT_EQ(read_cell("element"), large_value);
-  EXPECT_FALSE(get_record().has_all_values());
   EXPECT_EQ(account_.total_bytes, full_bytes - large_value.size() + 1);
 
   load_record();
   EXPECT_EQ(read_cell("flarge"), large_value);
-  EXPECT_TRUE(get_record().has_all_values());
   EXPECT_EQ(account_.total_bytes, full_bytes);
 }
 
@@ -169,7 +167,7 @@ TEST_F(CellCacheTest, ReloadRestoresNoOverwrittenOrDeletedValue) {
   start_write_back();  // The cache forgets the deleted cell, which the store still has.
   ASSERT_EQ(get_record().cells.find_cell("fdeleted"), nullptr);
 
-  cache_->load_record(get_record(), {}, [](bool is_loaded) { EXPECT_TRUE(is_loaded); });
+  cache_->load_cells({&get_record()}, {}, [](bool is_loaded) { EXPECT_TRUE(is_loaded); });
   write_cell("foverwritten", "bnew");
   tasks_.run_all_tasks();
   EXPECT_EQ(read_cell("fdeleted"), "absent");
@@ -215,7 +213,7 @@ TEST_F(CellCacheTest, DestroyedCacheLeavesNoBytesAndNoLoadInAccount) {
   write_cell("fsave", large_value);
   const Instant start_time(std::chrono::seconds(1));
   for (int waiter = 0; waiter < 2; ++waiter) {
-    cache_->load_record(get_record(), start_time, [](bool /*is_loaded*/) { ADD_FAILURE(); });
+    cache_->load_cells({&get_record()}, start_time, [](bool /*is_loaded*/) { ADD_FAILURE(); });
   }
   EXPECT_EQ(account_.load_start_times, std::deque{start_time});
 
@@ -224,6 +222,74 @@ TEST_F(CellCacheTest, DestroyedCacheLeavesNoBytesAndNoLoadInAccount) {
   EXPECT_TRUE(account_.load_start_times.empty());
   EXPECT_EQ(account_.total_bytes, 0);
   EXPECT_EQ(account_.dirty_bytes, 0);
+}
+
+TEST_F(CellCacheTest, WritesBackTruncatesEvictsAndFreesLargeRecordInSlices) {
+  const auto write_cells = [&] {
+    for (int index = 0; index < 50'000; ++index) {
+      write_cell("f" + std::to_string(index), "b");
+    }
+  };
+  write_cells();
+  write_cell("fsave", large_value);
+  cache_->delete_slots(get_record(), "list", {0, 65536});
+  cache_->begin_write_back();
+  for (bool is_complete = false; !is_complete;) {
+    const std::uint64_t written_count = account_.written_cell_count;
+    is_complete = cache_->write_back_records(batch_.pairs, 32);
+    ASSERT_LE(account_.written_cell_count - written_count, 1025);
+  }
+  EXPECT_EQ(account_.written_cell_count, 50'001 + 65536);
+  ++account_.open_store_batch;
+  finish_write_back();
+
+  int slice_count = 0;
+  for (; read_cell("fsave") != "truncated" && slice_count < 100; ++slice_count) {
+    cache_->truncate_new_values();
+  }
+  EXPECT_EQ(slice_count, 6);  // Of 8,192 cells each. The first call runs two.
+  for (std::size_t old_bytes = account_.total_bytes; cache_->evict_records(16);
+       old_bytes = account_.total_bytes) {
+    ASSERT_LT(old_bytes - account_.total_bytes, 64 * 1024);
+  }
+  EXPECT_EQ(account_.total_bytes, 0);
+
+  write_cells();
+  replace_cache();
+  for (slice_count = 0; account_.free_discarded_records(); ++slice_count) {
+  }
+  EXPECT_GT(slice_count, 50);
+}
+
+TEST_F(CellCacheTest, FreezeWritesValuesOfItsStartAndLaterWriteBackTheRest) {
+  std::string element_name;
+  make_element_cell_name(element_name, "list", 1);
+  write_cell(element_name, "bdeleted");
+  write_back_and_truncate();
+  cache_->delete_slots(get_record(), "list", {0, 2});
+  write_cell("fchanged", "bold");
+  const auto read_stored_cell = [&](std::string_view name) {
+    std::string key;
+    append_record_prefix(key, cache_->get_generation_prefix(), "key");
+    return store_->read_value(key.append(name)).value_or("absent");
+  };
+
+  cache_->begin_freeze();
+  const std::array<std::string_view, 3> names = {"fchanged", "fcreated", element_name};
+  for (const std::string_view name : names) {
+    write_cell(name, "bnewer");
+    write_cell(name, "bnewest");
+  }
+  ASSERT_TRUE(cache_->write_back_records(batch_.pairs, SIZE_MAX));
+  finish_write_back();
+  EXPECT_EQ(read_stored_cell("fchanged"), "bold");
+  EXPECT_EQ(read_stored_cell("fcreated"), "absent");
+  EXPECT_EQ(read_stored_cell(element_name), "absent");
+
+  write_back_and_truncate();
+  for (const std::string_view name : names) {
+    EXPECT_EQ(read_stored_cell(name), "bnewest");
+  }
 }
 
 }  // namespace

@@ -163,10 +163,11 @@ TYPED_TEST(RecordStoreTest, CompletesEveryConcurrentLoad) {
   driver.write_pairs(pairs);
   std::size_t completed_count = 0;
   for (const auto& pair : pairs) {
-    driver.store->load_record(pair.first, [&](const Result<ScanResult>& result) {
-      EXPECT_THAT(decode_pairs(*result), ElementsAre(pair));
-      ++completed_count;
-    });
+    driver.store->load_cells(get_prefix_range(pair.first), SIZE_MAX,
+                             [&](const Result<ScanResult>& result) {
+                               EXPECT_THAT(decode_pairs(*result), ElementsAre(pair));
+                               ++completed_count;
+                             });
   }
   driver.wait_until([&] { return completed_count == pairs.size(); });
 }
@@ -175,7 +176,8 @@ TYPED_TEST(RecordStoreTest, ClosedStoreRunsNoCallbackAndKeepsPrefixOfBatches) {
   auto& driver = this->driver;
   for (const char* key : {"1", "2", "3"}) {
     driver.store->write_batch(make_batch({{key, "x"}, {"count", key}}), [] { ADD_FAILURE(); });
-    driver.store->load_record(make_record_prefix(key), [](const auto&) { ADD_FAILURE(); });
+    driver.store->load_cells(get_prefix_range(make_record_prefix(key)), SIZE_MAX,
+                             [](const auto&) { ADD_FAILURE(); });
   }
   driver.reopen_store();
   const int count = std::stoi(driver.store->read_value("count").value_or("0"));

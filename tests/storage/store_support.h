@@ -70,7 +70,8 @@ class StoreDriver {
 
   Result<ScanResult> try_load(const std::string& prefix) {
     std::optional<Result<ScanResult>> result;
-    store->load_record(prefix, [&](Result<ScanResult> loaded) { result = std::move(loaded); });
+    store->load_cells(get_prefix_range(prefix), SIZE_MAX,
+                      [&](Result<ScanResult> loaded) { result = std::move(loaded); });
     wait_until([&] { return result.has_value(); });
     return std::move(*result);
   }

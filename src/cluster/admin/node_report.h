@@ -48,12 +48,14 @@ struct ReplicaReport {
 struct HotKey {
   std::string key;  // C-escaped, which makes it ASCII.
   ShardId shard{};
-  std::uint64_t requests_per_second = 0;  // Estimated from samples.
+  // Both are estimated from samples.
+  std::uint64_t requests_per_second = 0;
+  std::uint64_t busy_us_per_second = 0;  // Of the leader's event loop.
 };
 
 inline void keep_hottest_keys(std::vector<HotKey>& keys, std::size_t max_count) {
   std::stable_sort(keys.begin(), keys.end(), [](const HotKey& left, const HotKey& right) {
-    return left.requests_per_second > right.requests_per_second;
+    return left.busy_us_per_second > right.busy_us_per_second;
   });
   keys.resize(std::min(keys.size(), max_count));
 }
@@ -95,7 +97,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, term, leader, is_servin
                                    commit_index, last_index, last_term, view_index, voters,
                                    stored_indexes, followers, waiting_request_count, condition,
                                    scrub_time_ms, hash_conflict)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second, busy_us_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, legacy_nodes, process, map_version, replica_count,
                                    leader_count, leaderless_count, pending_entry_count,
                                    request_count, clock_problem, hot_keys, replicas)

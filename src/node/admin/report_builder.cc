@@ -14,23 +14,50 @@ constexpr Duration max_sample_age = std::chrono::seconds(5);
 constexpr std::size_t max_hot_key_count = 5;
 constexpr std::uint64_t min_hot_sample_count = 5;
 
-std::vector<HotKey> find_hot_keys(const Node& node) {
-  const Instant now = node.get_time();
-  std::map<std::string_view, std::uint64_t> sample_counts;
+struct KeyRate {
+  std::uint64_t sample_count = 0;
+  std::uint64_t per_second = 0;
+};
+
+// get_weight(sample) is the amount that the sample stands for.
+std::map<std::string_view, KeyRate> estimate_rates(const auto& samples, Instant now,
+                                                   const auto& get_weight) {
+  std::map<std::string_view, KeyRate> rates;
   Duration window = std::chrono::milliseconds(1);
-  for (const KeySample& sample : node.get_counters().key_samples) {
+  for (const auto& sample : samples) {
     const Duration age = sample.key.empty() ? Duration::max() : now - sample.time;
     window = std::max(window, std::min(age, max_sample_age));
-    if (age <= max_sample_age) {
-      ++sample_counts[sample.key];
+    if (age <= max_sample_age && get_weight(sample) > 0) {
+      ++rates[sample.key].sample_count;
+      rates[sample.key].per_second += get_weight(sample);
     }
   }
+  for (auto& [key, rate] : rates) {
+    rate.per_second = rate.per_second * 1000000 / window.count();
+  }
+  return rates;
+}
+
+std::vector<HotKey> find_hot_keys(const Node& node) {
+  constexpr std::uint64_t request_work = 64;  // Besides that of its evaluation.
+  const Counters& counters = node.get_counters();
+  auto request_rates = estimate_rates(counters.key_samples, node.get_time(),
+                                      [](const KeySample&) { return Counters::key_sample_period; });
+  auto work_rates =
+      estimate_rates(counters.work_samples, node.get_time(), [&](const WorkSample& sample) {
+        return sample.shard != node.get_config().get_metadata_shard() ? sample.work : 0;
+      });
+  for (const auto& [key, rate] : request_rates) {
+    work_rates.try_emplace(key);
+  }
   std::vector<HotKey> keys;
-  for (const auto& [key, count] : sample_counts) {
-    if (count >= min_hot_sample_count) {
+  for (const auto& [key, work] : work_rates) {
+    if (const KeyRate requests = request_rates[key];
+        std::max(requests.sample_count, work.sample_count) >= min_hot_sample_count) {
       keys.push_back({absl::CHexEscape({key.data(), key.size()}),
-                      get_key_shard(key, node.get_config().shard_count),
-                      count * Counters::key_sample_period * 1000000 / window.count()});
+                      get_key_shard(key, node.get_config().shard_count), requests.per_second,
+                      (work.per_second + requests.per_second * request_work) *
+                          nanoseconds_per_work_unit / 1000});
     }
   }
   keep_hottest_keys(keys, max_hot_key_count);

@@ -22,7 +22,8 @@ constexpr auto compaction_poll_interval = std::chrono::milliseconds(10);
 }  // namespace
 
 Result<ScanResult> ColumnFamily::read_range(rocksdb::ReadOptions options, const KeyRange& range,
-                                            std::size_t max_bytes) const {
+                                            std::size_t max_bytes,
+                                            std::size_t max_pair_count) const {
   const rocksdb::Slice end(range.end);
   options.iterate_upper_bound = &end;
   options.table_filter = [&](const rocksdb::TableProperties& table) {
@@ -35,7 +36,8 @@ Result<ScanResult> ColumnFamily::read_range(rocksdb::ReadOptions options, const 
       database_->handle->NewIterator(options, handle_.get()));
   ScanResult result;
   for (iterator->Seek(range.begin); iterator->Valid(); iterator->Next()) {
-    if (!result.pairs.is_empty() && result.pairs.get_size() >= max_bytes) {
+    if (max_pair_count-- == 0 ||
+        (!result.pairs.is_empty() && result.pairs.get_size() >= max_bytes)) {
       result.next_key = iterator->key().ToString();
       break;
     }

@@ -34,7 +34,7 @@ class ColumnFamily {
 
   // As RecordStore::scan_range.
   Result<ScanResult> read_range(rocksdb::ReadOptions options, const KeyRange& range,
-                                std::size_t max_bytes) const;
+                                std::size_t max_bytes, std::size_t max_pair_count = SIZE_MAX) const;
   // Returns an empty string if key is absent.
   Result<std::string> read_value(std::string_view key) const;
 

@@ -78,11 +78,11 @@ class RocksdbStore final : public RecordStore {
         std::move(callback));
   }
 
-  void load_record(std::string record_prefix, ScanCallback callback) override {
+  void load_cells(KeyRange range, std::size_t max_pair_count, ScanCallback callback) override {
     submit_read(
-        load_workers_, get_prefix_range(record_prefix),
-        [family = read_family_](const KeyRange& range) {
-          return family->read_range({}, range, SIZE_MAX);
+        load_workers_, std::move(range),
+        [family = read_family_, max_pair_count](const KeyRange& keys) {
+          return family->read_range({}, keys, max_load_bytes, max_pair_count);
         },
         std::move(callback));
   }

@@ -1,0 +1,45 @@
+#include "data/deadlines.h"
+
+#include <algorithm>
+
+#include "data/fields.h"
+
+namespace tandemkv {
+
+std::optional<std::int64_t> read_deadline(OperationContext& context) {
+  context.totals.depends_on_time |= context.totals.has_set_time_to_live;
+  std::string_view value;
+  CHECK_INVARIANT(context.workspace.read_cell(*context.record, deadline_cell_name, value),
+                  "the deadline of key {} is not loaded", quote_bytes(context.operation->key));
+  return parse_deadline(value);
+}
+
+std::optional<std::int64_t> read_time_to_live(OperationContext& context) {
+  const std::optional<std::int64_t> deadline_ms = read_deadline(context);
+  if (!deadline_ms) {
+    return std::nullopt;
+  }
+  context.totals.depends_on_time = true;
+  return std::max<std::int64_t>(*deadline_ms - context.time_ms, 0);
+}
+
+void write_deadline(OperationContext& context, std::int64_t deadline_ms) {
+  make_field_cell_name(context.field_cell_name, "");
+  if (deadline_ms == 0) {
+    context.workspace.delete_cell(*context.record, deadline_cell_name);
+  } else if (has_prefix(context)) {
+    context.workspace.write_cell(*context.record, deadline_cell_name, bytes_value_tag,
+                                 std::to_string(deadline_ms));
+  } else if (!context.workspace.is_interrupted()) {
+    context.totals.has_ineffective_mutation = true;
+  }
+}
+
+void write_time_to_live(OperationContext& context) {
+  context.totals.has_set_time_to_live = true;
+  // Conditions take INT64_MAX for the absence of a deadline.
+  write_deadline(context, context.time_ms + std::min(context.operation->integer,
+                                                     INT64_MAX - 1 - context.time_ms));
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "data/cells.h"
+#include "data/result_builder.h"
+#include "data/workspace.h"
+
+namespace tandemkv {
+
+// What earlier operations of the request have used or found.
+struct RequestTotals {
+  std::size_t scanned_field_count = 0;
+  std::size_t absent_field_count = 0;
+  std::size_t deleted_field_count = 0;  // By effects of this request's entry.
+  std::size_t replaced_cell_count = 0;  // Of deleted records that the request uses again.
+  bool has_set_time_to_live = false;
+  // See Evaluation.
+  bool has_ineffective_mutation = false;
+  bool has_reached_size_limit = false;
+  bool depends_on_time = false;
+};
+
+// Where an interrupted operation continues. It holds no view, since cells move between slices.
+struct OperationCursor {
+  std::string next_name;
+  std::optional<std::uint32_t> next_element_index;
+  std::int64_t field_count = 0;
+  bool has_undeleted_field = false;
+
+  void reset_position() {
+    next_name.clear();
+    next_element_index.reset();
+    field_count = 0;
+    has_undeleted_field = false;
+  }
+};
+
+// The argument of the functions of each data type, which run `operation` on `record`. One that
+// interrupts the workspace is called again in a later slice, and its return value is ignored.
+struct OperationContext {
+  Workspace workspace;
+  ResultBuilder result;
+  RequestTotals totals;
+  std::int64_t time_ms = 0;  // A time to live counts from it.
+  // A replay fails at no limit on the size of records, since its first execution may have found
+  // them smaller (F2).
+  bool is_replay = false;
+
+  const Operation* operation = nullptr;
+  Record* record = nullptr;
+  OperationCursor cursor;
+  std::string field_cell_name;   // Of the operation's field or prefix.
+  std::string_view field_value;  // Of that cell, if the footprint is a field.
+  std::string name_buffer;
+  ByteBuffer value_buffer;
+
+  void fail_field(std::string_view reason) {
+    result.fail_request(ErrorCode::InvalidArgument,
+                        fmt::format("field {} of key {} {}", quote_bytes(operation->field),
+                                    quote_bytes(operation->key), reason));
+  }
+  void fail_at_size_limit(std::string_view message) {
+    totals.has_reached_size_limit = true;
+    result.fail_request(ErrorCode::InvalidArgument, message);
+  }
+};
+
+}  // namespace tandemkv

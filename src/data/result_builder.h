@@ -1,0 +1,59 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <optional>
+#include <string_view>
+
+#include "tandemkv/request.h"
+#include "wire/codec.h"
+#include "wire/results.h"
+
+namespace tandemkv {
+
+// The outcome and the result items of one request. The first failure stands.
+class ResultBuilder {
+ public:
+  void begin_request() {
+    items_.clear_contents();
+    outcome_ = ErrorCode::Ok;
+  }
+  void set_operation_index(std::uint32_t index) { operation_index_ = index; }
+
+  [[nodiscard]] ErrorCode get_outcome() const { return outcome_; }
+  [[nodiscard]] bool has_failed() const { return outcome_ != ErrorCode::Ok; }
+  [[nodiscard]] std::string_view get_items() const { return items_.get_view(); }
+
+  void add_item(ResultItemKind kind, std::string_view value = {}, std::string_view name = {}) {
+    if (has_failed()) {
+      return;
+    }
+    encode_fields(items_, ResultItem{kind, operation_index_, name, value});
+    if (items_.get_size() > max_reply_bytes) {
+      fail_request(ErrorCode::InvalidArgument,
+                   fmt::format("the reply exceeds the limit of {} bytes", max_reply_bytes));
+    }
+  }
+
+  void add_integer(std::optional<std::int64_t> value) {
+    if (value) {
+      const fmt::format_int text(*value);
+      add_item(ResultItemKind::Value, {text.data(), text.size()});
+    }
+  }
+
+  void fail_request(ErrorCode outcome, std::string_view message) {
+    if (!has_failed()) {
+      items_.clear_contents();
+      encode_fields(items_, ResultItem{ResultItemKind::Failure, operation_index_, {}, message});
+      outcome_ = outcome;
+    }
+  }
+
+ private:
+  ByteBuffer items_;
+  ErrorCode outcome_ = ErrorCode::Ok;
+  std::uint32_t operation_index_ = 0;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,178 @@
+#include "shard/sliced_requests.h"
+
+#include <algorithm>
+
+namespace tandemkv {
+namespace {
+
+// Of a run from the top, without the evaluation.
+constexpr std::size_t attempt_work = 64;
+
+}  // namespace
+
+void SlicedRequests::Turn::set_watched(bool is_watched) const {
+  for (Record* record : records) {
+    record->is_watched = is_watched;
+  }
+}
+
+std::size_t SlicedRequests::get_immediate_work_limit() {
+  const SliceScheduler& scheduler = environment_.slice_scheduler;
+  if (std::exchange(quota_iteration_, scheduler.get_iteration_number()) !=
+      scheduler.get_iteration_number()) {
+    used_quota_ = 0;
+  }
+  const std::size_t quota = scheduler.get_slice_work();
+  return std::max(quota - std::min(used_quota_, quota), get_small_work());
+}
+
+void SlicedRequests::record_immediate_work(std::string_view key, std::size_t work) {
+  used_quota_ += work > get_small_work() ? work : 0;
+  environment_.counters.record_work(shard_, key, work, environment_.clock);
+}
+
+void SlicedRequests::add_waiter(const Waiter& waiter, std::string_view key) {
+  COVER_BRANCH("U1_request_sliced");
+  ++environment_.counters.sliced_requests;
+  queued_ids_.insert(waiter.id);
+  connection_queue_.push_item(waiter.connection, waiter.id);
+  key_queue_.push_item(hash_bytes(key), waiter.id);
+  environment_.slice_scheduler.schedule_shard(shard_);
+}
+
+bool SlicedRequests::has_unchanged_records() const {
+  return turn_->change_count == executor_.count_watched_changes(turn_->reads_latest_state) ||
+         IS_MUTATED("U2_ignore_changes");
+}
+
+std::optional<Evaluation> SlicedRequests::take_evaluation(const EvaluationInput& input) {
+  Turn& turn = *turn_;
+  if (turn.stage == Turn::Stage::Evaluated && has_unchanged_records()) {
+    return turn.evaluator.get_evaluation();
+  }
+  turn.operations.assign(input.operations.begin(), input.operations.end());
+  if (turn.records.empty()) {
+    turn.records.assign(input.records.begin(), input.records.end());
+    std::ranges::for_each(turn.records, [&](Record* record) { turn.pins.pin_record(*record); });
+    turn.set_watched(true);
+  }
+  turn.completed_indexes.assign(input.point.completed_indexes.begin(),
+                                input.point.completed_indexes.end());
+  turn.reads_latest_state = input.point.snapshot_index == ReadPoint().snapshot_index;
+  turn.change_count = executor_.count_watched_changes(turn.reads_latest_state);
+  turn.stage = Turn::Stage::Evaluating;
+  executor_.begin_evaluation(turn.evaluator, {turn.operations,
+                                              turn.records,
+                                              {input.point.snapshot_index, turn.completed_indexes},
+                                              input.time_ms});
+  return std::nullopt;
+}
+
+bool SlicedRequests::blocks_write(const Waiter* waiter, std::span<Record* const> records) const {
+  return turn_ && !has_turn(waiter) && std::ranges::any_of(records, &Record::is_watched) &&
+         !IS_MUTATED("U2_admit_writes");
+}
+
+bool SlicedRequests::start_turn() {
+  if (queued_ids_.empty()) {
+    return false;
+  }
+  SliceScheduler::Permit permit = environment_.slice_scheduler.acquire_permit();
+  if (!permit) {
+    return false;
+  }
+  const auto is_live = [&](WaiterId id) {
+    return queued_ids_.erase(id) > 0 && queues_.find_waiter(id) != nullptr;
+  };
+  is_key_turn_ = !is_key_turn_;
+  const std::optional<WaiterId> id =
+      is_key_turn_ ? key_queue_.pop_item(is_live) : connection_queue_.pop_item(is_live);
+  if (queued_ids_.empty()) {
+    key_queue_ = {};
+    connection_queue_ = {};
+  }
+  if (id) {
+    turn_ = std::make_shared<Turn>();
+    turn_->waiter_id = *id;
+    turn_->permit = std::move(permit);
+  }
+  return id.has_value();
+}
+
+void SlicedRequests::end_turn() {
+  queues_.ready_queue.insert(queues_.ready_queue.end(), turn_->blocked_writes.begin(),
+                             turn_->blocked_writes.end());
+  turn_.reset();
+}
+
+std::size_t SlicedRequests::continue_evaluation(std::size_t max_work) {
+  Turn& turn = *turn_;
+  if (!has_unchanged_records()) {
+    COVER_BRANCH("U2_evaluation_restarted");
+    turn.stage = Turn::Stage::NeedsAttempt;
+    return 0;
+  }
+  const SliceEnd slice_end = turn.evaluator.run_slice({max_work});
+  const std::size_t work = turn.evaluator.get_slice_work();
+  environment_.counters.record_work(shard_, turn.evaluator.get_slice_key(), work,
+                                    environment_.clock);
+  switch (slice_end) {
+    case SliceEnd::Complete:
+      turn.stage = Turn::Stage::Evaluated;
+      break;
+    case SliceEnd::WorkLimit:
+      return std::max(work, max_work);
+    case SliceEnd::MissingCells:
+      turn.stage = Turn::Stage::Loading;
+      executor_.load_cells(turn.evaluator.list_missing_cells(),
+                           [this, lifetime = std::weak_ptr(turn_)](bool is_loaded) {
+                             if (lifetime.expired()) {
+                               return;
+                             }
+                             if (!is_loaded) {
+                               queues_.record_failed_load(turn_->waiter_id);
+                             }
+                             turn_->stage =
+                                 is_loaded ? Turn::Stage::Evaluating : Turn::Stage::NeedsAttempt;
+                             environment_.slice_scheduler.schedule_shard(shard_);
+                           });
+      break;
+  }
+  return work;
+}
+
+std::size_t SlicedRequests::run_slice(std::size_t max_work,
+                                      const std::function<void(Waiter&)>& run_attempt,
+                                      const std::function<void()>& handle_turn_end) {
+  using enum Turn::Stage;
+  const bool has_old_turn = turn_ != nullptr;
+  std::size_t work = 0;
+  while (work < max_work && (turn_ || start_turn())) {
+    if (Waiter* const waiter = queues_.find_waiter(turn_->waiter_id)) {
+      if (turn_->stage == Loading) {
+        return work;
+      }
+      if (turn_->stage == Evaluating) {
+        work += continue_evaluation(max_work - work);
+        continue;
+      }
+      run_attempt(*waiter);
+      work += attempt_work + cell_lookup_work * turn_->operations.size();
+      if (turn_->stage == Evaluating) {
+        continue;
+      }
+    }
+    end_turn();
+    handle_turn_end();
+    // Another shard may be waiting for the permit.
+    if (has_old_turn) {
+      break;
+    }
+  }
+  if (turn_ || !queued_ids_.empty()) {
+    environment_.slice_scheduler.schedule_shard(shard_);
+  }
+  return work;
+}
+
+}  // namespace tandemkv

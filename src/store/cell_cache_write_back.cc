@@ -1,0 +1,201 @@
+// The functions of CellCache that turn dirty cells into store pairs.
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "common/instrumentation.h"
+#include "common/keys.h"
+#include "store/cell_cache.h"
+#include "store/prefetcher.h"
+#include "store/store_keys.h"
+#include "wire/codec.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::size_t max_slice_bytes = 256 * 1024;
+constexpr std::ptrdiff_t visits_per_pair = 3;  // The cost of encoding one, in visits of a cell.
+
+}  // namespace
+
+void CellCache::begin_write_back() {
+  CHECK_INVARIANT(!is_freezing_, "a freeze with selected_count={} is in progress", selected_count_);
+  selected_count_ = dirty_records_.size();
+  if (!slot_deletions_.is_empty()) {
+    selected_slot_deletions_.push_back(std::exchange(slot_deletions_, {}));
+  }
+}
+
+// The previous freeze has cleaned every cell of the other parity.
+void CellCache::begin_freeze() {
+  begin_write_back();
+  is_freezing_ = true;
+  freeze_parity_ = !freeze_parity_;
+}
+
+// Keeps the value that a freeze needs, and cancels a deletion that would follow the new value.
+void CellCache::prepare_overwrite(const Record& record, const Cell& cell) {
+  const std::string_view key = record.get_key();
+  const auto freeze_value = [&](std::string_view value) {
+    if (is_freezing_ && !IS_MUTATED("U5_lose_overwritten_value")) {
+      COVER_BRANCH("U5_overwritten_value_frozen");
+      set_store_prefix(key);
+      append_pair(frozen_pairs_, key, cell.get_name(), value);
+    }
+  };
+  if (cell.is_dirty && cell.freeze_parity != freeze_parity_) {
+    freeze_value(cell.get_value());
+  }
+  if (const std::optional<ElementName> element = parse_element_cell_name(cell.get_name());
+      element && !IS_MUTATED("U4_delete_rewritten_slot")) {
+    slot_deletions_.erase_slot(key, element->field, element->slot);
+    for (SlotDeletions& deletions : selected_slot_deletions_) {
+      if (deletions.erase_slot(key, element->field, element->slot)) {
+        freeze_value({});
+      }
+    }
+  }
+}
+
+void CellCache::set_store_prefix(std::string_view key) {
+  store_key_.clear();
+  append_record_prefix(store_key_, generation_prefix_, key);
+  store_prefix_size_ = store_key_.size();
+}
+
+void CellCache::append_pair(ByteBuffer& pairs, std::string_view key, std::string_view name,
+                            std::string_view value) {
+  ++account_.written_cell_count;
+  store_key_.resize(store_prefix_size_);
+  store_key_ += name;
+  encode_fields(pairs, StorePair{store_key_, value});
+  if (name == deadline_cell_name) {
+    encode_fields(pairs, StorePair{(generation_prefix_ + expiry_section).append(key), value});
+  }
+}
+
+bool CellCache::write_back_records(ByteBuffer& pairs, std::size_t max_record_count) {
+  const std::size_t old_size = pairs.get_size();
+  const std::size_t max_visit_count =
+      account_.slice_cell_count * std::clamp<std::size_t>(max_record_count / 8, 4, 64);
+  WriteBackSlice slice{pairs, old_size + max_slice_bytes,
+                       static_cast<std::ptrdiff_t>(max_visit_count)};
+  pairs.append_bytes(std::exchange(frozen_pairs_, {}).get_view());
+  // Slots go first, so that their records then drop the cells.
+  write_back_slots(slice);
+  for (; max_record_count > 0 && slice.has_budget(); --max_record_count) {
+    if (write_back_cursor_.record == nullptr) {
+      if (selected_count_ == 0) {
+        break;
+      }
+      prefetch_dirty_records();
+      Record& record = *(write_back_cursor_.record = dirty_records_.front());
+      dirty_records_.pop_front();
+      --selected_count_;
+      // A write during a later slice queues the record again.
+      record.is_dirty = false;
+      ++record.pin_count;
+      dirty_bytes_ -= record.memory_bytes;
+      account_.dirty_bytes -= record.memory_bytes;
+    }
+    write_back_cells(slice);
+  }
+  if (pairs.get_size() > old_size) {
+    last_store_batch_ = account_.open_store_batch;
+  }
+  const bool is_complete = selected_count_ == 0 && write_back_cursor_.record == nullptr &&
+                           selected_slot_deletions_.empty();
+  is_freezing_ &= !is_complete;
+  return is_complete;
+}
+
+// Each record passes three steps on its way to the front, so their cache misses overlap.
+void CellCache::prefetch_dirty_records() const {
+  constexpr std::size_t step_distance = 5;
+  constexpr std::size_t max_cell_count = 64;
+  if (dirty_records_.size() <= 3 * step_distance) {
+    return;
+  }
+  const auto get_cells = [&](std::size_t index) {
+    const std::span<const Cell> cells = dirty_records_[index]->cells.get_first_chunk();
+    return cells.first(std::min(cells.size(), max_cell_count));
+  };
+  prefetch_bytes(dirty_records_[3 * step_distance], sizeof(Record));
+  const std::span<const Cell> cells = get_cells(2 * step_distance);
+  if (!cells.empty()) {
+    prefetch_bytes(cells.data(), cells.size_bytes());
+  }
+  for (const Cell& cell : get_cells(step_distance)) {
+    if (cell.is_dirty) {
+      prefetch_cell(cell);
+    }
+  }
+}
+
+void CellCache::write_back_slots(WriteBackSlice& slice) {
+  while (!selected_slot_deletions_.empty() && slice.has_budget()) {
+    if (selected_slot_deletions_.back().is_empty()) {
+      selected_slot_deletions_.pop_back();
+      continue;
+    }
+    COVER_BRANCH("U4_slots_written_back");
+    std::string name;
+    Record* record = nullptr;
+    selected_slot_deletions_.back().take_slots(
+        [&](std::string_view key, std::string_view field, std::uint32_t slot) {
+          if (name.empty()) {
+            set_store_prefix(key);
+            record = table_.find_record(key, hash_bytes(key));
+          }
+          append_pair(slice.pairs, key, make_element_cell_name(name, field, slot), {});
+          if (record != nullptr && record->cells.find_cell(name) != nullptr) {
+            Cell& cell = get_cell(*record, name);
+            change_memory_bytes(*record, cell.get_value().size(), 0);
+            cell.set_value({});
+            cell.is_dirty = false;
+          }
+          slice.remaining_visit_count -= 4 * visits_per_pair;
+          return slice.has_budget();
+        });
+  }
+}
+
+void CellCache::write_back_cells(WriteBackSlice& slice) {
+  Record& record = *write_back_cursor_.record;
+  record.store_batch = account_.open_store_batch;
+  set_store_prefix(record.get_key());
+  bool has_written_large_value = false;
+  const auto write_back_cell = [&](Cell& cell) {
+    --slice.remaining_visit_count;
+    if (cell.is_dirty) {
+      if (is_freezing_ && cell.freeze_parity == freeze_parity_ &&
+          !IS_MUTATED("U5_freeze_later_write")) {
+        mark_dirty(record);
+        return true;
+      }
+      has_written_large_value |= cell.is_large;
+      cell.is_dirty = false;
+      slice.remaining_visit_count -= visits_per_pair;
+      append_pair(slice.pairs, record.get_key(), cell.get_name(), cell.get_value());
+    }
+    // An absent cell outside the loaded ranges may have to override a load in progress.
+    const bool is_unused = cell.get_value().empty() && cell.newest_version < first_live_version &&
+                           is_loaded(record, cell.get_name());
+    if (is_unused) {
+      change_memory_bytes(record, cell.get_memory_bytes(), 0);
+    }
+    return !is_unused;
+  };
+  write_back_cursor_.next_name = record.cells.update_cells(
+      write_back_cursor_.next_name, [&] { return slice.has_budget(); }, write_back_cell);
+  if (has_written_large_value) {
+    queue_truncation(record, written_records_);
+  }
+  if (write_back_cursor_.next_name.empty()) {
+    --record.pin_count;
+    write_back_cursor_.record = nullptr;
+  }
+}
+
+}  // namespace tandemkv
