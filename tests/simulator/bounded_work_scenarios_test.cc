@@ -1,0 +1,169 @@
+// U1 to U4: large requests run in slices, beside small ones.
+
+#include <algorithm>
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using enum Consistency;
+
+constexpr std::size_t field_count = 20'000;
+
+class BoundedWorkScenario : public ScenarioTest {
+ protected:
+  BoundedWorkScenario() { options_.replica_count = 3; }
+
+  // Writes the fields "1", "2" and so on.
+  void fill_record(const std::string& key) {
+    const TestSession session = open_session();
+    for (std::size_t index = 0; index < field_count;) {
+      Request request;
+      do {
+        request.set_field(key, std::to_string(++index), "value");
+      } while (index % max_operation_count != 0 && index < field_count);
+      ASSERT_TRUE(execute_request(session, std::move(request)).is_ok());
+    }
+    run_for(100ms);
+  }
+
+  static std::vector<PendingReply> submit_burst(SimulatedClient& client, const Request& request,
+                                                std::size_t session_count) {
+    std::vector<PendingReply> replies(session_count);
+    std::ranges::generate(replies, [&] {
+      return submit_request({&client, client.open_session()}, request);
+    });
+    return replies;
+  }
+
+  static std::ptrdiff_t count_arrived(const std::vector<PendingReply>& replies) {
+    return std::ranges::count_if(replies,
+                                 [](const PendingReply& reply) { return reply->has_value(); });
+  }
+
+  // Its first and last operations are ten slices apart, and must agree.
+  [[nodiscard]] Request make_long_read(Consistency consistency) const {
+    return make_get(consistency, "mark").count_prefix(get_key(), "").get_field(get_key(), "mark");
+  }
+};
+
+TEST_F(BoundedWorkScenario, BurstOfScansDelaysNeitherSmallRequestsNorOtherKeysAndClients) {
+  start_cluster();
+  const std::string other_key = "{" + get_key() + "}other";
+  fill_record(get_key());
+  fill_record(other_key);
+  const TestSession session = open_session();
+  const TestSession other_client = open_session();
+  const Counters& counters = wait_for_leader().get_counters();
+  const std::uint64_t election_count = counters.elections;
+  const Request scan = Request(Causal).count_prefix(get_key(), "");
+  const Instant start_time = cluster_->get_scheduler().get_time();
+  const std::vector<PendingReply> replies = submit_burst(*session.client, scan, 100);
+
+  EXPECT_TRUE(execute_request(session, Request(Causal).set_field(other_key, "1", "new")).is_ok());
+  EXPECT_LE(count_arrived(replies), 1);
+  EXPECT_TRUE(execute_request(session, Request(Causal).count_prefix(other_key, "")).is_ok());
+  EXPECT_TRUE(execute_request(other_client, scan).is_ok());
+  EXPECT_TRUE(execute_request(other_client, make_set(Causal, "1", "new")).is_ok());
+  EXPECT_LE(count_arrived(replies), 15);
+
+  for (const PendingReply& reply : replies) {
+    EXPECT_EQ(wait_for_reply(reply).results.at(0).get_integer(), field_count);
+  }
+  EXPECT_GE(cluster_->get_scheduler().get_time() - start_time, 95ms) << "slices are not paced";
+  EXPECT_LT(counters.max_iteration_work, 100 * 300);
+  EXPECT_EQ(counters.elections, election_count);
+}
+
+TEST_F(BoundedWorkScenario, ShardsTakeTurnsWithTwoEvaluationsAtOnce) {
+  options_.replica_count = 1;
+  options_.shard_count = 3;
+  start_cluster();
+  const TestSession session = open_session();
+  std::vector<std::vector<PendingReply>> replies;
+  for (ShardId shard{}; to_integer(shard) < 3; shard = get_successor(shard)) {
+    fill_record(get_key(shard));
+  }
+  for (ShardId shard{}; to_integer(shard) < 3; shard = get_successor(shard)) {
+    replies.push_back(
+        submit_burst(*session.client, Request(Causal).count_prefix(get_key(shard), ""), 20));
+  }
+  const auto count_all = [&] {
+    return count_arrived(replies[0]) + count_arrived(replies[1]) + count_arrived(replies[2]);
+  };
+
+  wait_until("the first scan has finished", [&] { return count_all() > 0; });
+  run_for(800us);
+  EXPECT_EQ(count_all(), 2);
+  wait_until("half of the scans have finished", [&] { return count_all() >= 30; });
+  for (const std::vector<PendingReply>& shard_replies : replies) {
+    EXPECT_GE(count_arrived(shard_replies), 7);
+  }
+}
+
+TEST_F(BoundedWorkScenario, SlicedReadsFinishAndSeeOneInstantBesideFrequentWrites) {
+  options_.settings.batch_window = 300us;
+  start_cluster();
+  fill_record(get_key());
+  const TestSession reader = open_session();
+  const TestSession writer = open_session();
+  PendingReply last_write;
+  for (int count = 0; count < 1000; ++count) {
+    last_write = submit_request(writer, make_set(Causal, "mark", std::to_string(count)));
+  }
+
+  for (int count = 0; count < 10; ++count) {
+    const Reply reply = execute_request(reader, make_long_read(count % 2 == 0 ? Causal : Strong));
+    EXPECT_EQ(reply.results.at(0), reply.results.at(2));
+  }
+  EXPECT_FALSE(last_write->has_value());
+  EXPECT_TRUE(wait_for_reply(last_write).is_ok());
+}
+
+TEST_F(BoundedWorkScenario, ReplaysScanOfColdRecordInSlices) {
+  options_.settings.cache_bytes = 256 * kibibyte;
+  start_cluster();
+  fill_record(get_key());
+  for (SimulatedNode* follower : get_followers()) {
+    follower->request_checkpoint();
+    wait_until("the follower has evicted most of the record", [&] {
+      return follower->get_node().get_worker().get_cache_account().total_bytes <= 256 * kibibyte;
+    });
+  }
+  ASSERT_TRUE(complete_unlogged_write(make_claim("player").count_prefix(get_key(), "")).is_ok());
+  wait_for_leader().stop_process(Failure::PowerLoss);
+  get_network().end_faults();
+
+  EXPECT_EQ(read_value("owner"), "player");
+  EXPECT_EQ(wait_for_leader().get_counters().replayed_writes, 1);
+  EXPECT_GT(wait_for_leader().get_node().get_worker().get_cache_account().load_count, 15);
+}
+
+TEST_F(BoundedWorkScenario, DeletesFullListsWithSmallEntry) {
+  start_cluster();
+  const TestSession session = open_session();
+  Request deletion;
+  for (const char* field : {"first", "second"}) {
+    Request appends;
+    for (std::size_t index = 0; index < max_operation_count; ++index) {
+      appends.append_element(get_key(), field, "x", max_list_capacity);
+    }
+    for (std::size_t count = 0; count < max_list_capacity / max_operation_count; ++count) {
+      ASSERT_TRUE(execute_request(session, appends).is_ok());
+    }
+    deletion.delete_field(get_key(), field);
+  }
+  run_for(100ms);
+  const auto large_append_count = count_messages<Append>(
+      [](const Envelope&, const Append& append) { return append.run.entries.size() > 256; });
+
+  EXPECT_TRUE(
+      execute_request(session, deletion.append_element(get_key(), "first", "new", 5)).is_ok());
+  EXPECT_EQ(execute_request(session, Request().get_record(get_key())).results.at(0).fields,
+            (std::vector<Field>{{"first", true, "", {"new"}}}));
+  EXPECT_EQ(*large_append_count, 0);
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
