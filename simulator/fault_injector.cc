@@ -20,15 +20,15 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
       mean_interval_(mean_interval),
       power_loss_probability_(random_.draw_item({0.0, 0.3, 0.3, 1.0})),
       disk_damage_probability_(random_.draw_item({0.0, 0.0, 0.3, 0.8})) {
-  for (const Fault fault :
-       {&FaultInjector::crash_one_node, &FaultInjector::crash_many_nodes,
-        &FaultInjector::fail_leader_with_backlog, &FaultInjector::depose_leader,
-        &FaultInjector::pause_process, &FaultInjector::shut_down_node,
-        &FaultInjector::disturb_network, &FaultInjector::disturb_network,
-        &FaultInjector::disturb_clock, &FaultInjector::slow_down_disk, &FaultInjector::fail_disk,
-        &FaultInjector::reboot_on_old_disks, &FaultInjector::crash_client,
-        cluster.has_admin_service() ? &FaultInjector::submit_map_change
-                                    : &FaultInjector::change_placement}) {
+  for (const Fault fault : {&FaultInjector::crash_one_node, &FaultInjector::crash_many_nodes,
+                            &FaultInjector::fail_leader_with_backlog, &FaultInjector::depose_leader,
+                            &FaultInjector::pause_process, &FaultInjector::shut_down_node,
+                            &FaultInjector::disturb_network, &FaultInjector::disturb_network,
+                            &FaultInjector::disturb_clock, &FaultInjector::slow_down_disk,
+                            &FaultInjector::fail_disk, &FaultInjector::reboot_on_old_disks,
+                            &FaultInjector::crash_client, &FaultInjector::impair_node,
+                            cluster.has_admin_service() ? &FaultInjector::submit_map_change
+                                                        : &FaultInjector::change_placement}) {
     faults_.insert(faults_.end(), random_.draw_item({0, 0, 1, 1, 4}), fault);
   }
   faults_.push_back(&FaultInjector::fail_leader_with_backlog);
@@ -240,6 +240,31 @@ void FaultInjector::slow_down_disk() {
   node.set_disk_latency(random_.draw_duration(2ms, 200ms));
   schedule_action(draw_fault_duration(),
                   [&node] { node.set_disk_latency(SimulatedNode::normal_disk_latency); });
+}
+
+// Faults of a node whose heartbeats continue, or resume again and again.
+void FaultInjector::impair_node() {
+  SimulatedNode& node = draw_node();
+  const Duration duration = 2 * draw_fault_duration();
+  const std::size_t kind = random_.draw_index(6);
+  if (kind == 0) {
+    network_faults_.isolate_from_clients(node, 2 * duration);
+  } else if (kind == 1) {
+    network_faults_.limit_replication_bandwidth(node, duration);
+  } else if (kind == 2) {
+    for (int step = 0; step < 6; ++step) {
+      schedule_action(step * duration / 2,
+                      [&node, step] { node.get_process().set_paused(step % 2 == 0); });
+    }
+  } else {
+    using enum DiskOperation;
+    const DiskOperation operation = random_.draw_item({Read, WalWrite, StoreWrite});
+    cluster_.get_scheduler().write_trace("fault: disk operation {} of {} hangs", operation,
+                                         node.get_name());
+    node.get_storage().set_extra_latency(operation, Duration::max());
+    schedule_action(duration,
+                    [&node, operation] { node.get_storage().set_extra_latency(operation, {}); });
+  }
 }
 
 void FaultInjector::fail_disk() {

@@ -52,6 +52,7 @@ class FaultInjector {
   void disturb_network();
   void disturb_clock();
   void slow_down_disk();
+  void impair_node();
   void fail_disk();
   void reboot_on_old_disks();
   void damage_store_block();

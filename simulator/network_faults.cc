@@ -94,6 +94,22 @@ void NetworkFaults::withhold_appends(const SimulatedNode& leader, Duration durat
       duration);
 }
 
+void NetworkFaults::isolate_from_clients(const SimulatedNode& node, Duration duration) {
+  const bool is_one_way = random_.draw_boolean(0.3);
+  for (const SimulatedClient* client : clients_) {
+    network_.block_route(node.get_host(), client->get_host());
+    if (!is_one_way) {
+      network_.block_route(client->get_host(), node.get_host());
+    }
+  }
+  schedule_healing(duration);
+}
+
+void NetworkFaults::limit_replication_bandwidth(const SimulatedNode& node, Duration duration) {
+  network_.limit_replication_bandwidth(node.get_host(), random_.draw_item({30000, 100000, 500000}));
+  schedule_healing(duration);
+}
+
 void NetworkFaults::skew_client_routes(Duration duration) {
   for (const SimulatedClient* client : clients_) {
     for (const Host* host : draw_node_hosts(0.4)) {

@@ -22,6 +22,9 @@ class NetworkFaults {
   void withhold_appends(const SimulatedNode& leader, Duration duration);
   // Gives each route from a client its own latency, so that witnesses see different orders.
   void skew_client_routes(Duration duration);
+  // The node still reaches its peers.
+  void isolate_from_clients(const SimulatedNode& node, Duration duration);
+  void limit_replication_bandwidth(const SimulatedNode& node, Duration duration);
 
  private:
   void split_hosts();

@@ -43,6 +43,7 @@ Settings draw_settings(Random& random) {
   }
   settings.confirm_epochs_ahead = random.draw_boolean(0.5);
   vary_size(settings.follower_window_bytes, {1, 300, 4096});
+  vary_size(settings.min_link_window_bytes, {16, 128});
   vary_size(settings.retained_log_bytes, {1, 1, 2048, 16384});
   // Not in proportion to probability, so that half of the lagging followers still need a snapshot.
   settings.retained_wal_bytes =

@@ -9,6 +9,7 @@
 #include "node/heartbeat.h"
 #include "node/identity_poll.h"
 #include "raft/messages.h"
+#include "raft/window_messages.h"
 #include "shard/entry.h"
 #include "wire/frame.h"
 #include "wire/operations.h"
@@ -154,6 +155,18 @@ std::string describe_frame(std::string_view payload) {
       return FieldPrinter::describe_message<SettingsNotice>("SettingsNotice", body);
     case MessageType::StoredIndexes:
       return FieldPrinter::describe_message<StoredIndexes>("StoredIndexes", body);
+    case MessageType::UnreachableNode:
+      return FieldPrinter::describe_message<UnreachableNode>("UnreachableNode", body);
+    case MessageType::Ping:
+      return FieldPrinter::describe_message<Ping>("Ping", body);
+    case MessageType::PingReply:
+      return FieldPrinter::describe_message<PingReply>("PingReply", body);
+    case MessageType::WindowProbe:
+      return FieldPrinter::describe_message<WindowProbe>("WindowProbe", body);
+    case MessageType::WindowReply:
+      return FieldPrinter::describe_message<WindowReply>("WindowReply", body);
+    case MessageType::FrameFragment:
+      return FieldPrinter::describe_message<FrameFragment>("FrameFragment", body);
     case MessageType::Refusal:
       return fmt::format("Refusal {}", decode_trusted<Refusal>(body).message);
     case MessageType::IdentityLookup:

@@ -141,11 +141,18 @@ void Network::restore_routes() {
   scheduler_.write_trace("fault: all routes are open");
   blocked_routes_.clear();
   route_delays_.clear();
+  bottlenecks_.clear();
   resume_deliveries();
 }
 
 void Network::delay_route(const Host& source, const Host& destination, Duration extra_latency) {
   route_delays_[{&source, &destination}] = extra_latency;
+}
+
+void Network::limit_replication_bandwidth(const Host& source, std::size_t bytes_per_second) {
+  scheduler_.write_trace("fault: {} replicates {} bytes per second", source.get_name(),
+                         bytes_per_second);
+  bottlenecks_[&source].bytes_per_second = bytes_per_second;
 }
 
 void Network::reset_connections(const Host& first, const Host& second) {
@@ -217,7 +224,7 @@ void Network::send_output(Socket& sender) {
   Socket& receiver = *sender.peer;
   const std::string_view frames = sender.output.get_view();
   if (sender.is_replication_link) {
-    send_packet(receiver, PacketKind::Frames, apply_link_faults(receiver, frames));
+    send_link_frames(receiver, apply_link_faults(receiver, frames));
   } else {
     sender.is_replication_link = receiver.is_replication_link = starts_with_peer_hello(frames);
     send_packet(receiver, PacketKind::Frames, std::string(frames));
@@ -256,13 +263,30 @@ std::string Network::apply_link_faults(Socket& receiver, std::string_view frames
   return ordered_frames;
 }
 
-void Network::send_packet(Socket& receiver, PacketKind kind, std::string frames) {
+void Network::send_link_frames(Socket& receiver, std::string frames) {
+  const auto item = bottlenecks_.find(receiver.peer->host);
+  if (item == bottlenecks_.end()) {
+    send_packet(receiver, PacketKind::Frames, std::move(frames));
+    return;
+  }
+  Bottleneck& bottleneck = item->second;
+  const Instant now = scheduler_.get_time();
+  for (std::string_view input = frames; !input.empty();) {
+    const std::string_view frame = take_whole_frame(input);
+    bottleneck.idle_time = std::max(bottleneck.idle_time, now) +
+                           Duration(frame.size() * std::micro::den / bottleneck.bytes_per_second);
+    send_packet(receiver, PacketKind::Frames, std::string(frame), bottleneck.idle_time - now);
+  }
+}
+
+void Network::send_packet(Socket& receiver, PacketKind kind, std::string frames,
+                          Duration queueing_delay) {
   if (receiver.is_severed || (kind == PacketKind::Frames && frames.empty())) {
     return;
   }
   receiver.inbound_bytes += frames.size();
   receiver.inbound.push_back(
-      {kind, scheduler_.get_time() + draw_latency(receiver), std::move(frames)});
+      {kind, scheduler_.get_time() + queueing_delay + draw_latency(receiver), std::move(frames)});
   schedule_delivery(receiver);
 }
 

@@ -102,7 +102,9 @@ class Network {
   void block_route(const Host& source, const Host& destination);
   void block_both_routes(const Host& first, const Host& second);
   void delay_route(const Host& source, const Host& destination, Duration extra_latency);
-  // Removes every block and delay.
+  // The replication links from source share one queue with this rate.
+  void limit_replication_bandwidth(const Host& source, std::size_t bytes_per_second);
+  // Removes every block, delay and bandwidth limit.
   void restore_routes();
   // Fails the connections between two hosts. Each side is notified after its own random delay.
   void reset_connections(const Host& first, const Host& second);
@@ -128,6 +130,11 @@ class Network {
     std::string frames;
   };
 
+  struct Bottleneck {
+    std::size_t bytes_per_second = 0;
+    Instant idle_time;  // When its queue will be empty.
+  };
+
   // One side of a connection. The two sides have adjacent ids.
   struct Socket {
     ConnectionId id = ConnectionId::None;
@@ -151,7 +158,9 @@ class Network {
   [[nodiscard]] bool is_blocked(const Socket& receiver) const;
   void send_output(Socket& sender);
   std::string apply_link_faults(Socket& receiver, std::string_view frames);
-  void send_packet(Socket& receiver, PacketKind kind, std::string frames = {});
+  void send_packet(Socket& receiver, PacketKind kind, std::string frames = {},
+                   Duration queueing_delay = {});
+  void send_link_frames(Socket& receiver, std::string frames);
   void schedule_delivery(Socket& receiver);
   void deliver_packets(Socket& receiver);
   bool deliver_packet(Socket& receiver, Packet& packet);
@@ -169,6 +178,7 @@ class Network {
   std::deque<Socket> sockets_;
   std::set<Route> blocked_routes_;
   std::map<Route, Duration> route_delays_;
+  std::map<const Host*, Bottleneck> bottlenecks_;
   std::map<FilterId, FrameFilter> filters_;
   FilterId last_filter_id_{};
 };

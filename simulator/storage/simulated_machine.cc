@@ -4,19 +4,37 @@
 
 namespace tandemkv {
 
-void SimulatedMachine::schedule_completion(std::function<void()> completion) {
-  const Duration latency =
-      options.min_latency +
-      Duration(draw_below((options.max_latency - options.min_latency).count() + 1));
-  options.schedule(latency, [this, is_running = is_running, completion = std::move(completion)] {
+void SimulatedMachine::await_extra_latency(DiskOperation operation, Duration waited_time,
+                                           std::function<void()> completion) {
+  const Duration step =
+      std::min<Duration>(extra_latencies[operation] - waited_time, std::chrono::milliseconds(10));
+  if (step <= Duration(0)) {
+    completion();
+    return;
+  }
+  options.schedule(step, [=, this, is_running = is_running, completion = std::move(completion)] {
     if (*is_running && !has_failed) {
-      completion();
+      await_extra_latency(operation, waited_time + step, completion);
     }
   });
 }
 
-void SimulatedMachine::schedule_write_completion(std::function<void()> completion) {
-  schedule_completion([this, completion = std::move(completion)] {
+void SimulatedMachine::schedule_completion(DiskOperation operation,
+                                           std::function<void()> completion) {
+  const Duration latency =
+      options.min_latency +
+      Duration(draw_below((options.max_latency - options.min_latency).count() + 1));
+  options.schedule(latency, [this, operation, is_running = is_running,
+                             completion = std::move(completion)]() mutable {
+    if (*is_running && !has_failed) {
+      await_extra_latency(operation, {}, std::move(completion));
+    }
+  });
+}
+
+void SimulatedMachine::schedule_write_completion(DiskOperation operation,
+                                                 std::function<void()> completion) {
+  schedule_completion(operation, [this, completion = std::move(completion)] {
     if (!are_writes_failing) {
       completion();
       return;

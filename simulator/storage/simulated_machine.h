@@ -56,9 +56,12 @@ struct SimulatedMachine {
 
   std::uint64_t draw_below(std::uint64_t limit) { return random() % limit; }
   // Runs completion after a random latency, unless the process has stopped by then.
-  void schedule_completion(std::function<void()> completion);
+  void schedule_completion(DiskOperation operation, std::function<void()> completion);
   // The same, but fails the process instead if writes are failing.
-  void schedule_write_completion(std::function<void()> completion);
+  void schedule_write_completion(DiskOperation operation, std::function<void()> completion);
+  // Runs completion once waited_time has reached the extra latency of operation.
+  void await_extra_latency(DiskOperation operation, Duration waited_time,
+                           std::function<void()> completion);
   // Cancels every scheduled completion.
   void stop_process() { *std::exchange(is_running, std::make_shared<bool>(true)) = false; }
 
@@ -69,6 +72,7 @@ struct SimulatedMachine {
   DiskImage durable;
   std::optional<WalMarker> marker;
   WalPosition last_write_end;
+  std::map<DiskOperation, Duration> extra_latencies;
   bool are_writes_failing = false;
   bool has_failed = false;
   std::uint64_t compaction_percent = 100;

@@ -149,4 +149,10 @@ void SimulatedStorage::set_latency(Duration min_latency, Duration max_latency) {
   machine_->options.max_latency = max_latency;
 }
 
+void SimulatedStorage::set_extra_latency(DiskOperation operation, Duration extra_latency) {
+  machine_->extra_latencies[operation] = extra_latency;
+}
+
+void SimulatedStorage::clear_extra_latencies() { machine_->extra_latencies.clear(); }
+
 }  // namespace tandemkv

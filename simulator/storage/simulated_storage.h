@@ -27,6 +27,8 @@ struct SimulatedStorageOptions {
   Duration max_latency = std::chrono::milliseconds(1);
 };
 
+enum class DiskOperation { Read, WalWrite, StoreWrite };
+
 struct DiskImage;
 struct SimulatedMachine;
 
@@ -75,6 +77,9 @@ class SimulatedStorage {
   // While set, the next background write fails and no later callback of that process runs.
   void set_writes_failing(bool are_writes_failing);
   void set_latency(Duration min_latency, Duration max_latency);
+  // Later operations of this kind take extra_latency longer, or until it is set to 0 again.
+  void set_extra_latency(DiskOperation operation, Duration extra_latency);
+  void clear_extra_latencies();
 
  private:
   std::shared_ptr<SimulatedMachine> machine_;

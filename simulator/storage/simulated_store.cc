@@ -90,8 +90,10 @@ void SimulatedStore::schedule_read(std::string key, auto read_keys,
   const auto early_result =
       machine_->draw_below(2) == 0 ? std::make_shared<Result<Value>>(read_keys()) : nullptr;
   machine_->schedule_completion(
-      guard_lifetime([this, key = std::move(key), early_result, read_keys = std::move(read_keys),
-                      callback = std::move(callback)] {
+      DiskOperation::Read,
+      guard_lifetime([this, load_id = begin_load(), key = std::move(key), early_result,
+                      read_keys = std::move(read_keys), callback = std::move(callback)] {
+        end_load(load_id);
         Result<Value> result = early_result ? std::move(*early_result) : read_keys();
         report_read(key, result.get_status());
         callback(std::move(result));
@@ -143,11 +145,12 @@ void SimulatedStore::rewrite_contents(LiveKeys live_keys, std::function<void(boo
   std::vector<KeyRange> ranges = std::move(live_keys.ranges);
   std::ranges::transform(live_keys.keys, std::back_inserter(ranges), get_key_range);
   add_ordered_operation([this, ranges = std::move(ranges), callback = std::move(callback)] {
-    machine_->schedule_write_completion(guard_lifetime([this, ranges, callback] {
-      needs_rewrite_ = !replace_contents(ranges);
-      finish_ordered_operation();
-      callback(!needs_rewrite_);
-    }));
+    machine_->schedule_write_completion(DiskOperation::StoreWrite,
+                                        guard_lifetime([this, ranges, callback] {
+                                          needs_rewrite_ = !replace_contents(ranges);
+                                          finish_ordered_operation();
+                                          callback(!needs_rewrite_);
+                                        }));
   });
 }
 
@@ -175,26 +178,28 @@ void SimulatedStore::write_batch(StoreBatch batch, std::function<void()> callbac
         apply_batch(machine, *batch);
       }
     };
-    machine.schedule_write_completion(guard_lifetime([this, batch, callback] {
-      machine_->interrupt_store_write = nullptr;
-      apply_batch(*machine_, *batch);
-      // Some batches start a compaction.
-      needs_rewrite_ |= !machine_->durable.damaged_keys.empty() &&
-                        machine_->draw_below(100) < machine_->compaction_percent;
-      machine_->schedule_completion(guard_lifetime([this, callback] {
-        finish_ordered_operation();
-        callback();
-      }));
-    }));
+    machine.schedule_write_completion(
+        DiskOperation::StoreWrite, guard_lifetime([this, batch, callback] {
+          machine_->interrupt_store_write = nullptr;
+          apply_batch(*machine_, *batch);
+          // Some batches start a compaction.
+          needs_rewrite_ |= !machine_->durable.damaged_keys.empty() &&
+                            machine_->draw_below(100) < machine_->compaction_percent;
+          machine_->schedule_completion(DiskOperation::StoreWrite, guard_lifetime([this, callback] {
+                                          finish_ordered_operation();
+                                          callback();
+                                        }));
+        }));
   });
 }
 
 void SimulatedStore::open_snapshot(SnapshotCallback callback) {
   add_ordered_operation([this, callback = std::move(callback)] {
-    machine_->schedule_completion(guard_lifetime([this, callback] {
-      finish_ordered_operation();
-      callback(std::make_shared<SimulatedSnapshot>(machine_->durable));
-    }));
+    machine_->schedule_completion(
+        DiskOperation::StoreWrite, guard_lifetime([this, callback] {
+          finish_ordered_operation();
+          callback(std::make_shared<SimulatedSnapshot>(machine_->durable));
+        }));
   });
 }
 

@@ -39,6 +39,7 @@ void SimulatedWalDisk::start_job(DiskQueue queue, std::function<void()> job,
   job_changes_ = nullptr;
   CHECK_INVARIANT(is_directory_synced_, "a job of queue {} left the directory unsynced", queue);
   machine_->schedule_write_completion(
+      DiskOperation::WalWrite,
       [this, is_alive = is_alive_, queue, completion = std::move(completion)] {
         if (!*is_alive) {
           return;

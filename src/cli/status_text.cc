@@ -89,11 +89,11 @@ std::string format_summary(const ClusterStatus& status) {
       pending_count, max_lag);
 }
 
-Lines list_clock_problems(const ClusterStatus& status) {
+Lines list_node_problems(const ClusterStatus& status, std::string NodeStatus::*problem) {
   Lines lines;
   for (const NodeStatus& node : status.nodes) {
-    if (!node.clock_problem.empty()) {
-      lines.push_back(fmt::format("node {}: {}", node.id, node.clock_problem));
+    if (!(node.*problem).empty()) {
+      lines.push_back(fmt::format("node {}: {}", node.id, node.*problem));
     }
   }
   return lines;
@@ -178,7 +178,8 @@ std::string format_status(const ClusterStatus& status) {
                     static_cast<double>(key.busy_us_per_second) / 1e4, key.shard, key.key));
   }
   std::string text = format_summary(status) + format_scrub_line(status);
-  append_section(text, "Wrong clocks", list_clock_problems(status));
+  append_section(text, "Wrong clocks", list_node_problems(status, &NodeStatus::clock_problem));
+  append_section(text, "Unfit to lead", list_node_problems(status, &NodeStatus::fitness_problem));
   text += fmt::format("Version  {}\n", fmt::join(group_nodes(status, &NodeStatus::version), ", "));
   append_section(text, "Nodes down", down_nodes);
   append_section(text, "Unavailable shards", list_shard_problems(status, false));

@@ -31,6 +31,7 @@ struct ClientContext {
   Instant retry_budget_time;  // The earliest time at which the retry budget admits a retry.
   bool is_closed = false;     // No further request may start.
   bool has_strong_only_fields = false;
+  bool is_in_node = false;  // It serves a node, and no application.
   ClientMetrics metrics;
 
   [[nodiscard]] Instant get_time() const { return clock.get_time(); }

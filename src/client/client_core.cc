@@ -73,8 +73,8 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
     scheduler.get_write_tracker().handle_leader_loss(shard);
   }
   void handle_leader_ready(ShardId shard) override { caller.send_held_calls(shard); }
-  void handle_shard_refusal(ShardId shard, const Status& reason) override {
-    caller.fail_held_calls(shard, reason);
+  void handle_shard_outage(ShardId shard, Duration outage, const Status& reason) override {
+    caller.fail_held_calls(shard, outage, reason);
   }
 };
 
@@ -150,6 +150,7 @@ void ClientCore::send_control_request(ClientRequest request, Duration timeout,
 
 void ClientCore::set_cluster_id(ClusterId cluster_id) {
   implementation_->context.cluster_id = cluster_id;
+  implementation_->context.is_in_node = true;
 }
 
 bool ClientCore::has_strong_only_fields() const {

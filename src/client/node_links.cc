@@ -15,8 +15,16 @@ constexpr Duration initial_silence_timeout = milliseconds(2000);
 // frame can be the cause. It returns to the initial value after this long without a failure.
 constexpr Duration max_silence_timeout = milliseconds(64000);
 constexpr std::size_t max_responsive_queued_bytes = std::size_t{4} << 20;
+constexpr Duration min_silence = milliseconds(250);
+// A failed connection says nothing about the node for longer than this.
+constexpr Duration max_failure_age = UnreachableNode::repeat_interval + max_reconnect_delay;
 
 }  // namespace
+
+bool NodeLink::is_silent(Instant now) const {
+  return silence_time <= now - min_silence &&
+         (connection != ConnectionId::None || now < reconnect_time + max_failure_age);
+}
 
 NodeLinks::~NodeLinks() {
   for (const auto& link : links_) {
@@ -56,6 +64,9 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
     if (link.address.empty() || context_.get_time() < link.reconnect_time) {
       return false;
     }
+    if (context_.get_time() >= link.reconnect_time + max_failure_age) {
+      link.silence_time = Instant::max();
+    }
     link.connection = transport_.open_connection(link.address, *this);
     links_by_connection_[link.connection] = &link;
     transport_.send_message(link.connection, Hello{.cluster_name = context_.cluster_name,
@@ -64,7 +75,7 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
                                                    .cluster_id = context_.cluster_id});
     link.has_sent_cluster_id = context_.cluster_id != ClusterId::None;
   }
-  transport_.send_message(link.connection, ShardLookup{shard});
+  transport_.send_message(link.connection, ShardLookup{shard, context_.is_in_node});
   link.lookup_time = std::min(link.lookup_time, context_.get_time());
   expect_answer(link);
   return true;
@@ -80,6 +91,7 @@ void NodeLinks::send_request(NodeLink& link, const ClientRequest& request) {
 void NodeLinks::expect_answer(NodeLink& link) {
   if (link.unanswered_time == Instant::max()) {
     link.unanswered_time = context_.get_time();
+    link.silence_time = std::min(link.silence_time, link.unanswered_time);
   }
   if (!link.silence_timer.is_linked()) {
     context_.timers.schedule_at(link.silence_timer, link.unanswered_time + initial_silence_timeout);
@@ -113,14 +125,18 @@ void NodeLinks::handle_frame(ConnectionId connection, std::string_view payload) 
   NodeLink& link = *links_by_connection_.at(connection);
   link.frame_time = context_.get_time();
   link.unanswered_time = link.lookup_time = Instant::max();
+  const Instant silence_time = std::exchange(link.silence_time, Instant::max());
   if (Refusal refusal; get_frame_type<MessageType>(payload) == MessageType::Refusal &&
                        decode_frame(payload, refusal)) {
+    link.silence_time = silence_time;
     link.is_foreign = refusal.is_other_cluster;
     const bool is_unauthorized = refusal.code == ErrorCode::Unauthorized;
     close_link(link,
                {is_unauthorized ? ErrorCode::Unauthorized : ErrorCode::InvalidArgument,
                 std::string(refusal.message)},
                refusal.code != ErrorCode::Unavailable && !refusal.is_other_cluster);
+  } else if (get_frame_type<MessageType>(payload) == Ping::type) {
+    transport_.send_message(connection, PingReply{});
   } else if (!listener_.handle_message(link, payload)) {
     close_link(link, {ErrorCode::Unavailable, "received a malformed frame"}, false);
   } else if (!link.is_ready) {

@@ -36,9 +36,14 @@ struct NodeLink {
   // When the first message after the node's last frame was sent, or Instant::max().
   Instant unanswered_time = Instant::max();
   Instant lookup_time = Instant::max();  // Like unanswered_time, but only for lookups.
+  // Like unanswered_time, but it lasts over failed connections that follow each other.
+  Instant silence_time = Instant::max();
   Duration silence_timeout{};
   QueuedTimer silence_timer;
   InputQueueGauge input_queue;
+
+  // True if recent attempts to reach the node have had no answer for longer than a delay explains.
+  [[nodiscard]] bool is_silent(Instant now) const;
 };
 
 class LinkListener {
@@ -72,6 +77,9 @@ class NodeLinks final : private TransportHandler {
   bool send_lookup(NodeLink& link, ShardId shard);
   // Precondition: link has a connection.
   void send_request(NodeLink& link, const ClientRequest& request);
+  void send_unanswered_message(const NodeLink& link, const auto& message) {
+    transport_.send_message(link.connection, message);
+  }
 
   // N4. Takes the cluster id from the first ShardInfo that names a leader. Returns the part of
   // info that the client may use.

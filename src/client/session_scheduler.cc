@@ -12,6 +12,7 @@ namespace tandemkv {
 SessionScheduler::SessionScheduler(ClientContext& context, const ShardRouter& router,
                                    ShardCaller& caller, RequestIds& ids)
     : context_(context),
+      router_(router),
       caller_(caller),
       planner_(context),
       tracker_(context, router, caller, *this),
@@ -173,8 +174,10 @@ void SessionScheduler::advance_task(Task& task) {
                      session.unresolved_task != nullptr
                          ? "the request timed out behind an indeterminate write of its session"
                          : "the request timed out before it was sent"});
-  } else if (!is_first || needs_resolution(task)) {
+  } else if (!is_first) {
     context_.timers.schedule_at(task.timer, task.deadline);
+  } else if (needs_resolution(task)) {
+    await_resolution(task);
   } else if (has_imported_token_ && context_.cluster_id == ClusterId::None) {
     wait_for_cluster_id(task);
   } else if (needs_barrier(task)) {
@@ -214,6 +217,21 @@ bool SessionScheduler::needs_resolution(const Task& task) {
   }
   return task.plan.kind != RequestKind::CausalRead ||
          task.plan.uses_shard(unresolved_task->plan.shard);
+}
+
+// H6. The cancellation of the write keeps the router's knowledge of its shard current.
+void SessionScheduler::await_resolution(Task& task) {
+  constexpr Duration check_interval = std::chrono::milliseconds(100);
+  const ShardId shard = task.session->unresolved_task->plan.shard;
+  if (router_.get_outage(shard) >= get_max_outage(task.deadline - task.submission_time) &&
+      !IS_MUTATED("H6_wait_for_resolution")) {
+    fail_task(task, make_error(ErrorCode::Unavailable,
+                               "the request follows an indeterminate write of its session, and {}",
+                               router_.describe_outage(shard)));
+  } else {
+    context_.timers.schedule_at(task.timer,
+                                std::min(task.deadline, context_.get_time() + check_interval));
+  }
 }
 
 // R4, T1, E4

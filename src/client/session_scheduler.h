@@ -87,6 +87,7 @@ class SessionScheduler final : private WriteListener {
   [[nodiscard]] static bool needs_barrier(const Task& task);
   void wait_for_cluster_id(Task& task);
   [[nodiscard]] Status check_cluster(const Task& task);
+  void await_resolution(Task& task);
   void start_barrier(Task& task);
   void start_calls(Task& task);
   void start_part(Task& task, ShardId shard, std::string_view operations, const RequestPart* part);
@@ -106,6 +107,7 @@ class SessionScheduler final : private WriteListener {
   void handle_lost_writes(SessionId id, const std::vector<RequestNumber>& numbers) override;
 
   ClientContext& context_;
+  const ShardRouter& router_;
   ShardCaller& caller_;
   RequestPlanner planner_;
   WriteTracker tracker_;

@@ -75,6 +75,7 @@ void ShardCaller::start_call(ClientRequest request, Instant deadline, CallCallba
   static_cast<CallProgress&>(call) = {.has_caller_id = request.id.sequence != 0};
   request.tag = call.request.tag;
   call.request = std::move(request);
+  call.start_time = context_.get_time();
   call.deadline = deadline;
   call.callback = std::move(callback);
   router_.add_call(call.request.shard);
@@ -91,8 +92,7 @@ void ShardCaller::dispatch_call(Call& call) {
   ShardCalls& shard = shards_[to_integer(call.request.shard)];
   schedule_timer(call, call.deadline);
   if (!route.has_ready_leader()) {
-    call.state = CallState::Held;
-    shard.held_calls.push_back(call);
+    hold_call(call);
     return;
   }
   if (call.request.kind == RequestKind::Probe) {  // From await_leader.
@@ -192,32 +192,46 @@ void ShardCaller::retry_later(Call& call) {
   schedule_timer(call, context_.reserve_retry_time(call.retry_count++));
 }
 
+void ShardCaller::hold_call(Call& call) {
+  const ShardId shard = call.request.shard;
+  ShardCalls& calls = shards_[to_integer(shard)];
+  call.state = CallState::Held;
+  if (call.deadline == Instant::max()) {
+    calls.held_background_calls.push_back(call);
+    return;
+  }
+  calls.held_calls.push_back(call);
+  if (router_.get_outage(shard) >= get_max_outage(call.deadline - call.start_time)) {
+    router_.confirm_outage(shard);
+  }
+}
+
 void ShardCaller::hold_sent_calls(ShardId shard) {
   ShardCalls& calls = shards_[to_integer(shard)];
   while (!calls.sent_calls.empty()) {
     Call& call = calls.sent_calls.front();
     end_attempt(call, false);
-    call.state = CallState::Held;
-    calls.held_calls.push_back(call);
+    hold_call(call);
     schedule_timer(call, call.deadline);
   }
 }
 
 void ShardCaller::send_held_calls(ShardId shard) {
   IntrusiveList<Call> held_calls;
-  held_calls.swap(shards_[to_integer(shard)].held_calls);
+  held_calls.swap(shards_[to_integer(shard)].held_background_calls);
+  held_calls.splice(held_calls.end(), shards_[to_integer(shard)].held_calls);
   while (!held_calls.empty()) {
     dispatch_call(take_front(held_calls));
   }
 }
 
-void ShardCaller::fail_held_calls(ShardId shard, const Status& reason) {
+void ShardCaller::fail_held_calls(ShardId shard, Duration outage, const Status& reason) {
   IntrusiveList<Call> held_calls;
   held_calls.swap(shards_[to_integer(shard)].held_calls);
   while (!held_calls.empty()) {
     Call& call = take_front(held_calls);
-    if (call.deadline == Instant::max()) {
-      dispatch_call(call);
+    if (outage < get_max_outage(call.deadline - call.start_time)) {
+      shards_[to_integer(shard)].held_calls.push_back(call);
     } else {
       abandon_call(call, reason);
     }

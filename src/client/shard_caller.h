@@ -47,8 +47,8 @@ class ShardCaller {
   void handle_reply(NodeLink& sender, const ClientReply& reply);
   void hold_sent_calls(ShardId shard);
   void send_held_calls(ShardId shard);
-  // Ends the held calls that have a deadline.
-  void fail_held_calls(ShardId shard, const Status& reason);
+  // H6: ends the held calls that have a deadline and do not wait through an outage of this length.
+  void fail_held_calls(ShardId shard, Duration outage, const Status& reason);
   // Ends every call that has a deadline, as if that had passed.
   void expire_calls();
 
@@ -78,6 +78,7 @@ class ShardCaller {
 
   struct Call : ListHook, CallProgress {
     ClientRequest request;  // Its tag names this slot and the current attempt.
+    Instant start_time;
     Instant deadline;
     CallCallback callback;
     QueuedTimer timer;
@@ -88,10 +89,12 @@ class ShardCaller {
 
   struct ShardCalls {
     IntrusiveList<Call> held_calls;
+    IntrusiveList<Call> held_background_calls;  // Without a deadline.
     IntrusiveList<Call> sent_calls;
   };
 
   void dispatch_call(Call& call);
+  void hold_call(Call& call);
   void send_attempt(Call& call, const ShardRoute& route);
   void poll_silent_voters(Call& call, RequestKind kind);
   static void end_attempt(Call& call, bool is_refused);

@@ -81,6 +81,50 @@ std::string ShardRouter::describe_outage(ShardId shard) const {
   return description;
 }
 
+Duration ShardRouter::get_outage(ShardId shard) const {
+  const ShardRoute& route = get_route(shard);
+  return context_.is_in_node || IS_MUTATED("H6_wait_for_timeout")
+             ? Duration(0)
+             : route.outage_detector.get_outage(route.get_likely_voters(), context_.get_time());
+}
+
+void ShardRouter::confirm_outage(ShardId shard) {
+  ShardRoute& route = routes_[to_integer(shard)];
+  if (NodeLink* const replica = route.outage_detector.find_reporter();
+      replica != nullptr && !std::exchange(route.is_confirming_outage, true)) {
+    links_.send_lookup(*replica, shard);
+  }
+}
+
+void ShardRouter::report_outage(ShardId shard) {
+  const Duration outage = get_outage(shard);
+  if (outage < get_max_outage({})) {
+    return;
+  }
+  COVER_BRANCH("H6_outage_reported");
+  if (get_route(shard).leader != nullptr) {
+    forget_leader(shard);
+  }
+  listener_.handle_shard_outage(shard, outage,
+                                make_error(ErrorCode::Unavailable, "for {} ms, {}",
+                                           outage.count() / 1000, describe_outage(shard)));
+}
+
+void ShardRouter::report_silence(ShardId shard) {
+  const ShardRoute& route = get_route(shard);
+  const Instant now = context_.get_time();
+  if (route.leader != nullptr && route.leader->is_silent(now) && !context_.is_in_node) {
+    reachability_reporter_.report_leader(*route.leader, shard, route.get_likely_voters());
+  }
+  // If the network drops the packets to every replica, no other event shows the outage.
+  if (route.outage_detector.find_reporter() == nullptr &&
+      std::ranges::any_of(route.get_likely_voters(), [&](const NodeLink* voter) {
+        return voter->unanswered_time <= now - node_silence_timeout;
+      })) {
+    report_outage(shard);
+  }
+}
+
 void ShardRouter::add_call(ShardId shard) {
   ShardRoute& route = routes_[to_integer(shard)];
   if (route.call_count++ != 0) {
@@ -114,9 +158,19 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   } else if (!info.view.is_set() && !voters.empty()) {
     route.placement = std::move(voters);
   }
+  route.is_confirming_outage = false;
+  if (info.leader == NodeId::None) {
+    if (const Instant now = context_.get_time();
+        std::ranges::count(route.get_likely_voters(), &sender) != 0) {
+      route.outage_detector.add_report(sender, now - milliseconds(info.leaderless_ms), now);
+      report_outage(info.shard);
+    }
+    return;
+  }
+  route.outage_detector.clear_reports();
   const bool is_new_leader =
       info.term > route.term || (info.term == route.term && route.leader == nullptr);
-  if (info.leader == NodeId::None || !is_new_leader) {
+  if (!is_new_leader) {
     return;
   }
   route.term = info.term;
@@ -175,6 +229,10 @@ void ShardRouter::handle_link_failure(NodeLink& link) {
       context_.timers.schedule_now(route.lookup_timer);
       listener_.handle_leader_loss(ShardId{index});
     }
+    if (route.call_count != 0 && route.outage_detector.find_reporter() == nullptr &&
+        std::ranges::count(route.get_likely_voters(), &link) != 0) {
+      report_outage(ShardId{index});
+    }
   }
 }
 
@@ -201,6 +259,7 @@ void ShardRouter::check_route(ShardId shard) {
   context_.timers.schedule_at(
       route.lookup_timer, is_sent ? route.next_lookup_time : now + get_lookup_interval(route, now));
   report_refusal(shard);
+  report_silence(shard);
 }
 
 // Rotates over the replicas and one other node, whose cluster map names replicas that have moved.
@@ -245,7 +304,7 @@ void ShardRouter::report_refusal(ShardId shard) {
   if (const Status reason =
           refusing_replica != nullptr ? refusing_replica->last_error : context_.replacement_error;
       !reason.is_ok()) {
-    listener_.handle_shard_refusal(shard, reason);
+    listener_.handle_shard_outage(shard, Duration::max(), reason);
   }
 }
 

@@ -7,6 +7,8 @@
 
 #include "client/client_context.h"
 #include "client/node_links.h"
+#include "client/outage_detector.h"
+#include "client/reachability_reporter.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
@@ -28,8 +30,13 @@ struct ShardRoute {
   NodeLink* lookup_target = nullptr;  // Of the unanswered lookup, if there is one.
   std::uint32_t lookup_count = 0;
   QueuedTimer lookup_timer;
+  OutageDetector outage_detector;
+  bool is_confirming_outage = false;  // No ShardInfo has arrived since confirm_outage.
 
   [[nodiscard]] bool has_ready_leader() const { return leader != nullptr && leader->is_ready; }
+  [[nodiscard]] const std::vector<NodeLink*>& get_likely_voters() const {
+    return voters.empty() ? placement : voters;
+  }
 };
 
 class RouteListener {
@@ -38,8 +45,8 @@ class RouteListener {
   // The attempts that were sent to the shard's leader will get no useful reply.
   virtual void handle_leader_loss(ShardId shard) = 0;
   virtual void handle_leader_ready(ShardId shard) = 0;
-  // No replica is reachable, and one of them refused this client for reason.
-  virtual void handle_shard_refusal(ShardId shard, const Status& reason) = 0;
+  // The shard has been unavailable for outage, which is Duration::max() if no wait will help.
+  virtual void handle_shard_outage(ShardId shard, Duration outage, const Status& reason) = 0;
 };
 
 // Finds the leader of each shard that has calls, with one lookup in flight per shard (B2).
@@ -56,6 +63,11 @@ class ShardRouter {
   // Returns why shard has not answered, for an error message.
   [[nodiscard]] std::string describe_outage(ShardId shard) const;
 
+  // H6: for how long shard is known to have been unavailable, or 0.
+  [[nodiscard]] Duration get_outage(ShardId shard) const;
+  // Asks a replica at once, so that handle_shard_outage follows if the outage still lasts.
+  void confirm_outage(ShardId shard);
+
   void add_call(ShardId shard);
   void remove_call(ShardId shard) { --routes_[to_integer(shard)].call_count; }
 
@@ -71,11 +83,14 @@ class ShardRouter {
   bool send_next_lookup(ShardId shard);
   bool send_lookup(ShardId shard, NodeLink& target);
   void report_refusal(ShardId shard);
+  void report_outage(ShardId shard);
+  void report_silence(ShardId shard);
 
   ClientContext& context_;
   NodeLinks& links_;
   RouteListener& listener_;
   std::vector<ShardRoute> routes_;
+  ReachabilityReporter reachability_reporter_{context_, links_};
   std::optional<Duration> cluster_time_offset_;  // From the monotonic clock.
 };
 

@@ -40,6 +40,7 @@ struct Settings {
   Duration commit_notice_delay = std::chrono::milliseconds(200);  // 0: clients pull notices.
   bool confirm_epochs_ahead = true;
   std::size_t follower_window_bytes = 512 * kibibyte;  // Per shard and follower.
+  std::size_t min_link_window_bytes = 4 * kibibyte;    // B5. Only the simulator varies it.
   std::size_t retained_log_bytes = memory_bytes / 16;  // Committed entries kept for slow followers.
   std::size_t retained_wal_bytes = 8192 * mebibyte;    // The same on disk.
   std::size_t snapshot_chunk_bytes = 512 * kibibyte;

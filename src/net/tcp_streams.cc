@@ -489,6 +489,11 @@ std::size_t TcpStreams::get_queued_bytes(ConnectionId connection) const {
   return state != nullptr ? state->get_queued_bytes() : 0;
 }
 
+std::size_t TcpStreams::get_unconsumed_bytes(ConnectionId connection) const {
+  const Connection* state = implementation_->find_connection(connection);
+  return state != nullptr ? state->input.get_size() : 0;
+}
+
 Rights TcpStreams::get_rights(ConnectionId connection) const {
   if (!implementation_->has_tls()) {
     return {};

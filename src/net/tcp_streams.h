@@ -54,6 +54,7 @@ class TcpStreams {
   // False once the connection is closed or has failed.
   [[nodiscard]] bool is_open(ConnectionId connection) const;
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const;
+  [[nodiscard]] std::size_t get_unconsumed_bytes(ConnectionId connection) const;
   [[nodiscard]] Rights get_rights(ConnectionId connection) const;
   [[nodiscard]] std::string describe_remote(ConnectionId connection) const;
   // Returns the numeric host of the other side, or an empty string if the connection is closed.

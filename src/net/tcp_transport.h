@@ -27,6 +27,9 @@ class TcpTransport final : public Transport, private StreamHandler {
   void close_connection(ConnectionId connection) override;
   ByteBuffer* get_output(ConnectionId connection) override;
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const override;
+  [[nodiscard]] std::size_t get_partial_frame_bytes(ConnectionId connection) const override {
+    return streams_.get_unconsumed_bytes(connection);
+  }
   [[nodiscard]] Rights get_rights(ConnectionId connection) const override;
   [[nodiscard]] std::string describe_remote(ConnectionId connection) const override;
   void set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) override;

@@ -50,6 +50,10 @@ class Transport {
   // It is valid until the next Transport call, and is sent at the end of the loop iteration.
   virtual ByteBuffer* get_output(ConnectionId connection) = 0;
   [[nodiscard]] virtual std::size_t get_queued_bytes(ConnectionId connection) const = 0;
+  // What has arrived of the next frame.
+  [[nodiscard]] virtual std::size_t get_partial_frame_bytes(ConnectionId /*connection*/) const {
+    return 0;
+  }
   [[nodiscard]] virtual Rights get_rights(ConnectionId connection) const = 0;
   // For logs: the certificate and the host of the other side, as one line of printable text.
   [[nodiscard]] virtual std::string describe_remote(ConnectionId /*connection*/) const {

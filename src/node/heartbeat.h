@@ -1,10 +1,27 @@
 #pragma once
 
+#include "common/fitness.h"
 #include "common/stored_settings.h"
 #include "common/types.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
+
+struct HealthReport {
+  // These three describe the sender.
+  Fitness fitness = Fitness::Fit;
+  std::uint32_t disk_delay_ms = 0;  // H2: of its slowest recent disk operation.
+  std::uint32_t loop_delay_ms = 0;  // B5: how late its recent ticks were.
+  // These two describe the receiver.
+  std::uint32_t probation_ms = 0;  // H3: what remains after the outages that the sender has seen.
+  // H4: since a client last told the sender that it cannot reach the receiver.
+  std::uint32_t client_report_age_ms = UINT32_MAX;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.fitness, self.disk_delay_ms, self.loop_delay_ms, self.probation_ms,
+          self.client_report_age_ms);
+  }
+};
 
 struct Heartbeat {
   static constexpr MessageType type = MessageType::Heartbeat;
@@ -19,10 +36,12 @@ struct Heartbeat {
   // X1: the Unix time by the sender's wall clock, and its steady time.
   std::int64_t wall_time_us = 0;
   std::int64_t steady_time_us = 0;
+  HealthReport health;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.hears_receiver, self.needs_link, self.is_stopping, self.requests_reply, self.epoch,
-          self.send_time_us, self.echo_time_us, self.wall_time_us, self.steady_time_us);
+          self.send_time_us, self.echo_time_us, self.wall_time_us, self.steady_time_us,
+          self.health);
   }
 };
 

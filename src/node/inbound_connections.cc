@@ -26,6 +26,7 @@ InboundConnections::Connection* InboundConnections::find_connection(ConnectionId
 void InboundConnections::handle_close(ConnectionId connection, const Status& /*reason*/) {
   recent_connection_ = {};
   worker_.remove_connection(connection);
+  reachability_.remove_client(connection);
   const auto item = connections_.extract(connection);
   if (!item.empty() && item.mapped().peer != NodeId::None) {
     links_.handle_inbound_close(item.mapped().peer);
@@ -158,6 +159,7 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
     return false;
   }
   if (type == ClientRequest::type) {
+    reachability_.note_request(connection, payload.size());
     return worker_.add_request(connection, state.rights, payload.substr(1));
   }
   if (ShardLookup lookup; type == ShardLookup::type && decode_frame(payload, lookup) &&
@@ -165,12 +167,24 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
     worker_.get_replica_set().send_shard_info(connection, lookup.shard);
     // A new client would otherwise need one round trip for each shard that this node leads.
     if (!std::exchange(state.has_lookup, true)) {
+      if (!lookup.is_from_node) {
+        reachability_.add_client(connection);
+      }
       for (const Replica* replica : worker_.get_replica_set().get_replicas()) {
         if (replica->get_leader() != nullptr && replica->get_shard() != lookup.shard) {
           worker_.get_replica_set().send_shard_info(connection, replica->get_shard());
         }
       }
     }
+    return true;
+  }
+  if (UnreachableNode report;
+      type == UnreachableNode::type && state.is_admitted && decode_frame(payload, report)) {
+    links_.handle_client_report(report.node);
+    return true;
+  }
+  if (type == PingReply::type && state.is_admitted) {
+    reachability_.record_answer();
     return true;
   }
   if (IdentityLookup lookup;
@@ -188,8 +202,8 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
 }
 
 bool InboundConnections::handle_peer_frame(NodeId sender, std::string_view payload) {
-  if (Heartbeat heartbeat;
-      get_frame_type<MessageType>(payload) == Heartbeat::type && decode_frame(payload, heartbeat)) {
+  const auto type = get_frame_type<MessageType>(payload);
+  if (Heartbeat heartbeat; type == Heartbeat::type && decode_frame(payload, heartbeat)) {
     links_.handle_heartbeat(sender, heartbeat);
     return true;
   }
@@ -197,6 +211,18 @@ bool InboundConnections::handle_peer_frame(NodeId sender, std::string_view paylo
                              decode_frame(payload, notice)) {
     identity_.update_settings(std::move(notice.settings));
     return true;
+  }
+  if (WindowProbe probe; type == WindowProbe::type && decode_frame(payload, probe)) {
+    links_.handle_window_probe(sender, probe);
+    return true;
+  }
+  if (WindowReply reply; type == WindowReply::type && decode_frame(payload, reply)) {
+    links_.handle_window_reply(sender, reply);
+    return true;
+  }
+  if (FrameFragment fragment; type == FrameFragment::type && decode_frame(payload, fragment)) {
+    const std::optional<std::string> whole_payload = links_.handle_fragment(sender, fragment);
+    return !whole_payload || worker_.handle_peer_frame(sender, *whole_payload);
   }
   return worker_.handle_peer_frame(sender, payload);
 }

@@ -7,6 +7,7 @@
 #include "node/identity_poll.h"
 #include "node/node_identity.h"
 #include "node/peer_links.h"
+#include "node/reachability_monitor.h"
 #include "worker/worker.h"
 
 namespace tandemkv {
@@ -18,7 +19,8 @@ class InboundConnections final : public TransportHandler {
   using AdminHandler = std::function<void(ConnectionId, const AdminRequest&)>;
 
   InboundConnections(const WorkerEnvironment& environment, NodeIdentity& identity,
-                     IdentityPoll& identity_poll, PeerLinks& links, Worker& worker)
+                     IdentityPoll& identity_poll, PeerLinks& links,
+                     ReachabilityMonitor& reachability, Worker& worker)
       : node_id_(environment.node_id),
         config_(environment.config),
         map_(environment.map),
@@ -27,6 +29,7 @@ class InboundConnections final : public TransportHandler {
         identity_(identity),
         identity_poll_(identity_poll),
         links_(links),
+        reachability_(reachability),
         worker_(worker) {}
 
   // Until then, every connection is closed at its Hello.
@@ -67,6 +70,7 @@ class InboundConnections final : public TransportHandler {
   NodeIdentity& identity_;
   IdentityPoll& identity_poll_;
   PeerLinks& links_;
+  ReachabilityMonitor& reachability_;
   Worker& worker_;
   AdminHandler admin_handler_;
   bool is_accepting_ = false;

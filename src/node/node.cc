@@ -21,7 +21,8 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
       client_(config_, map_.placement, {}, environment.clock, environment.transport,
               random_.draw_bits()),
       links_(id, config_, map_, environment.clock, environment.transport, group_commit_, addresses_,
-             cluster_clock_, std::bind_front(&Worker::handle_peer_change, &worker_)),
+             cluster_clock_, std::bind_front(&Worker::handle_peer_change, &worker_),
+             std::bind_front(&Worker::resume_link, &worker_)),
       environment_{id,
                    config_,
                    map_,
@@ -36,6 +37,7 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
                    cluster_clock_,
                    client_},
       worker_(environment_),
+      fitness_(environment_, worker_, links_),
       map_follower_(id, config_, map_, addresses_, client_, cluster_clock_,
                     worker_.get_replica_set()),
       identity_(id, environment.store, group_commit_, worker_.get_replica_set(), map_follower_) {}
@@ -81,7 +83,8 @@ Status Node::recover_state() {
                             startup_batch);
   identity_poll_.emplace(config_, get_id(), environment_.clock, environment_.transport, identity_,
                          random_.draw_bits());
-  connections_.emplace(environment_, identity_, *identity_poll_, links_, worker_);
+  connections_.emplace(environment_, identity_, *identity_poll_, links_,
+                       fitness_.get_reachability(), worker_);
   spdlog::info("node {} {}", get_id(),
                has_cluster() ? "belongs to " + describe_cluster(map_.cluster_id)
                              : std::string(empty_node_message));
@@ -104,6 +107,7 @@ Instant Node::run_pending_work() {
   }
   links_.spread_settings();
   worker_.run_requests();
+  const Instant due_time = next_tick_time_;
   const bool is_tick_due = schedule_tick();
   Instant wake_time = next_tick_time_;
   if (is_ready()) {
@@ -113,7 +117,7 @@ Instant Node::run_pending_work() {
   }
   if (is_ready() && has_cluster()) {
     if (is_tick_due) {
-      run_timers();
+      run_timers(get_time() - due_time);
     }
     wake_time = std::min(wake_time, resume_time_waiters());
     spread_epoch();
@@ -143,7 +147,7 @@ bool Node::schedule_tick() {
   return is_due;
 }
 
-void Node::run_timers() {
+void Node::run_timers(Duration lateness) {
   // Followers exchange nothing until an election, which should find their links open.
   if (get_time() >= link_refresh_time_ + config_.settings.get_idle_interval()) {
     link_refresh_time_ = get_time();
@@ -158,7 +162,8 @@ void Node::run_timers() {
       }
     }
   }
-  links_.run_timers();
+  links_.run_timers(lateness);
+  fitness_.run_timers(lateness);
   cluster_clock_.run_timers();
   worker_.start_tick();
   if (worker_.get_damage_handler().take_node_key_damage()) {

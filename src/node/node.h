@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "node/fitness_monitor.h"
 #include "node/inbound_connections.h"
 
 namespace tandemkv {
@@ -54,6 +55,8 @@ class Node {
   [[nodiscard]] Transport& get_transport() { return environment_.transport; }
   [[nodiscard]] RecordStore& get_store() const { return environment_.store; }
   [[nodiscard]] const PeerState& get_peer(NodeId node) { return links_.get_peer(node); }
+  [[nodiscard]] const PeerLinks& get_links() const { return links_; }
+  [[nodiscard]] const FitnessMonitor& get_fitness_monitor() const { return fitness_; }
   // For the node's own requests.
   [[nodiscard]] ClientCore& get_client() { return client_; }
   [[nodiscard]] NodeIdentity& get_identity() { return identity_; }
@@ -78,7 +81,7 @@ class Node {
   Status recover_state();
   // Returns whether a tick is due now.
   bool schedule_tick();
-  void run_timers();
+  void run_timers(Duration lateness);
   void spread_epoch();
   // Returns the latest time for the next call.
   Instant resume_time_waiters();
@@ -93,6 +96,7 @@ class Node {
   PeerLinks links_;
   const WorkerEnvironment environment_;
   Worker worker_;
+  FitnessMonitor fitness_;
   MapFollower map_follower_;
   NodeIdentity identity_;
   std::optional<IdentityPoll> identity_poll_;

@@ -1,5 +1,6 @@
 #include "node/peer_links.h"
 
+#include <absl/container/inlined_vector.h>
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
@@ -12,15 +13,22 @@
 namespace tandemkv {
 namespace {
 
-// A delay that lasts this long although requests are refused is the latency of a new route.
+// A delay that lasts this long although the windows limit the links is the latency of a new route.
 constexpr Duration max_congestion_duration = std::chrono::seconds(30);
+
+using std::chrono::milliseconds;
+
+std::uint32_t to_saturated_milliseconds(Duration duration) {
+  return static_cast<std::uint32_t>(std::min<Duration::rep>(duration.count() / 1000, UINT32_MAX));
+}
 
 }  // namespace
 
 PeerLinks::PeerLinks(NodeId node_id, const ClusterConfig& config, const ClusterMap& map,
                      const Clock& clock, Transport& transport, GroupCommit& group_commit,
                      AddressBook& addresses, ClusterClock& cluster_clock,
-                     std::function<void(NodeId)> handle_change)
+                     std::function<void(NodeId)> handle_change,
+                     std::function<void(NodeId, ShardId)> resume_link)
     : PeerChannel(transport, group_commit),
       node_id_(node_id),
       config_(config),
@@ -30,10 +38,11 @@ PeerLinks::PeerLinks(NodeId node_id, const ClusterConfig& config, const ClusterM
       cluster_clock_(cluster_clock),
       map_(map),
       placement_hash_(hash_placement(map.placement)),
-      handle_change_(std::move(handle_change)) {}
+      handle_change_(std::move(handle_change)),
+      resume_link_(std::move(resume_link)) {}
 
 PeerLinks::Link& PeerLinks::get_link(NodeId node) {
-  const auto [item, is_new] = links_.try_emplace(node);
+  const auto [item, is_new] = links_.try_emplace(node, settings_, clock_, transport_);
   if (is_new) {
     item->second.state.change_time = clock_.get_time();
     item->second.needed_time = clock_.get_time();
@@ -93,12 +102,19 @@ void PeerLinks::close_outbound(Link& link) {
 void PeerLinks::send_heartbeat(Link& link, bool requests_reply) {
   link.has_confirmed_hearing = has_recent_heartbeat(link);
   const Duration now = clock_.get_time().time_since_epoch();
+  const HealthReport health{
+      own_state_.fitness, to_saturated_milliseconds(disk_delay_),
+      to_saturated_milliseconds(loop_delay_),
+      to_saturated_milliseconds(link.probation.get_remaining_time(clock_.get_time())),
+      to_saturated_milliseconds(link.client_report_time
+                                    ? clock_.get_time() - *link.client_report_time
+                                    : Duration::max())};
   transport_.send_message(
       link.state.connection,
       Heartbeat{link.has_confirmed_hearing, is_recent(link.needed_time), own_state_.is_stopping,
                 requests_reply, highest_epoch_, now.count(),
                 link.has_confirmed_hearing ? (now + link.clock_offset).count() : 0,
-                clock_.get_wall_time().count(), cluster_clock_.get_steady_time().count()});
+                clock_.get_wall_time().count(), cluster_clock_.get_steady_time().count(), health});
 }
 
 void PeerLinks::send_heartbeats() {
@@ -127,7 +143,19 @@ void PeerLinks::update_liveness(NodeId node, Link& link) {
   }
   if (std::exchange(link.state.is_alive, is_alive) != is_alive) {
     spdlog::info("node {}: the link to node {} is {}", node_id_, node, is_alive ? "up" : "down");
-    link.state.change_time = clock_.get_time();
+    // A link may fail once more while it comes up, since both sides replace their connections.
+    const bool was_established =
+        clock_.get_time() - std::exchange(link.state.change_time, clock_.get_time()) >=
+            settings_.failure_timeout ||
+        link.probation.get_remaining_time(clock_.get_time()) > Duration(0);
+    if (is_alive && link.is_peer_at_fault) {
+      COVER_BRANCH("H3_outage_recorded");
+      link.probation.record_fault(clock_.get_time());
+    }
+    link.is_peer_at_fault =
+        !is_alive && was_established && !link.state.is_stopping && is_recent(link.needed_time);
+    link.window.reset_connection(link.state.connection,
+                                 std::min(link.min_round_trip, settings_.failure_timeout));
     ++change_count_;
     handle_change_(node);
   }
@@ -153,6 +181,7 @@ void PeerLinks::handle_inbound_close(NodeId node) {
   link.inbound = ConnectionId::None;
   link.is_heard_by_peer = false;
   link.has_confirmed_hearing = false;
+  link.assembler = {};
   update_liveness(node, link);
 }
 
@@ -183,6 +212,12 @@ void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
   measure_round_trip(link, heartbeat);
   link.is_heard_by_peer = heartbeat.hears_receiver;
   link.state.is_stopping = heartbeat.is_stopping;
+  link.state.fitness = heartbeat.health.fitness;
+  link.health = heartbeat.health;
+  if (link.health.client_report_age_ms != UINT32_MAX) {
+    client_report_time_ = std::max<std::optional<Instant>>(
+        client_report_time_, clock_.get_time() - milliseconds(link.health.client_report_age_ms));
+  }
   link.requested_time = heartbeat.needs_link ? clock_.get_time() : link.requested_time;
   announce_epoch(heartbeat.epoch);
   if (heartbeat.hears_receiver) {
@@ -213,15 +248,116 @@ void PeerLinks::spread_settings() {
   }
 }
 
-void PeerLinks::run_timers() {
+void PeerLinks::announce_fitness(Fitness fitness, Duration disk_delay) {
+  disk_delay_ = disk_delay;
+  if (std::exchange(own_state_.fitness, fitness) != fitness) {
+    send_heartbeats();
+  }
+}
+
+PeerSummary PeerLinks::summarize_peers() const {
+  absl::InlinedVector<Duration, 16> disk_delays;
+  absl::InlinedVector<Duration, 16> probation_times;
+  absl::InlinedVector<Duration, 16> extensions;
+  for (const auto& [node, link] : links_) {
+    if (link.state.is_alive) {
+      disk_delays.push_back(milliseconds(link.health.disk_delay_ms));
+      probation_times.push_back(milliseconds(link.health.probation_ms));
+      extensions.push_back(link.state.timeout_extension);
+    }
+  }
+  const std::size_t count = disk_delays.size();
+  if (count == 0) {
+    return {};
+  }
+  for (auto* values : {&disk_delays, &probation_times, &extensions}) {
+    std::ranges::sort(*values);
+  }
+  const std::size_t median_index = (count - 1) / 2;
+  return {disk_delays[median_index], disk_delays.back(),
+          IS_MUTATED("H3_trust_one_peer") ? probation_times.back() : probation_times[median_index],
+          extensions[median_index], client_report_time_};
+}
+
+void PeerLinks::handle_client_report(NodeId node) {
+  if (const auto item = links_.find(node); item != links_.end()) {
+    item->second.client_report_time = clock_.get_time();
+  }
+}
+
+std::vector<NodeId> PeerLinks::list_unreachable_peers() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, link] : links_) {
+    if (link.state.is_alive && link.state.fitness == Fitness::Unreachable) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+std::size_t PeerLinks::count_limited_links() const {
+  return std::ranges::count_if(links_, [](const auto& item) {
+    return item.second.state.is_alive && item.second.window.is_limited();
+  });
+}
+
+void PeerLinks::handle_window_probe(NodeId node, const WindowProbe& probe) {
+  send_message(get_link(node).state, WindowReply{probe.position, probe.send_time_us});
+}
+
+void PeerLinks::handle_window_reply(NodeId node, const WindowReply& reply) {
+  Link& link = get_link(node);
+  link.window.handle_reply(reply);
+  run_turns(node, link);
+}
+
+void PeerLinks::run_turns(NodeId node, Link& link) {
+  link.window.run_turns([&](ShardId shard) { resume_link_(node, shard); });
+}
+
+void PeerLinks::run_window_timers() {
+  const bool is_drain_due =
+      clock_.get_time() >= next_drain_time_ && std::ranges::any_of(links_, [](const auto& item) {
+        return item.second.window.has_lasting_delay();
+      });
+  if (is_drain_due) {
+    next_drain_time_ = clock_.get_time() + settings_.get_idle_interval();
+  }
+  bool is_any_draining = false;
+  for (auto& [node, link] : links_) {
+    if (link.state.is_alive) {
+      link.window.run_timers(
+          loop_delay_ +
+          std::min<Duration>(milliseconds(link.health.loop_delay_ms), settings_.failure_timeout));
+      if (is_drain_due) {
+        link.window.drain_if_queueing();
+      }
+      is_any_draining |= link.window.is_draining();
+      run_turns(node, link);
+    }
+  }
+  if (!is_any_draining || IS_MUTATED("B5_measure_busy_link")) {
+    for (auto& [node, link] : links_) {
+      link.window.measure_latency();
+    }
+  }
+}
+
+void PeerLinks::run_timers(Duration lateness) {
   const Instant now = clock_.get_time();
+  loop_delay_ = std::max(std::min(lateness, settings_.failure_timeout / 8), loop_delay_ * 15 / 16);
   const bool is_heartbeat_due = now >= next_heartbeat_time_;
   if (is_heartbeat_due) {
     next_heartbeat_time_ = now + settings_.heartbeat_interval - settings_.tick_interval / 2;
   }
   std::size_t alive_count = 0;
-  std::size_t congested_count = 0;
+  std::size_t needed_count = 0;
   for (auto& [node, link] : links_) {
+    // A large frame can take longer than failure_timeout if the link has just become slow.
+    if (const std::size_t byte_count = transport_.get_partial_frame_bytes(link.inbound);
+        std::exchange(link.partial_frame_bytes, byte_count) < byte_count) {
+      link.contact_time = now;
+    }
     const bool is_needed = is_recent(link.needed_time) || is_recent(link.requested_time);
     // After a partition, a new connection recovers sooner than TCP's retransmission backoff.
     const bool is_stalled =
@@ -236,12 +372,16 @@ void PeerLinks::run_timers() {
       send_heartbeat(link);
     }
     update_liveness(node, link);
-    if (link.state.is_alive) {
-      ++alive_count;
-      congested_count += is_link_congested(link) ? 1 : 0;
+    alive_count += link.state.is_alive ? 1 : 0;
+    needed_count += is_needed ? 1 : 0;
+  }
+  // H3: a node that has lost most of its links may be the one at fault.
+  if (2 * alive_count < needed_count && !IS_MUTATED("H3_isolated_node_blames_peers")) {
+    for (auto& [node, link] : links_) {
+      link.is_peer_at_fault = false;
     }
   }
-  is_congested_ = 2 * congested_count > alive_count;
+  run_window_timers();
 }
 
 void PeerLinks::report_error(ConnectionId connection, std::string_view message) {

@@ -2,25 +2,38 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "cluster/address_book.h"
 #include "cluster/cluster_map.h"
 #include "node/heartbeat.h"
+#include "node/probation.h"
 #include "raft/peer_channel.h"
 #include "shard/cluster_clock.h"
 
 namespace tandemkv {
+
+// What the heartbeats of a node's live peers say.
+struct PeerSummary {
+  Duration median_disk_delay{};  // At least half of the peers have at most this.
+  Duration max_disk_delay{};
+  Duration probation_time{};     // More than half of the peers impose at least this.
+  Duration timeout_extension{};  // More than half of the links have at least this.
+  std::optional<Instant> client_report_time;
+};
 
 // The links to other nodes, and failure detection per pair of nodes. A node sends on the connection
 // that it opened and receives on the one that the peer opened. It handles the outbound connections.
 class PeerLinks final : public PeerChannel, public TransportHandler {
  public:
   // handle_change runs when a link comes up or goes down, never inside get_peer.
+  // resume_link runs at a shard's turn in the window of a link (B5).
   // map refers to the node's current cluster map, which is still the initial one.
   PeerLinks(NodeId node_id, const ClusterConfig& config, const ClusterMap& map, const Clock& clock,
             Transport& transport, GroupCommit& group_commit, AddressBook& addresses,
-            ClusterClock& cluster_clock, std::function<void(NodeId)> handle_change);
+            ClusterClock& cluster_clock, std::function<void(NodeId)> handle_change,
+            std::function<void(NodeId, ShardId)> resume_link);
 
   // Keeps the link to node open for a while.
   const PeerState& get_peer(NodeId node) override;
@@ -34,6 +47,15 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     send_heartbeats();
   }
 
+  void announce_fitness(Fitness fitness, Duration disk_delay);
+  [[nodiscard]] PeerSummary summarize_peers() const;
+  // H4: a client cannot reach node.
+  void handle_client_report(NodeId node);
+  // H4: the live peers that no client reaches.
+  [[nodiscard]] std::vector<NodeId> list_unreachable_peers() const;
+  // The live links whose windows limit replication.
+  [[nodiscard]] std::size_t count_limited_links() const;
+
   // Returns the peer's previous inbound connection, which the caller closes, or None.
   ConnectionId accept_connection(ConnectionId connection, const Hello& hello);
   void handle_inbound_close(NodeId node);
@@ -42,7 +64,14 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   void handle_heartbeat(NodeId node, const Heartbeat& heartbeat);
   // Call in each iteration. Passes a change of the stored settings to the peers.
   void spread_settings();
-  void run_timers();
+  void handle_window_probe(NodeId node, const WindowProbe& probe);
+  void handle_window_reply(NodeId node, const WindowReply& reply);
+  // Returns the payload that fragment completes.
+  std::optional<std::string> handle_fragment(NodeId node, const FrameFragment& fragment) {
+    return get_link(node).assembler.add_fragment(fragment);
+  }
+  // Call once per tick. lateness is the time since the tick was due.
+  void run_timers(Duration lateness);
   void send_heartbeats();
   // Asks the live peers for heartbeats, at a limited rate. Returns when it can do so again.
   Instant request_heartbeats();
@@ -53,7 +82,12 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
 
  private:
   struct Link {
-    PeerState state;
+    Link(const Settings& settings, const Clock& clock, Transport& transport)
+        : window(settings, clock, transport), probation(settings) {}
+    Link(const Link&) = delete;
+    Link& operator=(const Link&) = delete;
+
+    PeerState state{.window = &window};
     ConnectionId inbound = ConnectionId::None;
     bool is_heard_by_peer = false;
     bool has_confirmed_hearing = false;  // The last heartbeat said that this node hears the peer.
@@ -65,6 +99,13 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     Instant connect_time;
     Instant needed_time;     // By this node.
     Instant requested_time;  // By the peer.
+    SendWindow window;
+    FrameAssembler assembler;
+    std::size_t partial_frame_bytes = 0;        // At the last tick.
+    HealthReport health;                        // Of the last heartbeat.
+    Probation probation;                        // Of the peer.
+    bool is_peer_at_fault = false;              // H3: the link is down, and most others are not.
+    std::optional<Instant> client_report_time;  // About the peer.
     std::string last_error;
   };
 
@@ -74,6 +115,8 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   void send_heartbeat(Link& link, bool requests_reply = false);
   void measure_round_trip(Link& link, const Heartbeat& heartbeat);
   void update_liveness(NodeId node, Link& link);
+  void run_window_timers();
+  void run_turns(NodeId node, Link& link);
   void report_error(ConnectionId connection, std::string_view message);
   [[nodiscard]] bool is_link_congested(const Link& link) const;
   [[nodiscard]] bool has_recent_heartbeat(const Link& link) const;
@@ -88,12 +131,17 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   const ClusterMap& map_;
   const std::uint64_t placement_hash_;
   const std::function<void(NodeId)> handle_change_;
+  const std::function<void(NodeId, ShardId)> resume_link_;
   std::map<NodeId, Link> links_;
+  Duration disk_delay_{};
+  Duration loop_delay_{};
+  std::optional<Instant> client_report_time_;  // About this node.
   Epoch highest_epoch_ = Epoch::None;
   std::uint64_t change_count_ = 0;
   std::uint64_t spread_settings_version_ = 0;
   Instant next_heartbeat_time_;
   Instant next_request_time_;
+  Instant next_drain_time_;
 };
 
 }  // namespace tandemkv

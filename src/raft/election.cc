@@ -21,9 +21,20 @@ void Election::enter_term(Term term) {
 // D2. A damaged replica stands in the end, since it may hold the only log that can win.
 bool Election::is_yielding_to_intact_replicas() const {
   return is_damaged(state_.get_condition()) && state_.get_last_view().members.size() > 1 &&
-         (environment_.clock.get_time() - state_.get_leader_loss_time() <
-              environment_.settings.get_idle_interval() ||
+         (state_.get_leaderless_time() < environment_.settings.get_idle_interval() ||
           IS_MUTATED("D2_damaged_replica_never_stands"));
+}
+
+// H5. A majority can elect one of its own, whatever this replica's log holds.
+bool Election::is_yielding_to_fitter_replicas() const {
+  const View& view = state_.get_last_view();
+  const std::size_t fitter_count = absl::c_count_if(view.members, [&](const Member& member) {
+    return member.is_voter && state_.is_fitter(member.node);
+  });
+  return fitter_count > view.get_voter_count() / 2 &&
+         !IS_MUTATED("H5_unfit_replica_stands_at_once") &&
+         (state_.get_leaderless_time() < environment_.settings.failure_timeout ||
+          IS_MUTATED("H5_unfit_replica_never_stands"));
 }
 
 bool Election::is_eligible() const {
@@ -47,9 +58,9 @@ Duration Election::draw_backoff(Duration base) const {
 }
 
 void Election::restart_timer() {
-  const std::uint64_t priority = state_.get_leader_priority(environment_.node_id);
+  const auto order = state_.get_succession_order(environment_.node_id);
   const auto rank = absl::c_count_if(state_.get_last_view().members, [&](Member member) {
-    return member.is_voter && state_.get_leader_priority(member.node) < priority &&
+    return member.is_voter && state_.get_succession_order(member.node) < order &&
            environment_.peers.get_peer(member.node).is_alive;
   });
   campaign_time_ = environment_.clock.get_time() + rank * environment_.settings.heartbeat_interval;
@@ -99,7 +110,7 @@ bool Election::is_in_voting_period() {
 void Election::run_timers() {
   const Instant now = environment_.clock.get_time();
   if (!is_in_voting_period()) {
-    if (now >= campaign_time_ && !state_.is_inactive()) {
+    if (now >= campaign_time_ && !state_.is_inactive() && !is_yielding_to_fitter_replicas()) {
       start_pre_vote();
     }
   } else if (is_candidate_ && voting_batch_ != 0 &&
@@ -229,7 +240,7 @@ void Election::handle_pre_vote(NodeId sender, const VoteRequest& request, bool i
   constexpr std::size_t max_preferred_attempts = 4;
   if (is_pre_candidate_ && is_eligible() && attempt_count_ <= max_preferred_attempts &&
       request.last_entry == state_.get_log().get_last_position() &&
-      state_.get_leader_priority(environment_.node_id) < state_.get_leader_priority(sender)) {
+      state_.get_succession_order(environment_.node_id) < state_.get_succession_order(sender)) {
     return;
   }
   if (!is_candidate_ && attempt_count_ <= max_preferred_attempts) {

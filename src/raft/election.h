@@ -55,6 +55,7 @@ class Election {
   void begin_voting_period();
   [[nodiscard]] bool is_in_voting_period();
   [[nodiscard]] bool is_yielding_to_intact_replicas() const;
+  [[nodiscard]] bool is_yielding_to_fitter_replicas() const;
   void start_pre_vote();
   void handle_pre_vote(NodeId sender, const VoteRequest& request, bool is_log_current);
   void grant_pre_vote(NodeId candidate, Term term);

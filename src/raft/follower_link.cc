@@ -22,9 +22,15 @@ bool FollowerLink::is_responsive() const {
 
 void FollowerLink::send_header(Append& header, bool needs_reply) {
   header.needs_reply = needs_reply;
-  header.run = {.previous = log_->get_position(next_index_ - 1)};
-  environment_->peers.send_message(node, header);
-  sent_commit_index_ = std::min(header.commit_index, next_index_ - 1);
+  const PeerState& peer = environment_->peers.get_peer(node);
+  // A header that overtakes the last run must not name it, or the mismatch would repeat the run.
+  const bool overtakes_run = !is_probing_ && peer.window->has_unsent_frames(header.shard) &&
+                             !IS_MUTATED("B5_header_names_unsent_run");
+  const LogIndex sent_index =
+      std::min(next_index_ - 1, overtakes_run ? previous_run_end_ : next_index_);
+  header.run = {.previous = log_->get_position(sent_index)};
+  environment_->peers.send_message(peer, header);
+  sent_commit_index_ = std::min(header.commit_index, sent_index);
   contact_time_ = needs_reply ? environment_->clock.get_time() : contact_time_;
 }
 
@@ -36,14 +42,16 @@ void FollowerLink::send_entries(Append& header, SendLimit limit, bool needs_cont
     needs_contact = needs_contact || !needs_snapshot();
   }
   needs_contact = std::exchange(has_new_probe_, false) || needs_contact;
-  PeerChannel& peers = environment_->peers;
-  const PeerState& peer = peers.get_peer(node);
+  const PeerState& peer = environment_->peers.get_peer(node);
   while (next_index_ <= limit.last_index && next_index_ > log_->get_base_index() && !is_probing_ &&
          peer.is_alive &&
-         log_->get_byte_count(window_start_, next_index_ - 1) < limit.window_bytes &&
-         peers.get_queued_bytes(peer) < max_queued_bytes) {
-    LogIndex run_end = 0;
-    const EntryRun run = log_->get_run(next_index_, limit.last_index, run_end);
+         log_->get_byte_count(window_start_, next_index_ - 1) < limit.window_bytes) {
+    const std::size_t max_bytes = peer.window->request_bytes(header.shard);
+    if (max_bytes == 0) {
+      break;
+    }
+    LogIndex run_end = std::min(limit.last_index, log_->find_last_index(next_index_, max_bytes));
+    const EntryRun run = log_->get_run(next_index_, run_end, run_end);
     send_run(peer, header, run, run_end);
     needs_contact = false;
   }
@@ -56,7 +64,10 @@ void FollowerLink::send_run(const PeerState& peer, Append& header, const EntryRu
                             LogIndex last_index) {
   header.needs_reply = true;
   header.run = run;
-  environment_->peers.send_message(peer, header);
+  if (!peer.window->has_unsent_frames(header.shard)) {
+    previous_run_end_ = next_index_ - 1;
+  }
+  peer.window->send_message(header.shard, header, run.entries.size());
   next_index_ = last_index + 1;
   sent_commit_index_ = std::min(header.commit_index, last_index);
   contact_time_ = environment_->clock.get_time();

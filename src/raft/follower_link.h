@@ -8,9 +8,6 @@ namespace tandemkv {
 // What a leader knows of one member, itself included, and the stream of entries to it (B3).
 class FollowerLink {
  public:
-  // Bounds the time that heartbeats and other shards wait behind entries on one connection.
-  static constexpr std::size_t max_queued_bytes = 4 * mebibyte;
-
   // What a leader may send now.
   struct SendLimit {
     LogIndex last_index = 0;
@@ -77,6 +74,7 @@ class FollowerLink {
   LogIndex next_index_;
   LogIndex window_start_;  // match_index, or before the first reply the initial guess.
   LogIndex sent_commit_index_ = 0;
+  LogIndex previous_run_end_ = 0;  // The entries up to it have left the link's window.
   bool is_probing_ = false;  // No entries are sent until the follower confirms next_index_ - 1.
   bool has_new_probe_ = false;
   bool is_wal_skipped_ = false;  // Until a probe succeeds, none goes below the base index.

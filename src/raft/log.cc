@@ -67,6 +67,15 @@ EntryRun Log::get_run(LogIndex index, LogIndex max_index, LogIndex& run_end) con
       get_position(index - 1), term, {get_slot(index).data, get_byte_count(index - 1, run_end)}};
 }
 
+LogIndex Log::find_last_index(LogIndex index, std::size_t max_bytes) const {
+  const std::uint64_t max_offset = get_end_offset(index - 1) + max_bytes;
+  if (end_offset_ <= max_offset) {
+    return last_index_;
+  }
+  const auto end = std::ranges::upper_bound(slots_, max_offset, {}, &Slot::end_offset);
+  return std::max(index, base_index_ + static_cast<LogIndex>(end - slots_.begin()));
+}
+
 std::size_t Log::get_byte_count(LogIndex after_index, LogIndex last_index) const {
   return after_index >= last_index ? 0 : get_end_offset(last_index) - get_end_offset(after_index);
 }

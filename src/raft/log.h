@@ -42,6 +42,8 @@ class Log {
   [[nodiscard]] std::string_view get_entry(LogIndex index) const;
   // Returns at least the entry at index, and sets run_end to the last index of the run.
   [[nodiscard]] EntryRun get_run(LogIndex index, LogIndex max_index, LogIndex& run_end) const;
+  // Returns the last index of the entries from index on that fit into max_bytes, at least index.
+  [[nodiscard]] LogIndex find_last_index(LogIndex index, std::size_t max_bytes) const;
   // The size of the retained entries after after_index up to last_index.
   [[nodiscard]] std::size_t get_byte_count(LogIndex after_index, LogIndex last_index) const;
 

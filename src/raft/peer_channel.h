@@ -1,7 +1,9 @@
 #pragma once
 
+#include "common/fitness.h"
 #include "common/types.h"
 #include "net/transport.h"
+#include "raft/send_window.h"
 #include "wal/group_commit.h"
 
 namespace tandemkv {
@@ -11,6 +13,8 @@ struct PeerState {
   BootId boot_id = BootId::None;                 // Of the last Hello.
   bool is_alive = false;                         // Frames pass in both directions.
   bool is_stopping = false;
+  Fitness fitness = Fitness::Fit;
+  SendWindow* window = nullptr;  // For entries and snapshot chunks. Null for this node itself.
   Instant change_time;           // When is_alive last changed, or the link was first needed.
   Duration timeout_extension{};  // Added to the timeouts for silence while the link is congested.
 };
@@ -29,13 +33,8 @@ class PeerChannel {
   virtual void announce_epoch(Epoch epoch) = 0;
 
   [[nodiscard]] const PeerState& get_own_state() const { return own_state_; }
-  // True if frames wait long in queues on most live links, which points to this node's own network.
-  [[nodiscard]] bool is_congested() const { return is_congested_; }
   void set_boot_id(BootId boot_id) { own_state_.boot_id = boot_id; }
 
-  [[nodiscard]] std::size_t get_queued_bytes(const PeerState& peer) const {
-    return transport_.get_queued_bytes(peer.connection);
-  }
   void send_message(const PeerState& peer, const auto& message) {
     transport_.send_message(peer.connection, message);
   }
@@ -48,7 +47,6 @@ class PeerChannel {
  protected:
   Transport& transport_;
   PeerState own_state_{.connection = GroupCommit::own_connection, .is_alive = true};
-  bool is_congested_ = false;
 
  private:
   GroupCommit& group_commit_;

@@ -102,10 +102,32 @@ bool ProgressTracker::has_successor() const {
   });
 }
 
+// If most voters share the fault, the few others would get every leadership.
+bool ProgressTracker::has_fitter_voters() const {
+  const Fitness fitness = environment_.peers.get_own_state().fitness;
+  if (fitness == Fitness::Fit) {
+    return false;
+  }
+  std::size_t live_count = 0;
+  std::size_t fitter_count = 0;
+  for (const FollowerLink& link : links_) {
+    if (link.is_voter && link.node != environment_.node_id) {
+      live_count += environment_.peers.get_peer(link.node).is_alive ? 1 : 0;
+      fitter_count += state_.is_fitter(link.node) ? 1 : 0;
+    }
+  }
+  // Without its WAL, the leader can neither commit its log nor vote.
+  return fitness == Fitness::SlowWal && !IS_MUTATED("H5_hand_over_without_quorum")
+             ? fitter_count > voter_count_ / 2
+             : fitter_count > 0 &&
+                   (2 * fitter_count >= live_count || IS_MUTATED("H5_hand_over_to_minority"));
+}
+
 NodeId ProgressTracker::choose_successor() const {
   const auto get_order = [&](const FollowerLink& link) {
-    return std::tuple(!state_.is_placed(link.node), link.condition,
-                      state_.get_leader_priority(link.node));
+    return std::tuple(is_faulty(environment_.peers.get_peer(link.node).fitness),
+                      !state_.is_placed(link.node), link.condition,
+                      state_.get_succession_order(link.node));
   };
   const FollowerLink* successor = nullptr;
   for (const FollowerLink& link : links_) {

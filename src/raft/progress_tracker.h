@@ -42,6 +42,8 @@ class ProgressTracker {
   [[nodiscard]] bool is_ready(const FollowerLink& link) const;
   // Another voter is able to take over.
   [[nodiscard]] bool has_successor() const;
+  // H5: enough voters are fitter than the leader for a handover to be an improvement.
+  [[nodiscard]] bool has_fitter_voters() const;
   // Returns the ready voter that should take over, or None.
   [[nodiscard]] NodeId choose_successor() const;
   // The voters that need no snapshot are no quorum, and receiver is the one selected to add to

@@ -167,6 +167,7 @@ RaftEvents Raft::handle_message(NodeId sender, const ShardSignal& message) {
       if (is_from_leader && election_.is_eligible()) {
         COVER_BRANCH("leadership_transfer");
         election_.start_election();
+        state_.mark_term_transferred();
       }
       break;
     case SignalKind::Resign:

@@ -84,7 +84,7 @@ Append RaftLeader::make_header() const {
 FollowerLink::SendLimit RaftLeader::get_send_limit() const {
   // The shard is unavailable until a new leader has replicated its whole log.
   const std::size_t window_bytes = std::max(environment_.settings.follower_window_bytes,
-                                            is_serving() ? 0 : FollowerLink::max_queued_bytes);
+                                            is_serving() ? 0 : SendWindow::max_size / 2);
   if (!throttle_) {
     return {flushed_index_, window_bytes};
   }
@@ -221,6 +221,13 @@ void RaftLeader::contact_node(NodeId node) {
   }
 }
 
+void RaftLeader::resume_link(NodeId node) {
+  if (FollowerLink* link = progress_.find_link(node)) {
+    Append header = make_header();
+    link->send_entries(header, get_send_limit(), false);
+  }
+}
+
 RaftEvents RaftLeader::run_timers() {
   const Instant now = environment_.clock.get_time();
   const bool was_paused = is_paused();
@@ -266,6 +273,12 @@ bool RaftLeader::must_resign() const {
     COVER_BRANCH("D2_damaged_leader_resigned");
     return true;
   }
+  // H5. Its replay waits for a disk read, and a transfer needs a leader that serves.
+  if (first_view_index_ == 0 && is_faulty(environment_.peers.get_own_state().fitness) &&
+      age > environment_.settings.get_idle_interval() && progress_.has_fitter_voters() &&
+      !IS_MUTATED("H5_keep_stalled_replay")) {
+    return true;
+  }
   // A new leader's links may still be opening.
   if (!progress_.has_live_majority() && age >= environment_.settings.get_retransmit_interval()) {
     COVER_BRANCH("check_quorum_failed");
@@ -295,13 +308,22 @@ bool RaftLeader::is_drained_without_successor() const {
          !progress_.has_successor();
 }
 
+// H5. A node in probation keeps a leadership that an operator has given it.
+bool RaftLeader::should_yield() const {
+  return progress_.has_fitter_voters() && environment_.clock.get_time() >= next_yield_time_ &&
+         (is_faulty(environment_.peers.get_own_state().fitness) ||
+          !(state_.is_term_transferred() || is_paused_by_operator_)) &&
+         !IS_MUTATED("H5_unfit_leader_stays");
+}
+
 void RaftLeader::balance_leadership() {
   const NodeId own_node = environment_.node_id;
   const NodeId preferred_node = state_.get_placement().front();
   const View& view = state_.get_last_view();
   const bool must_hand_over =
       environment_.peers.get_own_state().is_stopping || is_damaged(state_.get_condition());
-  if (preferred_node == own_node && !must_hand_over && view.has_voter(own_node)) {
+  const bool is_yielding = should_yield();
+  if (preferred_node == own_node && !must_hand_over && !is_yielding && view.has_voter(own_node)) {
     return;
   }
   const NodeId successor = progress_.choose_successor();
@@ -317,9 +339,11 @@ void RaftLeader::balance_leadership() {
       (view.get_voter_count() > environment_.replica_count && !state_.is_placed(own_node));
   const bool should_return = successor == preferred_node && !throttle_ &&
                              environment_.transfer_pacer.is_due(now) &&
+                             (environment_.peers.get_peer(successor).fitness == Fitness::Fit ||
+                              IS_MUTATED("H5_return_to_unfit_node")) &&
                              now - environment_.peers.get_peer(successor).change_time >=
                                  environment_.settings.leader_return_delay;
-  if (must_hand_over ||
+  if (must_hand_over || (is_yielding && state_.is_fitter(successor)) ||
       ((is_surplus || should_return) && now >= next_transfer_time_ && !is_paused_by_operator_)) {
     if (should_return) {
       environment_.transfer_pacer.record_cost(now, environment_.settings.tick_interval);
@@ -349,6 +373,7 @@ bool RaftLeader::end_failed_transfer() {
   COVER_BRANCH("leadership_transfer_failed");
   transfer_target_ = NodeId::None;
   next_transfer_time_ = now + environment_.settings.leader_return_delay;
+  next_yield_time_ = now + environment_.settings.get_idle_interval();
   return true;
 }
 

@@ -40,6 +40,8 @@ class RaftLeader {
   void handle_peer_change(NodeId node);
   // node knows no leader. A member is contacted, and any other is told to retire.
   void contact_node(NodeId node);
+  // B5: it is this shard's turn in the window of the link to node.
+  void resume_link(NodeId node);
   RaftEvents run_timers();
   // Call before destruction.
   void resign_leadership();
@@ -92,6 +94,7 @@ class RaftLeader {
   void advance_commit(RaftEvents& events);
   void append_view(std::vector<Member> members);
   void announce_stored_indexes();
+  [[nodiscard]] bool should_yield() const;
   void balance_leadership();
   // Returns true if it has ended the transfer.
   bool end_failed_transfer();
@@ -116,6 +119,7 @@ class RaftLeader {
   Instant start_time_;
   Instant transfer_deadline_;
   Instant next_transfer_time_;
+  Instant next_yield_time_;
   Instant pause_end_time_;
   Instant next_announcement_time_;
 };

@@ -213,4 +213,11 @@ std::uint64_t RaftState::get_leader_priority(NodeId node) const {
   return placement_.front() == node ? 0 : hash_bytes(encode_to_string(get_shard(), node)) | 1;
 }
 
+bool RaftState::is_fitter(NodeId node) const {
+  const PeerState& peer = environment_.peers.get_peer(node);
+  return peer.is_alive && !peer.is_stopping &&
+         get_fitness_rank(peer.fitness) <
+             get_fitness_rank(environment_.peers.get_own_state().fitness);
+}
+
 }  // namespace tandemkv

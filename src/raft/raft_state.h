@@ -68,8 +68,14 @@ class RaftState {
   // The live leader of the current term, or None.
   [[nodiscard]] NodeId get_leader_node() const { return leader_node_; }
   void set_leader_node(NodeId node);
-  // When the replica last stopped knowing a leader, or else when it was created.
-  [[nodiscard]] Instant get_leader_loss_time() const { return leader_loss_time_; }
+  // Since the replica last knew a leader, or else since it was created.
+  [[nodiscard]] Duration get_leaderless_time() const {
+    return leader_node_ == NodeId::None ? environment_.clock.get_time() - leader_loss_time_
+                                        : Duration(0);
+  }
+  // True if the current term began with a handover to this replica.
+  [[nodiscard]] bool is_term_transferred() const { return transferred_term_ == get_term(); }
+  void mark_term_transferred() { transferred_term_ = get_term(); }
 
   // The replicas according to the cluster map, with the preferred leader first.
   [[nodiscard]] const std::vector<NodeId>& get_placement() const { return placement_; }
@@ -85,6 +91,12 @@ class RaftState {
   // Spreads the shards of a failed node over the others: in each shard the lowest priority goes
   // first. The preferred leader has priority 0, and a node that is no voter goes last.
   [[nodiscard]] std::uint64_t get_leader_priority(NodeId node) const;
+  // H5: the order in which members take over. The lowest goes first.
+  [[nodiscard]] std::pair<int, std::uint64_t> get_succession_order(NodeId node) const {
+    return {get_fitness_rank(environment_.peers.get_peer(node).fitness), get_leader_priority(node)};
+  }
+  // H5: node is alive, and fitter to lead than this one.
+  [[nodiscard]] bool is_fitter(NodeId node) const;
 
   // D2: a replica whose state machine is damaged keeps its log and its vote, but avoids leading.
   [[nodiscard]] CellCondition get_condition() const { return condition_; }
@@ -112,6 +124,7 @@ class RaftState {
   BatchNumber trust_batch_ = 0;
   Trust previous_trust_ = Trust::Excluded;
   Instant leader_loss_time_;
+  Term transferred_term_ = Term::None;
 };
 
 }  // namespace tandemkv

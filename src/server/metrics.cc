@@ -86,6 +86,12 @@ void add_replication_metrics(MetricList& list, const Node& node) {
       std::chrono::duration<double>(node.get_cluster_clock().get_wall_clock_error()).count());
   list.add_gauge("clock_problem", "1 if status reports this node's clock",
                  report.clock_problem.empty() ? 0 : 1);
+  for (const char* const name : std::span(fitness_names).subspan(1)) {
+    list.add_gauge("unfit_to_lead", "1 while the node avoids leaderships for this reason",
+                   report.fitness == name ? 1 : 0, {{"reason", name}});
+  }
+  list.add_gauge("limited_links", "Links to peers whose bandwidth limits replication",
+                 node.get_links().count_limited_links());
   list.add_gauge("map_version", "Version of the cluster map", report.map_version);
   list.add_gauge("moving_replicas", "Moves in the cluster map",
                  node.get_cluster_map().moves.size());

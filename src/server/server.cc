@@ -78,18 +78,25 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
 }
 
 HttpEndpoint::Page make_health_page(const Node& node, const Security& security) {
-  const std::uint64_t leaderless_count =
-      build_node_report(node, /*is_summary=*/true).leaderless_count;
+  const NodeReport report = build_node_report(node, /*is_summary=*/true);
   if (!node.is_ready() || node.is_stopping()) {
     return {503, node.is_stopping() ? "stopping\n" : "starting\n"};
   }
   if (!node.has_cluster()) {
     return {503, fmt::format("{}\n", empty_node_message)};
   }
-  if (leaderless_count > 0) {
-    return {503, fmt::format("{} replicas know no leader\n", leaderless_count)};
+  if (report.is_faulty) {
+    return {503, fmt::format("unfit to lead: {}\n", report.fitness_problem)};
   }
-  return make_credentials_health_page(security);
+  if (report.leaderless_count > 0) {
+    return {503, fmt::format("{} replicas know no leader\n", report.leaderless_count)};
+  }
+  HttpEndpoint::Page page = make_credentials_health_page(security);
+  // A supervisor that restarted the node because of its probation would only prolong that.
+  if (!report.fitness_problem.empty()) {
+    page.text += fmt::format("unfit to lead: {}\n", report.fitness_problem);
+  }
+  return page;
 }
 
 void add_process_report(const Security& security, NodeReport& report) {

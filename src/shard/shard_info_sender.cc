@@ -14,12 +14,15 @@ void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState
     return;
   }
   const View& view = replica.get_last_view();
+  const auto leaderless_ms = static_cast<std::uint32_t>(
+      std::min<Duration::rep>(replica.get_leaderless_time().count() / 1000, UINT32_MAX));
   send_info(connection,
             {.shard = shard,
              .term = replica.get_term(),
              .leader = replica.get_leader_node(),
              .view = view.position,
-             .client_floor = client_floor},
+             .client_floor = client_floor,
+             .leaderless_ms = leaderless_ms},
             view.position.is_set() ? view.get_voters() : map_.placement[to_integer(shard)]);
 }
 

@@ -140,18 +140,21 @@ void SnapshotSender::send_chunks() {
   read_next_chunk();
   const Instant now = environment_.clock.get_time();
   const bool is_urgent = progress_.is_snapshot_urgent(receiver_);
+  SendWindow& link_window = *environment_.peers.get_peer(receiver_).window;
   while (sent_chunk_count_ < std::min(window_size_, chunks_.size()) &&
-         environment_.snapshot_limiter.may_send_chunk(is_urgent)) {
+         environment_.snapshot_limiter.may_send_chunk(is_urgent) &&
+         link_window.request_bytes(raft_.get_shard()) > 0) {
     const std::string_view pairs = chunks_[sent_chunk_count_++].get_view();
     const bool is_last = has_last_chunk_ && sent_chunk_count_ == chunks_.size();
     environment_.counters.sent_snapshot_bytes += pairs.size();
     environment_.snapshot_limiter.record_sent_chunk(pairs.size());
     send_time_ = now;
-    environment_.peers.send_message(receiver_,
-                                    SnapshotChunk{raft_.get_shard(), raft_.get_term(), transfer_id_,
-                                                  acknowledged_sequence_ + sent_chunk_count_, pairs,
-                                                  is_last ? std::string_view(metadata_) : "",
-                                                  raft_.get_commit_index(), is_urgent});
+    const std::string_view metadata = is_last ? std::string_view(metadata_) : "";
+    link_window.send_message(raft_.get_shard(),
+                             SnapshotChunk{raft_.get_shard(), raft_.get_term(), transfer_id_,
+                                           acknowledged_sequence_ + sent_chunk_count_, pairs,
+                                           metadata, raft_.get_commit_index(), is_urgent},
+                             pairs.size() + metadata.size());
   }
   read_next_chunk();
 }
@@ -175,6 +178,10 @@ LogIndex SnapshotSender::get_delivered_index() const {
 }
 
 bool SnapshotSender::run_timers() {
+  if (environment_.peers.get_peer(receiver_).window->has_unsent_frames(raft_.get_shard()) &&
+      !IS_MUTATED("B5_repeat_unsent_chunk")) {
+    send_time_ = environment_.clock.get_time();
+  }
   const Duration silence = environment_.clock.get_time() - send_time_;
   const Log& log = raft_.get_log();
   if (has_failed_ || (!metadata_.empty() && log.get_base_index() > snapshot_index_)) {

@@ -26,6 +26,8 @@ class SnapshotSender {
   void handle_reply(const SnapshotReply& reply);
   // pairs are cells of the shard that have been added to the open store batch.
   void handle_written_cells(std::string_view pairs);
+  // Sends what the limits of the transfer, the node and the link allow.
+  void send_chunks();
   // Returns false once the transfer has ended, with or without success.
   bool run_timers();
   // The snapshot's index once the receiver has taken the last chunk, or else 0.
@@ -36,7 +38,6 @@ class SnapshotSender {
   void read_next_chunk();
   void read_cells();
   void read_metadata();
-  void send_chunks();
 
   const ShardEnvironment& environment_;
   const RaftState& raft_;

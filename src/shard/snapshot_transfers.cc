@@ -19,6 +19,13 @@ void SnapshotTransfers::handle_reply(NodeId sender, const SnapshotReply& reply) 
   }
 }
 
+void SnapshotTransfers::resume_link(NodeId node) {
+  remove_ended_senders();
+  if (const auto item = senders_.find(node); item != senders_.end()) {
+    item->second.send_chunks();
+  }
+}
+
 void SnapshotTransfers::handle_written_cells(std::string_view pairs) {
   for (auto& [node, sender] : senders_) {
     sender.handle_written_cells(pairs);

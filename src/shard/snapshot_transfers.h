@@ -15,6 +15,8 @@ class SnapshotTransfers {
       : environment_(environment), raft_(raft), leader_(leader), state_(state) {}
 
   void handle_reply(NodeId sender, const SnapshotReply& reply);
+  // As RaftLeader::resume_link.
+  void resume_link(NodeId node);
   // Passes cells that a checkpoint writes to the transfers in progress.
   void handle_written_cells(std::string_view pairs);
   void run_timers();

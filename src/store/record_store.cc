@@ -17,4 +17,10 @@ std::uint32_t RecordStore::allocate_generation(std::uint32_t previous_generation
   return highest_generation_;
 }
 
+std::vector<std::uint64_t> RecordStore::list_running_loads() const {
+  std::vector<std::uint64_t> ids(std::min<std::size_t>(pending_loads_.size(), load_concurrency));
+  std::copy_n(pending_loads_.begin(), ids.size(), ids.begin());
+  return ids;
+}
+
 }  // namespace tandemkv

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -68,6 +70,8 @@ class RecordStore {
   using SnapshotCallback = std::function<void(std::shared_ptr<const StoreSnapshot>)>;
 
   static constexpr std::size_t max_load_bytes = 256 * 1024;
+  // A cold load blocks its thread, so this is the read queue depth at the disk.
+  static constexpr std::size_t load_concurrency = 8;
 
   virtual ~RecordStore() = default;
 
@@ -98,12 +102,19 @@ class RecordStore {
   // Returns a generation above previous_generation that is unused in every shard.
   std::uint32_t allocate_generation(std::uint32_t previous_generation);
 
+  // Returns an id of each load that the disk is serving. Later loads wait for one of them.
+  [[nodiscard]] std::vector<std::uint64_t> list_running_loads() const;
+
   // Gets the first key of each background read that fails, before that read's callback.
   std::function<void(std::string_view key, const Status& error)> damage_handler;
 
  protected:
   explicit RecordStore(std::uint32_t highest_generation)
       : highest_generation_(highest_generation) {}
+
+  // Every load of a request is between these two calls. begin_load returns its id.
+  std::uint64_t begin_load() { return *pending_loads_.insert(pending_loads_.end(), ++load_count_); }
+  void end_load(std::uint64_t id) { pending_loads_.erase(id); }
 
   void report_read(std::string_view key, const Status& status) const {
     if (!status.is_ok() && damage_handler) {
@@ -113,6 +124,8 @@ class RecordStore {
 
  private:
   std::uint32_t highest_generation_;
+  std::uint64_t load_count_ = 0;
+  absl::btree_set<std::uint64_t> pending_loads_;
 };
 
 }  // namespace tandemkv

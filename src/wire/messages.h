@@ -33,6 +33,9 @@ enum class MessageType : std::uint8_t {
   CommitNotice = 7,
   AdminRequest = 8,
   AdminReply = 9,
+  UnreachableNode = 10,
+  Ping = 11,
+  PingReply = 12,
   // Between nodes; see node/heartbeat.h, raft/messages.h and shard/messages.h.
   Heartbeat = 32,
   Append = 33,
@@ -45,6 +48,10 @@ enum class MessageType : std::uint8_t {
   StaleRecord = 40,
   StoredIndexes = 41,
   SettingsNotice = 42,
+  // See raft/window_messages.h.
+  WindowProbe = 43,
+  WindowReply = 44,
+  FrameFragment = 45,
   // See worker/scrub_messages.h.
   ScrubRequest = 48,
   ScrubReply = 49,
@@ -93,9 +100,30 @@ struct Refusal {
 struct ShardLookup {
   static constexpr MessageType type = MessageType::ShardLookup;
   ShardId shard{};
+  bool is_from_node = false;  // H4: the sender does not count as a client that reaches the node.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.shard); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.shard, self.is_from_node); }
 };
+
+// H4: the client cannot reach node, a leader. The receiver passes that on, and does not answer.
+struct UnreachableNode {
+  static constexpr MessageType type = MessageType::UnreachableNode;
+  // While no request waits for node.
+  static constexpr Duration repeat_interval = std::chrono::seconds(2);
+  NodeId node = NodeId::None;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.node); }
+};
+
+template <MessageType Type>
+struct EmptyMessage {
+  static constexpr MessageType type = Type;
+
+  static void visit_fields(auto& /*self*/, auto& /*visit*/) {}
+};
+// H4: a node may send a Ping at any time after a ShardLookup, and the client answers at once.
+using Ping = EmptyMessage<MessageType::Ping>;
+using PingReply = EmptyMessage<MessageType::PingReply>;
 
 struct NodeAddress {
   NodeId node = NodeId::None;
@@ -121,10 +149,12 @@ struct ShardInfo {
   // What a client needs of the stored settings.
   std::int64_t client_expiry_us = Settings().client_expiry.count();
   bool has_strong_only_fields = false;
+  std::uint32_t leaderless_ms = 0;  // H6: for how long the sender's replica has known no leader.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
-          self.time_ms, self.cluster_id, self.client_expiry_us, self.has_strong_only_fields);
+          self.time_ms, self.cluster_id, self.client_expiry_us, self.has_strong_only_fields,
+          self.leaderless_ms);
   }
 };
 

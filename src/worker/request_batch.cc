@@ -99,11 +99,7 @@ void RequestBatch::run_request(const DecodedRequest& item) {
                             ? check_request_counters(request, environment_.clock.get_wall_time_ms())
                             : item.status;
   Replica* const replica = replicas_.find_replica(request.shard);
-  // Causal requests make most of the traffic, and no witness holds them.
-  const bool is_shed = environment_.peers.is_congested() &&
-                       request.kind <= RequestKind::CausalWrite && status.is_ok() &&
-                       replica != nullptr && replica->get_leader() != nullptr;
-  if (status.is_ok() && replica != nullptr && !is_shed) [[likely]] {
+  if (status.is_ok() && replica != nullptr) [[likely]] {
     sample_key(item);
     replica->handle_request(connection, request, item.encoded_request, item.operations);
     return;
@@ -112,10 +108,6 @@ void RequestBatch::run_request(const DecodedRequest& item) {
   if (request.kind == RequestKind::Witness || request.kind == RequestKind::Probe) {
     reply.kind =
         request.kind == RequestKind::Witness ? ReplyKind::Rejected : ReplyKind::ProbeAnswer;
-  } else if (is_shed) {
-    ++environment_.counters.overloaded_replies;
-    reply.kind = ReplyKind::Overloaded;
-    reply.term = request.term;
   } else if (status.is_ok()) {
     replicas_.send_shard_info(connection, request.shard);
     reply.kind = ReplyKind::NotLeader;

@@ -58,7 +58,7 @@ void WalCatchUp::remove_congested_receivers(std::vector<Receiver>& receivers,
   std::erase_if(receivers, [&](const Receiver& receiver) {
     const NodeId node = receiver.link->node;
     return unacknowledged_bytes[node] >= slice_count * get_slice_bytes() ||
-           peers.get_queued_bytes(peers.get_peer(node)) >= FollowerLink::max_queued_bytes;
+           peers.get_peer(node).window->get_queued_bytes() >= slice_count * get_slice_bytes();
   });
 }
 

@@ -157,6 +157,13 @@ void Worker::handle_peer_change(NodeId node) {
   }
 }
 
+void Worker::resume_link(NodeId node, ShardId shard) {
+  if (const Replica& replica = *replicas_.find_replica(shard); replica.get_leader() != nullptr) {
+    replica.get_raft_leader()->resume_link(node);
+    replica.get_leader()->get_snapshot_transfers().resume_link(node);
+  }
+}
+
 void Worker::handle_time_change() {
   for (const Replica* replica : replicas_.get_replicas()) {
     if (ShardLeader* leader = replica->get_leader()) {

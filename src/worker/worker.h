@@ -44,6 +44,8 @@ class Worker {
   bool handle_peer_frame(NodeId sender, std::string_view payload);
   // The link to node came up or went down.
   void handle_peer_change(NodeId node);
+  // B5: it is the turn of shard in the window of the link to node.
+  void resume_link(NodeId node, ShardId shard);
   // Call after ClusterClock::update_bounds, while samples are requested.
   void handle_time_change();
   void propose_epoch(Epoch epoch);

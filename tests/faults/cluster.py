@@ -53,6 +53,7 @@ class Cluster:
         self.runtime_root = tempfile.TemporaryDirectory(prefix="tandemkv-faults-", dir="/dev/shm")
         self.config_path = directory / "cluster.toml"
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.environments: dict[int, list[str]] = {}  # NAME=VALUE, by node id.
         lines = [f'name = "faults-{os.getpid()}"', f"shard_count = {SHARD_COUNT}",
                  f"trusted_network = {json.dumps(isinstance(network, RoutedNetwork))}",
                  "[settings]", *(f"{key} = {json.dumps(value)}" for key, value in settings.items())]
@@ -65,7 +66,11 @@ class Cluster:
         self.member_ids.append(node_id)
         with self.config_path.open("a") as config:
             config.write(f"[[nodes]]\nid = {node_id}\nfounder = {json.dumps(node_id in NODE_IDS)}\n"
+                         f'metrics_address = "{self.get_metrics_address(node_id)}"\n'
                          f'address = "{self.network.addresses[node_id]}"\n')
+
+    def get_metrics_address(self, node_id: int) -> str:
+        return f"{self.network.addresses[node_id].partition(':')[0]}:{9400 + node_id}"
 
     def log_event(self, text: str) -> None:
         """Appends to events.log, with the wall time of node logs and the time of the history."""
@@ -82,7 +87,8 @@ class Cluster:
             self.log_event(f"start node {node_id}")
             with self.get_path(node_id, "log").open("a") as log:
                 self.processes[node_id] = start_process([
-                    *self.network.get_command_prefix(node_id), f"{self.bin_directory}/tandemkv",
+                    *self.network.get_command_prefix(node_id),
+                    "env", *self.environments.get(node_id, []), f"{self.bin_directory}/tandemkv",
                     "server", f"--config={self.config_path}", f"--node-id={node_id}",
                     f"--data-directory={self.get_path(node_id, 'data')}",
                     f"--runtime-directory={self.get_path(node_id, 'runtime')}"], log, log)
@@ -137,6 +143,10 @@ class Cluster:
     def get_shards(self) -> list[Json]:
         shards: list[Json] = json.loads(self.get_output("status", "--json"))["shards"]
         return shards
+
+    def sum_terms(self) -> int:
+        status = json.loads(self.get_output("status", "--json"))
+        return sum(shard["term"] for shard in [*status["shards"], status["metadata_shard"]])
 
     def is_healthy(self) -> bool:
         self.check_processes()

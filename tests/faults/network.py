@@ -5,7 +5,7 @@ import os
 import socket
 import subprocess
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 CLIENTS = 0  # Stands for all clients where a node id is expected.
 ISOLATION_VARIABLE = "TANDEMKV_FAULTS_ISOLATED"
@@ -91,6 +91,12 @@ class RoutedNetwork:
             f"chain {hook} {{ type filter hook {hook} priority 0; {rule}; }}\n"
             for hook in ("prerouting", "output")) + "}\n")
 
+    def drop_client_packets(self, node_id: int) -> None:
+        """Until heal_links, clients reach only the HTTP endpoint of node_id."""
+        run_command("nft -f -", "table ip faults { chain output {"
+                    " type filter hook output priority 0;"
+                    f" ip daddr 10.0.{node_id}.2 tcp dport 7400 drop; }}; }}\n")
+
     def partition_nodes(self, first_side: list[int], second_side: list[int]) -> None:
         self.drop_packets(first_side, second_side)
         self.drop_packets(second_side, first_side)
@@ -101,12 +107,21 @@ class RoutedNetwork:
                     " burst 64kb latency 300ms")
 
     @contextlib.contextmanager
-    def limit_uplink(self, node_id: int, kilobits_per_second: int) -> Iterator[None]:
-        """Gives node_id a slow interface with a queue of 1,000 packets."""
+    def limit_uplink(self, node_id: int, kilobits_per_second: int,
+                     destinations: Sequence[int] = ()) -> Iterator[None]:
+        """Gives node_id a slow interface with a queue of 1,000 packets.
+
+        With destinations, only the packets to those nodes pass through it.
+        """
         command = f"tc -netns node{node_id} qdisc"
         run_command(f"ip -netns node{node_id} link set uplink gso_max_segs 1")
-        run_command(f"{command} add dev uplink root handle 1: tbf rate {kilobits_per_second}kbit"
-                    " burst 16kb limit 1")
+        if destinations:
+            run_command(f"{command} add dev uplink root handle 2: prio priomap{' 0' * 16}")
+        for other_id in destinations:
+            run_command(f"tc -netns node{node_id} filter add dev uplink parent 2: protocol ip"
+                        f" u32 match ip dst 10.0.{other_id}.2/32 flowid 2:2")
+        run_command(f"{command} add dev uplink {'parent 2:2' if destinations else 'root'} handle 1:"
+                    f" tbf rate {kilobits_per_second}kbit burst 16kb limit 1")
         run_command(f"{command} add dev uplink parent 1:1 pfifo limit 1000")
         yield
         run_command(f"{command} delete dev uplink root")

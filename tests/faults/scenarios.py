@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import json
 import shutil
 import signal
 import subprocess
@@ -13,6 +12,8 @@ from pathlib import Path
 
 from cluster import NODE_IDS, SHARD_COUNT, SPARE_NODE_IDS, Json, require_condition, wait_until
 from gateway_failover import run_gateway_failover
+from health_scenarios import (make_hung_disk, run_flapping_node, run_limited_links,
+                              run_unreachable_leader)
 from interface_load import InterfaceLoad
 from load import Load
 from network import CLIENTS
@@ -25,6 +26,7 @@ QUICK_LEADER_RETURN = {"leader_return_delay": "500ms"}
 SMALL_CAPACITIES = QUICK_LEADER_RETURN | {
     "wal_segment_bytes": "1MiB", "checkpoint_wal_bytes": "4MiB", "retained_log_bytes": "1MiB",
     "cache_bytes": "16MiB"}
+COLD_RECORDS = QUICK_LEADER_RETURN | {"cache_bytes": "2MiB", "checkpoint_interval": "1s"}
 # Most values are truncated, records are evicted and expire in several steps, and a snapshot
 # transfer spans several checkpoints.
 STORAGE_CHURN = SMALL_CAPACITIES | {
@@ -209,17 +211,12 @@ def require_no_miss(report: Json) -> None:
                       f"errors={report['errors']}")
 
 
-def sum_terms(run: Run) -> int:
-    status = json.loads(run.cluster.get_output("status", "--json"))
-    return sum(shard["term"] for shard in [*status["shards"], status["metadata_shard"]])
-
-
 def run_steady(run: Run) -> None:
     run.start_cluster()
     run.start_load()
-    first_term_sum = sum_terms(run)
+    first_term_sum = run.cluster.sum_terms()
     require_no_miss(run.finish_load())
-    run.figures["election_count"] = sum_terms(run) - first_term_sum
+    run.figures["election_count"] = run.cluster.sum_terms() - first_term_sum
 
 
 def limit_cpu(run: Run, load: Load) -> None:
@@ -249,13 +246,13 @@ def make_overload(limit_node: Callable[[Run, Load], None]) -> Callable[[Run], No
         run.start_cluster()
         load = run.start_load(assignments=("client_count=1000", "groups.players.rate=10000",
                                            "groups.players.session_count=100000"))
-        first_term_sum = sum_terms(run)
+        first_term_sum = run.cluster.sum_terms()
         limit_node(run, load)
         report = run.finish_load()
         run.figures["errors"] = {name: error["count"] for name, error in report["errors"].items()}
         require_condition(report["errors"].keys() & {"overloaded", "indeterminate"},
                           "node 1 was not overloaded")
-        election_count = sum_terms(run) - first_term_sum
+        election_count = run.cluster.sum_terms() - first_term_sum
         require_condition(election_count == 0 and report["lost_causal_write_count"] == 0,
                           f"election_count={election_count} with {run.figures}")
     return run_overload
@@ -471,6 +468,12 @@ SCENARIOS = {
     "cpu_overload": Scenario(make_overload(limit_cpu)),
     "uplink_overload": Scenario(make_overload(limit_uplink), needs_namespaces=True),
     "downlink_overload": Scenario(make_overload(limit_downlink), needs_namespaces=True),
+    "hung_reads": Scenario(make_hung_disk("read", "slow_reads", "disk reads hang"), COLD_RECORDS),
+    "hung_wal": Scenario(
+        make_hung_disk("write", "slow_wal", "WAL writes hang"), QUICK_LEADER_RETURN),
+    "unreachable_leader": Scenario(run_unreachable_leader, QUICK_LEADER_RETURN, True),
+    "flapping_node": Scenario(run_flapping_node),
+    "limited_links": Scenario(run_limited_links, needs_namespaces=True),
     "leader_crash": Scenario(run_leader_crash),
     "crash_failover": Scenario(make_failover_trials(is_silent=False), QUICK_LEADER_RETURN),
     "silent_failover": Scenario(make_failover_trials(is_silent=True), QUICK_LEADER_RETURN),

@@ -6,6 +6,7 @@
 #include "node/identity_poll.h"
 #include "raft/messages.h"
 #include "raft/wal_records.h"
+#include "raft/window_messages.h"
 #include "shard/entry.h"
 #include "shard/messages.h"
 #include "wire/frame.h"
@@ -38,9 +39,10 @@ void check_message(std::string_view payload) {
 
 void check_payload(std::string_view payload) {
   check_message<Hello, Refusal, ShardLookup, ShardInfo, ClientRequest, ClientReply, CommitNotice,
-                AdminRequest, AdminReply, Heartbeat, Append, AppendReply, VoteRequest, VoteReply,
-                SnapshotChunk, SnapshotReply, ShardSignal, StaleRecord, StoredIndexes,
-                SettingsNotice, ScrubRequest, ScrubReply, IdentityLookup>(payload);
+                AdminRequest, AdminReply, UnreachableNode, WindowProbe, FrameFragment, Heartbeat,
+                Append, AppendReply, VoteRequest, VoteReply, SnapshotChunk, SnapshotReply,
+                ShardSignal, StaleRecord, StoredIndexes, SettingsNotice, ScrubRequest, ScrubReply,
+                IdentityLookup>(payload);
 }
 
 void check_operations(std::string_view input) {

@@ -208,7 +208,7 @@ TEST_F(ElectionRuleScenario, KeepsLeaderOnCongestedLinksAndReplacesItOnIdleOnes)
   }
   run_for(1s);
   const Request write = make_set(Consistency::Causal, "position", "1").set_timeout(200ms);
-  EXPECT_EQ(execute_request(session, write).status.code, ErrorCode::Overloaded);
+  EXPECT_TRUE(execute_request(session, write).is_ok());
   // As during the retransmission of a lost packet.
   const FilterId stall = get_network().add_filter([&](const Envelope& envelope) {
     return envelope.source == &leader.get_host() ? FilterAction::Stall : FilterAction::Deliver;
@@ -234,7 +234,7 @@ TEST_F(ElectionRuleScenario, ServesCausalRequestsAfterLastingIncreaseOfLatency) 
   }
   const Request read = make_get(Consistency::Causal, "position");
   run_for(29s);
-  EXPECT_EQ(execute_request(session, read).status.code, ErrorCode::Overloaded);
+  EXPECT_EQ(execute_request(session, read).status.code, ErrorCode::Ok);
   run_for(2s);
   EXPECT_EQ(execute_request(session, read).status.code, ErrorCode::Ok);
 }

@@ -141,6 +141,7 @@ TEST_F(SessionScenario, DoesNotExecuteRetryOfExpiredClient) {
   start_cluster();
   const TestSession session = open_session(false);
   const SimulatedNode& leader = wait_for_leader();
+  open_session();  // H4: another client reaches the leader, which therefore stays.
   const ControlState& committed = leader.get_state(first_shard).get_committed();
   get_network().block_route(leader.get_host(), session.get_host());
   const PendingReply reply =

@@ -9,6 +9,7 @@
 #include "cluster/failure_domains.h"
 #include "cluster/move_planner.h"
 #include "common/check.h"
+#include "common/fitness.h"
 
 namespace tandemkv {
 namespace {
@@ -160,6 +161,12 @@ void add_reports(AdminClient& admin, Duration timeout, NodeReports& reports) {
   }
 }
 
+bool is_reported_unreachable(NodeId node, const NodeReports& reports) {
+  return std::ranges::any_of(reports, [&](const auto& item) {
+    return item.second.is_ok() && std::ranges::count(item.second->unreachable_peers, node) != 0;
+  });
+}
+
 }  // namespace
 
 ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
@@ -177,6 +184,10 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
         NodeStatus{node.id, node.address, node.zone, report.is_ok(), report.get_status().message});
     if (!report.is_ok()) {
       status.is_healthy &= map.find_evacuation(node.id) != nullptr;
+      if (is_reported_unreachable(node.id, reports)) {
+        item.fitness = fitness_names[to_integer(Fitness::Unreachable)];
+        item.fitness_problem = unreachable_node_message;
+      }
       continue;
     }
     item.version = report->process.version;
@@ -188,6 +199,9 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
     item.request_count = report->request_count;
     item.clock_problem = report->clock_problem;
     status.is_healthy &= item.clock_problem.empty();
+    item.fitness = report->fitness;
+    item.fitness_problem = report->fitness_problem;
+    status.is_healthy &= !report->is_faulty;
     status.hot_keys.insert(status.hot_keys.end(), report->hot_keys.begin(), report->hot_keys.end());
     for (const ReplicaReport& replica : report->replicas) {
       replicas.at(to_integer(replica.shard))[node.id] = &replica;

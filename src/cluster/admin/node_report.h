@@ -78,6 +78,10 @@ struct NodeReport {
   std::uint64_t pending_entry_count = 0;  // Uncommitted, in the shards that the node leads.
   std::uint64_t request_count = 0;        // Reads and writes received since the start.
   std::string clock_problem;              // Empty if its clock agrees with the cluster time.
+  std::string fitness;                    // One of fitness_names.
+  std::string fitness_problem;            // Why it avoids leaderships, or empty.
+  bool is_faulty = false;                 // That cause has not ended.
+  std::vector<NodeId> unreachable_peers;  // They cannot tell an operator themselves.
   ProcessReport process;
   // Both are empty in a summary.
   std::vector<HotKey> hot_keys;
@@ -100,6 +104,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, term, leader, is_servin
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second, busy_us_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, legacy_nodes, process, map_version, replica_count,
                                    leader_count, leaderless_count, pending_entry_count,
-                                   request_count, clock_problem, hot_keys, replicas)
+                                   request_count, clock_problem, fitness, fitness_problem,
+                                   is_faulty, unreachable_peers, hot_keys, replicas)
 
 }  // namespace tandemkv

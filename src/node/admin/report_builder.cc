@@ -122,6 +122,11 @@ NodeReport build_node_report(const Node& node, bool is_summary) {
   if (report.replica_count > 0) {
     report.clock_problem = node.get_cluster_clock().describe_problem();
   }
+  const FitnessMonitor& monitor = node.get_fitness_monitor();
+  report.fitness = fitness_names.at(to_integer(monitor.get_fitness()));
+  report.fitness_problem = monitor.describe_problem();
+  report.is_faulty = is_faulty(monitor.get_fitness());
+  report.unreachable_peers = node.get_links().list_unreachable_peers();
   if (!is_summary) {
     report.hot_keys = find_hot_keys(node);
   }

@@ -16,9 +16,6 @@
 namespace tandemkv {
 namespace {
 
-// A cold load blocks its thread, so this is the read queue depth at the disk.
-constexpr std::size_t load_thread_count = 8;
-
 // Keeps its column family open, since a snapshot may outlive a rewrite or the store.
 struct RocksdbSnapshot final : StoreSnapshot {
   explicit RocksdbSnapshot(std::shared_ptr<const ColumnFamily> owner)
@@ -56,7 +53,7 @@ class RocksdbStore final : public RecordStore {
         has_lost_contents_(opened.has_lost_contents),
         read_family_(opened.family),
         write_family_(std::move(opened.family)),
-        load_workers_(loop, "store-load", load_thread_count, 0, max_loaded_bytes),
+        load_workers_(loop, "store-load", load_concurrency, 0, max_loaded_bytes),
         scan_worker_(loop, "store-scan", 1, background_nice_value),
         write_worker_(loop, "store-write", 1, background_nice_value) {}
   ~RocksdbStore() override { database_->is_closing = true; }
@@ -133,9 +130,11 @@ class RocksdbStore final : public RecordStore {
   void submit_read(WorkerPool& pool, KeyRange keys, auto read_keys,
                    std::function<void(Result<Value>)> callback) {
     const auto range = std::make_shared<const KeyRange>(std::move(keys));
+    const std::uint64_t load_id = &pool == &load_workers_ ? begin_load() : 0;
     submit_query<Result<Value>>(
         pool, [range, read_keys = std::move(read_keys)] { return read_keys(*range); },
-        [this, range, callback = std::move(callback)](Result<Value> result) {
+        [this, range, load_id, callback = std::move(callback)](Result<Value> result) {
+          end_load(load_id);
           report_read(range->begin, result.get_status());
           callback(std::move(result));
         });

@@ -1,0 +1,52 @@
+#include "client/reachability_reporter.h"
+
+#include <utility>
+
+#include "common/instrumentation.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr Duration min_report_interval = std::chrono::milliseconds(100);
+// The node may have left the cluster.
+constexpr Duration max_report_duration = std::chrono::hours(1);
+
+}  // namespace
+
+void ReachabilityReporter::report_leader(NodeLink& leader, ShardId shard,
+                                         std::vector<NodeLink*> replicas) {
+  const auto [item, is_new] = nodes_.try_emplace(leader.node);
+  SilentNode& node = item->second;
+  if (is_new) {
+    node.timer.callback = [this, &leader, &node] {
+      if (leader.frame_time < node.request_time &&
+          context_.get_time() - node.request_time < max_report_duration &&
+          !IS_MUTATED("H4_stop_reports_after_handover")) {
+        links_.connect_link(leader, node.shard);
+        send_report(leader, node);
+      }
+    };
+  }
+  node.shard = shard;
+  node.replicas = std::move(replicas);
+  node.request_time = context_.get_time();
+  if (node.request_time >= node.next_report_time) {
+    send_report(leader, node);
+  }
+}
+
+void ReachabilityReporter::send_report(NodeLink& link, SilentNode& node) {
+  const Instant now = context_.get_time();
+  context_.timers.schedule_at(node.timer, now + UnreachableNode::repeat_interval);
+  for (std::size_t count = node.replicas.size(); count > 0; --count) {
+    NodeLink& receiver = *node.replicas[report_count_++ % node.replicas.size()];
+    if (&receiver != &link && receiver.is_ready && !receiver.is_silent(now)) {
+      COVER_BRANCH("H4_client_reports_leader");
+      links_.send_unanswered_message(receiver, UnreachableNode{link.node});
+      node.next_report_time = now + min_report_interval;
+      return;
+    }
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,118 @@
+"""Faults of a node that keeps sending heartbeats, or resumes them again and again."""
+
+import json
+import signal
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+
+from cluster import NODE_IDS, Json, require_condition, wait_until
+from network import CLIENTS
+from run import Run
+
+NODE_ID = 1
+LAG_WORKLOAD = Path(__file__).parents[2] / "bench/workloads/limited_links.toml"
+
+
+def get_node_status(run: Run) -> Json:
+    status: Json = json.loads(run.cluster.run_command("status", "--json").stdout)["nodes"][0]
+    return status
+
+
+def fetch_page(run: Run, path: str) -> tuple[int, str]:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(f"http://{run.cluster.get_metrics_address(NODE_ID)}{path}") as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+
+
+def require_report(run: Run, fitness: str, text: str, is_faulty: bool = True) -> None:
+    """Requires the cause in status, /health, the metric and the log."""
+    status = run.cluster.run_command("status", "--check")
+    health_code, health_text = fetch_page(run, "/health")
+    for output in (status.stdout, health_text, run.cluster.get_path(NODE_ID, "log").read_text()):
+        require_condition(text in output, f"{text!r} is missing in: {output[-2000:]}")
+    require_condition(not is_faulty or (status.returncode != 0 and health_code == 503),
+                      f"status exited with {status.returncode}, and health_code={health_code}")
+    metric = f'tandemkv_unfit_to_lead{{reason="{fitness}"}} 1'
+    require_condition(metric in fetch_page(run, "/metrics")[1], f"{metric} is missing")
+
+
+def await_handover(run: Run) -> None:
+    start_time = time.monotonic()
+    wait_until(lambda: "avoids leaderships" in run.cluster.get_path(NODE_ID, "log").read_text()
+               and "\ntandemkv_leaders 0\n" in fetch_page(run, "/metrics")[1],
+               f"node {NODE_ID} handed over its leaderships", timeout_seconds=20)
+    run.figures["handover_ms"] = round((time.monotonic() - start_time) * 1000)
+
+
+def finish_after_return(run: Run) -> None:
+    wait_until(lambda: get_node_status(run)["leader_count"] > 0, "the leaderships returned")
+    lost_count = run.finish_load()["lost_causal_write_count"]
+    require_condition(lost_count == 0, f"the handover lost {lost_count} causal writes")
+
+
+def make_hung_disk(operation: str, fitness: str, text: str) -> Callable[[Run], None]:
+    """operation is "read" or "write"."""
+    def run_hung_disk(run: Run) -> None:
+        stall_path = run.cluster.get_path(NODE_ID, "stall")
+        run.cluster.environments[NODE_ID] = [
+            f"LD_PRELOAD={run.cluster.bin_directory.parent}/test_bin/libdisk_stall.so",
+            "ASAN_OPTIONS=verify_asan_link_order=0",
+            f"TANDEMKV_{operation.upper()}_STALL_PATH={stall_path}"]
+        run.start_cluster()
+        run.start_load(assignments=("groups.players.session_count=20000",))
+        stall_path.touch()
+        await_handover(run)
+        require_report(run, fitness, text)
+        stall_path.unlink()
+        finish_after_return(run)
+    return run_hung_disk
+
+
+def run_unreachable_leader(run: Run) -> None:
+    run.start_cluster()
+    run.start_load()
+    run.get_routed_network().drop_client_packets(NODE_ID)
+    await_handover(run)
+    require_report(run, "unreachable", "clients cannot reach it")
+    run.get_routed_network().heal_links()
+    finish_after_return(run)
+
+
+def run_flapping_node(run: Run) -> None:
+    pause_count = 3
+    run.start_cluster()
+    run.start_load(9 * pause_count)
+    for _ in range(pause_count):
+        run.cluster.pause_nodes([NODE_ID])
+        time.sleep(2)
+        run.cluster.send_signal([NODE_ID], signal.SIGCONT)
+        time.sleep(7)
+        status = get_node_status(run)
+        require_condition(status["leader_count"] == 0, f"the node leads again: {status}")
+        require_report(run, "unstable", "must be stable for", is_faulty=False)
+    run.finish_load()
+
+
+def run_limited_links(run: Run) -> None:
+    run.start_cluster()
+    leader_id = run.cluster.get_shards()[0]["leader"]
+    load = run.start_load(20, LAG_WORKLOAD)
+    first_term_sum = run.cluster.sum_terms()
+    load.wait_for_phase("limited")
+    with run.get_routed_network().limit_uplink(leader_id, 4000, destinations=NODE_IDS):
+        load.wait_for_phase("recovery")
+    report = run.finish_load()
+    run.figures["pending_entry_count"] = report["peak_max_node_pending_entry_count"]
+    run.figures["election_count"] = run.cluster.sum_terms() - first_term_sum
+    run.figures["failed_causal_count"] = sum(
+        groups[name]["causal"]["failed_count"]
+        for groups in report["phases"].values() for name in ("readers", "writers"))
+    require_condition(run.figures["pending_entry_count"] > 100_000 and
+                      run.figures["election_count"] == run.figures["failed_causal_count"] == 0,
+                      str(run.figures))
