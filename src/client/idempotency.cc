@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
-#include "client/request_plan.h"
 #include "common/check.h"
 #include "common/instrumentation.h"
 #include "common/keys.h"
 #include "wire/codec.h"
 #include "wire/idempotency_record.h"
 #include "wire/operations.h"
-#include "wire/results.h"
 
 namespace tandemkv {
 namespace {
@@ -17,8 +15,6 @@ namespace {
 using enum OperationKind;
 
 constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
-// Exceeds what the decider's part gains besides the votes: the fingerprint and operation indexes.
-constexpr std::size_t max_outcome_header_bytes = 4 * max_operation_count;
 
 Status validate_key(const IdempotencyKey& key) {
   if (key.key.empty() || key.key.size() > max_idempotency_key_bytes) {
@@ -81,96 +77,6 @@ std::uint64_t compute_fingerprint(const Request& request) {
     encode_fields(input, key.key);
   }
   return hash_bytes(input.get_view());
-}
-
-void VoteCollector::add_vote(const CallResult& vote,
-                             std::span<const std::uint32_t> operation_indexes) {
-  const ErrorCode outcome = vote.reply.outcome;
-  if (!vote.status.is_ok() || outcome == ErrorCode::Conflict || outcome == ErrorCode::Duplicate) {
-    is_complete_ = false;
-  } else if (outcome != ErrorCode::Ok || !IS_MUTATED("I2_omit_participant_results")) {
-    (outcome == ErrorCode::Ok ? successes_ : failures_) += encode_to_string(PartOutcome{
-        {operation_indexes.begin(), operation_indexes.end()}, outcome, vote.reply.result});
-  }
-}
-
-Status VoteCollector::enforce_size_limit(const RequestPlan& plan) {
-  const std::size_t used_bytes = plan.parts.front().operations.size() + max_outcome_header_bytes;
-  const std::size_t limit = std::min(max_stored_outcome_bytes,
-                                     max_request_bytes - std::min(used_bytes, max_request_bytes));
-  if (successes_.size() <= limit) {
-    return {};
-  }
-  const std::string message = describe_outcome_limit(successes_.size(), limit);
-  failures_ = encode_to_string(PartOutcome{
-      {0}, invalid, encode_to_string(ResultItem{ResultItemKind::Failure, 0, {}, message})});
-  return make_error(invalid, "operation 0: {}", message);
-}
-
-std::string VoteCollector::encode_decider_operations(const RequestPlan& plan) const {
-  const RequestPart& part = plan.parts.front();
-  const std::string outcome_prefix = encode_to_string(plan.fingerprint) +
-                                     (failures_.empty() ? successes_ : failures_) +
-                                     encode_to_string(part.operation_indexes);
-  std::string encoded_operations;
-  for (Operation& operation : decode_unchecked_operations(part.operations)) {
-    operation.value =
-        operation.kind == OperationKind::StoreOutcome ? outcome_prefix : operation.value;
-    append_operation(encoded_operations, operation);
-    if (operation.kind == OperationKind::StoreOutcome && !failures_.empty()) {
-      break;
-    }
-  }
-  return encoded_operations;
-}
-
-std::string VoteCollector::encode_lookup_operations(const RequestPlan& plan) {
-  std::string encoded_operations;
-  append_operation(encoded_operations,
-                   decode_unchecked_operations(plan.parts.front().operations).front());
-  return encoded_operations;
-}
-
-bool decode_stored_outcome(const RequestPlan& plan, std::string_view result, Reply& reply) {
-  ResultItem item;
-  if (!decode_fields(result, item)) {
-    return false;
-  }
-  if (item.value == applied_marker) {
-    reply.status = {ErrorCode::Duplicate,
-                    "a request with this idempotency key was already applied, and its results are "
-                    "not stored"};
-    return true;
-  }
-  Decoder decoder(item.value);
-  std::uint64_t fingerprint = 0;
-  decoder(fingerprint);
-  std::vector<PartOutcome> parts;
-  bool was_applied = true;
-  while (!decoder.is_at_end()) {
-    decoder(parts.emplace_back());
-    was_applied &= parts.back().outcome == ErrorCode::Ok;
-  }
-  if (!decoder.is_ok() || parts.empty()) {
-    return false;
-  }
-  if (fingerprint != plan.fingerprint && !IS_MUTATED("I1_ignore_fingerprint")) {
-    COVER_BRANCH("I1_different_operations");
-    reply.failed_operation_index = 0;
-    reply.status = make_error(was_applied ? ErrorCode::Duplicate : invalid,
-                              "the idempotency key belongs to a request with different operations, "
-                              "which {}",
-                              was_applied ? "was applied" : "failed");
-    return true;
-  }
-  COVER_BRANCH("I1_repeat");
-  reply = {.used_fast_path = reply.used_fast_path, .is_repeat = true};
-  reply.results.resize(plan.operation_count);
-  for (const PartOutcome& part : parts) {
-    merge_part_result(plan, {.reply = {.outcome = part.outcome, .result = part.result}},
-                      part.operation_indexes, reply);
-  }
-  return true;
 }
 
 }  // namespace tandemkv

@@ -10,7 +10,6 @@
 
 #include <cstdint>
 #include <deque>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,8 +18,6 @@
 #include "tandemkv/request.h"
 
 namespace tandemkv {
-
-struct RequestPlan;
 
 // Adds the operations that test and claim the idempotency keys of a request.
 class IdempotencyPlanner {
@@ -39,33 +36,5 @@ class IdempotencyPlanner {
 
 // Identifies the operations and the idempotency keys of request, in any process and release.
 std::uint64_t compute_fingerprint(const Request& request);
-
-// Collects the votes of one attempt of a request with idempotency keys, and builds what its decider
-// receives. A request on a single shard has no votes.
-class VoteCollector {
- public:
-  void add_vote(const CallResult& vote, std::span<const std::uint32_t> operation_indexes);
-  // Fails the request, and returns the error, if the decider could not store the votes' results.
-  Status enforce_size_limit(const RequestPlan& plan);
-  // True if every participant has evaluated its whole part, so that a failure is no transient error
-  // and no effect of an earlier request with one of the keys.
-  [[nodiscard]] bool is_complete() const { return is_complete_; }
-
-  // Stores the votes and the outcome of the decider's part (I2), or only the failed votes (I3).
-  [[nodiscard]] std::string encode_decider_operations(const RequestPlan& plan) const;
-  // Only fetches the outcome of an earlier request (I4).
-  [[nodiscard]] static std::string encode_lookup_operations(const RequestPlan& plan);
-
- private:
-  // Encoded PartOutcomes.
-  std::string successes_;
-  std::string failures_;
-  bool is_complete_ = true;
-};
-
-// Replaces the outcome in reply by the stored one in result, which is the result of a part whose
-// outcome is Duplicate. Returns false if it is malformed.
-[[nodiscard]] bool decode_stored_outcome(const RequestPlan& plan, std::string_view result,
-                                         Reply& reply);
 
 }  // namespace tandemkv

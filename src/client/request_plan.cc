@@ -55,6 +55,50 @@ Status check_reserved_operations(Operations operations, bool permits_reserved_ke
   return {};
 }
 
+// Replaces the outcome in reply by the stored one in result, which is the result of a part whose
+// outcome is Duplicate. Returns false if it is malformed.
+bool decode_stored_outcome(const RequestPlan& plan, std::string_view result, Reply& reply) {
+  ResultItem item;
+  if (!decode_fields(result, item)) {
+    return false;
+  }
+  if (item.value == applied_marker) {
+    reply.status = {ErrorCode::Duplicate,
+                    "a request with this idempotency key was already applied, and its results are "
+                    "not stored"};
+    return true;
+  }
+  Decoder decoder(item.value);
+  std::uint64_t fingerprint = 0;
+  decoder(fingerprint);
+  std::vector<PartOutcome> parts;
+  bool was_applied = true;
+  while (!decoder.is_at_end()) {
+    decoder(parts.emplace_back());
+    was_applied &= parts.back().outcome == ErrorCode::Ok;
+  }
+  if (!decoder.is_ok() || parts.empty()) {
+    return false;
+  }
+  if (fingerprint != plan.fingerprint && !IS_MUTATED("I1_ignore_fingerprint")) {
+    COVER_BRANCH("I1_different_operations");
+    reply.failed_operation_index = 0;
+    reply.status = make_error(was_applied ? ErrorCode::Duplicate : invalid,
+                              "the idempotency key belongs to a request with different operations, "
+                              "which {}",
+                              was_applied ? "was applied" : "failed");
+    return true;
+  }
+  COVER_BRANCH("I1_repeat");
+  reply = {.used_fast_path = reply.used_fast_path, .is_repeat = true};
+  reply.results.resize(plan.operation_count);
+  for (const PartOutcome& part : parts) {
+    merge_part_result(plan, {.reply = {.outcome = part.outcome, .result = part.result}},
+                      part.operation_indexes, reply);
+  }
+  return true;
+}
+
 }  // namespace
 
 bool RequestPlan::uses_shard(ShardId other_shard) const {

@@ -6,6 +6,7 @@
 
 #include "client/request_plan.h"
 #include "client/shard_caller.h"
+#include "client/vote_collector.h"
 
 namespace tandemkv {
 

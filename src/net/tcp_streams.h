@@ -8,6 +8,7 @@
 
 #include "common/byte_buffer.h"
 #include "common/types.h"
+#include "net/connection_slot.h"
 #include "net/credentials.h"
 #include "net/transport.h"
 #include "runtime/event_loop.h"
@@ -77,11 +78,6 @@ class TcpStreams {
   // While paused, the connection is not read and handle_input is not called. If the other side
   // closes meanwhile, handle_close is called and the unread input is discarded.
   void set_input_paused(ConnectionId connection, bool is_paused);
-
-  // A small index that is unique among open connections, for arrays of per-connection state.
-  static std::size_t get_slot_index(ConnectionId connection) {
-    return static_cast<std::uint32_t>(connection);
-  }
 
  private:
   class Implementation;

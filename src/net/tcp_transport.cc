@@ -66,7 +66,7 @@ std::size_t TcpTransport::handle_input(ConnectionId connection, std::string_view
   std::string_view rest = input;
   do {
     // The handler may change the limit or reallocate framings_.
-    const Framing& framing = framings_[TcpStreams::get_slot_index(connection)];
+    const Framing& framing = framings_[get_slot_index(connection)];
     if (const std::size_t size = get_payload_size(rest).value_or(0);
         size > framing.max_payload_bytes) [[unlikely]] {
       streams_.fail_connection(
@@ -89,7 +89,7 @@ void TcpTransport::handle_close(ConnectionId connection, const Status& reason) {
 }
 
 TcpTransport::Framing& TcpTransport::get_framing(ConnectionId connection) {
-  const std::size_t index = TcpStreams::get_slot_index(connection);
+  const std::size_t index = get_slot_index(connection);
   if (index >= framings_.size()) {
     framings_.resize(index + 1);
   }

@@ -48,7 +48,7 @@ class TcpTransport final : public Transport, private StreamHandler {
 
   TcpStreams streams_;
   TransportHandler* inbound_handler_ = nullptr;
-  std::vector<Framing> framings_;  // Indexed by TcpStreams::get_slot_index.
+  std::vector<Framing> framings_;  // Indexed by get_slot_index.
 };
 
 }  // namespace tandemkv

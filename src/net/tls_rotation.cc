@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "net/tcp_streams.h"
+#include "net/connection_slot.h"
 
 namespace tandemkv {
 namespace {
@@ -67,7 +67,7 @@ Instant TlsRotation::get_deadline() const {
 }
 
 TcpConnection* TlsRotation::find_open_connection(ConnectionId id) const {
-  TcpConnection* connection = slots_[TcpStreams::get_slot_index(id)].get();
+  TcpConnection* connection = slots_[get_slot_index(id)].get();
   return connection->id == id && connection->phase == TcpConnection::Phase::Open ? connection
                                                                                  : nullptr;
 }

@@ -1,0 +1,68 @@
+#include "client/vote_collector.h"
+
+#include <algorithm>
+
+#include "common/instrumentation.h"
+#include "wire/codec.h"
+#include "wire/idempotency_record.h"
+#include "wire/operations.h"
+#include "wire/results.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
+// Exceeds what the decider's part gains besides the votes: the fingerprint and operation indexes.
+constexpr std::size_t max_outcome_header_bytes = 4 * max_operation_count;
+
+}  // namespace
+
+void VoteCollector::add_vote(const CallResult& vote,
+                             std::span<const std::uint32_t> operation_indexes) {
+  const ErrorCode outcome = vote.reply.outcome;
+  if (!vote.status.is_ok() || outcome == ErrorCode::Conflict || outcome == ErrorCode::Duplicate) {
+    is_complete_ = false;
+  } else if (outcome != ErrorCode::Ok || !IS_MUTATED("I2_omit_participant_results")) {
+    (outcome == ErrorCode::Ok ? successes_ : failures_) += encode_to_string(PartOutcome{
+        {operation_indexes.begin(), operation_indexes.end()}, outcome, vote.reply.result});
+  }
+}
+
+Status VoteCollector::enforce_size_limit(const RequestPlan& plan) {
+  const std::size_t used_bytes = plan.parts.front().operations.size() + max_outcome_header_bytes;
+  const std::size_t limit = std::min(max_stored_outcome_bytes,
+                                     max_request_bytes - std::min(used_bytes, max_request_bytes));
+  if (successes_.size() <= limit) {
+    return {};
+  }
+  const std::string message = describe_outcome_limit(successes_.size(), limit);
+  failures_ = encode_to_string(PartOutcome{
+      {0}, invalid, encode_to_string(ResultItem{ResultItemKind::Failure, 0, {}, message})});
+  return make_error(invalid, "operation 0: {}", message);
+}
+
+std::string VoteCollector::encode_decider_operations(const RequestPlan& plan) const {
+  const RequestPart& part = plan.parts.front();
+  const std::string outcome_prefix = encode_to_string(plan.fingerprint) +
+                                     (failures_.empty() ? successes_ : failures_) +
+                                     encode_to_string(part.operation_indexes);
+  std::string encoded_operations;
+  for (Operation& operation : decode_unchecked_operations(part.operations)) {
+    operation.value =
+        operation.kind == OperationKind::StoreOutcome ? outcome_prefix : operation.value;
+    append_operation(encoded_operations, operation);
+    if (operation.kind == OperationKind::StoreOutcome && !failures_.empty()) {
+      break;
+    }
+  }
+  return encoded_operations;
+}
+
+std::string VoteCollector::encode_lookup_operations(const RequestPlan& plan) {
+  std::string encoded_operations;
+  append_operation(encoded_operations,
+                   decode_unchecked_operations(plan.parts.front().operations).front());
+  return encoded_operations;
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,1 @@
+tandemkv_add_python_tests(scripts)

@@ -1,0 +1,26 @@
+#include "shard/fast_path.h"
+
+#include <gtest/gtest.h>
+
+namespace tandemkv {
+namespace {
+
+TEST(FastPathTest, IsFastOnlyIfNoPendingEntryCanHaveInfluencedTheResult) {
+  using enum SlowReason;
+  const std::vector<std::pair<FastPathInput, SlowReason>> cases = {
+      {{.commit_index = 7}, None},
+      {{.commit_index = 7, .dependency_index = 7, .last_write_index = 7}, None},
+      {{.commit_index = 7, .outcome = ErrorCode::ConditionFailed}, None},
+      {{.commit_index = 7, .dependency_index = 8}, PendingDependency},
+      {{.commit_index = 7, .last_write_index = 8}, PendingWrite},
+      {{.commit_index = 7, .outcome = ErrorCode::Conflict}, PendingWrite},
+      {{.commit_index = 7, .has_reached_size_limit = true}, PendingWrite},
+      {{.commit_index = 7, .depends_on_time = true}, Time},
+  };
+  for (std::size_t index = 0; index < cases.size(); ++index) {
+    EXPECT_EQ(find_slow_reason(cases[index].first), cases[index].second) << "case " << index;
+  }
+}
+
+}  // namespace
+}  // namespace tandemkv
