@@ -83,7 +83,7 @@ bool decode_stored_outcome(const RequestPlan& plan, std::string_view result, Rep
   if (fingerprint != plan.fingerprint && !IS_MUTATED("I1_ignore_fingerprint")) {
     COVER_BRANCH("I1_different_operations");
     reply.failed_operation_index = 0;
-    reply.status = make_error(was_applied ? ErrorCode::Duplicate : invalid,
+    reply.status = make_error(was_applied ? ErrorCode::Duplicate : ErrorCode::InvalidArgument,
                               "the idempotency key belongs to a request with different operations, "
                               "which {}",
                               was_applied ? "was applied" : "failed");
@@ -126,7 +126,7 @@ Status RequestPlanner::plan_request(const Request& request, std::optional<ShardI
     status = assign_shards(request, fixed_shard, plan);
   }
   if (status.is_ok() && !plan.is_transaction()) {
-    plan.parts.front().operations = VoteCollector().encode_decider_operations(plan);
+    plan.parts.front().operations = encode_decider_part(plan, "", /*has_failed=*/false);
   }
   return status;
 }
@@ -201,6 +201,22 @@ void merge_part_result(const RequestPlan& plan, const CallResult& result,
     reply.status = std::move(earlier_status);
     reply.failed_operation_index = earlier_index;
   }
+}
+
+std::string encode_decider_part(const RequestPlan& plan, std::string_view votes, bool has_failed) {
+  const RequestPart& part = plan.parts.front();
+  const std::string outcome_prefix = encode_to_string(plan.fingerprint) + std::string(votes) +
+                                     encode_to_string(part.operation_indexes);
+  std::string encoded_operations;
+  for (Operation& operation : decode_unchecked_operations(part.operations)) {
+    operation.value =
+        operation.kind == OperationKind::StoreOutcome ? outcome_prefix : operation.value;
+    append_operation(encoded_operations, operation);
+    if (operation.kind == OperationKind::StoreOutcome && has_failed) {
+      break;
+    }
+  }
+  return encoded_operations;
 }
 
 }  // namespace tandemkv

@@ -60,6 +60,10 @@ class RequestPlanner {
   std::vector<ShardId> shards_;
 };
 
+// For a request with idempotency keys. votes holds the encoded PartOutcomes of the other parts. If
+// they have failed, the decider only stores them.
+std::string encode_decider_part(const RequestPlan& plan, std::string_view votes, bool has_failed);
+
 // Adds the result of one part to reply, whose results has one item per operation. Of several
 // errors, it keeps the most informative. operation_indexes is empty for an undivided request.
 void merge_part_result(const RequestPlan& plan, const CallResult& result,

@@ -42,20 +42,7 @@ Status VoteCollector::enforce_size_limit(const RequestPlan& plan) {
 }
 
 std::string VoteCollector::encode_decider_operations(const RequestPlan& plan) const {
-  const RequestPart& part = plan.parts.front();
-  const std::string outcome_prefix = encode_to_string(plan.fingerprint) +
-                                     (failures_.empty() ? successes_ : failures_) +
-                                     encode_to_string(part.operation_indexes);
-  std::string encoded_operations;
-  for (Operation& operation : decode_unchecked_operations(part.operations)) {
-    operation.value =
-        operation.kind == OperationKind::StoreOutcome ? outcome_prefix : operation.value;
-    append_operation(encoded_operations, operation);
-    if (operation.kind == OperationKind::StoreOutcome && !failures_.empty()) {
-      break;
-    }
-  }
-  return encoded_operations;
+  return encode_decider_part(plan, failures_.empty() ? successes_ : failures_, !failures_.empty());
 }
 
 std::string VoteCollector::encode_lookup_operations(const RequestPlan& plan) {

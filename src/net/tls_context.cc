@@ -7,9 +7,11 @@
 #include <ctime>
 #include <span>
 
+#include "common/check.h"
+#include "common/config.h"
 #include "common/files.h"
 #include "common/keys.h"
-#include "net/credentials.h"
+#include "net/role.h"
 
 namespace tandemkv {
 namespace {

@@ -13,6 +13,7 @@
 #include "node/admin/report_builder.h"
 #include "node/node.h"
 #include "runtime/core_affinity.h"
+#include "runtime/core_pinner.h"
 #include "runtime/event_loop.h"
 #include "runtime/random_seed.h"
 #include "server/data_directory.h"
@@ -160,6 +161,10 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   }
   EventLoop loop(config.settings.poll_duration);
   SignalWatcher signals(loop, security->credentials);
+  std::optional<CorePinner> core_pinner;
+  if (!options.loop_core) {
+    core_pinner.emplace();
+  }
   TcpTransport transport(loop, *security);
   Result<Storage> storage = open_storage(config, options, loop);
   if (!storage.is_ok()) {

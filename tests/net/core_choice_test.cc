@@ -1,0 +1,48 @@
+#include "runtime/core_choice.h"
+
+#include <gtest/gtest.h>
+
+namespace tandemkv {
+namespace {
+
+MachineSample make_idle_machine(unsigned core_count, std::size_t node_count) {
+  MachineSample sample{.node_count = node_count};
+  for (unsigned core = 0; core < core_count; ++core) {
+    sample.cores.push_back({core});
+  }
+  return sample;
+}
+
+TEST(CoreChoiceTest, TakesTheLowestCoreThatIsNeitherClaimedNorBusy) {
+  MachineSample sample = make_idle_machine(5, 2);
+  sample.cores[0].is_claimed = true;
+  sample.cores[1].free_share = 0.2;
+  EXPECT_EQ(choose_cores(sample), (CoreChoice{2, {1, 3, 4}}));
+}
+
+TEST(CoreChoiceTest, KeepsItsBusyCoreUntilAnotherProgramCompetesForIt) {
+  MachineSample sample = make_idle_machine(3, 1);
+  sample.loop_core = 1;
+  sample.cores[1].free_share = 0;
+  EXPECT_EQ(choose_cores(sample), (CoreChoice{1, {0, 2}}));
+  sample.loop_wait_share = 0.3;
+  EXPECT_EQ(choose_cores(sample), (CoreChoice{0, {1, 2}}));
+  sample.cores[0].free_share = sample.cores[2].free_share = 0;
+  EXPECT_EQ(choose_cores(sample), (CoreChoice{std::nullopt, {0, 1, 2}}));
+}
+
+TEST(CoreChoiceTest, PinsNothingUnlessAThirdOfTheCoresRemains) {
+  EXPECT_EQ(choose_cores(make_idle_machine(2, 1)), (CoreChoice{0, {1}}));
+  EXPECT_EQ(choose_cores(make_idle_machine(8, 5)).loop_core, 0);
+  EXPECT_EQ(choose_cores(make_idle_machine(8, 6)).loop_core, std::nullopt);
+  EXPECT_EQ(choose_cores(make_idle_machine(1, 1)), (CoreChoice{std::nullopt, {0}}));
+
+  // Nodes with other sets of cores have claimed most of these.
+  MachineSample sample = make_idle_machine(4, 1);
+  sample.loop_core = 3;
+  sample.cores[0].is_claimed = sample.cores[1].is_claimed = true;
+  EXPECT_EQ(choose_cores(sample), (CoreChoice{std::nullopt, {0, 1, 2, 3}}));
+}
+
+}  // namespace
+}  // namespace tandemkv
