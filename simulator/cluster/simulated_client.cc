@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "cluster/cluster_map.h"
+#include "cluster/initial_map.h"
 #include "simulator/environment/frame_description.h"
 #include "wire/operations.h"
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "checker/checker.h"
+#include "cluster/initial_map.h"
 #include "common/cluster_id.h"
 
 namespace tandemkv::simulator {

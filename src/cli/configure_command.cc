@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "cluster/cluster_map.h"
+#include "cluster/initial_map.h"
 #include "common/address.h"
 #include "common/check.h"
 #include "common/config_file.h"

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/initial_map.h"
 #include "common/check.h"
 #include "common/cluster_id.h"
 #include "common/instrumentation.h"

@@ -7,6 +7,7 @@
 #include <functional>
 #include <utility>
 
+#include "cluster/initial_map.h"
 #include "common/cluster_id.h"
 #include "store/store_keys.h"
 

@@ -51,7 +51,12 @@ class SlotDeletions {
 
  private:
   using ListName = std::tuple<std::string, std::string>;  // The key and the field.
-  using Lists = std::map<ListName, RangeSet<std::uint32_t>, std::less<>>;
+  struct ListNameOrder {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    using View = std::tuple<std::string_view, std::string_view>;
+    bool operator()(const View& left, const View& right) const { return left < right; }
+  };
+  using Lists = std::map<ListName, RangeSet<std::uint32_t>, ListNameOrder>;
 
   void erase_slots(Lists::iterator list, std::uint32_t begin, std::uint32_t end) {
     list->second.erase_range(begin, end);

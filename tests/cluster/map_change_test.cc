@@ -6,6 +6,7 @@
 #include <random>
 
 #include "cluster/failure_domains.h"
+#include "cluster/initial_map.h"
 #include "cluster/move_planner.h"
 #include "tests/cluster/placement_support.h"
 

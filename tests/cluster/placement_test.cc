@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/cluster_creation.h"
+#include "cluster/initial_map.h"
 #include "cluster/move_planner.h"
 #include "common/config_file.h"
 #include "tests/cluster/placement_support.h"

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "cluster/initial_map.h"
 #include "common/files.h"
 #include "common/keys.h"
 #include "store/posix/rocksdb_database.h"

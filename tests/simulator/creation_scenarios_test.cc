@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "cluster/initial_map.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "cluster/cluster_map.h"
+#include "cluster/initial_map.h"
 #include "common/check.h"
 #include "runtime/random_seed.h"
 
