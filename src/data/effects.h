@@ -33,16 +33,19 @@ void visit_effects(std::string_view effects, const auto& visit_effect) {
   }
 }
 
+inline void apply_effect(const Effect& effect, Record& record, CellCache& cache) {
+  if (effect.is_slot_range()) [[unlikely]] {
+    cache.delete_slots(record, effect.cell_name.substr(1), decode_trusted<SlotRange>(effect.value));
+  } else {
+    cache.write_cell(record, effect.cell_name, effect.value);
+  }
+}
+
 inline void apply_effects(std::string_view effects, CellCache& cache) {
   Record* record = nullptr;
   visit_effects(effects, [&](const Effect& effect, bool is_new_record) {
     record = is_new_record ? &cache.get_record(effect.key) : record;
-    if (effect.is_slot_range()) [[unlikely]] {
-      cache.delete_slots(*record, effect.cell_name.substr(1),
-                         decode_trusted<SlotRange>(effect.value));
-    } else {
-      cache.write_cell(*record, effect.cell_name, effect.value);
-    }
+    apply_effect(effect, *record, cache);
   });
 }
 

@@ -29,7 +29,12 @@ class ResultBuilder {
       return;
     }
     encode_fields(items_, ResultItem{kind, operation_index_, name, value});
-    if (items_.get_size() > max_reply_bytes) {
+    if (items_.get_size() <= max_doubled_bytes) [[likely]] {
+      return;
+    }
+    if (items_.get_size() <= max_reply_bytes) {
+      items_.reserve_tail(max_reply_bytes - items_.get_size());
+    } else {
       fail_request(ErrorCode::InvalidArgument,
                    fmt::format("the reply exceeds the limit of {} bytes", max_reply_bytes));
     }
@@ -51,6 +56,9 @@ class ResultBuilder {
   }
 
  private:
+  // Beyond this, growing by doubling would stall the loop with large copies.
+  static constexpr std::size_t max_doubled_bytes = std::size_t{2} << 20;
+
   ByteBuffer items_;
   ErrorCode outcome_ = ErrorCode::Ok;
   std::uint32_t operation_index_ = 0;

@@ -10,14 +10,9 @@
 #include "common/byte_buffer.h"
 #include "common/instrumentation.h"
 #include "data/pending_versions.h"
+#include "data/work_units.h"
 
 namespace tandemkv {
-
-// Work is counted, not timed, so that a simulation is deterministic. A unit is one visit of a cell.
-inline constexpr std::size_t nanoseconds_per_work_unit = 25;
-inline constexpr std::size_t bytes_per_work_unit = 128;
-inline constexpr std::size_t cell_lookup_work = 4;
-inline constexpr std::size_t cell_write_work = 12;
 
 struct WorkLimit {
   std::size_t max_work = SIZE_MAX;

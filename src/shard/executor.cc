@@ -16,6 +16,7 @@ Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, R
       raft_(raft),
       log_(raft.get_log()),
       leader_(leader),
+      state_(state),
       cache_(state.get_cache()),
       latest_(state.get_committed()),
       versions_(cache_),
@@ -48,7 +49,9 @@ void Executor::append_entry(const Entry& entry) {
 void Executor::release_entries() {
   pending_entries_.set_byte_count(
       log_.get_byte_count(raft_.get_commit_index(), log_.get_last_index()));
-  versions_.release_versions(raft_.get_commit_index());
+  versions_.release_versions(IS_MUTATED("U6_release_uncached_versions")
+                                 ? raft_.get_commit_index()
+                                 : state_.get_cached_index());
 }
 
 bool Executor::find_records(Operations operations, std::vector<Record*>& records) {

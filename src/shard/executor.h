@@ -34,6 +34,7 @@ class Executor {
   [[nodiscard]] const ControlState& get_latest() const { return latest_; }
   [[nodiscard]] const PendingVersions& get_versions() const { return versions_; }
   [[nodiscard]] std::size_t get_pending_bytes() const { return pending_entries_.get_byte_count(); }
+  [[nodiscard]] CellCache& get_cache() const { return cache_; }
   WriteIntents& get_write_intents() { return write_intents_; }
 
   // Fills records. Returns true if their deadline cells are loaded.
@@ -94,6 +95,7 @@ class Executor {
   const RaftState& raft_;
   const Log& log_;
   RaftLeader& leader_;
+  const ShardState& state_;
   CellCache& cache_;
   ControlState latest_;
   PendingVersions versions_;

@@ -22,6 +22,7 @@ void Replica::handle_events(RaftEvents events) {
   }
   if (events.has_won_election) {
     apply_entries();
+    state_.apply_effect_slice(SIZE_MAX);
     leader_ =
         std::make_unique<ShardLeader>(environment_, raft, *raft_.get_leader(), state_, witness_);
   }
@@ -48,8 +49,13 @@ void Replica::apply_entries() {
   trim_log(ShardState::apply_batch_size);
 }
 
+std::size_t Replica::run_slice(std::size_t max_work) {
+  const std::size_t work = state_.apply_effect_slice(max_work);
+  return work + (leader_ ? leader_->run_slice(max_work - std::min(work, max_work)) : 0);
+}
+
 void Replica::trim_log(LogIndex min_entry_count) {
-  const LogIndex index = std::min(raft_.get_replicated_index(), state_.get_applied_index());
+  const LogIndex index = std::min(raft_.get_replicated_index(), state_.get_cached_index());
   if (index >= get_raft_state().get_log().get_base_index() + min_entry_count) {
     raft_.get_state().trim_log(index);
   }

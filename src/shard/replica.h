@@ -30,6 +30,8 @@ class Replica {
   // request is valid. It and its operations are decoded from encoded_request.
   void handle_request(ConnectionId connection, const ClientRequest& request,
                       std::string_view encoded_request, Operations operations);
+  // Called by the SliceScheduler. Returns the work that was done.
+  std::size_t run_slice(std::size_t max_work);
   void run_timers();
   void send_shard_info(ConnectionId connection) const;
 

@@ -85,6 +85,7 @@ void ShardLeader::run_ready_waiters() {
 }
 
 std::size_t ShardLeader::run_slice(std::size_t max_work) {
+  executor_.release_entries();
   return replay_.is_complete() ? sliced_requests_.run_slice(
                                      max_work, [this](Waiter& waiter) { resume_waiter(waiter); },
                                      [this] { run_ready_waiters(); })

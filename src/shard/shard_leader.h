@@ -29,7 +29,7 @@ class ShardLeader {
   void admit_requests();
   // Resumes requests while the WaiterScheduler has budget, and schedules the shard if more remain.
   void run_ready_waiters();
-  // Called by the SliceScheduler. Returns the work that was done.
+  // As Replica::run_slice. Call after ShardState::apply_effect_slice.
   std::size_t run_slice(std::size_t max_work);
   void run_timers();
   // Answers every request that is still waiting. It is the only function that may be called once

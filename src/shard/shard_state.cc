@@ -11,6 +11,7 @@ ShardState::ShardState(const ShardEnvironment& environment, RaftState& raft, Wit
     : environment_(environment),
       raft_(raft),
       witness_(witness),
+      effect_queue_(8 * environment.settings.slice_cell_count),
       cache_(std::make_unique<CellCache>(environment.store, environment.cache_account,
                                          get_generation_prefix(raft.get_shard(), 0), true)),
       stored_results_(environment.memory_budget.reserve_bytes(MemoryPool::StoredResults, 0)) {}
@@ -41,7 +42,7 @@ std::span<const Entry> ShardState::decode_entries() {
 
 void ShardState::apply_entry(const Entry& entry) {
   committed_.apply_entry(entry, ++applied_index_);
-  apply_effects(entry.effects, *cache_);
+  effect_queue_.add_entry(applied_index_, entry.effects, *cache_);
   // S4: no failover can need these records any more.
   if (entry.kind == EntryKind::StrongWrite || entry.kind == EntryKind::Prepare ||
       entry.kind == EntryKind::Cancel) {
@@ -49,6 +50,7 @@ void ShardState::apply_entry(const Entry& entry) {
   } else if (entry.kind == EntryKind::View) {
     witness_.drop_records_before(committed_.get_view().position);
   } else if (entry.kind == EntryKind::Marker) {
+    finish_effects();
     environment_.marker_listener.handle_marker(raft_.get_shard(), entry.detail);
   }
 }
@@ -62,7 +64,23 @@ void ShardState::apply_entries() {
       apply_entry(entry);
     }
   }
+  advance_cached_index();
   stored_results_.set_byte_count(committed_.get_large_result_bytes());
+}
+
+std::size_t ShardState::apply_effect_slice(std::size_t max_work) {
+  const std::size_t work = effect_queue_.apply_slice(*cache_, max_work);
+  advance_cached_index();
+  return work;
+}
+
+void ShardState::advance_cached_index() {
+  cached_index_ = applied_index_;
+  if (!effect_queue_.is_empty()) {
+    COVER_BRANCH("U6_effects_queued");
+    cached_index_ = effect_queue_.get_first_index() - 1;
+    environment_.slice_scheduler.schedule_shard(raft_.get_shard());
+  }
 }
 
 ShardMetadata ShardState::get_metadata() const {
@@ -73,7 +91,8 @@ ShardMetadata ShardState::get_metadata() const {
 
 void ShardState::install_metadata(const ShardMetadata& metadata) {
   generation_ = metadata.generation;
-  applied_index_ = checkpoint_index_ = metadata.position.index;
+  effect_queue_.discard_entries();
+  applied_index_ = cached_index_ = checkpoint_index_ = metadata.position.index;
   has_stale_generation_ = generation_ > 0;
   committed_ = ControlState::decode_state(metadata.control_state);
   stored_results_.set_byte_count(committed_.get_large_result_bytes());

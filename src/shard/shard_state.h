@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "data/effect_queue.h"
 #include "raft/raft_state.h"
 #include "shard/control_state.h"
 #include "shard/shard_environment.h"
@@ -37,6 +38,9 @@ class ShardState {
 
   // Between the log's base index and the commit index. At a leader it is the commit index.
   [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
+  // U6: the cache has the effects up to this index. The log and a leader's versions must keep the
+  // later ones. It advances only in apply_entries and apply_effect_slice.
+  [[nodiscard]] LogIndex get_cached_index() const { return cached_index_; }
   [[nodiscard]] const ControlState& get_committed() const { return committed_; }
   [[nodiscard]] CellCache& get_cache() const { return *cache_; }
   [[nodiscard]] std::uint32_t get_generation() const { return generation_; }
@@ -45,6 +49,10 @@ class ShardState {
 
   // Applies the committed entries, and drops the witness records that they resolve.
   void apply_entries();
+  // Returns the work that was done.
+  std::size_t apply_effect_slice(std::size_t max_work);
+  // Gives the cache the effects of all applied entries.
+  void finish_effects() { effect_queue_.apply_slice(*cache_, SIZE_MAX); }
 
   // Checkpoints.
   [[nodiscard]] ShardMetadata get_metadata() const;
@@ -76,12 +84,15 @@ class ShardState {
   // Returns some of the unapplied committed entries, and prefetches their cells.
   std::span<const Entry> decode_entries();
   void apply_entry(const Entry& entry);
+  void advance_cached_index();
   [[nodiscard]] KeyRange get_stale_range() const;
 
   const ShardEnvironment& environment_;
   RaftState& raft_;
   Witness& witness_;
   LogIndex applied_index_ = 0;
+  LogIndex cached_index_ = 0;
+  EffectQueue effect_queue_;
   std::unique_ptr<CellCache> cache_;
   ControlState committed_;
   Reservation stored_results_;

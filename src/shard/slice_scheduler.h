@@ -6,7 +6,7 @@
 
 #include "common/config.h"
 #include "common/shard_queue.h"
-#include "data/workspace.h"
+#include "data/work_units.h"
 
 namespace tandemkv {
 
@@ -46,9 +46,7 @@ class SliceScheduler {
       work += run_turn(shards_.pop_shard(), max_work - work);
     }
     is_busy_ = shards_.get_size() > 0;
-    // Slices take at most half of the time, since the store's threads may share the core.
-    next_slice_time_ =
-        now + std::max(min_slice_interval, Duration(2 * work * nanoseconds_per_work_unit / 1000));
+    next_slice_time_ = now + min_slice_interval;
   }
 
   [[nodiscard]] Instant get_next_slice_time() const {
@@ -56,7 +54,8 @@ class SliceScheduler {
   }
 
  private:
-  static constexpr Duration min_slice_interval = std::chrono::microseconds(20);
+  // Less than a full slice takes. It lets simulated time pass, and paces a shard without a permit.
+  static constexpr Duration min_slice_interval = std::chrono::microseconds(25);
 
   const std::size_t slice_work_;
   const Permit permit_ = std::make_shared<bool>();

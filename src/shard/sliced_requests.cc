@@ -118,7 +118,8 @@ std::size_t SlicedRequests::continue_evaluation(std::size_t max_work) {
                                     environment_.clock);
   switch (slice_end) {
     case SliceEnd::Complete:
-      turn.stage = Turn::Stage::Evaluated;
+      turn.stage = Turn::Stage::CreatingCells;
+      turn.effects = EffectCursor(turn.evaluator.get_evaluation().effects);
       break;
     case SliceEnd::WorkLimit:
       return std::max(work, max_work);
@@ -141,6 +142,19 @@ std::size_t SlicedRequests::continue_evaluation(std::size_t max_work) {
   return work;
 }
 
+// An entry gets all of its versions in one step, most of which would be the insertion of cells.
+std::size_t SlicedRequests::create_cells(std::size_t max_work) {
+  CellCache& cache = executor_.get_cache();
+  const std::size_t work =
+      turn_->effects.visit_slice(cache, max_work, [&](const Effect& effect, Record& record) {
+        if (!effect.is_slot_range()) {
+          cache.get_cell(record, effect.cell_name);
+        }
+      });
+  turn_->stage = turn_->effects.is_at_end() ? Turn::Stage::Evaluated : turn_->stage;
+  return work;
+}
+
 std::size_t SlicedRequests::run_slice(std::size_t max_work,
                                       const std::function<void(Waiter&)>& run_attempt,
                                       const std::function<void()>& handle_turn_end) {
@@ -152,8 +166,9 @@ std::size_t SlicedRequests::run_slice(std::size_t max_work,
       if (turn_->stage == Loading) {
         return work;
       }
-      if (turn_->stage == Evaluating) {
-        work += continue_evaluation(max_work - work);
+      if (turn_->stage == Evaluating || turn_->stage == CreatingCells) {
+        work += turn_->stage == Evaluating ? continue_evaluation(max_work - work)
+                                           : create_cells(max_work - work);
         continue;
       }
       run_attempt(*waiter);

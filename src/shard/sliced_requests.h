@@ -46,7 +46,7 @@ class SlicedRequests {
 
  private:
   struct Turn {
-    enum class Stage : std::uint8_t { NeedsAttempt, Evaluating, Loading, Evaluated };
+    enum class Stage : std::uint8_t { NeedsAttempt, Evaluating, Loading, CreatingCells, Evaluated };
 
     ~Turn() { set_watched(false); }
     void set_watched(bool is_watched) const;
@@ -56,6 +56,7 @@ class SlicedRequests {
     Stage stage = Stage::NeedsAttempt;
     std::vector<WaiterId> blocked_writes;
     Evaluator evaluator;
+    EffectCursor effects;
     std::vector<Operation> operations;
     std::vector<Record*> records;
     std::vector<LogIndex> completed_indexes;
@@ -71,6 +72,7 @@ class SlicedRequests {
   bool start_turn();
   void end_turn();
   std::size_t continue_evaluation(std::size_t max_work);
+  std::size_t create_cells(std::size_t max_work);
 
   const ShardEnvironment& environment_;
   const ShardId shard_;

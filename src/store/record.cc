@@ -42,10 +42,19 @@ CellList::Location CellList::find_lower_bound(std::string_view name) const {
   std::size_t chunk_index = 0;
   if (later_chunks_ && is_before(first_chunk_.back())) [[unlikely]] {
     // The last chunk also takes the names that follow all cells.
-    const auto chunk =
-        std::partition_point(later_chunks_->begin(), later_chunks_->end() - 1,
-                             [&](const Chunk& other) { return is_before(other.back()); });
-    chunk_index = static_cast<std::size_t>(chunk - later_chunks_->begin()) + 1;
+    LaterChunks& chunks = *later_chunks_;
+    const auto is_chunk_before = [&](const Chunk& chunk) { return is_before(chunk.back()); };
+    auto begin = chunks.begin();
+    auto end = chunks.end() - 1;
+    const auto hint =
+        begin + static_cast<std::ptrdiff_t>(std::min(chunks.last_found_index, chunks.size() - 1));
+    if (hint == begin || is_chunk_before(hint[-1])) {
+      begin = hint;
+      end = hint != end && !is_chunk_before(hint[1]) ? hint + 1 : end;
+    }
+    chunks.last_found_index = static_cast<std::size_t>(
+        std::partition_point(begin, end, is_chunk_before) - chunks.begin());
+    chunk_index = chunks.last_found_index + 1;
   }
   const Chunk& cells = get_chunk(chunk_index);
   std::size_t index = std::min(prefix.guess_index(), cells.size() - 1);
@@ -68,22 +77,25 @@ std::pair<Cell&, bool> CellList::insert_cell(std::string_view name, std::string_
   if (location.is_equal) {
     return {chunk[location.index], false};
   }
-  if (chunk.size() == max_chunk_cell_count) {
-    split_chunk(location.chunk);
+  if (chunk.size() >= (later_chunks_ ? split_cell_count : max_chunk_cell_count)) {
+    split_chunk(location);
     return insert_cell(name, value);
   }
   return {*chunk.emplace(chunk.begin() + static_cast<std::ptrdiff_t>(location.index), name, value),
           true};
 }
 
-void CellList::split_chunk(std::size_t index) {
+void CellList::split_chunk(Location insertion) {
+  const std::size_t index = insertion.chunk;
   Chunk& chunk = get_chunk(index);
-  const auto middle = chunk.begin() + max_chunk_cell_count / 2;
+  // Ascending names then leave full chunks.
+  const auto middle =
+      insertion.index == chunk.size() ? chunk.end() - 1 : chunk.begin() + std::ssize(chunk) / 2;
   Chunk second_half(std::make_move_iterator(middle), std::make_move_iterator(chunk.end()));
   chunk.erase(middle, chunk.end());
   chunk.shrink_to_fit();
   if (!later_chunks_) {
-    later_chunks_ = std::make_unique<std::vector<Chunk>>();
+    later_chunks_ = std::make_unique<LaterChunks>();
   }
   later_chunks_->insert(later_chunks_->begin() + static_cast<std::ptrdiff_t>(index),
                         std::move(second_half));

@@ -110,6 +110,8 @@ class CellList {
   // the elements and the header of a single list at once.
   static constexpr std::size_t small_cell_count = 12;
   static constexpr std::size_t max_chunk_cell_count = 1024;
+  // Once there are several chunks, an insertion splits one of this size.
+  static constexpr std::size_t split_cell_count = 192;
 
   [[nodiscard]] bool is_empty() const { return first_chunk_.empty(); }
   [[nodiscard]] std::span<const Cell> get_first_chunk() const { return first_chunk_; }
@@ -166,6 +168,9 @@ class CellList {
 
  private:
   using Chunk = std::vector<Cell>;
+  struct LaterChunks : std::vector<Chunk> {
+    std::size_t last_found_index = 0;  // A large request mostly visits cells in order.
+  };
   struct Location {
     std::size_t chunk = 0;
     std::size_t index = 0;  // May be the size of the chunk.
@@ -182,13 +187,13 @@ class CellList {
     return index == 0 ? first_chunk_ : (*later_chunks_)[index - 1];
   }
   [[nodiscard]] Location find_lower_bound(std::string_view name) const;
-  void split_chunk(std::size_t index);
+  void split_chunk(Location insertion);
   // Returns false if the chunk has a cell, or is the only one.
   bool erase_empty_chunk(std::size_t index);
 
   // Invariant: no chunk is empty, unless the list is.
   Chunk first_chunk_;
-  std::unique_ptr<std::vector<Chunk>> later_chunks_;
+  std::unique_ptr<LaterChunks> later_chunks_;
 };
 
 // The cached part of one record. Followers hold only the cells that they have written.

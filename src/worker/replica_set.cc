@@ -76,7 +76,7 @@ void ReplicaSet::trim_logs() {
       for (Replica* replica : replicas_) {
         const Log& log = replica->get_raft_state().get_log();
         const LogIndex retained_count =
-            replica->get_state().get_applied_index() - log.get_base_index();
+            replica->get_state().get_cached_index() - log.get_base_index();
         if (retained_count > 0 && get_retention_priority(*replica) == priority) {
           replica->get_raft().get_state().trim_log(log.get_base_index() +
                                                    (retained_count + 63) / 64);

@@ -187,11 +187,10 @@ void Worker::run_requests() {
     }
   });
   request_batch_.run_requests();
-  slice_scheduler_.run_slice(
-      environment_.clock.get_time(), [&](ShardId shard, std::size_t max_work) {
-        ShardLeader* const leader = replicas_.find_replica(shard)->get_leader();
-        return leader != nullptr ? leader->run_slice(max_work) : 0;
-      });
+  slice_scheduler_.run_slice(environment_.clock.get_time(),
+                             [&](ShardId shard, std::size_t max_work) {
+                               return replicas_.find_replica(shard)->run_slice(max_work);
+                             });
   counters_.end_iteration();
   environment_.group_commit.release_messages([this](std::string_view payload) {
     CHECK_INVARIANT(handle_peer_frame(environment_.node_id, payload),

@@ -219,6 +219,36 @@ TEST(BackupTest, RefusesToRestoreFromAPipe) {
   EXPECT_THAT(cluster.run_command({"restore", path}), fails_with("is not a regular file"));
 }
 
+// No request follows the replacement, so the old cells still await their removal.
+TEST(BackupTest, HoldsNewFieldsOfReplacedLargeRecordAndElementsOfResizedList) {
+  const TestCluster cluster({.node_count = 1, .shard_count = 1});
+  Client client = cluster.open_client();
+  Session session = client.open_session();
+  for (const char* prefix : {"a", "b"}) {
+    Request request;
+    for (std::size_t index = 0; index < max_operation_count; ++index) {
+      request.set_field("key", prefix + std::to_string(index), "old");
+    }
+    execute_request(session, request);
+  }
+  Request replacement = Request().delete_record("key");
+  for (int index = 0; index < 5; ++index) {
+    replacement.append_element("key", "list", std::to_string(index), index < 4 ? 3 : 10);
+  }
+  execute_request(session, replacement);
+
+  EXPECT_EQ(cluster.run_command({"scan"}).output, "key\n");
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "backup";
+  ASSERT_THAT(cluster.run_command({"backup", path}), succeeds_with(""));
+  const TestCluster target({.node_count = 1, .shard_count = 1});
+  ASSERT_THAT(target.run_command({"restore", path}), succeeds_with(""));
+  Client target_client = target.open_client();
+  Session target_session = target_client.open_session();
+  EXPECT_EQ(execute_request(target_session, Request().get_record("key")).at(0).fields,
+            (std::vector<Field>{{"list", true, "", {"1", "2", "3", "4"}}}));
+}
+
 TEST(ScanTest, OmitsExpiredRecords) {
   const TestCluster cluster({.node_count = 1, .shard_count = 1});
   Client client = cluster.open_client();

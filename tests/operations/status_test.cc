@@ -76,6 +76,26 @@ TEST(StatusTest, ShowsThrottledBacklogAndHotKey) {
   }));
 }
 
+TEST(StatusTest, RanksRareExpensiveKeyAboveFrequentCheapKey) {
+  TestCluster cluster({.shard_count = 1});
+  Client client = cluster.open_client();
+  Session session = client.open_session();
+  Request writes;
+  Request counts(Consistency::Causal);
+  for (int index = 0; index < 1000; ++index) {
+    writes.set_field("expensive", std::to_string(index), "value");
+    counts.count_prefix("expensive", "");
+  }
+  ASSERT_TRUE(session.execute_request(writes).is_ok());
+
+  EXPECT_TRUE(wait_until([&] {
+    write_causally(session, "cheap", 1000);
+    session.execute_request(counts);
+    const std::vector<HotKey> keys = get_status(cluster).hot_keys;
+    return keys.size() == 2 && keys[0].key == "expensive" && keys[1].key == "cheap";
+  }));
+}
+
 TEST(StatusTest, TransfersLeadership) {
   const TestCluster cluster;
   const NodeId target{to_integer(get_status(cluster).shards.at(2).leader) % 3 + 1};

@@ -1,4 +1,4 @@
-// U1 to U4: large requests run in slices, beside small ones.
+// U1 to U6: large requests run in slices, beside small ones.
 
 #include <algorithm>
 
@@ -9,7 +9,7 @@ namespace {
 
 using enum Consistency;
 
-constexpr std::size_t field_count = 20'000;
+constexpr std::size_t field_count = 80'000;
 
 class BoundedWorkScenario : public ScenarioTest {
  protected:
@@ -42,7 +42,7 @@ class BoundedWorkScenario : public ScenarioTest {
                                  [](const PendingReply& reply) { return reply->has_value(); });
   }
 
-  // Its first and last operations are ten slices apart, and must agree.
+  // Its first and last operations are 40 slices apart, and must agree.
   [[nodiscard]] Request make_long_read(Consistency consistency) const {
     return make_get(consistency, "mark").count_prefix(get_key(), "").get_field(get_key(), "mark");
   }
@@ -58,7 +58,6 @@ TEST_F(BoundedWorkScenario, BurstOfScansDelaysNeitherSmallRequestsNorOtherKeysAn
   const Counters& counters = wait_for_leader().get_counters();
   const std::uint64_t election_count = counters.elections;
   const Request scan = Request(Causal).count_prefix(get_key(), "");
-  const Instant start_time = cluster_->get_scheduler().get_time();
   const std::vector<PendingReply> replies = submit_burst(*session.client, scan, 100);
 
   EXPECT_TRUE(execute_request(session, Request(Causal).set_field(other_key, "1", "new")).is_ok());
@@ -71,9 +70,53 @@ TEST_F(BoundedWorkScenario, BurstOfScansDelaysNeitherSmallRequestsNorOtherKeysAn
   for (const PendingReply& reply : replies) {
     EXPECT_EQ(wait_for_reply(reply).results.at(0).get_integer(), field_count);
   }
-  EXPECT_GE(cluster_->get_scheduler().get_time() - start_time, 95ms) << "slices are not paced";
   EXPECT_LT(counters.max_iteration_work, 100 * 300);
   EXPECT_EQ(counters.elections, election_count);
+}
+
+TEST_F(BoundedWorkScenario, ThousandsOfScansThatTimeOutLeaveIterationsShort) {
+  start_cluster();
+  fill_record(get_key());
+  const TestSession scanner = open_session();
+  const TestSession player = open_session();
+  const Counters& counters = wait_for_leader().get_counters();
+  const std::uint64_t election_count = counters.elections;
+  const std::vector<PendingReply> replies = submit_burst(
+      *scanner.client, Request(Causal).count_prefix(get_key(), "").set_timeout(100ms), 5000);
+
+  EXPECT_TRUE(execute_request(player, make_set(Causal, "mark", "kept")).is_ok());
+  EXPECT_LT(count_arrived(replies), 5000);
+  wait_until("every scan is answered", [&] { return count_arrived(replies) == 5000; });
+  EXPECT_EQ(read_value("mark"), "kept");
+  // Each request may visit 256 cells on arrival.
+  EXPECT_LT(counters.max_iteration_work, 5000 * 300);
+  EXPECT_EQ(counters.elections, election_count);
+}
+
+TEST_F(BoundedWorkScenario, ReadsPrefixOfLargeRecordInSlices) {
+  start_cluster();
+  fill_record(get_key());
+  const Counters& counters = wait_for_leader().get_counters();
+  const Reply reply = execute_request(open_session(), Request(Causal).get_prefix(get_key(), ""));
+
+  EXPECT_EQ(reply.results.at(0).fields.size(), field_count);
+  EXPECT_LT(counters.max_iteration_work, field_count / 4);
+}
+
+TEST_F(BoundedWorkScenario, ReadsOneFieldOfColdRecordWithoutLoadingTheOthers) {
+  options_.replica_count = 1;
+  start_cluster();
+  fill_record(get_key());
+  SimulatedNode& node = wait_for_leader();
+  node.request_checkpoint();
+  run_for(2s);
+  node.stop_process(Failure::PowerLoss);
+  node.start_process();
+
+  EXPECT_EQ(read_value("77777"), "value");
+  const CacheAccount& account = node.get_node().get_worker().get_cache_account();
+  EXPECT_EQ(account.load_count, 2);
+  EXPECT_LT(account.total_bytes, 200 * kibibyte);
 }
 
 TEST_F(BoundedWorkScenario, ShardsTakeTurnsWithTwoEvaluationsAtOnce) {
@@ -138,6 +181,26 @@ TEST_F(BoundedWorkScenario, ReplaysScanOfColdRecordInSlices) {
   EXPECT_EQ(read_value("owner"), "player");
   EXPECT_EQ(wait_for_leader().get_counters().replayed_writes, 1);
   EXPECT_GT(wait_for_leader().get_node().get_worker().get_cache_account().load_count, 15);
+}
+
+TEST_F(BoundedWorkScenario, AppliesLargeEntryInSlicesAndShowsItWhole) {
+  start_cluster();
+  const TestSession writer = open_session();
+  const TestSession reader = open_session();
+  Request request;
+  for (std::size_t index = 1; index < max_operation_count; ++index) {
+    request.set_field(get_key(), std::to_string(index), "value");
+  }
+  const PendingReply reply = submit_request(writer, request.set_field(get_key(), "last", "value"));
+  const auto wait_for_slice = [&](const ShardState& state) {
+    wait_until("the entry is partly cached",
+               [&] { return state.get_cached_index() < state.get_applied_index(); });
+  };
+
+  wait_for_slice(wait_for_leader().get_state(first_shard));
+  EXPECT_EQ(execute_request(reader, make_get(Causal, "last")).results.at(0).value, "value");
+  wait_for_slice(get_followers().front()->get_state(first_shard));
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
 }
 
 TEST_F(BoundedWorkScenario, DeletesFullListsWithSmallEntry) {

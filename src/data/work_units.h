@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstddef>
+
+namespace tandemkv {
+
+// Work is counted, not timed, so that a simulation is deterministic. A unit is one visit of a cell.
+inline constexpr std::size_t nanoseconds_per_work_unit = 25;
+inline constexpr std::size_t bytes_per_work_unit = 128;
+inline constexpr std::size_t cell_lookup_work = 4;
+inline constexpr std::size_t cell_write_work = 12;
+
+}  // namespace tandemkv
