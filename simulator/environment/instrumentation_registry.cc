@@ -19,14 +19,14 @@ namespace simulator {
 
 std::span<const char* const> get_branch_names() {
   static const std::vector<const char*> names = {
-#include "COVER_BRANCH_names.inc"
+#include "branch_names.inc"
   };
   return names;
 }
 
 std::span<const char* const> get_mutation_names() {
   static const std::vector<const char*> names = {
-#include "IS_MUTATED_names.inc"
+#include "mutation_names.inc"
   };
   return names;
 }

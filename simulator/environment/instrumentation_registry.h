@@ -8,8 +8,8 @@
 
 namespace tandemkv::simulator {
 
-// The arguments of every COVER_BRANCH and IS_MUTATED, sorted. The build collects them from the
-// sources, so that a branch that never ran is known too.
+// The arguments of every COVER_BRANCH and the names in simulator/mutations/, sorted. The build
+// collects them from the sources, so that a branch that never ran is known too.
 std::span<const char* const> get_branch_names();
 std::span<const char* const> get_mutation_names();
 

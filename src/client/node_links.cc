@@ -161,8 +161,7 @@ ShardInfo NodeLinks::learn_cluster_id(NodeLink& link, ShardInfo info) {
   if (info.cluster_id == context_.cluster_id) {
     return info;
   }
-  if (context_.cluster_id == ClusterId::None &&
-      (info.leader != NodeId::None || IS_MUTATED("N4_trust_first_node"))) {
+  if (context_.cluster_id == ClusterId::None && info.leader != NodeId::None) {
     context_.cluster_id = info.cluster_id;
   }
   has_unchecked_links_ = context_.cluster_id != ClusterId::None;

@@ -2,8 +2,6 @@
 
 #include <optional>
 
-#include "common/instrumentation.h"
-
 namespace tandemkv {
 namespace {
 
@@ -26,7 +24,7 @@ Duration OutageDetector::get_outage(std::span<NodeLink* const> replicas, Instant
       silence_time = std::max(silence_time, std::optional(replica->silence_time));
     } else if (report != reports_.end() && now - report->arrival_time < max_report_age) {
       loss_time = std::max(loss_time, std::optional(report->loss_time));
-    } else if (!IS_MUTATED("H6_trust_one_replica")) {
+    } else {
       return {};
     }
   }

@@ -20,8 +20,7 @@ void ReachabilityReporter::report_leader(NodeLink& leader, ShardId shard,
   if (is_new) {
     node.timer.callback = [this, &leader, &node] {
       if (leader.frame_time < node.request_time &&
-          context_.get_time() - node.request_time < max_report_duration &&
-          !IS_MUTATED("H4_stop_reports_after_handover")) {
+          context_.get_time() - node.request_time < max_report_duration) {
         links_.connect_link(leader, node.shard);
         send_report(leader, node);
       }

@@ -32,19 +32,14 @@ void ReplicaPoll::add_answer(const NodeLink& sender, Trust trust, std::int64_t t
 }
 
 bool ReplicaPoll::has_superquorum(std::int64_t deadline_ms) const {
-  const std::size_t required_count = IS_MUTATED("S3_majority_instead_of_superquorum")
-                                         ? voter_count_ / 2 + 1
-                                         : get_superquorum(voter_count_);
   const auto precedes_deadline = [&](std::int64_t time_ms) {
-    return deadline_ms == 0 || time_ms < deadline_ms || IS_MUTATED("X5_count_late_acceptance");
+    return deadline_ms == 0 || time_ms < deadline_ms;
   };
   return static_cast<std::size_t>(std::ranges::count_if(answer_times_ms_, precedes_deadline)) >=
-         required_count;
+         get_superquorum(voter_count_);
 }
 
-bool ReplicaPoll::has_quorum() const {
-  return counter_.has_quorum(voter_count_) || IS_MUTATED("S5_skip_probes");
-}
+bool ReplicaPoll::has_quorum() const { return counter_.has_quorum(voter_count_); }
 
 bool WitnessPolicy::is_fast_path_possible(const ShardRoute& route, const ClientRequest& request) {
   if (!context_.options.use_witnesses || route.view.term != route.term ||

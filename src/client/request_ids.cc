@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/instrumentation.h"
-
 namespace tandemkv {
 
 bool RequestIds::can_allocate_id(ShardId shard) const {
@@ -50,9 +48,6 @@ std::uint64_t RequestIds::get_watermark(ShardId shard, const ClientId& client) c
   const Identity& identity = identities_[to_integer(shard)];
   if (client != identity.client) {
     return 0;
-  }
-  if (IS_MUTATED("R3_watermark_passes_unresolved")) {
-    return identity.watermark + identity.is_resolved.size() - 1;
   }
   return identity.watermark;
 }

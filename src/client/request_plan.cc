@@ -28,8 +28,7 @@ std::pair<int, std::size_t> rank_outcome(const RequestPlan& plan, ErrorCode code
       return {0, 0};
     case ErrorCode::ConditionFailed:
     case ErrorCode::InvalidArgument:
-      return {plan.has_idempotency_key && !IS_MUTATED("I3_report_unstored_failure") ? 4 : 1,
-              failed_operation_index};
+      return {plan.has_idempotency_key ? 4 : 1, failed_operation_index};
     case ErrorCode::Conflict:
       return {3, 0};
     case ErrorCode::Ok:
@@ -80,7 +79,7 @@ bool decode_stored_outcome(const RequestPlan& plan, std::string_view result, Rep
   if (!decoder.is_ok() || parts.empty()) {
     return false;
   }
-  if (fingerprint != plan.fingerprint && !IS_MUTATED("I1_ignore_fingerprint")) {
+  if (fingerprint != plan.fingerprint) {
     COVER_BRANCH("I1_different_operations");
     reply.failed_operation_index = 0;
     reply.status = make_error(was_applied ? ErrorCode::Duplicate : ErrorCode::InvalidArgument,

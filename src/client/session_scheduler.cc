@@ -212,7 +212,7 @@ void SessionScheduler::wait_for_cluster_id(Task& task) {
 // R5
 bool SessionScheduler::needs_resolution(const Task& task) {
   const Task* unresolved_task = task.session->unresolved_task;
-  if (unresolved_task == nullptr || IS_MUTATED("R5_continue_while_unresolved")) {
+  if (unresolved_task == nullptr) {
     return false;
   }
   return task.plan.kind != RequestKind::CausalRead ||
@@ -223,8 +223,7 @@ bool SessionScheduler::needs_resolution(const Task& task) {
 void SessionScheduler::await_resolution(Task& task) {
   constexpr Duration check_interval = std::chrono::milliseconds(100);
   const ShardId shard = task.session->unresolved_task->plan.shard;
-  if (router_.get_outage(shard) >= get_max_outage(task.deadline - task.submission_time) &&
-      !IS_MUTATED("H6_wait_for_resolution")) {
+  if (router_.get_outage(shard) >= get_max_outage(task.deadline - task.submission_time)) {
     fail_task(task, make_error(ErrorCode::Unavailable,
                                "the request follows an indeterminate write of its session, and {}",
                                router_.describe_outage(shard)));
@@ -239,13 +238,10 @@ bool SessionScheduler::needs_barrier(const Task& task) {
   if (!task.session->dependency.is_set() || task.plan.kind == RequestKind::CausalRead) {
     return false;
   }
-  if (task.plan.kind == RequestKind::Flush) {
-    return !IS_MUTATED("E4_skip_flush");
+  if (task.plan.kind == RequestKind::Flush || task.plan.is_transaction()) {
+    return true;
   }
-  if (task.plan.is_transaction()) {
-    return !IS_MUTATED("T1_skip_barrier");
-  }
-  return task.plan.shard != task.session->dependency_shard && !IS_MUTATED("R4_skip_barrier");
+  return task.plan.shard != task.session->dependency_shard;
 }
 
 void SessionScheduler::start_barrier(Task& task) {
@@ -283,7 +279,7 @@ void SessionScheduler::start_part(Task& task, ShardId shard, std::string_view op
                                   const RequestPart* part) {
   SessionState& session = *task.session;
   ClientRequest request{.kind = task.plan.kind, .shard = shard, .operations = operations};
-  if (session.dependency_shard == shard && !IS_MUTATED("R1_omit_dependency")) {
+  if (session.dependency_shard == shard) {
     request.dependency = session.dependency;
   }
   if (session.fast_completion_shard == shard) {
@@ -431,9 +427,7 @@ void SessionScheduler::answer_caller(Task& task, Reply reply) {
     reply.status.code = ErrorCode::Unavailable;
   }
   // If a follower interrupted too, a session that always has a request queued would never recover.
-  if (!is_follower &&
-      is_interrupting(reply.status.code,
-                      task.plan.has_mutation && !IS_MUTATED("L2_ignore_failed_write"))) {
+  if (!is_follower && is_interrupting(reply.status.code, task.plan.has_mutation)) {
     reply.interrupted_by = task.number;
     interrupt_session(task, reply.status.code);
   }
@@ -452,12 +446,12 @@ void SessionScheduler::answer_caller(Task& task, Reply reply) {
 void SessionScheduler::interrupt_session(Task& task, ErrorCode code) {
   SessionState& session = *task.session;
   const Interruption interruption{task.number, code};
-  for (auto follower = std::next(session.tasks.iterator_to(task));
-       follower != session.tasks.end() && !IS_MUTATED("L2_run_queued_requests"); ++follower) {
+  for (auto follower = std::next(session.tasks.iterator_to(task)); follower != session.tasks.end();
+       ++follower) {
     COVER_BRANCH("L2_queued_behind_interruption");
     mark_follower(*follower, interruption);
   }
-  if (task.delivery == Delivery::Deferred && !IS_MUTATED("L2_ignore_deferred_delivery")) {
+  if (task.delivery == Delivery::Deferred) {
     session.undelivered_interruptions.push_back(interruption);
   }
 }

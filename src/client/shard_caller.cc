@@ -126,7 +126,7 @@ void ShardCaller::dispatch_call(Call& call) {
 void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
   ClientRequest& request = call.request;
   request.term = route.term;
-  request.epoch = IS_MUTATED("E1_omit_epoch") ? Epoch::None : context_.epoch;
+  request.epoch = context_.epoch;
   request.timeout_ms = get_server_timeout_ms(context_.get_time(), call.deadline);
   if (request.waits_for_lock) {
     request.timeout_ms = std::min(request.timeout_ms, max_lock_wait_ms);
@@ -165,17 +165,13 @@ void ShardCaller::poll_silent_voters(Call& call, RequestKind kind) {
 // Takes call out of its list. is_refused says that the leader executed nothing in this attempt.
 void ShardCaller::end_attempt(Call& call, bool is_refused) {
   call.unlink();
-  const bool has_witness_records =
-      call.has_witness_records && !IS_MUTATED("R6_ignore_witness_records");
-  if (call.state == CallState::Sent && (!is_refused || has_witness_records)) {
+  if (call.state == CallState::Sent && (!is_refused || call.has_witness_records)) {
     call.has_uncertain_attempt = true;
   }
   call.state = CallState::Backoff;
   call.has_witness_records = false;
   call.has_leader_reply = false;
-  if (!IS_MUTATED("R1_accept_old_attempt")) {
-    call.request.tag += tag_generation_step;
-  }
+  call.request.tag += tag_generation_step;
 }
 
 void ShardCaller::schedule_timer(Call& call, Instant time) {
@@ -298,8 +294,7 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
       break;
     case ReplyKind::Accepted:
     case ReplyKind::ProbeAnswer:
-      if (reply.term == call.request.term || IS_MUTATED("S5_ignore_probe_term") ||
-          (reply.kind == ReplyKind::Accepted && IS_MUTATED("S1_ignore_term"))) {
+      if (reply.term == call.request.term) {
         call.poll.add_answer(sender, reply.trust, reply.time_ms);
         complete_if_confirmed(call);
       }
@@ -320,7 +315,7 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
 // The result of such a reply is not committed, so it is valid only in the attempt's term.
 void ShardCaller::handle_provisional_reply(Call& call, NodeLink& sender, const ClientReply& reply) {
   const RequestKind kind = call.request.kind;
-  if (reply.term != call.request.term && !IS_MUTATED("R1_accept_old_attempt")) {
+  if (reply.term != call.request.term) {
     end_attempt(call, false);
     retry_later(call);
     return;
@@ -372,8 +367,7 @@ void ShardCaller::handle_unusable_id(Call& call, const ClientReply& reply) {
   }
   // The witness records of the current attempt do not count: this leader has not replayed them,
   // and a later one skips them (F2).
-  if (reply.kind != ReplyKind::Cancelled && call.has_uncertain_attempt &&
-      !IS_MUTATED("R7_retry_expired_under_new_id")) {
+  if (reply.kind != ReplyKind::Cancelled && call.has_uncertain_attempt) {
     finish_call(call,
                 {make_error(ErrorCode::Indeterminate,
                             "shard {} no longer holds the outcome of the request", request.shard)});
@@ -437,8 +431,8 @@ void ShardCaller::handle_timer(Call& call) {
 // A prepare needs no cancellation: without its decider's part, its lock ends in an abort (T4).
 void ShardCaller::abandon_call(Call& call, const Status& reason) {
   end_attempt(call, false);
-  const bool is_uncertain = (is_write(call.request.kind) || call.is_cancelling) &&
-                            call.has_uncertain_attempt && !IS_MUTATED("R5_timeout_is_unavailable");
+  const bool is_uncertain =
+      (is_write(call.request.kind) || call.is_cancelling) && call.has_uncertain_attempt;
   if (!is_uncertain) {
     finish_call(call, {reason});
     return;

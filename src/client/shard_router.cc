@@ -83,7 +83,7 @@ std::string ShardRouter::describe_outage(ShardId shard) const {
 
 Duration ShardRouter::get_outage(ShardId shard) const {
   const ShardRoute& route = get_route(shard);
-  return context_.is_in_node || IS_MUTATED("H6_wait_for_timeout")
+  return context_.is_in_node
              ? Duration(0)
              : route.outage_detector.get_outage(route.get_likely_voters(), context_.get_time());
 }

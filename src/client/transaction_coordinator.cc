@@ -66,9 +66,6 @@ void TransactionCoordinator::handle_vote(const std::shared_ptr<Transaction>& tra
   if ((reply.is_ok() || plan.has_idempotency_key) && context_.is_closed) {
     reply.status = {ErrorCode::Unavailable, "the client was closed"};
   }
-  if (IS_MUTATED("T2_ignore_conflict_vote") && reply.status.code == ErrorCode::Conflict) {
-    reply.status = {};
-  }
   if (reply.is_ok() && plan.has_idempotency_key) {
     reply.status = transaction->votes.enforce_size_limit(plan);
   }
@@ -82,7 +79,7 @@ void TransactionCoordinator::handle_vote(const std::shared_ptr<Transaction>& tra
   }
   caller_.release_id(transaction->id.decider, transaction->id.request);
   send_decision(transaction, RequestKind::AbortTransaction);
-  if (!plan.has_idempotency_key || context_.is_closed || IS_MUTATED("I3_skip_decider")) {
+  if (!plan.has_idempotency_key || context_.is_closed) {
     transaction->callback({reply.status});
   } else if (transaction->votes.is_complete()) {
     store_failure(transaction);
@@ -141,8 +138,7 @@ void TransactionCoordinator::handle_decider_result(const std::shared_ptr<Transac
                                                    const CallResult& result) {
   if (result.status.is_ok() && result.reply.outcome == ErrorCode::Ok) {
     send_decision(transaction, RequestKind::CommitTransaction);
-  } else if (result.status.code != ErrorCode::Indeterminate ||
-             IS_MUTATED("T2_abort_when_indeterminate")) {
+  } else if (result.status.code != ErrorCode::Indeterminate) {
     send_decision(transaction, RequestKind::AbortTransaction);
   }
   transaction->callback(result);
@@ -154,8 +150,7 @@ void TransactionCoordinator::send_decision(const std::shared_ptr<Transaction>& t
   if (decision == RequestKind::CommitTransaction) {
     transaction->unanswered_count = transaction->participants.size();
     callback = [this, transaction](const CallResult& result) {
-      const bool is_released =
-          result.reply.kind == ReplyKind::Committed || IS_MUTATED("T4_discard_before_release");
+      const bool is_released = result.reply.kind == ReplyKind::Committed;
       if (is_released && --transaction->unanswered_count == 0) {
         queue_discard(transaction->id);
       }

@@ -22,7 +22,7 @@ void VoteCollector::add_vote(const CallResult& vote,
   const ErrorCode outcome = vote.reply.outcome;
   if (!vote.status.is_ok() || outcome == ErrorCode::Conflict || outcome == ErrorCode::Duplicate) {
     is_complete_ = false;
-  } else if (outcome != ErrorCode::Ok || !IS_MUTATED("I2_omit_participant_results")) {
+  } else {
     (outcome == ErrorCode::Ok ? successes_ : failures_) += encode_to_string(PartOutcome{
         {operation_indexes.begin(), operation_indexes.end()}, outcome, vote.reply.result});
   }

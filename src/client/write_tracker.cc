@@ -65,8 +65,7 @@ void WriteTracker::remove_writes(ShardId shard, Position first, Position last, c
 }
 
 void WriteTracker::confirm_writes(ShardId shard, Position commit) {
-  const Term first_term = IS_MUTATED("R4_commit_confirms_past_terms") ? Term::None : commit.term;
-  remove_writes(shard, {first_term, 1}, commit, [&](const UnconfirmedWrite& write) {
+  remove_writes(shard, {commit.term, 1}, commit, [&](const UnconfirmedWrite& write) {
     listener_.handle_confirmed_write(shard, write);
   });
 }
@@ -75,7 +74,7 @@ void WriteTracker::resolve_term(ShardId shard, Position last_position) {
   std::map<SessionId, std::vector<RequestNumber>> lost_writes;
   const Term term = last_position.term;
   remove_writes(shard, {term, 1}, {term, max_log_index}, [&](const UnconfirmedWrite& write) {
-    if (write.is_causal && write.position > last_position && !IS_MUTATED("L1_skip_report")) {
+    if (write.is_causal && write.position > last_position) {
       COVER_BRANCH("client_reports_lost_write");
       lost_writes[write.session].push_back(write.number);
     } else {

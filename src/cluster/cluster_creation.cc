@@ -5,7 +5,6 @@
 #include "cluster/initial_map.h"
 #include "common/check.h"
 #include "common/cluster_id.h"
-#include "common/instrumentation.h"
 #include "common/keys.h"
 #include "common/name_normalization.h"
 #include "wire/codec.h"
@@ -63,7 +62,7 @@ Result<ClusterMap> plan_creation(const ClusterConfig& config, const IdentityRepo
                         "holds no cluster",
                         report.get_status().message);
     }
-    if (report->cluster_id != ClusterId::None && !IS_MUTATED("N1_create_again")) {
+    if (report->cluster_id != ClusterId::None) {
       return make_error(ErrorCode::InvalidArgument, "node {} already belongs to {}", node.id,
                         describe_cluster(report->cluster_id));
     }

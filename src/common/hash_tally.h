@@ -5,8 +5,6 @@
 #include <map>
 #include <optional>
 
-#include "common/instrumentation.h"
-
 namespace tandemkv {
 
 // D4: decides which state hash is right, from those of a shard's replicas at one marker entry. A
@@ -16,7 +14,7 @@ class HashTally {
   void add_hash(std::uint64_t hash, bool is_intact) {
     for (Counts* counts : {&all_, &by_hash_[hash]}) {
       ++counts->total_count;
-      counts->intact_count += is_intact || IS_MUTATED("D4_count_unconfirmed_hash") ? 1 : 0;
+      counts->intact_count += is_intact ? 1 : 0;
     }
   }
 

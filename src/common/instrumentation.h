@@ -1,10 +1,8 @@
 #pragma once
 
-// Hooks for the simulator. Without TANDEMKV_SIMULATION they compile to nothing, so the release
-// binary holds no mutation. Names are string literals, by which the simulator's build finds them.
-//
-// COVER_BRANCH("name") counts the executions of a rare branch.
-// IS_MUTATED("R4_skip_barrier") is true while the mutation check breaks that rule on purpose.
+// COVER_BRANCH("name") counts the executions of a rare branch in the simulator, and compiles to
+// nothing without TANDEMKV_SIMULATION. The name is a literal, by which the simulator's build finds
+// it.
 
 #ifdef TANDEMKV_SIMULATION
 
@@ -28,11 +26,9 @@ InstrumentationPoint& get_instrumentation_point(const char* name);
     return point;                                                     \
   }())
 #define COVER_BRANCH(name) (++GET_INSTRUMENTATION_POINT(name).execution_count)
-#define IS_MUTATED(name) (GET_INSTRUMENTATION_POINT(name).is_mutated)
 
 #else
 
 #define COVER_BRANCH(name) static_cast<void>(0)
-#define IS_MUTATED(name) false
 
 #endif

@@ -3,8 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "common/instrumentation.h"
-
 namespace tandemkv {
 
 // How far a replica's disk can be trusted (V1, V3).
@@ -32,12 +30,6 @@ class QuorumCounter {
 
   [[nodiscard]] bool has_quorum(std::size_t voter_count) const {
     const std::size_t majority = voter_count / 2 + 1;
-    if (IS_MUTATED("V2_plain_majority")) {
-      return total_count_ >= majority;
-    }
-    if (intact_count_ > majority && IS_MUTATED("V2_majority_plus_one")) {
-      return true;
-    }
     // Any minority of the unverified disks may be old. With one voter missing, they and that voter
     // could be all of an earlier quorum.
     return verified_count_ >= majority ||

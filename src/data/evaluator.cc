@@ -146,7 +146,7 @@ void Evaluator::run_operation() {
     case RequireTimeToLiveAtMost:
       return apply_condition(read_time_to_live(context_).value_or(INT64_MAX) <= integer);
     case RequireUnclaimed:
-      if (!value.empty() && !IS_MUTATED("I1_execute_repeat")) {
+      if (!value.empty()) {
         context_.result.fail_request(ErrorCode::Duplicate, value.substr(1));
       }
       return;

@@ -92,15 +92,13 @@ void run_expiry_step(Workspace& workspace, Record& record, std::size_t max_cell_
   });
   if (!workspace.is_interrupted()) {
     workspace.add_effect(record, deadline_cell_name, {});
-    if (!replacement.empty() && !IS_MUTATED("X4_drop_replacement")) {
+    if (!replacement.empty()) {
       workspace.add_effect(record, replacement_cell_name, {});
       visit_effects(replacement, [&](const Effect& effect, bool /*is_new_record*/) {
         workspace.add_effect(record, effect.cell_name, effect.value);
       });
     }
-  } else if ((workspace.get_slice_end() == SliceEnd::WorkLimit ||
-              !workspace.get_effects().empty()) &&
-             !IS_MUTATED("expiry_step_keeps_deadline")) {
+  } else if (workspace.get_slice_end() == SliceEnd::WorkLimit || !workspace.get_effects().empty()) {
     add_removal_deadline(workspace, record);
   }
 }

@@ -51,8 +51,7 @@ bool Workspace::find_value(Record& record, std::string_view name, const Cell* ce
     return true;
   }
   if (!versions_->get_cache().is_loaded(record, name) ||
-      (needs_value && cell != nullptr && cell->is_truncated &&
-       !IS_MUTATED("cache_read_truncated_value"))) {
+      (needs_value && cell != nullptr && cell->is_truncated)) {
     require_load(record, name, readahead_count);
     return false;
   }

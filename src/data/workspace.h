@@ -8,7 +8,6 @@
 #include <string_view>
 
 #include "common/byte_buffer.h"
-#include "common/instrumentation.h"
 #include "data/pending_versions.h"
 #include "data/work_units.h"
 
@@ -180,7 +179,7 @@ void Workspace::scan_cells(Record& record, std::string_view prefix, std::string&
     if (has_own_cells && get_own_name() == cell.get_name()) {
       return true;
     }
-    if (needs_values && cell.is_truncated && !IS_MUTATED("cache_read_truncated_value")) {
+    if (needs_values && cell.is_truncated) {
       require_load(record, cell.get_name(), SIZE_MAX);
       return false;
     }

@@ -60,12 +60,11 @@ void DiskMonitor::run_timers(Duration lateness, PeerDelays peer_delays) {
   const Instant now = environment_.clock.get_time();
   const Duration elapsed = now - std::exchange(sample_time_, now);
   // A process that was paused or had no CPU could not complete its operations on any disk.
-  const bool was_stalled =
-      lateness > settings_.tick_interval * 3 / 4 && !IS_MUTATED("H2_count_paused_time");
+  const bool was_stalled = lateness > settings_.tick_interval * 3 / 4;
   sample_operations(was_stalled ? settings_.tick_interval / 4 : elapsed);
 
   const Duration min_delay = settings_.failure_timeout / 4;
-  const Duration peer_delay = IS_MUTATED("H2_ignore_peers") ? Duration(0) : peer_delays.median;
+  const Duration peer_delay = peer_delays.median;
   const Fitness previous_fitness = std::exchange(fitness_, Fitness::Fit);
   // SlowWal is last, so that it prevails: it makes a handover depend on more followers.
   for (const auto& [gauge, fitness] : {std::pair(&checkpoint_gauge_, Fitness::SlowCheckpoint),
@@ -78,8 +77,7 @@ void DiskMonitor::run_timers(Duration lateness, PeerDelays peer_delays) {
       fitness_ = fitness;
     }
   }
-  if ((fitness_ != Fitness::Fit || peer_delays.maximum >= min_delay) && now >= next_probe_time_ &&
-      !IS_MUTATED("H2_skip_probes")) {
+  if ((fitness_ != Fitness::Fit || peer_delays.maximum >= min_delay) && now >= next_probe_time_) {
     next_probe_time_ = now + min_delay;
     probe_disk();
   }

@@ -51,8 +51,7 @@ bool IdentityPoll::is_in_minority() const {
 
 // A client takes a leader as the proof that a cluster runs, but a sole replica elects itself.
 bool IdentityPoll::may_serve_new_clients() const {
-  return config_.replica_count > 1 || (has_finished_round_ && !is_in_minority()) ||
-         IS_MUTATED("N4_sole_replica_serves_new_clients");
+  return config_.replica_count > 1 || (has_finished_round_ && !is_in_minority());
 }
 
 Instant IdentityPoll::run_pending_work() {
@@ -142,7 +141,7 @@ const ClusterMap* IdentityPoll::choose_cluster() const {
   // Fewer nodes cannot serve any shard, so they may be what is left of a deleted cluster.
   const bool is_running = node_count > config_.replica_count / 2 &&
                           2 * node_count > maps_.size() + unanswered_lookups_.size();
-  return is_founder || is_running || IS_MUTATED("N2_join_any_cluster") ? best_map : nullptr;
+  return is_founder || is_running ? best_map : nullptr;
 }
 
 void IdentityPoll::handle_frame(ConnectionId connection, std::string_view payload) {

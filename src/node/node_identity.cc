@@ -68,10 +68,9 @@ void NodeIdentity::join_cluster(ClusterMap map) {
     return;
   }
   Trust trust = Trust::Excluded;
-  if (is_founder_of(map) || IS_MUTATED("N2_any_disk_is_founder")) {
+  if (is_founder_of(map)) {
     // After a restart, the disk may be a copy from before it first joined.
-    trust = is_disk_id_new_ || IS_MUTATED("N1_verify_restarted_founder") ? Trust::Verified
-                                                                         : Trust::Unverified;
+    trust = is_disk_id_new_ ? Trust::Verified : Trust::Unverified;
   }
   joining_map_ = std::move(map);
   awaited_batch_ = 0;
@@ -150,12 +149,11 @@ bool NodeIdentity::is_other_cluster(const Hello& hello) const {
     return false;
   }
   if (hello.sender != NodeId::None) {
-    return !IS_MUTATED("N3_link_any_cluster");
+    return true;
   }
   // A legacy node reads the id from the metadata shard as a client, which names no sender.
   const bool is_legacy_client = hello.cluster_id == ClusterId::Legacy && !map.legacy_nodes.empty();
-  return hello.cluster_id != ClusterId::None && !is_legacy_client &&
-         !IS_MUTATED("N3_serve_any_client");
+  return hello.cluster_id != ClusterId::None && !is_legacy_client;
 }
 
 }  // namespace tandemkv

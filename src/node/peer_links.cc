@@ -86,9 +86,7 @@ void PeerLinks::connect_link(NodeId node, Link& link) {
       Hello{wire_version, config_.name, config_.shard_count, node, map_.cluster_id,
             map_.is_legacy_node(node), node_id_, own_state_.boot_id, placement_hash_,
             addresses_.get_address(node_id_)});
-  if (!IS_MUTATED("link_omits_settings")) {
-    transport_.send_message(link.state.connection, SettingsNotice{map_.settings});
-  }
+  transport_.send_message(link.state.connection, SettingsNotice{map_.settings});
   send_heartbeat(link);
 }
 
@@ -193,7 +191,7 @@ void PeerLinks::measure_round_trip(Link& link, const Heartbeat& heartbeat) {
   const Duration now = clock_.get_time().time_since_epoch();
   link.clock_offset = Duration(heartbeat.send_time_us) - now;
   link.queueing_delay = {};
-  if (heartbeat.hears_receiver && !IS_MUTATED("link_ignore_round_trip")) {
+  if (heartbeat.hears_receiver) {
     const Duration round_trip = std::max(now - Duration(heartbeat.echo_time_us), Duration(0));
     link.min_round_trip = std::min(link.min_round_trip, round_trip);
     link.queueing_delay = round_trip - link.min_round_trip;
@@ -274,8 +272,7 @@ PeerSummary PeerLinks::summarize_peers() const {
     std::ranges::sort(*values);
   }
   const std::size_t median_index = (count - 1) / 2;
-  return {disk_delays[median_index], disk_delays.back(),
-          IS_MUTATED("H3_trust_one_peer") ? probation_times.back() : probation_times[median_index],
+  return {disk_delays[median_index], disk_delays.back(), probation_times[median_index],
           extensions[median_index], client_report_time_};
 }
 
@@ -336,7 +333,7 @@ void PeerLinks::run_window_timers() {
       run_turns(node, link);
     }
   }
-  if (!is_any_draining || IS_MUTATED("B5_measure_busy_link")) {
+  if (!is_any_draining) {
     for (auto& [node, link] : links_) {
       link.window.measure_latency();
     }
@@ -376,7 +373,7 @@ void PeerLinks::run_timers(Duration lateness) {
     needed_count += is_needed ? 1 : 0;
   }
   // H3: a node that has lost most of its links may be the one at fault.
-  if (2 * alive_count < needed_count && !IS_MUTATED("H3_isolated_node_blames_peers")) {
+  if (2 * alive_count < needed_count) {
     for (auto& [node, link] : links_) {
       link.is_peer_at_fault = false;
     }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/config.h"
-#include "common/instrumentation.h"
 
 namespace tandemkv {
 
@@ -19,8 +18,7 @@ class Probation {
       fault_count_ = 0;
     }
     if (fault_count_ == 0 || now - fault_time_ >= settings_.failure_timeout) {
-      fault_count_ =
-          IS_MUTATED("H3_constant_probation") ? 1 : std::min(fault_count_ + 1, max_exponent);
+      fault_count_ = std::min(fault_count_ + 1, max_exponent);
     }
     fault_time_ = now;
   }

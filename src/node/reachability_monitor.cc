@@ -16,11 +16,9 @@ constexpr Duration max_urgent_report_age = std::chrono::milliseconds(500);
 }  // namespace
 
 void ReachabilityMonitor::record_answer() {
-  if (!IS_MUTATED("H4_ignore_answers")) {
-    is_unreachable_ = false;
-    first_ping_time_.reset();
-    next_ping_time_ = clock_.get_time() + settings_.failure_timeout / 2;
-  }
+  is_unreachable_ = false;
+  first_ping_time_.reset();
+  next_ping_time_ = clock_.get_time() + settings_.failure_timeout / 2;
 }
 
 void ReachabilityMonitor::run_timers(std::optional<Instant> report_time, Duration timeout_extension,

@@ -21,8 +21,7 @@ void Election::enter_term(Term term) {
 // D2. A damaged replica stands in the end, since it may hold the only log that can win.
 bool Election::is_yielding_to_intact_replicas() const {
   return is_damaged(state_.get_condition()) && state_.get_last_view().members.size() > 1 &&
-         (state_.get_leaderless_time() < environment_.settings.get_idle_interval() ||
-          IS_MUTATED("D2_damaged_replica_never_stands"));
+         state_.get_leaderless_time() < environment_.settings.get_idle_interval();
 }
 
 // H5. A majority can elect one of its own, whatever this replica's log holds.
@@ -32,18 +31,14 @@ bool Election::is_yielding_to_fitter_replicas() const {
     return member.is_voter && state_.is_fitter(member.node);
   });
   return fitter_count > view.get_voter_count() / 2 &&
-         !IS_MUTATED("H5_unfit_replica_stands_at_once") &&
-         (state_.get_leaderless_time() < environment_.settings.failure_timeout ||
-          IS_MUTATED("H5_unfit_replica_never_stands"));
+         state_.get_leaderless_time() < environment_.settings.failure_timeout;
 }
 
 bool Election::is_eligible() const {
   // A replica that a pending view removes may hold the only log that can win. So may a learner,
   // whose vote another candidate needs because that one's pending view has promoted it.
   const auto is_candidate_in = [&](const View& view) {
-    return IS_MUTATED("V5_learner_never_stands")
-               ? view.has_voter(environment_.node_id)
-               : view.find_member(environment_.node_id) != nullptr;
+    return view.find_member(environment_.node_id) != nullptr;
   };
   return state_.get_trust() != Trust::Excluded && !environment_.peers.get_own_state().is_stopping &&
          !state_.is_frozen() && !is_yielding_to_intact_replicas() &&
@@ -193,12 +188,10 @@ void Election::send_vote(NodeId candidate, Position view) {
 
 void Election::handle_request(NodeId sender, const VoteRequest& request) {
   // V5. To a candidate that has missed its removal, an erased replica would be one more lost disk.
-  const Position removal_view =
-      IS_MUTATED("V5_removed_replica_votes") ? Position{} : state_.get_hard_state().removal_view;
+  const Position removal_view = state_.get_hard_state().removal_view;
   const Position required_entry =
       state_.get_trust() == Trust::Excluded ? removal_view : state_.get_log().get_last_position();
-  const bool is_log_current =
-      request.last_entry >= required_entry || IS_MUTATED("raft_vote_for_any_log");
+  const bool is_log_current = request.last_entry >= required_entry;
   if (request.is_pre_vote) {
     handle_pre_vote(sender, request, is_log_current);
     return;
@@ -207,8 +200,7 @@ void Election::handle_request(NodeId sender, const VoteRequest& request) {
   const bool is_vote_free =
       hard_state.voted_node == NodeId::None ||
       (hard_state.voted_node == sender &&
-       (hard_state.voted_boot_id == environment_.peers.get_peer(sender).boot_id ||
-        IS_MUTATED("F1_ignore_boot_id")));
+       hard_state.voted_boot_id == environment_.peers.get_peer(sender).boot_id);
   if (request.term == hard_state.term && is_log_current && is_vote_free) {
     send_vote(sender, request.view);
     postpone_campaign();

@@ -24,8 +24,7 @@ void FollowerLink::send_header(Append& header, bool needs_reply) {
   header.needs_reply = needs_reply;
   const PeerState& peer = environment_->peers.get_peer(node);
   // A header that overtakes the last run must not name it, or the mismatch would repeat the run.
-  const bool overtakes_run = !is_probing_ && peer.window->has_unsent_frames(header.shard) &&
-                             !IS_MUTATED("B5_header_names_unsent_run");
+  const bool overtakes_run = !is_probing_ && peer.window->has_unsent_frames(header.shard);
   const LogIndex sent_index =
       std::min(next_index_ - 1, overtakes_run ? previous_run_end_ : next_index_);
   header.run = {.previous = log_->get_position(sent_index)};

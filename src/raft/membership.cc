@@ -16,7 +16,7 @@ bool is_needed_for_confirmation(const ProgressTracker& progress, NodeId node) {
       needs_confirmation |= !is_intact;
     }
   }
-  return needs_confirmation && intact_count < 2 && !IS_MUTATED("D4_remove_before_confirmation");
+  return needs_confirmation && intact_count < 2;
 }
 
 // Promotes a learner, or else removes the surplus voter, if enough ready voters remain to commit.

@@ -36,8 +36,7 @@ Trust ProgressTracker::get_trust(const FollowerLink& link) const {
   }
   const View& view = state_.get_last_view();
   const auto has_answered = [&](const FollowerLink& other) {
-    return !other.is_voter || other.view_index == view.position.index ||
-           IS_MUTATED("V2_commit_without_answers");
+    return !other.is_voter || other.view_index == view.position.index;
   };
   const bool is_current = link.match_index >= view.position.index &&
                           view.find_member(link.node)->boot_id == link.boot_id &&
@@ -117,10 +116,8 @@ bool ProgressTracker::has_fitter_voters() const {
     }
   }
   // Without its WAL, the leader can neither commit its log nor vote.
-  return fitness == Fitness::SlowWal && !IS_MUTATED("H5_hand_over_without_quorum")
-             ? fitter_count > voter_count_ / 2
-             : fitter_count > 0 &&
-                   (2 * fitter_count >= live_count || IS_MUTATED("H5_hand_over_to_minority"));
+  return fitness == Fitness::SlowWal ? fitter_count > voter_count_ / 2
+                                     : fitter_count > 0 && 2 * fitter_count >= live_count;
 }
 
 NodeId ProgressTracker::choose_successor() const {

@@ -106,8 +106,7 @@ RaftEvents Raft::handle_message(NodeId sender, const Append& message, bool has_c
   }
   reply.trust = state_.get_trust();
   if (message.needs_reply || reply.mismatch_index != 0) {
-    IS_MUTATED("raft_acknowledge_before_sync") ? environment_.peers.send_message(sender, reply)
-                                               : environment_.peers.send_after_sync(sender, reply);
+    environment_.peers.send_after_sync(sender, reply);
   }
   return events;
 }

@@ -22,12 +22,11 @@ RaftLeader::RaftLeader(const RaftEnvironment& environment, RaftState& state,
 
 // Every Append carries the epoch, so the quorum that commits the view also confirms the epoch.
 void RaftLeader::start_term(Epoch entry_epoch) {
-  Epoch epoch = std::max(state_.get_hard_state().epoch,
-                         IS_MUTATED("E3_ignore_entry_epochs") ? Epoch::None : entry_epoch);
+  Epoch epoch = std::max(state_.get_hard_state().epoch, entry_epoch);
   for (const Vote& vote : std::exchange(votes_, {})) {
     epoch = std::max(epoch, vote.epoch);
   }
-  served_epoch_ = IS_MUTATED("E3_keep_epoch") ? epoch : get_successor(epoch);
+  served_epoch_ = get_successor(epoch);
   propose_epoch(served_epoch_);
 }
 
@@ -67,9 +66,7 @@ void RaftLeader::send_to_followers(const auto& message) {
 
 void RaftLeader::resign_leadership() {
   // The entries stay in the log, so without them the WAL would have a gap that ends recovery.
-  if (!IS_MUTATED("raft_resign_without_wal_write")) {
-    state_.write_entries(flushed_index_ + 1);
-  }
+  state_.write_entries(flushed_index_ + 1);
 }
 
 Append RaftLeader::make_header() const {
@@ -148,14 +145,12 @@ void RaftLeader::expedite_commit(LogIndex index) {
 // A session that has seen a later leader of this shard carries an epoch that no quorum will confirm
 // in this term.
 bool RaftLeader::admit_epoch(Epoch epoch) {
-  if (epoch > confirmed_epoch_ && !IS_MUTATED("E2_serve_any_epoch")) {
+  if (epoch > confirmed_epoch_) {
     COVER_BRANCH("E2_request_waits");
     propose_epoch(epoch);
     return false;
   }
-  if (!IS_MUTATED("E1_keep_election_epoch")) {
-    served_epoch_ = std::max(served_epoch_, epoch);
-  }
+  served_epoch_ = std::max(served_epoch_, epoch);
   return true;
 }
 
@@ -188,7 +183,7 @@ void RaftLeader::advance_commit(RaftEvents& events) {
   const LogIndex old_commit_index = state_.get_commit_index();
   const LogIndex index = progress_.get_quorum_index(old_commit_index);
   // An entry of an earlier term can be on a majority and still be replaced (Raft, section 5.4.2).
-  if (index == old_commit_index || (index < first_index_ && !IS_MUTATED("raft_commit_old_term"))) {
+  if (index == old_commit_index || index < first_index_) {
     return;
   }
   const bool had_pending_view = state_.has_pending_view();
@@ -275,8 +270,7 @@ bool RaftLeader::must_resign() const {
   }
   // H5. Its replay waits for a disk read, and a transfer needs a leader that serves.
   if (first_view_index_ == 0 && is_faulty(environment_.peers.get_own_state().fitness) &&
-      age > environment_.settings.get_idle_interval() && progress_.has_fitter_voters() &&
-      !IS_MUTATED("H5_keep_stalled_replay")) {
+      age > environment_.settings.get_idle_interval() && progress_.has_fitter_voters()) {
     return true;
   }
   // A new leader's links may still be opening.
@@ -312,8 +306,7 @@ bool RaftLeader::is_drained_without_successor() const {
 bool RaftLeader::should_yield() const {
   return progress_.has_fitter_voters() && environment_.clock.get_time() >= next_yield_time_ &&
          (is_faulty(environment_.peers.get_own_state().fitness) ||
-          !(state_.is_term_transferred() || is_paused_by_operator_)) &&
-         !IS_MUTATED("H5_unfit_leader_stays");
+          !(state_.is_term_transferred() || is_paused_by_operator_));
 }
 
 void RaftLeader::balance_leadership() {
@@ -339,8 +332,7 @@ void RaftLeader::balance_leadership() {
       (view.get_voter_count() > environment_.replica_count && !state_.is_placed(own_node));
   const bool should_return = successor == preferred_node && !throttle_ &&
                              environment_.transfer_pacer.is_due(now) &&
-                             (environment_.peers.get_peer(successor).fitness == Fitness::Fit ||
-                              IS_MUTATED("H5_return_to_unfit_node")) &&
+                             environment_.peers.get_peer(successor).fitness == Fitness::Fit &&
                              now - environment_.peers.get_peer(successor).change_time >=
                                  environment_.settings.leader_return_delay;
   if (must_hand_over || (is_yielding && state_.is_fitter(successor)) ||

@@ -49,8 +49,7 @@ class RaftLeader {
   [[nodiscard]] Term get_term() const { return term_; }
   // R1: the term's first view entry has committed.
   [[nodiscard]] bool is_serving() const {
-    return first_view_index_ != 0 &&
-           (state_.get_commit_index() >= first_view_index_ || IS_MUTATED("F3_serve_before_view"));
+    return first_view_index_ != 0 && state_.get_commit_index() >= first_view_index_;
   }
   // No entry may be appended for a client, because of a transfer, a shutdown or pause_writes.
   [[nodiscard]] bool is_paused() const {

@@ -73,8 +73,7 @@ Trust RaftState::get_trust() const {
   if (hard_state_.is_excluded) {
     return Trust::Excluded;
   }
-  return hard_state_.verified_boot_id == environment_.peers.get_own_state().boot_id ||
-                 IS_MUTATED("V1_trust_any_disk")
+  return hard_state_.verified_boot_id == environment_.peers.get_own_state().boot_id
              ? Trust::Verified
              : Trust::Unverified;
 }
@@ -152,9 +151,8 @@ void RaftState::verify_by_view(LogIndex leader_view_index) {
   }
   const View& view = get_committed_view();
   const Member* member = view.find_member(environment_.node_id);
-  if ((member != nullptr && member->boot_id == environment_.peers.get_own_state().boot_id &&
-       view.position.index == leader_view_index) ||
-      IS_MUTATED("V1_verify_without_view")) {
+  if (member != nullptr && member->boot_id == environment_.peers.get_own_state().boot_id &&
+      view.position.index == leader_view_index) {
     COVER_BRANCH("V1_verified");
     set_trust(Trust::Verified);
   }

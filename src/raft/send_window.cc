@@ -29,8 +29,7 @@ void SendWindow::reset_connection(ConnectionId connection, Duration latency) {
 
 // A busy event loop delays replies whatever is in flight, and a smaller window would not help it.
 Duration SendWindow::get_horizon() const {
-  return settings_.heartbeat_interval + latency_ * 3 / 2 +
-         (IS_MUTATED("B5_ignore_loop_delay") ? Duration(0) : 3 * loop_delay_);
+  return settings_.heartbeat_interval + latency_ * 3 / 2 + 3 * loop_delay_;
 }
 
 bool SendWindow::is_limited() const {
@@ -58,7 +57,7 @@ void SendWindow::run_turns(absl::FunctionRef<void(ShardId)> resume_shard) {
     const auto turn_bytes = static_cast<std::ptrdiff_t>(size_ / 4);
     std::ptrdiff_t& credit_bytes = turns_.front().credit_bytes;
     if (credit_bytes <= 0) {
-      const bool has_rivals = turns_.size() > 1 && !IS_MUTATED("B5_forget_large_messages");
+      const bool has_rivals = turns_.size() > 1;
       credit_bytes = (has_rivals ? credit_bytes : 0) + turn_bytes;
     }
     needs_next_turn_ = credit_bytes <= 0;
@@ -84,7 +83,7 @@ void SendWindow::run_turns(absl::FunctionRef<void(ShardId)> resume_shard) {
 }
 
 void SendWindow::record_sent_bytes(std::size_t byte_count) {
-  sent_bytes_ += IS_MUTATED("B5_ignore_bytes_in_flight") ? 0 : byte_count;
+  sent_bytes_ += byte_count;
   if (sent_bytes_ - probed_bytes_ >= size_ / 4) {
     send_probe();
   }
@@ -160,7 +159,7 @@ void SendWindow::handle_reply(const WindowReply& reply) {
   latency_ = std::min(latency_, round_trip_);
   if (measurement_time_ && send_time >= *measurement_time_) {
     COVER_BRANCH("B5_latency_measured");
-    latency_ = IS_MUTATED("B5_ignore_latency") ? Duration(0) : round_trip_;
+    latency_ = round_trip_;
     is_measuring_ = false;
     measurement_time_.reset();
     last_delay_time_ = now;

@@ -8,7 +8,6 @@
 #include <optional>
 
 #include "common/config.h"
-#include "common/instrumentation.h"
 #include "net/transport.h"
 #include "raft/window_messages.h"
 
@@ -90,7 +89,7 @@ class SendWindow {
     return unsent_fragments_.empty() ? get_unused_bytes() : 0;
   }
   [[nodiscard]] bool fits_whole(std::size_t byte_count) const {
-    return byte_count <= get_free_bytes() + get_min_size() || IS_MUTATED("B5_send_whole_frames");
+    return byte_count <= get_free_bytes() + get_min_size();
   }
   void charge_turn(std::size_t byte_count) {
     if (is_in_turn_) {

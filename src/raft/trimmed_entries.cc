@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/instrumentation.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
@@ -24,9 +23,7 @@ bool select_trimmed_entries(const Log& log, Term leader_term, LogIndex next_inde
   };
   for (const EntryRun& run : runs) {
     // An index and a term identify an entry (Raft's Log Matching Property).
-    const LogIndex term_end = IS_MUTATED("W1_send_truncated_entries")
-                                  ? log.get_last_index()
-                                  : log.get_last_index_of(run.term);
+    const LogIndex term_end = log.get_last_index_of(run.term);
     if (next_index > log.get_base_index() || run.previous.index >= term_end) {
       continue;
     }

@@ -89,7 +89,7 @@ void ClusterClock::adjust_steady_time(std::size_t quorum_size) {
   const bool is_wall_clock_correct =
       is_agreed && limit_offset(wall_offset, range.lower, range.max_upper) == wall_offset;
   is_confirmed_ |= is_agreed;
-  steady_offset_ = is_wall_clock_correct || IS_MUTATED("X1_follow_own_wall_clock")
+  steady_offset_ = is_wall_clock_correct
                        ? wall_offset
                        : limit_offset(steady_offset_, range.lower, range.max_upper);
 }
@@ -120,10 +120,6 @@ void ClusterClock::run_timers() {
 }
 
 TimeBounds ClusterClock::get_bounds() const {
-  if (IS_MUTATED("X2_trust_own_clock")) {
-    const std::int64_t wall_time_ms = to_milliseconds(clock_.get_wall_time());
-    return {wall_time_ms, wall_time_ms, true};
-  }
   if (!steady_range_) {
     return {};
   }

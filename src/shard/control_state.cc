@@ -106,8 +106,7 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index) {
       const Completion& completion = add_completion(entry, index);
       auto detail = decode_trusted<StrongWriteDetail>(entry.detail);
       entry_epoch_ = std::max(entry_epoch_, detail.epoch);
-      if (entry.outcome == ErrorCode::Ok && !detail.participants.empty() &&
-          !IS_MUTATED("T4_keep_no_result")) {
+      if (entry.outcome == ErrorCode::Ok && !detail.participants.empty()) {
         kept_results_[entry.id] = {completion, std::move(detail.participants)};
       }
       break;
@@ -145,7 +144,7 @@ void ControlState::expire_clients(LogIndex index) {
   absl::erase_if(clients_, [&](auto& client) {
     const bool is_idle = client.second.last_index <= index;
     large_result_bytes_ -= is_idle ? client.second.raise_watermark(UINT64_MAX) : 0;
-    if (is_idle && !IS_MUTATED("R7_keep_no_floor")) {
+    if (is_idle) {
       client_floor_ = std::max(client_floor_, client.first);
     }
     return is_idle;

@@ -113,9 +113,9 @@ std::optional<Evaluation> Executor::find_transaction_conflict(const ClientReques
                                                               std::int64_t time_ms) {
   const bool is_prepare = request.kind == RequestKind::Prepare;
   // T1, T2: parts of transactions that waited for each other's locks could deadlock.
-  if ((is_prepare || !request.participants.empty()) && !IS_MUTATED("T1_ignore_locks") &&
+  if ((is_prepare || !request.participants.empty()) &&
       (latest_.get_locks().find_conflict(bound.operations) != nullptr ||
-       (follows_deadline(bound.records, time_ms) && !IS_MUTATED("X3_prepare_ignores_deadline")) ||
+       follows_deadline(bound.records, time_ms) ||
        (is_prepare &&
         write_intents_.blocks_prepare(bound.operations, environment_.clock.get_time())))) {
     return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
@@ -127,7 +127,7 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
                             const Evaluation& evaluation, bool is_replay) {
   const bool is_prepare = request.kind == RequestKind::Prepare;
   Entry entry{.id = request.id,
-              .watermark = is_replay && !IS_MUTATED("F2_store_watermark") ? 0 : request.watermark,
+              .watermark = is_replay ? 0 : request.watermark,
               .outcome = evaluation.outcome,
               .result = evaluation.result,
               .effects = evaluation.effects};
@@ -147,9 +147,9 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
         StrongWriteDetail{is_replay ? request.epoch : Epoch::None, request.participants});
   }
   append_entry(entry);
-  if (is_prepare && !IS_MUTATED("S2_ignore_pending_lock")) {
+  if (is_prepare) {
     versions_.mark_records(operations, log_.get_last_index());
-  } else if (!is_prepare && evaluation.has_ineffective_mutation) {
+  } else if (evaluation.has_ineffective_mutation) {
     versions_.mark_mutations(operations, log_.get_last_index());
   }
 }
@@ -161,9 +161,7 @@ void Executor::execute_decision(const TransactionId& transaction, bool is_commit
                 .effects = is_commit ? std::string_view(lock.prepared_effects) : ""});
   std::vector<Operation>& operations = environment_.scratch.lock_operations;
   decode_trusted_operations(lock.operations, operations);
-  if (!IS_MUTATED("S2_ignore_pending_lock")) {
-    versions_.mark_records(operations, log_.get_last_index());
-  }
+  versions_.mark_records(operations, log_.get_last_index());
 }
 
 std::optional<std::int64_t> Executor::get_deadline(const Record& record, ReadPoint point) const {
@@ -198,7 +196,7 @@ bool Executor::is_expired(const Record& record) const {
   }
   return *deadline == removal_deadline ||
          (*deadline <= environment_.cluster_clock.get_bounds().earliest_ms &&
-          (find_lock(record) == nullptr || IS_MUTATED("T3_expire_locked_record")));
+          find_lock(record) == nullptr);
 }
 
 ExpiryStep Executor::expire_record(Record& record) {

@@ -52,8 +52,7 @@ class Executor {
   // Increases when a record with is_watched changes. A commit does not change the latest state.
   [[nodiscard]] std::uint64_t count_watched_changes(bool is_latest_state) const {
     return versions_.get_watched_version_count() +
-           (is_latest_state || IS_MUTATED("U2_ignore_commits") ? 0
-                                                               : cache_.get_watched_write_count());
+           (is_latest_state ? 0 : cache_.get_watched_write_count());
   }
   // Returns the outcome Conflict if request is a prepare or a decider's part, and meets a lock or a
   // deadline at or before time_ms.

@@ -19,19 +19,17 @@ struct FastPathInput {
 // the same result. Returns why it might not, or None.
 inline SlowReason find_slow_reason(const FastPathInput& input) {
   // The write must be lost if the session's earlier causal writes are.
-  if (input.dependency_index > input.commit_index && !IS_MUTATED("S2_ignore_dependency")) {
+  if (input.dependency_index > input.commit_index) {
     return SlowReason::PendingDependency;
   }
-  if (input.last_write_index > input.commit_index && !IS_MUTATED("S2_ignore_pending_write")) {
+  if (input.last_write_index > input.commit_index) {
     return SlowReason::PendingWrite;
   }
   // A pending entry outside the footprint may have caused either of these.
-  if (input.outcome == ErrorCode::Conflict ||
-      (input.has_reached_size_limit && !IS_MUTATED("S2_ignore_size_limit"))) {
+  if (input.outcome == ErrorCode::Conflict || input.has_reached_size_limit) {
     return SlowReason::PendingWrite;
   }
-  return input.depends_on_time && !IS_MUTATED("S2_ignore_time") ? SlowReason::Time
-                                                                : SlowReason::None;
+  return input.depends_on_time ? SlowReason::Time : SlowReason::None;
 }
 
 }  // namespace tandemkv

@@ -70,8 +70,8 @@ void Maintenance::resolve_locks(LogIndex old_index) {
           if (reply.kind < ReplyKind::Committed || reply.kind > ReplyKind::Expired) {
             return;
           }
-          const bool is_commit = reply.kind == ReplyKind::Committed &&
-                                 reply.outcome == ErrorCode::Ok && !IS_MUTATED("T4_always_abort");
+          const bool is_commit =
+              reply.kind == ReplyKind::Committed && reply.outcome == ErrorCode::Ok;
           send_control_request(
               environment,
               {.kind = is_commit ? RequestKind::CommitTransaction : RequestKind::AbortTransaction,

@@ -9,9 +9,7 @@ namespace tandemkv {
 Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Executor& executor,
                const std::vector<Vote>& votes)
     : environment_(environment), raft_(raft), executor_(executor) {
-  std::size_t threshold = get_replay_threshold(environment.replica_count);
-  threshold = IS_MUTATED("F2_threshold_one") ? 1 : threshold;
-  threshold = IS_MUTATED("F2_threshold_plus_one") ? threshold + 1 : threshold;
+  const std::size_t threshold = get_replay_threshold(environment.replica_count);
   // Voters have sent only the records that are stamped with this log's last view entry.
   std::map<RequestId, std::vector<std::pair<std::int64_t, std::string_view>>> copies_by_id;
   for (const Vote& vote : votes) {
@@ -22,10 +20,9 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
   }
   // X5: if the request is complete, threshold of these copies precede its records' deadlines.
   for (auto& [id, copies] : copies_by_id) {
-    if (copies.size() >= threshold && !IS_MUTATED("F2_skip_replay")) {
+    if (copies.size() >= threshold) {
       std::sort(copies.begin(), copies.end());
-      const std::size_t rank = IS_MUTATED("X5_replay_latest_copy") ? copies.size() : threshold;
-      requests_.emplace_back(copies[rank - 1].second);
+      requests_.emplace_back(copies[threshold - 1].second);
       epoch_ = std::max(epoch_, decode_trusted<ClientRequest>(requests_.back()).epoch);
     }
   }
@@ -122,18 +119,14 @@ bool Replay::begin_request(const std::string& encoded_request) {
 
 bool Replay::must_execute(const ClientRequest& request) const {
   const ControlState& latest = executor_.get_latest();
-  if (latest.find_request(request.id).state != RequestState::New &&
-      !IS_MUTATED("F2_ignore_request_id")) {
+  if (latest.find_request(request.id).state != RequestState::New) {
     COVER_BRANCH("F2_request_in_log");
-  } else if (!raft_.get_log().has_position(request.dependency) &&
-             !IS_MUTATED("F2_ignore_dependency")) {
+  } else if (!raft_.get_log().has_position(request.dependency)) {
     COVER_BRANCH("F2_dependency_lost");
   } else if (request.participants.empty() &&
-             latest.get_locks().find_conflict(operations_) != nullptr &&
-             !IS_MUTATED("F2_ignore_lock")) {
+             latest.get_locks().find_conflict(operations_) != nullptr) {
     COVER_BRANCH("F2_record_locked");
-  } else if (executor_.follows_deadline(records_, request.witness_time_ms) &&
-             !IS_MUTATED("F2_ignore_deadline")) {
+  } else if (executor_.follows_deadline(records_, request.witness_time_ms)) {
     // It is not complete (X5), and would see a record after its deadline.
     COVER_BRANCH("F2_record_overdue");
   } else {

@@ -106,8 +106,7 @@ void Replica::handle_message(NodeId /*sender*/, const StaleRecord& message) {
 }
 
 std::vector<std::uint32_t> Replica::list_live_generations() const {
-  if ((snapshot_receiver_ || get_raft_state().is_frozen()) &&
-      !IS_MUTATED("store_rewrite_omits_snapshot")) {
+  if (snapshot_receiver_ || get_raft_state().is_frozen()) {
     return {state_.get_generation(), state_.get_next_generation()};
   }
   return {state_.get_generation()};
@@ -137,7 +136,7 @@ void Replica::handle_request(ConnectionId connection, const ClientRequest& reque
   const bool is_for_any_replica =
       request.kind == RequestKind::Witness || request.kind == RequestKind::Probe;
   // R1: an attempt that was delayed beyond its term must not execute, since its client has retried.
-  const bool is_own_term = request.term == get_term() || IS_MUTATED("R1_serve_any_term");
+  const bool is_own_term = request.term == get_term();
   if (!is_for_any_replica && leader_ && is_own_term) {
     leader_->handle_request(connection, request, encoded_request, operations);
     return;
@@ -172,8 +171,7 @@ void Replica::report_stale_records() {
     if (record.report_time > environment_.clock.get_time()) {
       continue;
     }
-    if (state_.get_committed().find_request(id).state != RequestState::New ||
-        IS_MUTATED("S4_drop_old_record")) {
+    if (state_.get_committed().find_request(id).state != RequestState::New) {
       resolved_ids.push_back(id);
     } else if (leader_node != NodeId::None && !leader_) {
       environment_.peers.send_message(leader_node, StaleRecord{get_shard(), get_term(), id});

@@ -93,8 +93,7 @@ bool RequestGate::reserve_entry(Attempt& attempt, AdmissionClass admission_class
 }
 
 bool RequestGate::open_records(Attempt& attempt) {
-  const bool is_diverged =
-      raft_.get_condition() == CellCondition::Diverged && !IS_MUTATED("D3_diverged_leader_serves");
+  const bool is_diverged = raft_.get_condition() == CellCondition::Diverged;
   if (is_diverged || !hash_conflict_.empty() ||
       (attempt.waiter != nullptr && attempt.waiter->has_failed_load)) [[unlikely]] {
     COVER_BRANCH("D1_request_meets_damage");
@@ -222,11 +221,11 @@ bool RequestGate::enforce_deadlines(Attempt& attempt) {
     }
     if (const TransactionId* transaction = executor_.find_lock(*record)) {
       // Parts of transactions that waited could deadlock, so evaluate_write gives them Conflict.
-      if (waits_for_locks(attempt.request) && !IS_MUTATED("X3_serve_locked_record")) {
+      if (waits_for_locks(attempt.request)) {
         await_lock(attempt, *transaction);
         return false;
       }
-    } else if (!IS_MUTATED("X3_serve_within_bounds")) {
+    } else {
       await_time(attempt, *deadline);
       return false;
     }

@@ -24,8 +24,7 @@ void RequestRules::run_attempt(Attempt& attempt) {
     return;
   }
   // R2: nothing may follow a causal write that a failover has lost.
-  if (request.dependency.is_set() && !log_.has_position(request.dependency) &&
-      !IS_MUTATED("R2_ignore_dependency")) {
+  if (request.dependency.is_set() && !log_.has_position(request.dependency)) {
     COVER_BRANCH("R2_rolled_back");
     ++environment_.counters.rolled_back_replies;
     replies_.send_reply(
@@ -76,13 +75,11 @@ void RequestRules::run_causal_read(Attempt& attempt) {
   if (!gate_.open_records(attempt)) {
     return;
   }
-  ReadPoint point{IS_MUTATED("C2_read_latest")
-                      ? log_.get_last_index()
-                      : std::max(raft_.get_commit_index(), attempt.request.dependency.index)};
+  ReadPoint point{std::max(raft_.get_commit_index(), attempt.request.dependency.index)};
   // T3. The session may have seen another part of the lock's transaction. A transaction commits
   // only after its prepares are committed or fast, and C3 covers the fast ones.
   const TransactionId* transaction = committed_.get_locks().find_conflict(attempt.operations);
-  if (transaction != nullptr && !IS_MUTATED("T3_causal_read_ignores_lock")) {
+  if (transaction != nullptr) {
     if (latest_.get_locks().find_item(*transaction) != nullptr) {
       gate_.await_lock(attempt, *transaction);
     } else {
@@ -116,15 +113,13 @@ void RequestRules::run_causal_read(Attempt& attempt) {
 bool RequestRules::await_fast_entries(Attempt& attempt, ReadPoint& point) {
   const Witness::Records& records = witness_.get_records();
   if (records.is_empty() ||
-      (attempt.waiter != nullptr && attempt.waiter->has_awaited_fast_entries) ||
-      IS_MUTATED("C3_ignore_fast_entries")) {
+      (attempt.waiter != nullptr && attempt.waiter->has_awaited_fast_entries)) {
     return false;
   }
   visible_indexes_.clear();
   records.visit_conflicts(attempt.operations, [&](const RequestId&, const WitnessRecord& record) {
     // A snapshot that includes a pending prepare includes neither its lock nor its effects.
-    const bool is_prepare = !decode_trusted<ClientRequest>(record.request).transactions.empty() &&
-                            !IS_MUTATED("C3_ignore_prepare_before_dependency");
+    const bool is_prepare = !decode_trusted<ClientRequest>(record.request).transactions.empty();
     if (record.fast_index > point.snapshot_index || is_prepare) {
       visible_indexes_.push_back(record.fast_index);
     }
@@ -132,11 +127,10 @@ bool RequestRules::await_fast_entries(Attempt& attempt, ReadPoint& point) {
   });
   const auto is_complete = [&](LogIndex index) {
     // X5: a replay of the entry may write a slightly different deadline.
-    if (absl::c_any_of(attempt.operations, reads_deadline) &&
-        !IS_MUTATED("X5_read_fast_deadline")) {
+    if (absl::c_any_of(attempt.operations, reads_deadline)) {
       return false;
     }
-    return absl::c_linear_search(completed_indexes_, index) || IS_MUTATED("C3_read_unreported");
+    return absl::c_linear_search(completed_indexes_, index);
   };
   if (absl::c_all_of(visible_indexes_, is_complete)) {
     if (!visible_indexes_.empty()) {
@@ -159,7 +153,7 @@ void RequestRules::run_strong_read(Attempt& attempt) {
     return;
   }
   const TransactionId* transaction = latest_.get_locks().find_conflict(attempt.operations);
-  if (transaction != nullptr && !IS_MUTATED("T3_strong_read_ignores_lock")) {
+  if (transaction != nullptr) {
     gate_.await_lock(attempt, *transaction);
     return;
   }
@@ -168,8 +162,7 @@ void RequestRules::run_strong_read(Attempt& attempt) {
     ++environment_.counters.strong_reads;
     replies_.send_reply_after_commit(
         attempt.get_address(), make_reply(ReplyKind::Executed, *evaluation),
-        std::max(IS_MUTATED("S5_skip_write_wait") ? 0 : evaluation->last_write_index,
-                 IS_MUTATED("S5_skip_dependency_wait") ? 0 : attempt.request.dependency.index));
+        std::max(evaluation->last_write_index, attempt.request.dependency.index));
   }
 }
 
@@ -178,7 +171,7 @@ void RequestRules::run_write(Attempt& attempt) {
   const ClientRequest& request = attempt.request;
   // R3: a retry gets the outcome of its first attempt.
   if (const RequestLookup lookup = latest_.find_request(request.id);
-      lookup.state != RequestState::New && !IS_MUTATED("R3_execute_retry")) {
+      lookup.state != RequestState::New) {
     answer_known_request(attempt, lookup, /*is_urgent=*/true);
     return;
   }
@@ -191,7 +184,7 @@ void RequestRules::run_write(Attempt& attempt) {
     executor_.get_write_intents().add_intents(attempt.operations, environment_.clock.get_time());
   }
   // T3: the lock's transaction has voted on the present values.
-  if (waits_for_locks(request) && !IS_MUTATED("T3_write_ignores_lock")) {
+  if (waits_for_locks(request)) {
     if (const TransactionId* transaction = latest_.get_locks().find_conflict(attempt.operations)) {
       gate_.await_lock(attempt, *transaction);
       return;
@@ -219,8 +212,6 @@ void RequestRules::run_write(Attempt& attempt) {
     ++environment_.counters.causal_writes;
     replies_.send_reply(attempt.get_address(), make_reply(ReplyKind::Executed, evaluation, index));
     environment_.commit_notices.add_write(attempt.connection, request.shard, {request.term, index});
-  } else if (request.kind == RequestKind::Prepare && IS_MUTATED("T1_vote_before_commit")) {
-    replies_.send_reply(attempt.get_address(), make_reply(ReplyKind::Committed, evaluation, index));
   } else {
     answer_strong_write(attempt, evaluation, first_deadline_ms);
   }
@@ -253,8 +244,7 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
   if (request.view.is_set()) {
     leader_.announce_commit(index);  // That frees the witnesses' records.
   }
-  if (reason == SlowReason::None ||
-      (reason == SlowReason::WitnessConflict && IS_MUTATED("S2_ignore_own_witness"))) {
+  if (reason == SlowReason::None) {
     reply.kind = ReplyKind::Fast;
     reply.view = request.view;
     reply.time_ms = first_deadline_ms;
@@ -301,8 +291,7 @@ void RequestRules::answer_known_request(const Attempt& attempt, const RequestLoo
   if (is_urgent) {
     leader_.expedite_commit(index);
   }
-  replies_.queue_reply(attempt.get_address(), reply,
-                       IS_MUTATED("R5_answer_before_commit") ? 0 : index);
+  replies_.queue_reply(attempt.get_address(), reply, index);
 }
 
 // R4, L1. The last index of a past term tells the client which of its writes survived.
@@ -353,24 +342,20 @@ void RequestRules::run_decision(Attempt& attempt) {
   // Without a lock, the prepare and its decision may both be pending, and a failover would replay
   // only the prepare. Any request that needs the decision committed expedites it.
   replies_.queue_reply(attempt.get_address(), {.kind = ReplyKind::Committed},
-                       IS_MUTATED("T2_ignore_pending_prepare") && !has_lock &&
-                               !committed_.get_locks().find_item(transaction)
-                           ? 0
-                           : log_.get_last_index());
+                       log_.get_last_index());
 }
 
 // T4. The decider may forget a transaction once no participant can ask about it again.
 void RequestRules::run_confirmation(Attempt& attempt) {
-  const LockTable& locks =
-      IS_MUTATED("T4_ignore_pending_prepare") ? committed_.get_locks() : latest_.get_locks();
+  const LockTable& locks = latest_.get_locks();
   const bool has_lock = absl::c_any_of(attempt.request.transactions, [&](const TransactionId& id) {
-    return locks.find_item(id) != nullptr && !IS_MUTATED("T4_confirm_held_lock");
+    return locks.find_item(id) != nullptr;
   });
   if (gate_.reserve_reply(attempt)) {
     replies_.send_reply_after_commit(
         attempt.get_address(),
         {.kind = ReplyKind::Committed, .outcome = has_lock ? ErrorCode::Conflict : ErrorCode::Ok},
-        IS_MUTATED("T4_ignore_pending_prepare") ? 0 : log_.get_last_index());
+        log_.get_last_index());
   }
 }
 

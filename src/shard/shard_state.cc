@@ -106,9 +106,7 @@ void ShardState::install_metadata(const ShardMetadata& metadata) {
 void ShardState::rewrite_live_wal_records() {
   environment_.group_commit.append_record(raft_.get_hard_state());
   raft_.write_entries(applied_index_ + 1);
-  if (!IS_MUTATED("V6_drop_witness_records")) {
-    witness_.rewrite_wal_records();
-  }
+  witness_.rewrite_wal_records();
 }
 
 KeyRange ShardState::get_stale_range() const {

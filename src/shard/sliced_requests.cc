@@ -41,8 +41,7 @@ void SlicedRequests::add_waiter(const Waiter& waiter, std::string_view key) {
 }
 
 bool SlicedRequests::has_unchanged_records() const {
-  return turn_->change_count == executor_.count_watched_changes(turn_->reads_latest_state) ||
-         IS_MUTATED("U2_ignore_changes");
+  return turn_->change_count == executor_.count_watched_changes(turn_->reads_latest_state);
 }
 
 std::optional<Evaluation> SlicedRequests::take_evaluation(const EvaluationInput& input) {
@@ -69,8 +68,7 @@ std::optional<Evaluation> SlicedRequests::take_evaluation(const EvaluationInput&
 }
 
 bool SlicedRequests::blocks_write(const Waiter* waiter, std::span<Record* const> records) const {
-  return turn_ && !has_turn(waiter) && std::ranges::any_of(records, &Record::is_watched) &&
-         !IS_MUTATED("U2_admit_writes");
+  return turn_ && !has_turn(waiter) && std::ranges::any_of(records, &Record::is_watched);
 }
 
 bool SlicedRequests::start_turn() {

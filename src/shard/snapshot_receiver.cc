@@ -45,8 +45,7 @@ bool SnapshotReceiver::handle_chunk(const SnapshotChunk& chunk) {
   // A log that reaches the snapshot may hold later entries that this replica has acknowledged.
   const Log& log = raft_.get_log();
   if (!log.has_position(metadata.position) ||
-      (is_damaged(raft_.get_condition()) && (metadata.position.index == log.get_last_index() ||
-                                             IS_MUTATED("D2_rebuild_drops_entries")))) {
+      (is_damaged(raft_.get_condition()) && metadata.position.index == log.get_last_index())) {
     ++environment_.counters.installed_snapshots;
     state_.replace_state(std::move(batch_), std::move(metadata), chunk.newest_cell_index);
   }

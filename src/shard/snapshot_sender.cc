@@ -34,8 +34,7 @@ SnapshotSender::SnapshotSender(const ShardEnvironment& environment, const RaftSt
 }
 
 void SnapshotSender::handle_written_cells(std::string_view pairs) {
-  if (pairs.empty() || has_failed_ || !metadata_.empty() ||
-      IS_MUTATED("V6_snapshot_omits_updates")) {
+  if (pairs.empty() || has_failed_ || !metadata_.empty()) {
     return;
   }
   COVER_BRANCH("snapshot_update_queued");
@@ -70,8 +69,7 @@ void SnapshotSender::read_next_chunk() {
     has_last_chunk_ = true;
   } else if (!next_key_) {
     read_metadata();
-  } else if (last_batch <= account.durable_store_batch ||
-             IS_MUTATED("V6_snapshot_reads_before_durable")) {
+  } else if (last_batch <= account.durable_store_batch) {
     read_cells();
   } else if (last_batch == account.open_store_batch) {
     environment_.checkpoint_signals
@@ -92,7 +90,7 @@ void SnapshotSender::read_cells() {
         is_reading_ = false;
         if (!result.is_ok()) {
           COVER_BRANCH("D1_snapshot_read_failed");
-          has_failed_ = !IS_MUTATED("D1_send_partial_snapshot");
+          has_failed_ = true;
           return;
         }
         copy_pairs(result->pairs.get_view(), generation_prefix_bytes, {}, chunks_.emplace_back());
@@ -108,8 +106,7 @@ bool SnapshotSender::is_checkpoint_too_old() const {
   // D2: the snapshot replaces the receiver's log, so it must cover the entries that it has
   // acknowledged.
   const FollowerLink* const link = progress_.find_link(receiver_);
-  const LogIndex match_index =
-      link == nullptr || IS_MUTATED("D2_rebuild_drops_entries") ? 0 : link->match_index;
+  const LogIndex match_index = link == nullptr ? 0 : link->match_index;
   return state_.get_checkpoint_index() <
          std::max({raft_.get_log().get_base_index(), match_index, LogIndex{1}});
 }
@@ -178,8 +175,7 @@ LogIndex SnapshotSender::get_delivered_index() const {
 }
 
 bool SnapshotSender::run_timers() {
-  if (environment_.peers.get_peer(receiver_).window->has_unsent_frames(raft_.get_shard()) &&
-      !IS_MUTATED("B5_repeat_unsent_chunk")) {
+  if (environment_.peers.get_peer(receiver_).window->has_unsent_frames(raft_.get_shard())) {
     send_time_ = environment_.clock.get_time();
   }
   const Duration silence = environment_.clock.get_time() - send_time_;

@@ -18,7 +18,7 @@ constexpr std::size_t max_records_per_key = 32;
 std::vector<std::string_view> Witness::get_vote_records(Position view) const {
   std::vector<std::string_view> requests;
   for (const auto& [id, record] : records_.get_items()) {
-    if (record.view == view || IS_MUTATED("F2_ignore_stamp")) {
+    if (record.view == view) {
       requests.emplace_back(record.request);
     }
   }
@@ -31,14 +31,12 @@ SlowReason Witness::check_stamp(const ClientRequest& request, const RaftState& r
   if (!request.view.is_set()) {
     return SlowReason::NotStamped;
   }
-  if (replica.get_trust() != Trust::Verified && !IS_MUTATED("S1_accept_unverified")) {
+  if (replica.get_trust() != Trust::Verified) {
     return SlowReason::Unverified;
   }
   const View& view = replica.get_last_view();
-  const bool is_view_current = (!replica.has_pending_view() && request.view == view.position) ||
-                               IS_MUTATED("S1_ignore_view");
-  const bool is_term_current =
-      request.view.term == replica.get_term() || IS_MUTATED("S1_ignore_term");
+  const bool is_view_current = !replica.has_pending_view() && request.view == view.position;
+  const bool is_term_current = request.view.term == replica.get_term();
   return is_view_current && is_term_current && view.get_voter_count() == environment_.replica_count
              ? SlowReason::None
              : SlowReason::OldView;
@@ -58,7 +56,7 @@ SlowReason Witness::check_footprint(const ClientRequest& request, Operations ope
       })) {
     return SlowReason::WitnessConflict;
   }
-  if (records_.find_conflict(operations) != nullptr && !IS_MUTATED("S1_ignore_conflict")) {
+  if (records_.find_conflict(operations) != nullptr) {
     COVER_BRANCH("witness_conflict");
     return SlowReason::WitnessConflict;
   }
@@ -94,9 +92,7 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   add_record(encoded_request.get_view(),
              environment_.clock.get_time() + environment_.settings.witness_report_delay,
              fast_index);
-  if (!IS_MUTATED("S1_skip_witness_write")) {
-    environment_.group_commit.append_record(WalWitness{shard_, encoded_request.get_view()});
-  }
+  environment_.group_commit.append_record(WalWitness{shard_, encoded_request.get_view()});
   return SlowReason::None;
 }
 

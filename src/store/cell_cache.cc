@@ -140,10 +140,10 @@ void CellCache::load_cells(const CellLoad& load, Instant now, LoadCallback callb
     if (alive.expired()) {
       return;
     }
-    const bool is_loaded = result.is_ok() || IS_MUTATED("D1_ignore_read_error");
+    const bool is_loaded = result.is_ok();
     --record.pin_count;
-    if (const ScanResult empty_result; is_loaded) {
-      merge_stored_cells(record, first_name, result.is_ok() ? *result : empty_result);
+    if (is_loaded) {
+      merge_stored_cells(record, first_name, *result);
     }
     if (record.has_large_value) {
       queue_truncation(record, loaded_records_);
@@ -168,7 +168,7 @@ void CellCache::merge_stored_cells(Record& record, std::string_view first_name,
     decoder(pair);
     const std::string_view name = pair.key.substr(store_prefix_size_);
     // A loaded range has forgotten its deleted cells, which the store may still have.
-    if (has_loaded_names && is_loaded(record, name) && !IS_MUTATED("cache_reload_deleted_cells")) {
+    if (has_loaded_names && is_loaded(record, name)) {
       const Cell* const cell = record.cells.find_cell(name);
       if (cell == nullptr || !cell->is_truncated) {
         continue;
@@ -193,7 +193,7 @@ void CellCache::merge_stored_cells(Record& record, std::string_view first_name,
                                      result.next_key.empty()
                                          ? std::string(cell_name_end)
                                          : result.next_key.substr(store_prefix_size_));
-    if (get_loaded_end(record, "") != cell_name_end && !IS_MUTATED("U3_chunk_completes_record")) {
+    if (get_loaded_end(record, "") != cell_name_end) {
       return;
     }
   }
@@ -209,8 +209,7 @@ void CellCache::queue_truncation(Record& record, std::deque<Record*>& queue) {
 
 // True if the store has every clean cell.
 bool CellCache::is_stored(const Record& record) const {
-  return record.store_batch <= account_.durable_store_batch ||
-         IS_MUTATED("cache_shrink_before_durable");
+  return record.store_batch <= account_.durable_store_batch;
 }
 
 void CellCache::truncate_new_values() {

@@ -38,7 +38,7 @@ void CellCache::begin_freeze() {
 void CellCache::prepare_overwrite(const Record& record, const Cell& cell) {
   const std::string_view key = record.get_key();
   const auto freeze_value = [&](std::string_view value) {
-    if (is_freezing_ && !IS_MUTATED("U5_lose_overwritten_value")) {
+    if (is_freezing_) {
       COVER_BRANCH("U5_overwritten_value_frozen");
       set_store_prefix(key);
       append_pair(frozen_pairs_, key, cell.get_name(), value);
@@ -47,8 +47,7 @@ void CellCache::prepare_overwrite(const Record& record, const Cell& cell) {
   if (cell.is_dirty && cell.freeze_parity != freeze_parity_) {
     freeze_value(cell.get_value());
   }
-  if (const std::optional<ElementName> element = parse_element_cell_name(cell.get_name());
-      element && !IS_MUTATED("U4_delete_rewritten_slot")) {
+  if (const std::optional<ElementName> element = parse_element_cell_name(cell.get_name())) {
     slot_deletions_.erase_slot(key, element->field, element->slot);
     for (SlotDeletions& deletions : selected_slot_deletions_) {
       if (deletions.erase_slot(key, element->field, element->slot)) {
@@ -169,8 +168,7 @@ void CellCache::write_back_cells(WriteBackSlice& slice) {
   const auto write_back_cell = [&](Cell& cell) {
     --slice.remaining_visit_count;
     if (cell.is_dirty) {
-      if (is_freezing_ && cell.freeze_parity == freeze_parity_ &&
-          !IS_MUTATED("U5_freeze_later_write")) {
+      if (is_freezing_ && cell.freeze_parity == freeze_parity_) {
         mark_dirty(record);
         return true;
       }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "common/instrumentation.h"
 
 namespace tandemkv {
 
@@ -30,8 +29,7 @@ std::optional<std::string_view> WalReader::read_batch() {
       break;
     }
     const std::string_view payload = fragment.substr(sizeof *header);
-    next.checksum = IS_MUTATED("W1_ignore_checksum") ? header->checksum
-                                                     : extend_checksum(next.checksum, payload);
+    next.checksum = extend_checksum(next.checksum, payload);
     if (next.checksum != header->checksum) {
       break;
     }

@@ -34,8 +34,7 @@ void DamageHandler::handle_failed_read(std::string_view key, const Status& error
   const std::optional<KeyOwner> owner = find_key_owner(key);
   Replica* const replica = owner ? replicas_.find_replica(owner->shard) : nullptr;
   if (owner && owner->generation) {
-    if (replica != nullptr && replica->get_state().get_generation() == owner->generation &&
-        !IS_MUTATED("D1_keep_damaged_replica")) {
+    if (replica != nullptr && replica->get_state().get_generation() == owner->generation) {
       COVER_BRANCH("D1_cells_unreadable");
       mark_replica(*replica, CellCondition::Unreadable, error.message);
     }

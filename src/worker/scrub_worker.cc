@@ -121,7 +121,7 @@ void ScrubWorker::hash_next_chunk(const Job& job) {
 }
 
 void ScrubWorker::apply_verdict(Job& job, const ScrubRequest& request) {
-  if (job.reply.hash == request.agreed_hash || IS_MUTATED("D3_ignore_divergence")) {
+  if (job.reply.hash == request.agreed_hash) {
     COVER_BRANCH("D3_replica_confirmed");
     job.replica->get_integrity().record_confirmation(request.verdict_time_ms);
   } else {

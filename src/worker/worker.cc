@@ -91,8 +91,7 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata) {
   for (Replica* replica : replicas_.get_replicas()) {
     replica->get_integrity().read_from_store();
   }
-  if ((recovery->condition == WalCondition::Damaged || store.has_lost_contents()) &&
-      !IS_MUTATED("V3_keep_damaged_disk")) {
+  if (recovery->condition == WalCondition::Damaged || store.has_lost_contents()) {
     COVER_BRANCH("V3_damaged_disk");
     spdlog::warn("node {} has a corrupt or old disk; its replicas catch up before they count",
                  environment_.node_id);
