@@ -49,9 +49,7 @@ void Executor::append_entry(const Entry& entry) {
 void Executor::release_entries() {
   pending_entries_.set_byte_count(
       log_.get_byte_count(raft_.get_commit_index(), log_.get_last_index()));
-  versions_.release_versions(IS_MUTATED("U6_release_uncached_versions")
-                                 ? raft_.get_commit_index()
-                                 : state_.get_cached_index());
+  versions_.release_versions(state_.get_cached_index());
 }
 
 bool Executor::find_records(Operations operations, std::vector<Record*>& records) {

@@ -123,9 +123,7 @@ void Checkpointer::start_checkpoint() {
 
 void Checkpointer::capture_replica(Replica& replica) {
   ShardState& state = replica.get_state();
-  if (!IS_MUTATED("U6_checkpoint_omits_effects")) {
-    state.finish_effects();
-  }
+  state.finish_effects();
   state.rewrite_live_wal_records();
   last_wal_batch_ = wal_.get_open_batch();
   if (state.get_applied_index() != state.get_checkpoint_index() || is_storing_all_metadata_) {
