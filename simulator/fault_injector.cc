@@ -20,15 +20,16 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
       mean_interval_(mean_interval),
       power_loss_probability_(random_.draw_item({0.0, 0.3, 0.3, 1.0})),
       disk_damage_probability_(random_.draw_item({0.0, 0.0, 0.3, 0.8})) {
-  for (const Fault fault : {&FaultInjector::crash_one_node, &FaultInjector::crash_many_nodes,
-                            &FaultInjector::fail_leader_with_backlog, &FaultInjector::depose_leader,
-                            &FaultInjector::pause_process, &FaultInjector::shut_down_node,
-                            &FaultInjector::disturb_network, &FaultInjector::disturb_network,
-                            &FaultInjector::disturb_clock, &FaultInjector::slow_down_disk,
-                            &FaultInjector::fail_disk, &FaultInjector::reboot_on_old_disks,
-                            &FaultInjector::crash_client, &FaultInjector::impair_node,
-                            cluster.has_admin_service() ? &FaultInjector::submit_map_change
-                                                        : &FaultInjector::change_placement}) {
+  for (const Fault fault :
+       {&FaultInjector::crash_one_node, &FaultInjector::crash_many_nodes,
+        &FaultInjector::fail_leader_with_backlog, &FaultInjector::depose_leader,
+        &FaultInjector::pause_process, &FaultInjector::shut_down_node,
+        &FaultInjector::disturb_network, &FaultInjector::disturb_network,
+        &FaultInjector::disturb_clock, &FaultInjector::slow_down_disk, &FaultInjector::fail_disk,
+        &FaultInjector::fill_disk, &FaultInjector::reboot_on_old_disks,
+        &FaultInjector::crash_client, &FaultInjector::impair_node,
+        cluster.has_admin_service() ? &FaultInjector::submit_map_change
+                                    : &FaultInjector::change_placement}) {
     faults_.insert(faults_.end(), random_.draw_item({0, 0, 1, 1, 4}), fault);
   }
   faults_.push_back(&FaultInjector::fail_leader_with_backlog);
@@ -275,6 +276,16 @@ void FaultInjector::fail_disk() {
     node.get_storage().set_writes_failing(false);
     crash_node(node, draw_failure());
   });
+}
+
+void FaultInjector::fill_disk() {
+  SimulatedNode& node = draw_node();
+  const DiskBudget budget{.free_bytes = random_.draw_item({0, 5, 20}) * mebibyte,
+                          .other_bytes = random_.draw_item({0, 100, 100}) * mebibyte};
+  cluster_.get_scheduler().write_trace("fault: the disk of {} is {}", node.get_name(),
+                                       disk_condition_names[to_integer(budget.get_condition())]);
+  node.set_disk_budget(budget);
+  schedule_action(draw_fault_duration(), [&node] { node.set_disk_budget({}); });
 }
 
 void FaultInjector::damage_store_block() {

@@ -54,6 +54,7 @@ class FaultInjector {
   void slow_down_disk();
   void impair_node();
   void fail_disk();
+  void fill_disk();
   void reboot_on_old_disks();
   void damage_store_block();
   void crash_client();

@@ -101,12 +101,19 @@ groups:
           runbook: "Run `tandemkv status`, and see Damaged data in operations.md."
       - alert: TandemKVDiskAlmostFull
         expr: >-
-          tandemkv_disk_available_bytes / tandemkv_disk_capacity_bytes < 0.15
+          tandemkv_disk_available_bytes / tandemkv_disk_capacity_bytes < 0.2
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} stops when its disk is full."
+          summary: "{{ $labels.instance }} will soon refuse writes that add data."
           runbook: "Enlarge the file system, or run `tandemkv node add`. Delete nothing in the data directory."
+      - alert: TandemKVDiskFull
+        expr: >-
+          max_over_time(tandemkv_disk_full[1m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, so its replicas take no new data."
+          runbook: "`tandemkv status` says what has filled it. Delete records or other programs' files, enlarge the file system, or run `tandemkv node add`."
       - alert: TandemKVShardConcentrated
         expr: >-
           min by (cluster) (tandemkv_concentrated_shards) > 0

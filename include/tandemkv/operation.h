@@ -55,6 +55,7 @@ struct OperationTraits {
     UsesTime = 1,  // It sets, reads or tests a time to live.
     Internal = 2,  // Only the client library sends it, for idempotency keys.
     Blind = 4,     // It replaces its field, and its result does not depend on the old value.
+    AddsData = 8,  // A full disk refuses it.
   };
 
   constexpr OperationTraits(Role role, Footprint footprint, Integer integer = Integer::AnyValue,
@@ -97,11 +98,13 @@ constexpr OperationTraits get_traits(OperationKind kind) {
     case RequireUnclaimed:
       return {Condition, Field, AnyValue, OperationTraits::Internal};
     case Set:
+      return {Mutation, Field, AnyValue, OperationTraits::Blind | OperationTraits::AddsData};
     case DeleteField:
       return {Mutation, Field, AnyValue, OperationTraits::Blind};
     case Increment:
-      return {Mutation, Field};
+      return {Mutation, Field, AnyValue, OperationTraits::AddsData};
     case Append:
+      return {Mutation, Field, Capacity, OperationTraits::AddsData};
     case TrimList:
       return {Mutation, Field, Capacity};
     case DeleteRecord:

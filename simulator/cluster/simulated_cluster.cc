@@ -167,6 +167,7 @@ void SimulatedCluster::end_faults() {
     restore_process(node.get_process());
     node.get_storage().set_writes_failing(false);
     node.get_storage().clear_extra_latencies();
+    node.set_disk_budget({});
     node.set_disk_latency(SimulatedNode::normal_disk_latency);
     if (!has_admin_service_) {
       node.set_cluster_map(map_);

@@ -36,6 +36,7 @@ void SimulatedNode::start_process() {
       config_, id_, {process_, host_, *wal_, *store_, scheduler_.get_random().draw_bits()});
   CHECK_INVARIANT(node.is_ok(), "{} cannot start: {}", get_name(), node.get_status().message);
   node_ = std::move(*node);
+  node_->get_worker().get_disk_limiter().set_budget_source([this] { return disk_budget_; });
   if (has_admin_service_) {
     admin_service_.emplace(*node_);
   }

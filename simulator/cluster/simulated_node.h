@@ -39,6 +39,8 @@ class SimulatedNode {
   // Precondition: has_admin_service. The change may fail, and is lost if the process is down.
   void submit_map_change(const MapChange& change);
   void set_disk_latency(Duration max_latency);
+  // What the node measures. Its writes succeed regardless.
+  void set_disk_budget(const DiskBudget& budget) { disk_budget_ = budget; }
 
   [[nodiscard]] NodeId get_id() const { return id_; }
   [[nodiscard]] const std::string& get_name() const { return process_.get_name(); }
@@ -81,6 +83,7 @@ class SimulatedNode {
   Process process_;
   Host& host_;
   SimulatedStorage storage_;
+  DiskBudget disk_budget_;
   ClusterMap map_;
   bool is_exiting_ = false;
   std::uint64_t iteration_count_ = 0;

@@ -21,9 +21,10 @@ class SimulatedWalDisk : public WalDisk {
   void write_blocks(WalPosition position, std::string_view blocks) override {
     add_change(BlockWrite{position, std::string(blocks)});
   }
-  void create_segment(SegmentNumber segment, std::uint32_t byte_count,
-                      bool /*is_urgent*/) override {
+  std::uint32_t create_segment(SegmentNumber segment, std::uint32_t byte_count,
+                               bool /*is_urgent*/) override {
     add_change(SegmentCreation{segment, byte_count});
+    return byte_count;
   }
   void rename_segment(SegmentNumber old_number, SegmentNumber new_number) override {
     add_change(SegmentRename{old_number, new_number});

@@ -1,8 +1,5 @@
 #include "backup/backup_file.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <fstream>
 #include <utility>
 #include <vector>
@@ -55,25 +52,9 @@ Status check_path_unused(const std::filesystem::path& path) {
 
 }  // namespace
 
-BackupWriter::BackupWriter(std::filesystem::path path)
-    : path_(std::move(path)), partial_path_(path_.string() + ".partial") {}
-
-BackupWriter::~BackupWriter() {
-  if (file_ != nullptr) {
-    std::fclose(file_);
-    ::unlink(partial_path_.c_str());
-  }
-}
-
 Status BackupWriter::create_file() {
-  if (Status status = check_path_unused(path_); !status.is_ok()) {
-    return status;
-  }
-  const int descriptor = ::open(partial_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0600);
-  file_ = descriptor < 0 ? nullptr : ::fdopen(descriptor, "w");
-  if (file_ == nullptr) {
-    return make_file_error("cannot create", partial_path_);
-  }
+  status_ = check_path_unused(file_.get_path());
+  status_ = status_.is_ok() ? file_.create_file(0600) : status_;
   write_bytes(file_magic);
   write_bytes(file_version);
   return status_;
@@ -99,9 +80,9 @@ Result<BackupSummary> BackupWriter::finish_file(std::string cluster_name, Cluste
   summary_.cluster_id = cluster_id;
   summary_.creation_time_ms = creation_time_ms;
   write_block(summary_block, encode_to_string(summary_));
-  Status status = status_.is_ok() ? check_path_unused(path_) : status_;
+  Status status = status_.is_ok() ? check_path_unused(file_.get_path()) : status_;
   if (status.is_ok()) {
-    status = publish_file(file_, partial_path_, path_);
+    status = file_.publish_file();
   }
   if (!status.is_ok()) {
     return status;
@@ -118,8 +99,8 @@ void BackupWriter::write_block(char type, std::string_view contents) {
 }
 
 void BackupWriter::write_bytes(std::string_view bytes) {
-  if (status_.is_ok() && std::fwrite(bytes.data(), 1, bytes.size(), file_) != bytes.size()) {
-    status_ = make_file_error("cannot write", partial_path_);
+  if (status_.is_ok()) {
+    status_ = file_.write_bytes(bytes);
   }
 }
 

@@ -3,12 +3,12 @@
 // docs/backup.md describes the format.
 
 #include <cstdint>
-#include <cstdio>
 #include <filesystem>
 #include <functional>
 #include <string>
 #include <string_view>
 
+#include "common/atomic_file.h"
 #include "common/types.h"
 #include "tandemkv/request.h"
 #include "tandemkv/status.h"
@@ -28,13 +28,12 @@ struct BackupSummary {
   }
 };
 
-// Writes "<path>.partial", which becomes path in finish_file and is deleted otherwise.
+// The file appears at its path in finish_file.
 class BackupWriter {
  public:
-  explicit BackupWriter(std::filesystem::path path);
-  ~BackupWriter();
+  explicit BackupWriter(std::filesystem::path path) : file_(std::move(path)) {}
 
-  // Fails if either file exists.
+  // Fails if the file exists.
   Status create_file();
   // A DeleteRecord begins each record. The first error is kept for get_status.
   void add_operation(const Operation& operation);
@@ -47,9 +46,7 @@ class BackupWriter {
   void write_block(char type, std::string_view contents);
   void write_bytes(std::string_view bytes);
 
-  const std::filesystem::path path_;
-  const std::filesystem::path partial_path_;
-  std::FILE* file_ = nullptr;
+  AtomicFile file_;
   Status status_;
   std::string operations_;
   std::size_t block_operation_count_ = 0;

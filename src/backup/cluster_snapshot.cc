@@ -80,10 +80,7 @@ std::vector<ShardId> get_data_shards(const ClusterConfig& config) {
 Status ClusterSnapshot::mark_shards(const std::vector<ShardId>& shards, Duration max_pause) {
   for (int attempt = 1;; ++attempt) {
     Status status = attempt_marking(shards, max_pause);
-    if (nodes_.empty() && !refusal_.is_ok()) {
-      return refusal_;
-    }
-    if (status.is_ok() || attempt == max_attempt_count) {
+    if (status.is_ok() || status.code == ErrorCode::Unauthorized || attempt == max_attempt_count) {
       return status;
     }
     release_snapshots();
@@ -116,9 +113,16 @@ std::vector<NodeId> ClusterSnapshot::prepare_nodes() {
 
 Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, Duration max_pause) {
   shards_.clear();
+  node_errors_.clear();
   std::vector<AdminCall> calls;
   for (const NodeId node : prepare_nodes()) {
     calls.push_back({node, "pause_writes", {{"label", label_}, {"timeout_us", max_pause.count()}}});
+  }
+  for (const auto& [node, error] : node_errors_) {
+    if (error.code == ErrorCode::Overloaded ||
+        (error.code == ErrorCode::Unauthorized && nodes_.empty())) {
+      return error;
+    }
   }
   cut_time_ms_ = 0;
   const auto start_time = SteadyClock::now();
@@ -142,13 +146,14 @@ Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, Dura
   pause_duration_ = std::chrono::duration_cast<Duration>(SteadyClock::now() - start_time);
   for (const ShardId shard : shards) {
     if (!shards_.contains(shard)) {
-      return make_error(ErrorCode::Unavailable, "shard {} has no leader{}", shard,
-                        max_pause > Duration::zero() ? ", or its pause timed out" : "");
+      return make_node_error(
+          fmt::format("shard {} has no leader{}", shard,
+                      max_pause > Duration::zero() ? ", or its pause timed out" : ""));
     }
   }
   // A snapshot at the marker's position proves that the log up to the marker has committed.
   if (const auto shard = wait_for_holders([](ShardId) { return 1; }, holder_timeout)) {
-    return make_error(ErrorCode::Unavailable, "the marker of shard {} did not commit", *shard);
+    return make_node_error(fmt::format("no replica has reached the marker of shard {}", *shard));
   }
   return {};
 }
@@ -164,6 +169,8 @@ void ClusterSnapshot::record_markers(const std::vector<AdminCall>& calls,
           snapshot = {parse_position(marker), calls[index].node};
         }
       }
+    } else {
+      node_errors_[calls[index].node] = reply.get_status();
     }
   }
 }
@@ -200,10 +207,20 @@ void ClusterSnapshot::execute_on_nodes(
     if (const Result<nlohmann::json> reply = parse_admin_reply(replies[index]); reply.is_ok()) {
       nodes_.push_back(calls[index].node);
       handle_reply(calls[index].node, *reply);
-    } else if (reply.get_status().code == ErrorCode::Unauthorized) {
-      refusal_ = reply.get_status();
+    } else {
+      node_errors_[calls[index].node] = reply.get_status();
     }
   }
+}
+
+Status ClusterSnapshot::make_node_error(std::string text) const {
+  constexpr std::size_t max_listed_count = 3;
+  auto error = node_errors_.begin();
+  for (std::size_t count = 0; count < max_listed_count && error != node_errors_.end();
+       ++count, ++error) {
+    text += "; " + error->second.message;
+  }
+  return {ErrorCode::Unavailable, std::move(text)};
 }
 
 void ClusterSnapshot::refresh_holders() {
@@ -253,8 +270,10 @@ Status ClusterSnapshot::discard_holder(NodeId node, ShardId shard, const Status&
   }
   // A follower may not have applied the marker yet, and may need a new leader for that.
   if (wait_for_holders([&](ShardId other) { return other == shard ? 1 : 0; }, failover_timeout)) {
-    return make_error(ErrorCode::Unavailable, "no replica holds the snapshot of shard {}: {}",
-                      shard, error.message);
+    if (node != NodeId::None) {
+      node_errors_[node] = error;
+    }
+    return make_node_error(fmt::format("no replica holds the snapshot of shard {}", shard));
   }
   return {};
 }

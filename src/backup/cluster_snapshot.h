@@ -17,8 +17,9 @@ namespace tandemkv {
 // Receives one line of text, many times per second.
 using ProgressHandler = std::function<void(std::string_view)>;
 
-// The states of shards at marker entries. The replicas hold them until this object is destroyed, or
-// has made no call for a minute. Reads prefer followers, and fail over between replicas.
+// The states of shards at marker entries. The replicas hold them until this object is destroyed,
+// its connection closes, or it has made no call for a minute. Reads prefer followers, and fail over
+// between replicas.
 class ClusterSnapshot {
  public:
   // What one holder has computed from its own copy.
@@ -79,14 +80,16 @@ class ClusterSnapshot {
   [[nodiscard]] NodeId get_reader(ShardId shard) const;
   // Call after a read at node has failed with error. Fails if shard has no other holder.
   Status discard_holder(NodeId node, ShardId shard, const Status& error);
+  // Returns an error with text, and the failures of the nodes, which may be its cause.
+  [[nodiscard]] Status make_node_error(std::string text) const;
   void release_snapshots();
   void execute_on_nodes(const std::string& command,
                         const std::function<void(NodeId, const nlohmann::json&)>& handle_reply);
 
   AdminClient& admin_;
-  Status refusal_;  // Set once a node has refused the credentials.
   std::string label_;
-  std::vector<NodeId> nodes_;  // Those that have answered every call for this label.
+  std::vector<NodeId> nodes_;             // Those that have answered every call for this label.
+  std::map<NodeId, Status> node_errors_;  // Why the others have not.
   std::map<ShardId, ShardSnapshot> shards_;
   std::chrono::steady_clock::time_point refresh_time_;
   Duration pause_duration_{};

@@ -186,6 +186,7 @@ std::string format_status(const ClusterStatus& status) {
   append_section(text, "Degraded shards", list_shard_problems(status, true));
   append_section(text, "Lagging shards", lagging_shards);
   append_section(text, "Repair and rebalancing", list_moves(status));
+  append_section(text, "Disk space", group_nodes(status, &NodeStatus::disk_problem));
   append_section(text, "Certificates", group_nodes(status, &NodeStatus::certificate_warning));
   append_section(text, "Hot keys", hot_keys);
   return text;

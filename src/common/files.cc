@@ -1,15 +1,12 @@
 #include "common/files.h"
 
-#include <dirent.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <array>
 #include <cerrno>
 #include <cstdio>
 #include <memory>
 #include <system_error>
 
+#include "common/atomic_file.h"
 #include "common/check.h"
 
 namespace tandemkv {
@@ -44,34 +41,12 @@ Result<std::string> read_file(const std::filesystem::path& path, std::size_t max
   return contents;
 }
 
-Status publish_file(std::FILE* file, const std::filesystem::path& temporary_path,
-                    const std::filesystem::path& path) {
-  const std::unique_ptr<DIR, int (*)(DIR*)> directory(
-      ::opendir(path.has_parent_path() ? path.parent_path().c_str() : "."), ::closedir);
-  return directory && std::fflush(file) == 0 && ::fsync(::fileno(file)) == 0 &&
-                 std::rename(temporary_path.c_str(), path.c_str()) == 0 &&
-                 ::fsync(::dirfd(directory.get())) == 0
-             ? Status()
-             : make_file_error("cannot write", path);
-}
-
 Status replace_file(const std::filesystem::path& path, std::string_view contents,
                     unsigned permissions) {
-  std::string temporary_path = path.native() + ".XXXXXX";
-  const int descriptor = ::mkstemp(temporary_path.data());
-  if (descriptor < 0) {
-    return make_file_error("cannot create", path);
-  }
-  const File file(::fdopen(descriptor, "w"), std::fclose);
-  const bool is_written =
-      file && ::fchmod(descriptor, permissions) == 0 &&
-      std::fwrite(contents.data(), 1, contents.size(), file.get()) == contents.size();
-  Status status = is_written ? publish_file(file.get(), temporary_path, path)
-                             : make_file_error("cannot write", path);
-  if (!status.is_ok()) {
-    ::unlink(temporary_path.c_str());
-  }
-  return status;
+  AtomicFile file(path);
+  Status status = file.create_file(permissions);
+  status = status.is_ok() ? file.write_bytes(contents) : status;
+  return status.is_ok() ? file.publish_file() : status;
 }
 
 }  // namespace tandemkv

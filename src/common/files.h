@@ -2,7 +2,6 @@
 
 // Small files, such as configurations and credentials. These functions block.
 
-#include <cstdio>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -16,10 +15,6 @@ Status make_file_error(std::string_view action, const std::filesystem::path& pat
 
 // Fails if the file is longer than max_bytes.
 Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_bytes);
-
-// Renames file, which is open at temporary_path, to path. The contents and the name become durable.
-Status publish_file(std::FILE* file, const std::filesystem::path& temporary_path,
-                    const std::filesystem::path& path);
 
 // Replaces the file atomically and durably with one that has the given permissions.
 Status replace_file(const std::filesystem::path& path, std::string_view contents,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/disk_budget.h"
 #include "common/fitness.h"
 #include "common/stored_settings.h"
 #include "common/types.h"
@@ -37,11 +38,12 @@ struct Heartbeat {
   std::int64_t wall_time_us = 0;
   std::int64_t steady_time_us = 0;
   HealthReport health;
+  DiskState disk;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.hears_receiver, self.needs_link, self.is_stopping, self.requests_reply, self.epoch,
-          self.send_time_us, self.echo_time_us, self.wall_time_us, self.steady_time_us,
-          self.health);
+          self.send_time_us, self.echo_time_us, self.wall_time_us, self.steady_time_us, self.health,
+          self.disk);
   }
 };
 

@@ -27,6 +27,9 @@ void InboundConnections::handle_close(ConnectionId connection, const Status& /*r
   recent_connection_ = {};
   worker_.remove_connection(connection);
   reachability_.remove_client(connection);
+  if (admin_close_handler_) {
+    admin_close_handler_(connection);
+  }
   const auto item = connections_.extract(connection);
   if (!item.empty() && item.mapped().peer != NodeId::None) {
     links_.handle_inbound_close(item.mapped().peer);

@@ -34,7 +34,11 @@ class InboundConnections final : public TransportHandler {
 
   // Until then, every connection is closed at its Hello.
   void start_accepting() { is_accepting_ = true; }
-  void set_admin_handler(AdminHandler handler) { admin_handler_ = std::move(handler); }
+  // close_handler gets each connection that has closed.
+  void set_admin_handlers(AdminHandler handler, std::function<void(ConnectionId)> close_handler) {
+    admin_handler_ = std::move(handler);
+    admin_close_handler_ = std::move(close_handler);
+  }
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
 
   void handle_open(ConnectionId connection) override;
@@ -73,6 +77,7 @@ class InboundConnections final : public TransportHandler {
   ReachabilityMonitor& reachability_;
   Worker& worker_;
   AdminHandler admin_handler_;
+  std::function<void(ConnectionId)> admin_close_handler_;
   bool is_accepting_ = false;
   absl::node_hash_map<ConnectionId, Connection> connections_;
   std::pair<ConnectionId, Connection*> recent_connection_{};

@@ -166,7 +166,11 @@ void Node::run_timers(Duration lateness) {
   links_.run_timers(lateness);
   fitness_.run_timers(lateness);
   cluster_clock_.run_timers();
+  const DiskCondition disk_condition = links_.get_own_state().disk.condition;
   worker_.start_tick();
+  if (links_.get_own_state().disk.condition != disk_condition) {
+    links_.send_heartbeats();  // The leaders add data until they hear of it.
+  }
   if (worker_.get_damage_handler().take_node_key_damage()) {
     identity_.rewrite_stored_map();
   }

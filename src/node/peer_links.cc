@@ -112,7 +112,8 @@ void PeerLinks::send_heartbeat(Link& link, bool requests_reply) {
       Heartbeat{link.has_confirmed_hearing, is_recent(link.needed_time), own_state_.is_stopping,
                 requests_reply, highest_epoch_, now.count(),
                 link.has_confirmed_hearing ? (now + link.clock_offset).count() : 0,
-                clock_.get_wall_time().count(), cluster_clock_.get_steady_time().count(), health});
+                clock_.get_wall_time().count(), cluster_clock_.get_steady_time().count(), health,
+                own_state_.disk});
 }
 
 void PeerLinks::send_heartbeats() {
@@ -216,6 +217,7 @@ void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
     client_report_time_ = std::max<std::optional<Instant>>(
         client_report_time_, clock_.get_time() - milliseconds(link.health.client_report_age_ms));
   }
+  link.state.disk = heartbeat.disk;
   link.requested_time = heartbeat.needs_link ? clock_.get_time() : link.requested_time;
   announce_epoch(heartbeat.epoch);
   if (heartbeat.hears_receiver) {

@@ -42,8 +42,8 @@ void FollowerLink::send_entries(Append& header, SendLimit limit, bool needs_cont
   }
   needs_contact = std::exchange(has_new_probe_, false) || needs_contact;
   const PeerState& peer = environment_->peers.get_peer(node);
-  while (next_index_ <= limit.last_index && next_index_ > log_->get_base_index() && !is_probing_ &&
-         peer.is_alive &&
+  while (!is_suspended && next_index_ <= limit.last_index && next_index_ > log_->get_base_index() &&
+         !is_probing_ && peer.is_alive &&
          log_->get_byte_count(window_start_, next_index_ - 1) < limit.window_bytes) {
     const std::size_t max_bytes = peer.window->request_bytes(header.shard);
     if (max_bytes == 0) {

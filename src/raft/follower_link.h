@@ -34,7 +34,7 @@ class FollowerLink {
 
   // W1: the follower's next entry is no longer in memory. The worker reads it from the WAL.
   [[nodiscard]] bool needs_wal_entries() const {
-    return !is_probing_ && next_index_ <= log_->get_base_index();
+    return !is_probing_ && !is_suspended && next_index_ <= log_->get_base_index();
   }
   [[nodiscard]] LogIndex get_next_index() const { return next_index_; }
   // run holds the entries from the next index up to last_index.
@@ -55,6 +55,7 @@ class FollowerLink {
 
   NodeId node;
   bool is_voter = false;
+  bool is_suspended = false;  // W4: it gets no entries and no snapshot, since its disk is full.
   // These describe one boot of the member, as of its last reply.
   BootId boot_id = BootId::None;
   Trust trust = Trust::Excluded;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/disk_budget.h"
 #include "common/fitness.h"
 #include "common/types.h"
 #include "net/transport.h"
@@ -17,6 +18,7 @@ struct PeerState {
   SendWindow* window = nullptr;  // For entries and snapshot chunks. Null for this node itself.
   Instant change_time;           // When is_alive last changed, or the link was first needed.
   Duration timeout_extension{};  // Added to the timeouts for silence while the link is congested.
+  DiskState disk;
 };
 
 // How the replicas of a node reach those of other nodes. Messages are encoded straight into the
@@ -33,6 +35,7 @@ class PeerChannel {
   virtual void announce_epoch(Epoch epoch) = 0;
 
   [[nodiscard]] const PeerState& get_own_state() const { return own_state_; }
+  void set_disk_state(DiskState disk) { own_state_.disk = disk; }
   void set_boot_id(BootId boot_id) { own_state_.boot_id = boot_id; }
 
   void send_message(const PeerState& peer, const auto& message) {

@@ -20,6 +20,38 @@ void ProgressTracker::follow_view() {
     find_link(member.node)->is_voter = member.is_voter;
   }
   voter_count_ = view.get_voter_count();
+  follow_disks();
+}
+
+// A disk that the shards have filled stops their growth, so that they keep all replicas. A disk
+// that other files have filled is one machine's fault, which a majority with ample space tolerates.
+void ProgressTracker::follow_disks() {
+  std::array<std::size_t, disk_condition_names.size()> voter_counts{};
+  for (const FollowerLink& link : links_) {
+    const PeerState& peer = environment_.peers.get_peer(link.node);
+    const bool is_excluded = link.boot_id != BootId::None && link.trust == Trust::Excluded;
+    if (link.is_voter && peer.is_alive && (peer.disk.is_full() || !is_excluded)) {
+      ++voter_counts[to_integer(std::min(peer.disk.condition, DiskCondition::Occupied))];
+    }
+  }
+  const auto count_voters = [&](DiskCondition condition) {
+    return voter_counts[to_integer(condition)];
+  };
+  is_out_of_space_ =
+      (count_voters(DiskCondition::Full) > 0 && !IS_MUTATED("W3_ignore_full_disk")) ||
+      (count_voters(DiskCondition::Occupied) > 0 &&
+       count_voters(DiskCondition::Ample) <= voter_count_ / 2);
+  max_pending_bytes_ = DiskState().max_pending_bytes;
+  for (FollowerLink& link : links_) {
+    const PeerState& peer = environment_.peers.get_peer(link.node);
+    link.is_suspended = peer.disk.is_full() && !(link.is_voter && is_out_of_space_) &&
+                        !IS_MUTATED("W4_send_to_full_disk");
+    if (link.is_suspended) {
+      link.end_snapshot();
+    } else if (peer.is_alive) {
+      max_pending_bytes_ = std::min(max_pending_bytes_, peer.disk.max_pending_bytes);
+    }
+  }
 }
 
 const FollowerLink* ProgressTracker::find_link(NodeId node) const {
@@ -86,8 +118,8 @@ bool ProgressTracker::has_live_majority() const {
 }
 
 bool ProgressTracker::is_available(const FollowerLink& link) const {
-  return link.trust == Trust::Verified && link.is_responsive() && !is_damaged(link.condition) &&
-         !environment_.peers.get_peer(link.node).is_stopping;
+  return link.trust == Trust::Verified && !link.is_suspended && link.is_responsive() &&
+         !is_damaged(link.condition) && !environment_.peers.get_peer(link.node).is_stopping;
 }
 
 bool ProgressTracker::is_ready(const FollowerLink& link) const {

@@ -17,6 +17,8 @@ class ProgressTracker {
 
   // Call after the last view has changed. It invalidates pointers to links.
   void follow_view();
+  // W3, W4. Call once per tick.
+  void follow_disks();
   // Call at the end of each tick.
   void record_tick() { previous_tick_commit_index_ = state_.get_commit_index(); }
 
@@ -34,6 +36,10 @@ class ProgressTracker {
   // Every member holds the committed log up to this index.
   [[nodiscard]] LogIndex get_replicated_index() const;
   [[nodiscard]] bool has_live_majority() const;
+  // W3: writes that add data are refused.
+  [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
+  // What the smallest disk can take of this node's pending entries.
+  [[nodiscard]] std::uint64_t get_max_pending_bytes() const { return max_pending_bytes_; }
 
   [[nodiscard]] CellCondition get_condition(const FollowerLink& link) const {
     return link.node == environment_.node_id ? state_.get_condition() : link.condition;
@@ -61,6 +67,8 @@ class ProgressTracker {
   const RaftState& state_;
   std::vector<FollowerLink> links_;
   std::size_t voter_count_ = 0;
+  bool is_out_of_space_ = false;
+  std::uint64_t max_pending_bytes_ = 0;
   LogIndex previous_tick_commit_index_ = 0;
 };
 

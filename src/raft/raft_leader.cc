@@ -230,6 +230,7 @@ RaftEvents RaftLeader::run_timers() {
     throttle_.reset();
   }
   is_paused_by_operator_ &= now < pause_end_time_;
+  progress_.follow_disks();
   Append header = make_header();
   for (FollowerLink& link : progress_.get_links()) {
     if (link.node != environment_.node_id) {
@@ -313,8 +314,10 @@ void RaftLeader::balance_leadership() {
   const NodeId own_node = environment_.node_id;
   const NodeId preferred_node = state_.get_placement().front();
   const View& view = state_.get_last_view();
-  const bool must_hand_over =
-      environment_.peers.get_own_state().is_stopping || is_damaged(state_.get_condition());
+  const FollowerLink* const own_link = progress_.find_link(own_node);
+  const bool must_hand_over = (own_link != nullptr && own_link->is_suspended) ||
+                              environment_.peers.get_own_state().is_stopping ||
+                              is_damaged(state_.get_condition());
   const bool is_yielding = should_yield();
   if (preferred_node == own_node && !must_hand_over && !is_yielding && view.has_voter(own_node)) {
     return;
@@ -347,7 +350,8 @@ void RaftLeader::balance_leadership() {
 bool RaftLeader::transfer_leadership(NodeId target) {
   const FollowerLink* link = progress_.find_link(target);
   if (!is_serving() || link == nullptr || target == environment_.node_id || !link->is_voter ||
-      link->trust != Trust::Verified || !link->is_responsive() || is_damaged(link->condition)) {
+      link->is_suspended || link->trust != Trust::Verified || !link->is_responsive() ||
+      is_damaged(link->condition)) {
     return false;
   }
   transfer_target_ = target;

@@ -103,6 +103,8 @@ void add_replication_metrics(MetricList& list, const Node& node) {
   list.add_counter("elections_total", "Elections started", counters.elections);
   list.add_counter("won_elections_total", "Elections won", counters.won_elections);
   list.add_counter("installed_snapshots_total", "Replicas rebuilt", counters.installed_snapshots);
+  list.add_counter("sent_wal_bytes_total", "Sent from the WAL to followers that catch up",
+                   counters.sent_wal_bytes);
   list.add_counter("sent_snapshot_bytes_total", "Sent to rebuild replicas",
                    counters.sent_snapshot_bytes);
 }
@@ -163,6 +165,9 @@ std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonito
                      monitor.get_iteration_time());
   list.add_gauge("connections", "Inbound connections", node.get_connection_count());
   const std::filesystem::space_info space = monitor.get_disk_space();
+  list.add_gauge(
+      "disk_full", "1 if the node's replicas take no writes that add data",
+      node.get_worker().get_disk_limiter().get_condition() >= DiskCondition::Full ? 1 : 0);
   list.add_gauge("disk_available_bytes", "Free space for the data directory", space.available);
   list.add_gauge("disk_capacity_bytes", "Size of its file system", space.capacity);
   return list.get_text();

@@ -14,6 +14,7 @@
 #include "node/node.h"
 #include "runtime/core_affinity.h"
 #include "runtime/core_pinner.h"
+#include "runtime/disk_space.h"
 #include "runtime/event_loop.h"
 #include "runtime/random_seed.h"
 #include "server/data_directory.h"
@@ -31,6 +32,7 @@ constexpr Duration shutdown_timeout = std::chrono::seconds(3);
 
 struct Storage {
   FileDescriptor lock;
+  std::unique_ptr<DiskSpace> disk_space;
   std::unique_ptr<Wal> wal;
   std::unique_ptr<RecordStore> store;
 };
@@ -54,9 +56,12 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   }
   spdlog::info("data directory {}, runtime marker {}", options.data_directory.native(),
                marker_path->native());
+  auto disk_space = std::make_unique<DiskSpace>(
+      options.data_directory, options.data_directory / "wal", options.data_directory / "store");
   auto wal = open_posix_wal({.directory = options.data_directory / "wal",
                              .marker_file = *marker_path,
-                             .segment_bytes = config.settings.wal_segment_bytes},
+                             .segment_bytes = config.settings.wal_segment_bytes,
+                             .disk_space = disk_space.get()},
                             loop);
   if (!wal.is_ok()) {
     return wal.get_status();
@@ -70,12 +75,13 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
        .max_run_count = std::max<std::size_t>(config.settings.memory_bytes / (40 * mebibyte), 16),
        .block_cache_bytes = config.settings.memory_bytes / 32,
        .compaction_readahead_bytes = std::min(config.settings.memory_bytes / 4096, mebibyte),
-       .max_loaded_bytes = config.settings.memory_bytes / 256},
+       .max_loaded_bytes = config.settings.memory_bytes / 256,
+       .disk_space = disk_space.get()},
       loop);
   if (!store.is_ok()) {
     return store.get_status();
   }
-  return Storage{std::move(*lock), std::move(*wal), std::move(*store)};
+  return Storage{std::move(*lock), std::move(disk_space), std::move(*wal), std::move(*store)};
 }
 
 HttpEndpoint::Page make_health_page(const Node& node, const Security& security) {
@@ -180,6 +186,8 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   (*node)->get_worker().get_counters().read_coarse_clock = read_coarse_clock;
   (*node)->get_worker().get_counters().slow_requests =
       SlowRequestLog(config.settings.slow_request_threshold, log_warning);
+  (*node)->get_worker().get_disk_limiter().set_budget_source(
+      std::bind_front(&DiskSpace::get_budget, storage->disk_space.get()));
   AdminService admin(**node);
   admin.complete_report = std::bind_front(add_process_report, *security);
   ProcessMonitor monitor(**node, *storage->wal, options.data_directory);

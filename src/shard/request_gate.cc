@@ -1,7 +1,9 @@
 #include "shard/request_gate.h"
 
+#include "common/keys.h"
 #include "data/footprint.h"
 #include "shard/request_validation.h"
+#include "wire/idempotency_record.h"
 
 namespace tandemkv {
 namespace {
@@ -66,11 +68,29 @@ bool RequestGate::has_backlog_capacity(AdmissionClass admission_class) const {
   };
   return is_below(raft_.get_log().get_last_index() - raft_.get_commit_index(),
                   settings.max_shard_pending_entries) &&
+         is_below(budget.get_used_bytes(MemoryPool::PendingEntries),
+                  leader_.get_progress().get_max_pending_bytes()) &&
          is_below(executor_.get_pending_bytes(), settings.max_shard_pending_bytes) &&
          is_below(budget.get_used_bytes(MemoryPool::PendingEntries),
                   budget.get_limit(MemoryPool::PendingEntries)) &&
          (admission_class == AdmissionClass::Control ||
           !environment_.checkpoint_signals.is_cache_exhausted());
+}
+
+// W3. A deletion may come with an idempotency key or a gateway's record, both of which expire.
+bool RequestGate::admit_to_full_disk(const Attempt& attempt) {
+  if (std::ranges::none_of(
+          attempt.operations,
+          [](const Operation& operation) {
+            return get_traits(operation.kind).has_flag(OperationTraits::AddsData) &&
+                   !is_gateway_record(operation.key) && !is_idempotency_record(operation.key);
+          }) ||
+      raft_.get_shard() == environment_.metadata_shard) {
+    return true;
+  }
+  COVER_BRANCH("W3_disk_full");
+  refuse_attempt(attempt, RefusalReason::DiskFull);
+  return false;
 }
 
 // At the cap, writes wait in arrival order for commits to free capacity, which paces them.

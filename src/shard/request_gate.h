@@ -49,6 +49,9 @@ class RequestGate {
 
   [[nodiscard]] bool has_backlog_capacity(AdmissionClass admission_class) const;
 
+  bool reserve_disk_space(const Attempt& attempt) {
+    return !leader_.get_progress().is_out_of_space() || admit_to_full_disk(attempt);
+  }
   bool reserve_entry(Attempt& attempt, AdmissionClass admission_class);
   bool open_records(Attempt& attempt);
   bool open_records_for_write(Attempt& attempt);
@@ -71,6 +74,7 @@ class RequestGate {
   Waiter* suspend_attempt(Attempt& attempt);
   void await_records(Attempt& attempt, std::vector<CellLoad> loads = {});
   void await_time(Attempt& attempt, std::int64_t deadline_ms);
+  bool admit_to_full_disk(const Attempt& attempt);
   bool enforce_deadlines(Attempt& attempt);
   bool expire_record(Attempt& attempt, Record& record);
 

@@ -176,7 +176,8 @@ void RequestRules::run_write(Attempt& attempt) {
     return;
   }
   const bool is_causal = request.kind == RequestKind::CausalWrite;
-  if (!gate_.reserve_entry(attempt, is_causal ? AdmissionClass::Causal : AdmissionClass::Strong) ||
+  if (!gate_.reserve_disk_space(attempt) ||
+      !gate_.reserve_entry(attempt, is_causal ? AdmissionClass::Causal : AdmissionClass::Strong) ||
       !gate_.open_records_for_write(attempt)) {
     return;
   }

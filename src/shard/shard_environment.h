@@ -52,6 +52,7 @@ struct ShardEnvironment : RaftEnvironment {
   MarkerListener& marker_listener;
   Counters& counters;
   ScratchBuffers& scratch;
+  ShardId metadata_shard;
 };
 
 }  // namespace tandemkv

@@ -34,7 +34,7 @@ void SnapshotTransfers::handle_written_cells(std::string_view pairs) {
 
 bool SnapshotTransfers::needs_transfer(const FollowerLink& link) const {
   // D2. A damaged follower gets no entries meanwhile, so no other is rebuilt at the same time.
-  return !link.is_receiving_snapshot() &&
+  return !link.is_receiving_snapshot() && !link.is_suspended &&
          (link.needs_snapshot() || (is_damaged(link.condition) && !link.is_probing() &&
                                     leader_.is_serving() && senders_.empty()));
 }

@@ -46,7 +46,8 @@ SlowReason Witness::check_footprint(const ClientRequest& request, Operations ope
   const std::size_t record_count = records_.get_items().size();
   if (record_count >= environment_.settings.max_shard_witness_records ||
       byte_count_ >= max_witness_bytes || operations.size() > max_witness_operation_count ||
-      request.operations.size() > max_witness_request_bytes) {
+      request.operations.size() > max_witness_request_bytes ||
+      environment_.peers.get_own_state().disk.is_full()) {
     COVER_BRANCH("witness_full");
     return SlowReason::Capacity;
   }

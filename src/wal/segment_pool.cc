@@ -39,10 +39,9 @@ SegmentPool::SegmentPool(WalDisk& disk, std::size_t max_segment_bytes,
 WalPosition SegmentPool::append_segment(SegmentNumber min_segment) {
   const SegmentNumber segment = std::max(next_segment_, min_segment + 1);
   next_segment_ = segment + 1;
-  disk_.create_segment(segment, min_segment_bytes_, /*is_urgent=*/false);
+  segments_[segment] = disk_.create_segment(segment, min_segment_bytes_, /*is_urgent=*/false);
   disk_.sync_directory();
-  segments_[segment] = min_segment_bytes_;
-  spare_bytes_ += min_segment_bytes_;
+  spare_bytes_ += segments_[segment];
   return {segment, 0};
 }
 
@@ -75,6 +74,11 @@ void SegmentPool::retain_segments(SegmentNumber first_segment) {
   first_retained_segment_ = first_segment;
 }
 
+void SegmentPool::limit_spare_bytes(std::uint64_t byte_count) {
+  is_recycling_due_ |= spare_bytes_ / 4 > byte_count;
+  max_spare_bytes_ = byte_count;
+}
+
 void SegmentPool::start_maintenance(std::uint64_t blocked_bytes) {
   if (!is_job_running_ && std::exchange(is_recycling_due_, false)) {
     start_recycling();
@@ -98,12 +102,15 @@ std::uint64_t SegmentPool::count_bytes(WalPosition start, WalPosition end) const
 std::uint64_t SegmentPool::get_demand_bytes() const { return std::max(live_bytes_, cycle_bytes_); }
 
 std::uint64_t SegmentPool::get_min_spare_bytes() const {
-  return std::clamp(2 * get_demand_bytes(), min_segment_bytes_ / 2, 2 * max_segment_bytes_);
+  return std::min(
+      std::clamp(2 * get_demand_bytes(), min_segment_bytes_ / 2, 2 * max_segment_bytes_),
+      max_spare_bytes_);
 }
 
 // Keeps the spare space for one more checkpoint cycle like the last, and removes the rest.
 void SegmentPool::start_recycling() {
-  const std::uint64_t target_bytes = cycle_bytes_ + get_min_spare_bytes();
+  const std::uint64_t target_bytes =
+      std::min(cycle_bytes_, max_spare_bytes_) + get_min_spare_bytes();
   std::vector<SegmentNumber> removals;
   std::vector<std::pair<SegmentNumber, SegmentNumber>> renames;
   SegmentMap added_segments;
@@ -117,7 +124,8 @@ void SegmentPool::start_recycling() {
   for (auto first = segments_.begin();
        first->first < std::min(start_.segment, first_retained_segment_);
        first = segments_.erase(first)) {
-    if (expected_spare_bytes < target_bytes && first->second >= min_segment_bytes_) {
+    if (expected_spare_bytes < target_bytes && first->second >= min_segment_bytes_ &&
+        first->second <= std::max(max_spare_bytes_, min_segment_bytes_)) {
       expected_spare_bytes += first->second;
       renames.emplace_back(first->first, next_segment_);
       added_segments[next_segment_++] = first->second;
@@ -128,45 +136,48 @@ void SegmentPool::start_recycling() {
   if (removals.empty() && renames.empty()) {
     return;
   }
-  start_job(
-      [&disk = disk_, removals = std::move(removals), renames = std::move(renames)] {
-        for (const auto& [old_number, new_number] : renames) {
-          disk.rename_segment(old_number, new_number);
-        }
-        for (const SegmentNumber segment : removals) {
-          disk.remove_segment(segment);
-        }
-        disk.sync_directory();
-      },
-      std::move(added_segments));
+  start_job([&disk = disk_, removals = std::move(removals), renames = std::move(renames),
+             added_segments = std::move(added_segments)] {
+    for (const auto& [old_number, new_number] : renames) {
+      disk.rename_segment(old_number, new_number);
+    }
+    for (const SegmentNumber segment : removals) {
+      disk.remove_segment(segment);
+    }
+    disk.sync_directory();
+    return added_segments;
+  });
 }
 
 void SegmentPool::start_creation(std::uint64_t blocked_bytes) {
   const auto byte_count = static_cast<std::uint32_t>(round_to_blocks(
-      std::clamp(get_demand_bytes() + blocked_bytes, min_segment_bytes_, max_segment_bytes_),
+      std::min(
+          std::clamp(get_demand_bytes() + blocked_bytes, min_segment_bytes_, max_segment_bytes_),
+          max_spare_bytes_ / 2 + blocked_bytes),
       disk_));
   const SegmentNumber segment = next_segment_++;
   // Filling doubles the WAL's bytes, which a saturated disk cannot afford (journal/disk-stalls.md).
   const bool is_urgent = blocked_bytes > 0 || spare_bytes_ < get_min_spare_bytes() / 4 * 3;
-  start_job(
-      [&disk = disk_, segment, byte_count, is_urgent] {
-        disk.create_segment(segment, byte_count, is_urgent);
-        disk.sync_directory();
-      },
-      {{segment, byte_count}});
+  start_job([&disk = disk_, segment, byte_count, is_urgent] {
+    const std::uint32_t created_bytes = disk.create_segment(segment, byte_count, is_urgent);
+    disk.sync_directory();
+    return SegmentMap{{segment, created_bytes}};
+  });
 }
 
-void SegmentPool::start_job(std::function<void()> job, SegmentMap added_segments) {
+void SegmentPool::start_job(std::function<SegmentMap()> job) {
   is_job_running_ = true;
-  disk_.start_job(DiskQueue::Maintenance, std::move(job),
-                  [this, added_segments = std::move(added_segments)] {
-                    for (const auto& [segment, byte_count] : added_segments) {
-                      segments_[segment] = byte_count;
-                      spare_bytes_ += byte_count;
-                    }
-                    is_job_running_ = false;
-                    handle_growth_();
-                  });
+  const auto added_segments = std::make_shared<SegmentMap>();
+  disk_.start_job(
+      DiskQueue::Maintenance, [job = std::move(job), added_segments] { *added_segments = job(); },
+      [this, added_segments] {
+        for (const auto& [segment, byte_count] : *added_segments) {
+          segments_[segment] = byte_count;
+          spare_bytes_ += byte_count;
+        }
+        is_job_running_ = false;
+        handle_growth_();
+      });
 }
 
 }  // namespace tandemkv

@@ -32,6 +32,7 @@ class SegmentPool {
   void release_before(WalPosition start);
   // Keeps the released segments from first_segment on.
   void retain_segments(SegmentNumber first_segment);
+  void limit_spare_bytes(std::uint64_t byte_count);
   // Starts a background job if one is needed. blocked_bytes is the size of a batch that does not
   // fit in the spare space, or 0.
   void start_maintenance(std::uint64_t blocked_bytes);
@@ -41,7 +42,8 @@ class SegmentPool {
   [[nodiscard]] std::uint64_t get_min_spare_bytes() const;
   void start_recycling();
   void start_creation(std::uint64_t blocked_bytes);
-  void start_job(std::function<void()> job, SegmentMap added_segments);
+  // job returns the segments that it has added.
+  void start_job(std::function<SegmentMap()> job);
 
   WalDisk& disk_;
   const std::uint64_t max_segment_bytes_;
@@ -54,6 +56,7 @@ class SegmentPool {
   WalPosition end_;
   std::uint64_t live_bytes_ = 0;
   std::uint64_t spare_bytes_ = 0;
+  std::uint64_t max_spare_bytes_ = UINT64_MAX;
   std::uint64_t cycle_bytes_ = 0;  // Freed by the last release.
   bool is_recycling_due_ = false;
   bool is_job_running_ = false;

@@ -27,6 +27,7 @@ class SegmentedWal final : public Wal {
   std::string start_checkpoint() override;
   void release_segments(std::string_view cursor) override;
   [[nodiscard]] std::uint64_t get_live_bytes() const override { return pool_.get_live_bytes(); }
+  void limit_spare_bytes(std::uint64_t byte_count) override { pool_.limit_spare_bytes(byte_count); }
   [[nodiscard]] const WalBoundary& get_durable_end() const override { return durable_end_; }
   [[nodiscard]] std::uint64_t count_bytes_from(WalPosition start) const override {
     return pool_.count_bytes(start, durable_end_.position);

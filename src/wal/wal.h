@@ -68,6 +68,8 @@ class Wal {
   virtual void release_segments(std::string_view cursor) = 0;
   // The disk space from the last released cursor, or else the recovery cursor, to the end.
   [[nodiscard]] virtual std::uint64_t get_live_bytes() const = 0;
+  // Limits the space that is allocated ahead of the writes, and with it the size of new segments.
+  virtual void limit_spare_bytes(std::uint64_t byte_count) = 0;
 
   // The end of the last durable batch. During recover_frames, the start of the current batch.
   [[nodiscard]] virtual const WalBoundary& get_durable_end() const = 0;

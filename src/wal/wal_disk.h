@@ -48,8 +48,10 @@ class WalDisk {
   virtual void write_blocks(WalPosition position, std::string_view blocks) = 0;
 
   // Each is atomic, and durable after sync_directory. A created segment reads as zeros. An urgent
-  // creation is quick, but may make the first write of each block slower.
-  virtual void create_segment(SegmentNumber segment, std::uint32_t byte_count, bool is_urgent) = 0;
+  // creation is quick, but may make the first write of each block slower. On a full disk, a
+  // creation waits for space, and returns a size below byte_count.
+  virtual std::uint32_t create_segment(SegmentNumber segment, std::uint32_t byte_count,
+                                       bool is_urgent) = 0;
   virtual void rename_segment(SegmentNumber old_number, SegmentNumber new_number) = 0;
   virtual void remove_segment(SegmentNumber segment) = 0;
   virtual void sync_directory() = 0;

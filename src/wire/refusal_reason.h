@@ -17,6 +17,7 @@ enum class RefusalReason : std::uint8_t {
   ClientTable,
   ClockDifference,
   InputQueue,
+  DiskFull,
   Unknown,  // Must be the last. It also stands for any higher value in a message.
 };
 inline constexpr std::size_t refusal_reason_count =
@@ -47,6 +48,8 @@ constexpr RefusalText get_refusal_text(RefusalReason reason) {
       return {"clock_difference", "the request's epoch or client id is ahead of the node's clock"};
     case RefusalReason::InputQueue:
       return {"input_queue", "the leader is behind in reading this client's requests"};
+    case RefusalReason::DiskFull:
+      return {"disk_full", "a replica's disk is full; reads and deletions still work"};
     case RefusalReason::Unknown:
       break;
   }

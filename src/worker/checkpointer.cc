@@ -38,12 +38,13 @@ bool Checkpointer::is_ahead_of_schedule() const {
   const auto get_ratio = [](auto part, auto whole) {
     return static_cast<double>(part) / static_cast<double>(whole);
   };
-  const double scheduled_share = std::max(
-      {1.125 * get_ratio(wal_.get_live_bytes() - start_wal_bytes_, settings.checkpoint_wal_bytes),
-       4 * get_ratio(environment_.cache_account.replay_bytes - start_replay_bytes_,
-                     settings.cache_bytes),
-       2 * get_ratio((environment_.clock.get_time() - start_time_).count(),
-                     settings.checkpoint_interval.count())});
+  const double scheduled_share =
+      std::max({1.125 * get_ratio(wal_.get_live_bytes() - start_wal_bytes_,
+                                  std::min(settings.checkpoint_wal_bytes, max_wal_bytes_)),
+                4 * get_ratio(environment_.cache_account.replay_bytes - start_replay_bytes_,
+                              settings.cache_bytes),
+                2 * get_ratio((environment_.clock.get_time() - start_time_).count(),
+                              settings.checkpoint_interval.count())});
   return !is_urgent_ && !environment_.checkpoint_signals.is_cache_exhausted() && !is_cache_full() &&
          current_replica_ == nullptr && !remaining_replicas_.empty() &&
          1 - get_ratio(remaining_replicas_.size(), replicas_.get_replicas().size()) >
@@ -61,7 +62,8 @@ bool Checkpointer::is_due() const {
   const auto has_stale_generation = [](const Replica* replica) {
     return replica->get_state().has_stale_generation();
   };
-  return (wal_.get_live_bytes() >= wal_byte_limit_ && wal_.get_durable_batch() > last_wal_batch_) ||
+  return (wal_.get_live_bytes() >= std::min(wal_byte_limit_, max_wal_bytes_) &&
+          wal_.get_durable_batch() > last_wal_batch_) ||
          is_cache_full() || std::cmp_greater(cache.replay_bytes, settings.cache_bytes / 2) ||
          (idle_time >= settings.checkpoint_interval &&
           (cache.dirty_bytes > 0 ||
@@ -82,6 +84,7 @@ bool Checkpointer::run_slice(std::size_t record_count) {
   environment_.checkpoint_signals.set_cache_exhausted(
       phase_ != Phase::Idle &&
       (cache.dirty_bytes > max_bytes || std::cmp_greater(cache.replay_bytes, max_bytes) ||
+       (wal_.get_live_bytes() - start_wal_bytes_) / 2 > max_wal_bytes_ ||
        wal_.get_live_bytes() > 4 * (settings.checkpoint_wal_bytes + settings.max_pending_bytes)));
   const auto has_due_cells = [&] {
     return phase_ == Phase::WritingCells && !is_ahead_of_schedule();

@@ -33,6 +33,8 @@ class Checkpointer {
   void freeze_replica(Replica& replica, std::function<void()> callback);
   // Requests a checkpoint that also stores the metadata that has not changed.
   void request_all_metadata() { is_all_metadata_requested_ = true; }
+  // W5: lowers checkpoint_wal_bytes to what the disk has space for.
+  void limit_wal_bytes(std::uint64_t byte_count) { max_wal_bytes_ = byte_count; }
 
  private:
   enum class Phase : std::uint8_t { Idle, WritingCells, AwaitingWal, Committing };
@@ -73,6 +75,7 @@ class Checkpointer {
   std::uint64_t start_wal_bytes_ = 0;
   std::int64_t start_replay_bytes_ = 0;
   std::size_t wal_byte_limit_ = 0;
+  std::size_t max_wal_bytes_ = SIZE_MAX;
   std::vector<Replica*> remaining_replicas_;
   Replica* current_replica_ = nullptr;
   std::vector<Capture> captures_;

@@ -67,10 +67,17 @@ LiveKeys DamageHandler::list_live_keys() const {
   return live;
 }
 
-void DamageHandler::run_timers() {
+void DamageHandler::run_timers(const DiskBudget& disk) {
   if (is_rewriting_ || !environment_.store.needs_rewrite() ||
       (environment_.clock.get_time() < retry_time_ &&
        environment_.counters.installed_snapshots == repair_count_)) {
+    return;
+  }
+  if (disk.get_spare_bytes() < disk.own_bytes) {
+    spdlog::error("node {} needs {} MiB more disk space to rewrite its damaged record store",
+                  environment_.node_id, (disk.own_bytes - disk.get_spare_bytes()) / mebibyte + 1);
+    retry_time_ = environment_.clock.get_time() + 4 * environment_.settings.get_shard_timeout();
+    repair_count_ = environment_.counters.installed_snapshots;
     return;
   }
   COVER_BRANCH("store_rewrite_started");

@@ -18,7 +18,7 @@ class DamageHandler {
 
   // The replica's leader then rebuilds it (D2). Precondition: is_damaged(condition).
   void mark_replica(Replica& replica, CellCondition condition, std::string_view cause);
-  void run_timers();
+  void run_timers(const DiskBudget& disk);
   // Returns true once after a key of the node was unreadable. The caller then stores its map again.
   bool take_node_key_damage() { return std::exchange(has_node_key_damage_, false); }
 

@@ -27,6 +27,9 @@ class WalHistory {
       add_index_entry();
     }
   }
+  [[nodiscard]] std::uint64_t count_retained_bytes() const {
+    return index_.empty() ? 0 : wal_.count_bytes_from(index_.front().boundary.position);
+  }
   // Gives up what no member needs, and what is more than max_bytes before the end.
   void release_segments(std::uint64_t max_bytes);
   // The WAL cannot be read beyond position.

@@ -43,12 +43,14 @@ Worker::Worker(const WorkerEnvironment& environment)
                    expiry_scan_pacer_,
                    freezer_,
                    counters_,
-                   scratch_},
+                   scratch_,
+                   config_.get_metadata_shard()},
       replicas_(environment_, environment.map),
       request_batch_(environment_, config_, replicas_),
       wal_history_(wal_, replicas_),
       wal_catch_up_(environment_, wal_, wal_history_, replicas_),
       checkpointer_(environment_, wal_, wal_history_, replicas_),
+      disk_limiter_(environment_, wal_, wal_history_, checkpointer_),
       damage_handler_(environment_, replicas_, checkpointer_),
       scrub_worker_(environment_, replicas_, checkpointer_, damage_handler_),
       scrub_coordinator_(environment_, replicas_) {
@@ -200,14 +202,9 @@ void Worker::run_requests() {
 void Worker::start_tick() {
   replicas_.start_timers();
   replicas_.trim_logs();
-  wal_history_.follow_wal();
-  // The stored indexes change at this interval (V7).
-  if (const Instant now = environment_.clock.get_time(); now >= next_wal_release_time_) {
-    next_wal_release_time_ = now + config_.settings.failure_timeout;
-    wal_history_.release_segments(config_.settings.retained_wal_bytes);
-  }
+  disk_limiter_.run_timers();
   wal_catch_up_.start_tick();
-  damage_handler_.run_timers();
+  damage_handler_.run_timers(disk_limiter_.get_budget());
   scrub_coordinator_.run_timers();
   commit_notices_.send_to_idle_connections(std::bind_front(&Worker::send_commit_notice, this));
 }

@@ -2,6 +2,7 @@
 
 #include "worker/checkpointer.h"
 #include "worker/damage_handler.h"
+#include "worker/disk_limiter.h"
 #include "worker/replica_set.h"
 #include "worker/request_batch.h"
 #include "worker/scrub_coordinator.h"
@@ -68,6 +69,8 @@ class Worker {
   [[nodiscard]] const ReplicaSet& get_replica_set() const { return replicas_; }
   [[nodiscard]] ShardFreezer& get_freezer() { return freezer_; }
   [[nodiscard]] DamageHandler& get_damage_handler() { return damage_handler_; }
+  [[nodiscard]] DiskLimiter& get_disk_limiter() { return disk_limiter_; }
+  [[nodiscard]] const DiskLimiter& get_disk_limiter() const { return disk_limiter_; }
   [[nodiscard]] Counters& get_counters() { return counters_; }
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
   [[nodiscard]] const MemoryBudget& get_memory_budget() const { return memory_budget_; }
@@ -107,11 +110,11 @@ class Worker {
   WalHistory wal_history_;
   WalCatchUp wal_catch_up_;
   Checkpointer checkpointer_;
+  DiskLimiter disk_limiter_;
   DamageHandler damage_handler_;
   ScrubWorker scrub_worker_;
   ScrubCoordinator scrub_coordinator_;
   Instant previous_storage_time_;
-  Instant next_wal_release_time_;
 };
 
 }  // namespace tandemkv

@@ -92,6 +92,14 @@ TEST_F(CatchUpScenario, SendsSnapshotBeyondRetainedWalBytes) {
   EXPECT_GT(finish_catch_up(follower), 0);
 }
 
+TEST_F(CatchUpScenario, ReleasesRetainedWalWhenDiskSpaceIsLow) {
+  SimulatedNode& follower = make_outdated_node();
+  wait_for_leader().set_disk_budget({.free_bytes = 200 * mebibyte, .own_bytes = 800 * mebibyte});
+  run_for(1s);
+  EXPECT_LT(count_wal_bytes(wait_for_leader()), 512 * kibibyte);
+  EXPECT_GT(finish_catch_up(follower), 0);
+}
+
 TEST_F(CatchUpScenario, SendsSnapshotInsteadOfDamagedEntry) {
   SimulatedNode& follower = make_outdated_node();
   for (SimulatedNode& node : cluster_->get_nodes()) {

@@ -202,6 +202,8 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
     item.fitness = report->fitness;
     item.fitness_problem = report->fitness_problem;
     status.is_healthy &= !report->is_faulty;
+    item.disk_problem = report->disk_problem;
+    status.is_healthy &= !report->is_disk_full;
     status.hot_keys.insert(status.hot_keys.end(), report->hot_keys.begin(), report->hot_keys.end());
     for (const ReplicaReport& replica : report->replicas) {
       replicas.at(to_integer(replica.shard))[node.id] = &replica;

@@ -82,6 +82,8 @@ struct NodeReport {
   std::string fitness_problem;            // Why it avoids leaderships, or empty.
   bool is_faulty = false;                 // That cause has not ended.
   std::vector<NodeId> unreachable_peers;  // They cannot tell an operator themselves.
+  bool is_disk_full = false;
+  std::string disk_problem;  // Empty while space is ample.
   ProcessReport process;
   // Both are empty in a summary.
   std::vector<HotKey> hot_keys;
@@ -104,7 +106,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, term, leader, is_servin
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second, busy_us_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, legacy_nodes, process, map_version, replica_count,
                                    leader_count, leaderless_count, pending_entry_count,
-                                   request_count, clock_problem, fitness, fitness_problem,
-                                   is_faulty, unreachable_peers, hot_keys, replicas)
+                                   request_count, clock_problem, is_disk_full, disk_problem,
+                                   fitness, fitness_problem, is_faulty, unreachable_peers, hot_keys,
+                                   replicas)
 
 }  // namespace tandemkv

@@ -23,6 +23,7 @@ class AdminResponder {
         tag_(tag),
         log_prefix_(std::move(log_prefix)) {}
 
+  [[nodiscard]] ConnectionId get_connection() const { return connection_; }
   void send_bytes(std::string_view body, ErrorCode code = ErrorCode::Ok) const;
   void send_json(const nlohmann::json& body = nlohmann::json::object()) const {
     send_bytes(body.dump());

@@ -117,7 +117,9 @@ bool needs_cluster(std::string_view command) {
 
 AdminService::AdminService(Node& node)
     : node_(node), map_controller_(node), snapshot_service_(node, handlers_) {
-  node.get_connections().set_admin_handler(std::bind_front(&AdminService::handle_request, this));
+  node.get_connections().set_admin_handlers(
+      std::bind_front(&AdminService::handle_request, this),
+      std::bind_front(&SnapshotService::handle_close, &snapshot_service_));
   add_command("create_cluster", std::bind_front(create_cluster, std::ref(node)));
   add_command("get_identity", [&node](const Json&, const AdminResponder& responder) {
     responder.send_json(node.get_identity().make_report());

@@ -120,6 +120,9 @@ NodeReport build_node_report(const Node& node, bool is_summary) {
   }
   // A node without replicas has no links with which to compare clocks.
   if (report.replica_count > 0) {
+    const DiskLimiter& disk = node.get_worker().get_disk_limiter();
+    report.is_disk_full = disk.get_condition() >= DiskCondition::Full;
+    report.disk_problem = disk.describe_problem();
     report.clock_problem = node.get_cluster_clock().describe_problem();
   }
   const FitnessMonitor& monitor = node.get_fitness_monitor();

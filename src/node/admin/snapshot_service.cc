@@ -52,12 +52,19 @@ SnapshotService::SnapshotService(Node& node, AdminHandlers& handlers) : node_(no
       }
       const auto set = sets_.find(label);
       if (set == sets_.end()) {
-        responder.send_error(make_error(ErrorCode::Unavailable,
-                                        "snapshot {} has expired, or {} others are in use",
-                                        quote_bytes(label), max_set_count));
+        responder.send_error(
+            handle == &SnapshotService::prepare_snapshots
+                ? make_error(ErrorCode::Overloaded,
+                             "{} other backups, scans or comparisons are in progress",
+                             max_set_count)
+                : make_error(ErrorCode::Unavailable,
+                             "snapshot {} has ended, after a restart, a closed connection or {} s "
+                             "without use",
+                             quote_bytes(label), snapshot_lifetime / std::chrono::seconds(1)));
         return;
       }
       set->second.expiry_time = node_.get_time() + snapshot_lifetime;
+      set->second.connection = responder.get_connection();
       (this->*handle)({label, set->second, arguments, responder});
     };
   };
@@ -72,7 +79,21 @@ SnapshotService::SnapshotService(Node& node, AdminHandlers& handlers) : node_(no
 }
 
 void SnapshotService::expire_snapshots() {
-  std::erase_if(sets_, [&](const auto& set) { return set.second.expiry_time < node_.get_time(); });
+  release_sets([&](const SnapshotSet& set) { return set.expiry_time < node_.get_time(); });
+}
+
+void SnapshotService::handle_close(ConnectionId connection) {
+  release_sets([&](const SnapshotSet& set) { return set.connection == connection; });
+}
+
+void SnapshotService::release_sets(const std::function<bool(const SnapshotSet&)>& is_released) {
+  if (std::erase_if(sets_, [&](const auto& set) { return is_released(set.second); }) > 0 &&
+      !pause_label_.empty() && !sets_.contains(pause_label_)) {
+    pause_label_.clear();
+    for (const Replica* replica : get_serving_leaders()) {
+      replica->get_leader()->pause_writes(Duration::zero());
+    }
+  }
 }
 
 std::vector<Replica*> SnapshotService::get_serving_leaders() const {
@@ -204,7 +225,7 @@ void SnapshotService::read_cells(const Request& request) {
 }
 
 void SnapshotService::release_snapshots(const Request& request) {
-  sets_.erase(request.label);
+  release_sets([&](const SnapshotSet& set) { return &set == &request.set; });
   request.responder.send_json();
 }
 

@@ -11,12 +11,14 @@
 namespace tandemkv {
 
 // The admin commands that freeze replicas at marker entries and read them, for backups, scans and
-// state hashes. A label names one set of snapshots, which expires when it is not used.
+// state hashes. A label names one set of snapshots, which ends with the connection that last used
+// it, or when it is not used.
 class SnapshotService {
  public:
   SnapshotService(Node& node, AdminHandlers& handlers);
 
   void expire_snapshots();
+  void handle_close(ConnectionId connection);
 
  private:
   struct Snapshot {
@@ -25,6 +27,7 @@ class SnapshotService {
   };
   struct SnapshotSet {
     Instant expiry_time;
+    ConnectionId connection = ConnectionId::None;
     std::uint64_t initial_checkpoint_count = 0;
     bool is_hashing = false;
     std::map<ShardId, Snapshot> snapshots;
@@ -48,6 +51,8 @@ class SnapshotService {
   // Sends an error and returns null if the set lacks the shard of the request.
   static const FrozenShard* find_frozen_shard(const Request& request);
   [[nodiscard]] std::vector<Replica*> get_serving_leaders() const;
+  // Also ends the pause of writes that such a set has started.
+  void release_sets(const std::function<bool(const SnapshotSet&)>& is_released);
   void hash_next_snapshot(const std::string& label);
 
   Node& node_;

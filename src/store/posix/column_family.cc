@@ -72,6 +72,23 @@ void ColumnFamily::write_batch(std::span<const KeyRange> deleted_ranges,
   if (deleted_ranges.empty() && pairs.empty()) {
     return;
   }
+  wait_for_compaction();
+  std::uint64_t deleted_bytes = 0;
+  for (const KeyRange& deleted : deleted_ranges) {
+    const rocksdb::Range range(deleted.begin, deleted.end);
+    std::uint64_t byte_count = 0;
+    check_status(database_->handle->GetApproximateSizes(handle_.get(), &range, 1, &byte_count));
+    deleted_bytes += byte_count;
+  }
+  // A store that closes stops waiting for space. The batch's callback then never runs.
+  if (const rocksdb::Status status = ingest_batch(deleted_ranges, pairs); !database_->is_closing) {
+    check_status(status);
+  }
+  compactor_->handle_batch(deleted_bytes);
+}
+
+rocksdb::Status ColumnFamily::ingest_batch(std::span<const KeyRange> deleted_ranges,
+                                           std::span<const StorePair> pairs) {
   rocksdb::DB& database = *database_->handle;
   const std::string path = database_->directory / "batch.ingest";
   // After a crash, a file at this path may be a second link to a live table file.
@@ -83,44 +100,47 @@ void ColumnFamily::write_batch(std::span<const KeyRange> deleted_ranges,
   rocksdb::EnvOptions file_options(options);
   file_options.use_direct_writes = options.use_direct_io_for_flush_and_compaction;
   rocksdb::SstFileWriter writer(file_options, options, nullptr, /*invalidate_page_cache=*/false);
-  check_status(writer.Open(path));
-  for (const auto& [key, value] : pairs) {
-    check_status(value.empty() ? writer.Delete(key) : writer.Put(key, value));
+  rocksdb::Status status = writer.Open(path);
+  for (auto pair = pairs.begin(); pair != pairs.end() && status.ok(); ++pair) {
+    status = pair->value.empty() ? writer.Delete(pair->key) : writer.Put(pair->key, pair->value);
   }
   for (const KeyRange& range : deleted_ranges) {
-    check_status(writer.DeleteRange(range.begin, range.end));
+    status = status.ok() ? writer.DeleteRange(range.begin, range.end) : status;
   }
-  check_status(writer.Finish());
-  wait_for_compaction();
+  if (status = status.ok() ? writer.Finish() : status; !status.ok()) {
+    return status;
+  }
   // While a snapshot exists, the file goes to level 0 with a new sequence number. Otherwise
   // RocksDB 7.8 reuses that of a lower level, which an older version of a key may also have.
   const rocksdb::ManagedSnapshot snapshot(&database);
   rocksdb::IngestExternalFileOptions ingestion;
   ingestion.move_files = true;
   ingestion.write_global_seqno = false;
-  check_status(database.IngestExternalFile(handle_.get(), {path}, ingestion));
+  status = database.IngestExternalFile(handle_.get(), {path}, ingestion);
   // The inputs of a compaction that ended during the ingestion would remain until the next one.
   check_status(database.DisableFileDeletions());
   check_status(database.EnableFileDeletions(/*force=*/false));
+  return status;
 }
 
-// Ingestion ignores RocksDB's write stalls, which bound the number of files that a load reads.
+// This bounds the number of files that a load reads, and keeps deletions from taking the space that
+// their compaction needs.
 void ColumnFamily::wait_for_compaction() const {
-  std::uint64_t is_stopped = 0;
-  while (!database_->is_closing && !database_->has_failed_compaction &&
-         database_->handle->GetIntProperty(handle_.get(), rocksdb::DB::Properties::kIsWriteStopped,
-                                           &is_stopped) &&
-         is_stopped != 0) {
+  const auto count_batches = [&] {
+    std::string count = "0";
+    database_->handle->GetProperty(handle_.get(),
+                                   rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &count);
+    return std::stoull(count);
+  };
+  while (!database_->is_closing && compactor_->is_making_progress() &&
+         (count_batches() >= 4 * database_->max_run_count ||
+          database_->measure_disk_budget().is_critical())) {
     std::this_thread::sleep_for(compaction_poll_interval);
   }
 }
 
-void ColumnFamily::set_compaction_enabled(bool is_enabled) {
-  check_status(database_->handle->SetOptions(
-      handle_.get(), {{"disable_auto_compactions", is_enabled ? "false" : "true"}}));
-}
-
 void ColumnFamily::erase_contents() {
+  compactor_.reset();
   rocksdb::DB& database = *database_->handle;
   if (handle_->GetName() != rocksdb::kDefaultColumnFamilyName) {
     check_status(database.DropColumnFamily(handle_.get()));
@@ -131,21 +151,15 @@ void ColumnFamily::erase_contents() {
     rocksdb::ColumnFamilyMetaData metadata;
     database.GetColumnFamilyMetaData(handle_.get(), &metadata);
     std::string oldest_file;
-    bool is_compacting = false;
     for (const rocksdb::LevelMetaData& level : metadata.levels) {
       for (const rocksdb::SstFileMetaData& file : level.files) {
         oldest_file = file.name;
-        is_compacting |= file.being_compacted;
       }
     }
     if (oldest_file.empty()) {
       return;
     }
-    if (is_compacting) {
-      std::this_thread::sleep_for(compaction_poll_interval);
-    } else {
-      check_status(database.DeleteFile(oldest_file));
-    }
+    check_status(database.DeleteFile(oldest_file));
   }
 }
 

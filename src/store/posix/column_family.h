@@ -2,27 +2,19 @@
 
 #include <rocksdb/db.h>
 
-#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <span>
 #include <string>
 
-#include "runtime/file_descriptor.h"
+#include "store/posix/compactor.h"
 #include "store/record_store.h"
 
 namespace tandemkv {
 
-struct RocksdbDatabase {
-  std::filesystem::path directory;
-  FileDescriptor lock;
-  std::atomic<bool> has_failed_compaction = false;  // Since it could not read a table file.
-  std::atomic<bool> is_closing = false;
-  std::unique_ptr<rocksdb::DB> handle;
-};
-
 // One copy of the record store's contents. The database has a second one only during a rewrite.
-// All functions block. Any thread may read, and one may write. A failed write exits the process.
+// All functions block. Any thread may read, and one may write. A write waits for disk space, and
+// any other failure of it exits the process.
 class ColumnFamily {
  public:
   // Takes the ownership of handle.
@@ -39,18 +31,23 @@ class ColumnFamily {
   Result<std::string> read_value(std::string_view key) const;
 
   // Writes one table file and adds it, which bypasses the memtable. pairs are in key order. The
-  // next full compaction reclaims the space of deleted_ranges.
+  // next full compaction reclaims the space of deleted_ranges. Precondition: start_compaction was
+  // called.
   void write_batch(std::span<const KeyRange> deleted_ranges, std::span<const StorePair> pairs);
-  void set_compaction_enabled(bool is_enabled);
+  void start_compaction() { compactor_ = std::make_unique<Compactor>(*database_, *handle_); }
+  void stop_compaction() { compactor_->request_stop(); }
   // Deletes all table files. Precondition: nothing reads them any more.
   void erase_contents();
 
  private:
+  rocksdb::Status ingest_batch(std::span<const KeyRange> deleted_ranges,
+                               std::span<const StorePair> pairs);
   void check_status(const rocksdb::Status& status) const;
   void wait_for_compaction() const;
 
   const std::shared_ptr<RocksdbDatabase> database_;
   const std::unique_ptr<rocksdb::ColumnFamilyHandle> handle_;
+  std::unique_ptr<Compactor> compactor_;
 };
 
 // For a read of many records, which should not displace the blocks that loads need.

@@ -15,7 +15,7 @@
 
 #include "common/check.h"
 #include "runtime/file_operations.h"
-#include "runtime/worker_pool.h"
+#include "store/posix/retrying_file_system.h"
 #include "store/posix/table_layout.h"
 #include "store/posix/table_tails.h"
 #include "store/store_keys.h"
@@ -52,9 +52,6 @@ class BackgroundListener final : public rocksdb::EventListener {
  public:
   explicit BackgroundListener(RocksdbDatabase& database) : database_(database) {}
 
-  void OnSubcompactionBegin(const rocksdb::SubcompactionJobInfo& /*job*/) override {
-    set_thread_nice_value(background_nice_value);
-  }
   void OnTableFileCreated(const rocksdb::TableFileCreationInfo& table) override {
     if (table.status.ok()) {
       copy_table_tail(table.file_path, table.table_properties);
@@ -73,11 +70,22 @@ class BackgroundListener final : public rocksdb::EventListener {
       database_.has_failed_compaction = true;
       *status = {};  // The compaction has changed nothing, so the database stays writable.
     }
+    if (status->IsNoSpace() &&
+        (reason == rocksdb::BackgroundErrorReason::kCompaction || database_.is_closing)) {
+      *status = {};  // The Compactor repeats it.
+    }
     check_store_status(*status, database_.directory);
   }
 
  private:
   RocksdbDatabase& database_;
+};
+
+// RocksDB's own log file would bypass the retries, and take space from the reserve.
+class DiscardingLogger final : public rocksdb::Logger {
+ public:
+  using Logger::Logv;
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
 // False for tmpfs before Linux 6.6.
@@ -111,29 +119,20 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.prefix_extractor = std::make_shared<RecordPrefixExtractor>();
   options.table_properties_collector_factories = {make_group_collector()};
-  options.disable_auto_compactions = true;  // Until prepare_family.
+  options.info_log = std::make_shared<DiscardingLogger>();
+  options.disable_auto_compactions = true;  // See Compactor.
+  options.sst_partitioner_factory = make_step_partitioner();
+  options.num_levels = last_level + 1;
   options.compression = rocksdb::kNoCompression;
+  // These three apply to the compaction that upgrades data format 2.
   options.bottommost_compression = rocksdb::kLZ4Compression;
-  // Checkpoints overwrite few cells of many records, so leveled compaction would mostly rewrite
-  // unchanged cells.
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
-  options.compaction_options_universal.size_ratio = 20;
-  options.compaction_options_universal.max_size_amplification_percent = 50;
-  // These three count sorted runs. Each batch is one, but with many shards most do not overlap.
-  // More runs save compactions and make every cold load slower.
-  const auto run_count = static_cast<int>(std::min(
-      12 + 4 * std::min<std::size_t>(store_options.shard_count, 20), store_options.max_run_count));
-  options.level0_file_num_compaction_trigger = run_count;
-  options.level0_slowdown_writes_trigger = 3 * run_count;
-  options.level0_stop_writes_trigger = 4 * run_count;
   options.target_file_size_base = 256 * mebibyte;
   // Leaves the page cache to the loads.
   options.use_direct_io_for_flush_and_compaction = supports_direct_io(store_options.directory);
   options.compaction_readahead_size = store_options.compaction_readahead_bytes;
   // A WAL write queues behind one such write per thread (journal/disk-stalls.md).
   options.writable_file_max_buffer_size = 256 * kibibyte;
-  // One flush and two compactions, so that a full compaction does not block the small ones.
-  options.max_background_jobs = 3;
   options.bytes_per_sync = mebibyte;  // Avoids bursts of writeback that delay WAL commits.
   options.avoid_unnecessary_blocking_io = true;  // A load never deletes obsolete files.
   options.max_open_files = -1;                   // Spares a load one cache lookup per file.
@@ -144,9 +143,7 @@ rocksdb::Options make_database_options(const RocksdbStoreOptions& store_options)
   options.max_file_opening_threads = 4;
   options.skip_stats_update_on_db_open = true;
   options.allow_fallocate = false;
-  options.max_manifest_file_size = 16 * mebibyte;
-  options.max_log_file_size = 4 * mebibyte;
-  options.keep_log_file_num = 2;
+  options.max_manifest_file_size = 2 * mebibyte;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;
@@ -162,6 +159,7 @@ rocksdb::Status open_family(const RocksdbStoreOptions& store_options,
                             std::shared_ptr<ColumnFamily>& family) {
   const fs::path& directory = database->directory;
   rocksdb::Options options = make_database_options(store_options);
+  options.env = database->environment.get();
   options.listeners.push_back(std::make_shared<BackgroundListener>(*database));
   std::vector<std::string> names = {rocksdb::kDefaultColumnFamilyName};
   if (exists(directory / "CURRENT")) {
@@ -230,7 +228,7 @@ rocksdb::Status prepare_family(ShardId last_shard, OpenedDatabase& opened) {
     status = database.handle->CompactRange({}, family.get_handle(), nullptr, nullptr);
   }
   if (status.ok()) {
-    family.set_compaction_enabled(true);
+    family.start_compaction();
   }
   return status;
 }
@@ -244,6 +242,12 @@ Result<OpenedDatabase> lock_and_open_database(const RocksdbStoreOptions& options
   const auto database = std::make_shared<RocksdbDatabase>();
   database->directory = directory;
   database->lock = std::move(*lock);
+  database->disk_space = options.disk_space;
+  // Each batch is a sorted run, but with many shards most do not overlap. More runs save
+  // compactions and make every cold load slower.
+  database->max_run_count =
+      std::min(12 + 4 * std::min<std::size_t>(options.shard_count, 20), options.max_run_count);
+  database->environment = make_retrying_environment(*database);
   rocksdb::Status status;
   for (const bool is_retry : {false, true}) {
     OpenedDatabase opened;

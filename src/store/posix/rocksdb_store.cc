@@ -118,7 +118,7 @@ class RocksdbStore final : public RecordStore {
     is_compaction_stopped_ = true;
     write_worker_.submit_job(
         [this, live_keys = std::move(live_keys)] {
-          write_family_->set_compaction_enabled(false);
+          write_family_->stop_compaction();
           rewrite_.emplace(write_family_, live_keys);
         },
         [] {});

@@ -8,6 +8,8 @@
 
 namespace tandemkv {
 
+class DiskSpace;
+
 struct RocksdbStoreOptions {
   // Created if it is missing. A store that is too corrupt to open is renamed to a sibling,
   // "<directory>.corrupt-<n>".
@@ -26,6 +28,8 @@ struct RocksdbStoreOptions {
   std::size_t compaction_readahead_bytes = mebibyte;
   // No load starts while the results whose callbacks have not run are at least this large.
   std::size_t max_loaded_bytes = 16 * mebibyte;
+  // If set, it must outlive the store and its snapshots.
+  DiskSpace* disk_space = nullptr;
 };
 
 }  // namespace tandemkv

@@ -15,13 +15,13 @@ StoreRewrite::StoreRewrite(std::shared_ptr<const ColumnFamily> source, LiveKeys 
       remaining_ranges_(live_keys.ranges.begin(), live_keys.ranges.end()),
       remaining_keys_(std::move(live_keys.keys)) {
   const std::shared_ptr<RocksdbDatabase>& database = source_->get_database();
-  rocksdb::ColumnFamilyOptions options(database->handle->GetOptions(source_->get_handle()));
-  options.disable_auto_compactions = false;
+  const rocksdb::ColumnFamilyOptions options(database->handle->GetOptions(source_->get_handle()));
   rocksdb::ColumnFamilyHandle* handle = nullptr;
   check_store_status(database->handle->CreateColumnFamily(
                          options, fmt::format("rewrite-{:016x}", make_random_seed()), &handle),
                      database->directory);
   target_ = std::make_shared<ColumnFamily>(database, handle);
+  target_->start_compaction();
 }
 
 void StoreRewrite::repeat_batch(std::span<const KeyRange> deleted_ranges,

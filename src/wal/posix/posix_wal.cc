@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <charconv>
 #include <limits>
@@ -14,6 +15,7 @@
 
 #include "common/check.h"
 #include "common/files.h"
+#include "runtime/disk_space.h"
 #include "runtime/file_operations.h"
 #include "runtime/worker_pool.h"
 #include "wal/posix/marker_file.h"
@@ -40,10 +42,16 @@ void check_call(bool is_ok, std::string_view operation, const std::filesystem::p
   }
 }
 
+// Returns false if the call has failed for lack of space.
+bool check_space(bool is_ok, std::string_view operation, const std::filesystem::path& path) {
+  check_call(is_ok || errno == ENOSPC || errno == EDQUOT, operation, path);
+  return is_ok;
+}
+
 // A file system without direct I/O, such as tmpfs, refuses this; durability is unaffected.
 void enable_direct_io(const FileDescriptor& file) { fcntl(file.get_number(), F_SETFL, O_DIRECT); }
 
-// A file whose every failure exits the process.
+// A function that returns false has found the disk full. Any other failure exits the process.
 class SegmentFile {
  public:
   SegmentFile(std::filesystem::path path, int flags)
@@ -52,23 +60,37 @@ class SegmentFile {
     enable_direct_io(file_);
   }
 
-  void write_bytes(std::size_t offset, std::string_view bytes) const {
+  [[nodiscard]] bool write_bytes(std::size_t offset, std::string_view bytes) const {
     while (!bytes.empty()) {
       const ssize_t byte_count = TEMP_FAILURE_RETRY(
           pwrite(file_.get_number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
-      check_call(byte_count > 0, "cannot write", path_);
+      if (!check_space(byte_count > 0, "cannot write", path_)) {
+        return false;
+      }
       bytes.remove_prefix(byte_count);
       offset += byte_count;
     }
+    return true;
   }
 
-  // Returns false if the file system cannot allocate space without writing it. The emulation in
-  // posix_fallocate writes single bytes, which direct I/O refuses.
-  [[nodiscard]] bool allocate_space(std::size_t byte_count) const {
+  // Written blocks, unlike merely allocated ones, need no metadata commit when overwritten. The
+  // emulation in posix_fallocate writes single bytes, which direct I/O refuses.
+  [[nodiscard]] bool allocate_space(std::size_t byte_count, bool needs_fill) const {
     const bool is_allocated = TEMP_FAILURE_RETRY(fallocate(file_.get_number(), 0, 0,
                                                            static_cast<off_t>(byte_count))) == 0;
-    check_call(is_allocated || errno == EOPNOTSUPP || errno == ENOSYS, "cannot allocate", path_);
-    return is_allocated;
+    if (!check_space(is_allocated || errno == EOPNOTSUPP || errno == ENOSYS, "cannot allocate",
+                     path_)) {
+      return false;
+    }
+    const auto zeros = std::make_unique<FillChunk>();
+    for (std::size_t offset = 0; (needs_fill || !is_allocated) && offset < byte_count;
+         offset += fill_chunk_bytes) {
+      if (!write_bytes(offset,
+                       {zeros->bytes.data(), std::min(fill_chunk_bytes, byte_count - offset)})) {
+        return false;
+      }
+    }
+    return check_space(fdatasync(file_.get_number()) == 0, "cannot sync", path_);
   }
 
   void remove_gradually() const {
@@ -95,13 +117,15 @@ class SegmentFile {
 class PosixWalDisk final : public WalDisk {
  public:
   PosixWalDisk(std::filesystem::path directory, FileDescriptor lock, MarkerFile marker,
-               EventLoop& loop)
+               DiskSpace* disk_space, EventLoop& loop)
       : directory_(std::move(directory)),
         lock_(std::move(lock)),
         marker_(std::move(marker)),
+        disk_space_(disk_space),
         commit_worker_(loop, "wal-commit", 1),
         maintenance_worker_(loop, "wal-segments", 1),
         read_worker_(loop, "wal-read", 1, background_nice_value) {}
+  ~PosixWalDisk() override { is_closing_ = true; }
 
   [[nodiscard]] std::uint32_t get_block_bytes() const override { return block_bytes; }
 
@@ -146,21 +170,24 @@ class PosixWalDisk final : public WalDisk {
       open_file_.emplace(get_path(position.segment), O_WRONLY | O_DSYNC);
       open_segment_ = position.segment;
     }
-    open_file_->write_bytes(position.offset, blocks);
+    // A copy-on-write file system needs space for this too.
+    while (!open_file_->write_bytes(position.offset, blocks) && wait_for_space()) {
+    }
   }
 
-  // Written blocks, unlike merely allocated ones, need no metadata commit when overwritten.
-  void create_segment(SegmentNumber segment, std::uint32_t byte_count, bool is_urgent) override {
+  std::uint32_t create_segment(SegmentNumber segment, std::uint32_t byte_count,
+                               bool is_urgent) override {
     const std::filesystem::path temporary_path = directory_ / "segment.tmp";
-    const SegmentFile file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
-    const bool needs_fill = !file.allocate_space(byte_count) || !is_urgent;
-    const auto zeros = std::make_unique<FillChunk>();
-    for (std::size_t offset = 0; needs_fill && offset < byte_count; offset += fill_chunk_bytes) {
-      file.write_bytes(offset,
-                       {zeros->bytes.data(), std::min(fill_chunk_bytes, byte_count - offset)});
+    while (!SegmentFile(temporary_path, O_WRONLY | O_CREAT | O_TRUNC)
+                .allocate_space(byte_count, !is_urgent)) {
+      if (byte_count > fill_chunk_bytes) {
+        byte_count = byte_count / 2 / block_bytes * block_bytes;
+      } else if (!wait_for_space()) {
+        return 0;
+      }
     }
-    file.sync_contents();
     rename_file(temporary_path, segment);
+    return byte_count;
   }
 
   void rename_segment(SegmentNumber old_number, SegmentNumber new_number) override {
@@ -184,6 +211,12 @@ class PosixWalDisk final : public WalDisk {
   void write_marker(const WalMarker& marker) override { marker_.write_marker(marker); }
 
  private:
+  // Returns false during destruction, when the completion of the job no longer runs.
+  bool wait_for_space() {
+    wait_for_disk_space(disk_space_, SpacePriority::WalSegment);
+    return !is_closing_;
+  }
+
   WorkerPool& get_worker(DiskQueue queue) {
     if (queue == DiskQueue::Commit) {
       return commit_worker_;
@@ -203,6 +236,8 @@ class PosixWalDisk final : public WalDisk {
   const std::filesystem::path directory_;
   const FileDescriptor lock_;
   MarkerFile marker_;
+  DiskSpace* const disk_space_;
+  std::atomic<bool> is_closing_ = false;
   std::optional<SegmentFile> open_file_;
   SegmentNumber open_segment_ = 0;
   // Last, so that the jobs end before the other members are destroyed.
@@ -223,7 +258,8 @@ Result<std::unique_ptr<Wal>> open_posix_wal(const PosixWalOptions& options, Even
     return marker.get_status();
   }
   return {std::make_unique<SegmentedWal>(
-      std::make_unique<PosixWalDisk>(options.directory, std::move(*lock), std::move(*marker), loop),
+      std::make_unique<PosixWalDisk>(options.directory, std::move(*lock), std::move(*marker),
+                                     options.disk_space, loop),
       options.segment_bytes)};
 }
 

@@ -10,6 +10,7 @@
 
 namespace tandemkv {
 
+class DiskSpace;
 class EventLoop;
 
 struct PosixWalOptions {
@@ -18,10 +19,11 @@ struct PosixWalOptions {
   // start of this node. Its directory must exist.
   std::filesystem::path marker_file;
   std::size_t segment_bytes = Settings().wal_segment_bytes;
+  DiskSpace* disk_space = nullptr;  // If set, it must outlive the WAL.
 };
 
-// Locks the directory. A later I/O error is logged and exits the process with status 1.
-// Destroy the result on the loop's thread, before the loop.
+// Locks the directory. A write waits for disk space. Any other failed write is logged and exits the
+// process with status 1. Destroy the result on the loop's thread, before the loop.
 Result<std::unique_ptr<Wal>> open_posix_wal(const PosixWalOptions& options, EventLoop& loop);
 
 }  // namespace tandemkv

@@ -1,0 +1,156 @@
+#include "runtime/disk_space.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <utility>
+
+#include "common/config.h"
+#include "runtime/file_operations.h"
+
+namespace tandemkv {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t release_step_bytes = 256 * kibibyte;
+// Measurements are frequent enough for a disk that fills at this rate.
+constexpr std::uint64_t max_written_bytes_per_ms = 8 * mebibyte;
+
+std::uint64_t count_file_bytes(const fs::path& directory) {
+  std::uint64_t byte_count = 0;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (struct stat file = {}; ::stat(entry->path().c_str(), &file) == 0) {
+      byte_count += file.st_size;
+    }
+  }
+  return byte_count;
+}
+
+// All members have their highest value after an error, which then limits nothing.
+fs::space_info get_space(const fs::path& directory) {
+  std::error_code ignored_error;
+  return fs::space(directory, ignored_error);
+}
+
+}  // namespace
+
+DiskSpace::DiskSpace(const fs::path& data_directory, fs::path wal_directory,
+                     fs::path store_directory)
+    : data_directory_(data_directory),
+      wal_directory_(std::move(wal_directory)),
+      store_directory_(std::move(store_directory)),
+      reserve_file_(
+          ::open((data_directory / "reserve").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)),
+      reserve_bytes_(std::max<off_t>(::lseek(reserve_file_.get_number(), 0, SEEK_END), 0)) {
+  measure_budget();
+  thread_ = std::jthread([this](const std::stop_token& stop) { run_measurements(stop); });
+}
+
+DiskBudget DiskSpace::get_budget() const {
+  const std::lock_guard lock(budget_mutex_);
+  return budget_;
+}
+
+void DiskSpace::run_measurements(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "disk-space");
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  for (std::condition_variable_any condition; !stop.stop_requested();) {
+    const std::chrono::milliseconds interval(measure_budget().get_spare_bytes() /
+                                             max_written_bytes_per_ms);
+    condition.wait_for(lock, stop, std::clamp(interval, 10ms, 1000ms), [] { return false; });
+  }
+}
+
+DiskBudget DiskSpace::measure_budget() {
+  const std::lock_guard file_lock(file_mutex_);
+  fs::space_info space = get_space(data_directory_);
+  for (const fs::path& directory :
+       {wal_directory_, store_directory_}) {  // It may be on another file system.
+    space = std::ranges::min(space, get_space(directory), {}, &fs::space_info::available);
+  }
+  const std::uint64_t available_bytes =
+      std::min<std::uint64_t>(space.available, DiskBudget().free_bytes);
+  DiskBudget budget{.free_bytes = available_bytes + reserve_bytes_};
+  // Counting takes a system call per file.
+  if (const auto now = std::chrono::steady_clock::now();
+      now - count_time_ > 10s || std::max(budget.free_bytes, counted_free_bytes_) -
+                                         std::min(budget.free_bytes, counted_free_bytes_) >
+                                     own_bytes_ / 64) {
+    count_time_ = now;
+    counted_free_bytes_ = budget.free_bytes;
+    wal_bytes_ = count_file_bytes(wal_directory_);
+    own_bytes_ = wal_bytes_ + count_file_bytes(store_directory_);
+  }
+  const std::uint64_t used_bytes = space.capacity - space.free;
+  budget.own_bytes = own_bytes_;
+  budget.other_bytes = used_bytes - std::min(used_bytes, own_bytes_ + reserve_bytes_);
+  target_reserve_bytes_ = budget.get_reserve_file_bytes(wal_bytes_);
+  resize_reserve(available_bytes);
+  budget.is_exhausted = is_exhausted_;
+  const std::lock_guard budget_lock(budget_mutex_);
+  return budget_ = budget;
+}
+
+void DiskSpace::resize_reserve(std::uint64_t available_bytes) {
+  if (available_bytes < release_step_bytes) {
+    record_exhaustion();
+  }
+  const std::uint64_t missing_bytes =
+      target_reserve_bytes_ - std::min(target_reserve_bytes_, reserve_bytes_);
+  if (available_bytes < missing_bytes + 2 * mebibyte ||
+      std::chrono::steady_clock::now() < exhaustion_time_ + 1s) {
+    return;
+  }
+  is_exhausted_ = false;
+  const int file = reserve_file_.get_number();
+  if (missing_bytes > target_reserve_bytes_ / 16 &&
+      ::posix_fallocate(file, static_cast<off_t>(reserve_bytes_),
+                        static_cast<off_t>(missing_bytes)) == 0) {
+    reserve_bytes_ = target_reserve_bytes_;
+  } else if (reserve_bytes_ > target_reserve_bytes_ / 8 * 9) {
+    const std::uint64_t byte_count =
+        std::max(target_reserve_bytes_, reserve_bytes_ - max_freed_bytes);
+    reserve_bytes_ =
+        ::ftruncate(file, static_cast<off_t>(byte_count)) == 0 ? byte_count : reserve_bytes_;
+  }
+}
+
+void DiskSpace::record_exhaustion() {
+  exhaustion_time_ = std::chrono::steady_clock::now();
+  if (!std::exchange(is_exhausted_, true)) {
+    spdlog::error(
+        "{}: No space left on device; writes use the {} bytes of the reserve file, and then wait",
+        data_directory_.native(), reserve_bytes_);
+  }
+}
+
+// Small steps leave little to a program that takes whatever becomes free.
+bool DiskSpace::release_reserve(SpacePriority priority) {
+  const std::lock_guard lock(file_mutex_);
+  record_exhaustion();
+  if (reserve_bytes_ < target_reserve_bytes_ / 8 * to_integer(priority) + release_step_bytes ||
+      ::ftruncate(reserve_file_.get_number(),
+                  static_cast<off_t>(reserve_bytes_ - release_step_bytes)) != 0) {
+    return false;
+  }
+  reserve_bytes_ -= release_step_bytes;
+  return true;
+}
+
+void wait_for_disk_space(DiskSpace* space, SpacePriority priority) {
+  if (space == nullptr || !space->release_reserve(priority)) {
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+}  // namespace tandemkv
