@@ -91,6 +91,31 @@ groups:
         annotations:
           summary: "The 99th percentile of WAL syncs is {{ $value }} s at {{ $labels.instance }}."
           runbook: "Look for other writers on the disk. If there are none, run `tandemkv node drain` and replace it."
+      - alert: TandemKVNodeUnfit
+        expr: >-
+          tandemkv_unfit_to_lead{reason!="unstable"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} avoids leaderships: {{ $labels.reason }}."
+          runbook: "`tandemkv status` says why. Repair its disk or the network between it and the clients, or run `tandemkv node drain`."
+      # The longest probation after one fault is 320 s.
+      - alert: TandemKVNodeFlapping
+        expr: >-
+          avg_over_time(tandemkv_unfit_to_lead{reason="unstable"}[15m]) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} fails repeatedly, and so leads no shard."
+          runbook: "Find the cause of the pauses, crashes or link failures in its log, or run `tandemkv node drain`."
+      - alert: TandemKVLinksLimited
+        expr: >-
+          tandemkv_limited_links > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Bandwidth limits the replication from {{ $labels.instance }} to {{ $value }} peers."
+          runbook: "Check the bandwidth from this node to its peers, and for other traffic on its links."
       - alert: TandemKVDataDamaged
         expr: >-
           tandemkv_damaged_replicas + tandemkv_conflicting_shards + tandemkv_store_needs_rewrite > 0
