@@ -37,15 +37,13 @@ void ProgressTracker::follow_disks() {
   const auto count_voters = [&](DiskCondition condition) {
     return voter_counts[to_integer(condition)];
   };
-  is_out_of_space_ =
-      (count_voters(DiskCondition::Full) > 0 && !IS_MUTATED("W3_ignore_full_disk")) ||
-      (count_voters(DiskCondition::Occupied) > 0 &&
-       count_voters(DiskCondition::Ample) <= voter_count_ / 2);
+  is_out_of_space_ = count_voters(DiskCondition::Full) > 0 ||
+                     (count_voters(DiskCondition::Occupied) > 0 &&
+                      count_voters(DiskCondition::Ample) <= voter_count_ / 2);
   max_pending_bytes_ = DiskState().max_pending_bytes;
   for (FollowerLink& link : links_) {
     const PeerState& peer = environment_.peers.get_peer(link.node);
-    link.is_suspended = peer.disk.is_full() && !(link.is_voter && is_out_of_space_) &&
-                        !IS_MUTATED("W4_send_to_full_disk");
+    link.is_suspended = peer.disk.is_full() && !(link.is_voter && is_out_of_space_);
     if (link.is_suspended) {
       link.end_snapshot();
     } else if (peer.is_alive) {
