@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/instrumentation.h"
 #include "data/effects.h"
 
 namespace tandemkv {

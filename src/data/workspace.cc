@@ -1,5 +1,6 @@
 #include "data/workspace.h"
 
+#include "common/instrumentation.h"
 #include "wire/codec.h"
 
 namespace tandemkv {

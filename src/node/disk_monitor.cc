@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/instrumentation.h"
 #include "raft/wal_records.h"
 #include "store/store_keys.h"
 

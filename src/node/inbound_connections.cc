@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/cluster_id.h"
+#include "common/instrumentation.h"
 #include "common/keys.h"
 
 namespace tandemkv {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/cluster_id.h"
+#include "common/instrumentation.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "cluster/cluster_creation.h"
+#include "common/instrumentation.h"
 #include "node/node_identity.h"
 
 namespace tandemkv {

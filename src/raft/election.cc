@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/instrumentation.h"
+
 namespace tandemkv {
 
 void Election::enter_term(Term term) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/instrumentation.h"
 
 namespace tandemkv {
 

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "common/instrumentation.h"
+
 namespace tandemkv {
 namespace {
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/check.h"
+#include "common/instrumentation.h"
 
 namespace tandemkv {
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/instrumentation.h"
 #include "raft/membership.h"
 #include "raft/trimmed_entries.h"
 

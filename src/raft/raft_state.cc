@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "common/check.h"
+#include "common/instrumentation.h"
 #include "common/keys.h"
 
 namespace tandemkv {

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "common/instrumentation.h"
 #include "data/cells.h"
 #include "data/record_deletion.h"
 #include "wire/results.h"

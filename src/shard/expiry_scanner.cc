@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/instrumentation.h"
 #include "data/cells.h"
 #include "store/store_keys.h"
 

@@ -3,6 +3,8 @@
 #include <map>
 #include <utility>
 
+#include "common/instrumentation.h"
+
 namespace tandemkv {
 namespace {
 

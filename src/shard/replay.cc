@@ -4,6 +4,8 @@
 #include <map>
 #include <utility>
 
+#include "common/instrumentation.h"
+
 namespace tandemkv {
 
 Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Executor& executor,

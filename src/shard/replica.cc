@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/instrumentation.h"
+
 namespace tandemkv {
 
 Replica::Replica(const ShardEnvironment& environment, ShardId shard,

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "common/instrumentation.h"
+
 namespace tandemkv {
 
 void ReplyQueue::complete_reply(ReplyAddress address, ClientReply& reply) const {

@@ -1,5 +1,6 @@
 #include "shard/request_gate.h"
 
+#include "common/instrumentation.h"
 #include "common/keys.h"
 #include "data/footprint.h"
 #include "shard/request_validation.h"

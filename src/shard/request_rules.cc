@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/instrumentation.h"
 #include "data/footprint.h"
 #include "shard/fast_path.h"
 #include "shard/request_validation.h"

@@ -1,5 +1,6 @@
 #include "shard/shard_leader.h"
 
+#include "common/instrumentation.h"
 #include "shard/request_validation.h"
 
 namespace tandemkv {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/instrumentation.h"
 #include "raft/wal_records.h"
 #include "store/store_keys.h"
 

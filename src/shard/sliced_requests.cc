@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/instrumentation.h"
+
 namespace tandemkv {
 namespace {
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/instrumentation.h"
 #include "store/store_batch.h"
 #include "store/store_keys.h"
 

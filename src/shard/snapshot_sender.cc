@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/instrumentation.h"
 #include "store/store_batch.h"
 #include "store/store_keys.h"
 

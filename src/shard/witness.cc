@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "common/instrumentation.h"
 #include "data/footprint.h"
 #include "raft/wal_records.h"
 

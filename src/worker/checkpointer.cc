@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "common/instrumentation.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "common/instrumentation.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {

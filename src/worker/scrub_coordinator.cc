@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "common/hash_tally.h"
+#include "common/instrumentation.h"
 
 namespace tandemkv {
 namespace {

@@ -1,5 +1,6 @@
 #include "worker/scrub_worker.h"
 
+#include "common/instrumentation.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {

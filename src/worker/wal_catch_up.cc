@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "common/instrumentation.h"
 #include "raft/wal_records.h"
 
 namespace tandemkv {

@@ -5,6 +5,7 @@
 
 #include <functional>
 
+#include "common/instrumentation.h"
 #include "raft/wal_records.h"
 #include "store/store_keys.h"
 
