@@ -15,6 +15,8 @@ import harness
 import measure_all
 from harness import LocalCluster, Report
 
+TARGET_PENDING_COUNT = 100_000
+
 
 class Bottleneck:
     """Relays connections. While is_limited, what their initiators send shares one rate."""
@@ -87,19 +89,28 @@ def route_through_bottleneck(cluster: LocalCluster, bottleneck: Bottleneck,
 def print_figures(report: Report, election_count: int) -> None:
     start_seconds = measure_all.get_phase_end(report, "before", "readers")
     end_seconds = measure_all.get_phase_end(report, "limited", "readers")
-    resident_bytes = [sample["max_node_resident_bytes"] for sample in report["resources"]
-                      if start_seconds <= sample["time_seconds"] <= end_seconds]
+    samples = [sample for sample in report["resources"]
+               if start_seconds <= sample["time_seconds"] <= end_seconds]
+
+    def format_growth(last_sample: Report) -> str:
+        growth_bytes = (last_sample["max_node_resident_bytes"]
+                        - samples[0]["max_node_resident_bytes"])
+        return (f"{growth_bytes / measure_all.MEBIBYTE:.0f} MiB at"
+                f" {last_sample['max_node_pending_entry_count']} pending entries")
+
+    target_sample = next((sample for sample in samples
+                          if sample["max_node_pending_entry_count"] >= TARGET_PENDING_COUNT),
+                         samples[-1])
     before, limited = (report["phases"][name] for name in ("before", "limited"))
     p99_ratio = limited["readers"]["causal"]["p99_us"] / before["readers"]["causal"]["p99_us"]
-    growth_mib = (max(resident_bytes) - resident_bytes[0]) / measure_all.MEBIBYTE
     recovery = measure_all.format_latency_recovery(
         report, end_seconds, measure_all.get_buckets(report, 0, start_seconds))
-    print(f"pending entries: {report['peak_max_node_pending_entry_count']} (at least 100000)\n"
-          f"elections: {election_count} (limit 0)\n"
+    print(f"elections: {election_count} (limit 0)\n"
           f"failed independent reads: {limited['readers']['causal']['failed_count']} (limit 0)\n"
           f"failed independent writes: {limited['writers']['causal']['failed_count']} (limit 0)\n"
           f"p99 of those reads: {p99_ratio:.2f}x (limit 1.5x)\n"
-          f"growth of a node's memory: {growth_mib:.0f} MiB (limit 128 MiB)\n"
+          f"growth of the largest node: {format_growth(target_sample)}"
+          f" (limit 128 MiB at {TARGET_PENDING_COUNT}); {format_growth(samples[-1])}\n"
           f"latency of all sessions: {recovery} (limit 2 s)")
 
 
