@@ -99,7 +99,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} avoids leaderships: {{ $labels.reason }}."
           runbook: "`tandemkv status` says why. Repair its disk or the network between it and the clients, or run `tandemkv node drain`."
-      # The longest probation after one fault is 320 s.
+      # A single probation lasts at most 320 s.
       - alert: TandemKVNodeFlapping
         expr: >-
           avg_over_time(tandemkv_unfit_to_lead{reason="unstable"}[15m]) > 0.5

@@ -1,11 +1,12 @@
 """Faults of a node that keeps sending heartbeats, or resumes them again and again."""
 
+import contextlib
 import json
 import signal
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from cluster import NODE_IDS, Json, require_condition, wait_until
@@ -50,6 +51,20 @@ def await_handover(run: Run) -> None:
     run.figures["handover_ms"] = round((time.monotonic() - start_time) * 1000)
 
 
+def count_leaderships(run: Run) -> int:
+    status = json.loads(run.cluster.get_output("status", "--json"))
+    return sum(shard["leader"] == NODE_ID
+               for shard in [*status["shards"], status["metadata_shard"]])
+
+
+@contextlib.contextmanager
+def count_needless_elections(run: Run) -> Iterator[None]:
+    """Each leadership of the node needs one election to move."""
+    expected_term_sum = run.cluster.sum_terms() + count_leaderships(run)
+    yield
+    run.figures["needless_election_count"] = run.cluster.sum_terms() - expected_term_sum
+
+
 def finish_after_return(run: Run) -> None:
     wait_until(lambda: get_node_status(run)["leader_count"] > 0, "the leaderships returned")
     lost_count = run.finish_load()["lost_causal_write_count"]
@@ -66,9 +81,10 @@ def make_hung_disk(operation: str, fitness: str, text: str) -> Callable[[Run], N
             f"TANDEMKV_{operation.upper()}_STALL_PATH={stall_path}"]
         run.start_cluster()
         run.start_load(assignments=("groups.players.session_count=20000",))
-        stall_path.touch()
-        await_handover(run)
-        require_report(run, fitness, text)
+        with count_needless_elections(run):
+            stall_path.touch()
+            await_handover(run)
+            require_report(run, fitness, text)
         stall_path.unlink()
         finish_after_return(run)
     return run_hung_disk
@@ -77,9 +93,10 @@ def make_hung_disk(operation: str, fitness: str, text: str) -> Callable[[Run], N
 def run_unreachable_leader(run: Run) -> None:
     run.start_cluster()
     run.start_load()
-    run.get_routed_network().drop_client_packets(NODE_ID)
-    await_handover(run)
-    require_report(run, "unreachable", "clients cannot reach it")
+    with count_needless_elections(run):
+        run.get_routed_network().drop_client_packets(NODE_ID)
+        await_handover(run)
+        require_report(run, "unreachable", "clients cannot reach it")
     run.get_routed_network().heal_links()
     finish_after_return(run)
 
@@ -88,14 +105,15 @@ def run_flapping_node(run: Run) -> None:
     pause_count = 3
     run.start_cluster()
     run.start_load(9 * pause_count)
-    for _ in range(pause_count):
-        run.cluster.pause_nodes([NODE_ID])
-        time.sleep(2)
-        run.cluster.send_signal([NODE_ID], signal.SIGCONT)
-        time.sleep(7)
-        status = get_node_status(run)
-        require_condition(status["leader_count"] == 0, f"the node leads again: {status}")
-        require_report(run, "unstable", "must be stable for", is_faulty=False)
+    with count_needless_elections(run):
+        for _ in range(pause_count):
+            run.cluster.pause_nodes([NODE_ID])
+            time.sleep(2)
+            run.cluster.send_signal([NODE_ID], signal.SIGCONT)
+            time.sleep(7)
+            status = get_node_status(run)
+            require_condition(status["leader_count"] == 0, f"the node leads again: {status}")
+            require_report(run, "unstable", "must be stable for", is_faulty=False)
     run.finish_load()
 
 

@@ -347,7 +347,6 @@ def run_full_disk(run: Run) -> None:
     try:
         run.start_cluster()
         run.start_load()
-        process = cluster.processes.pop(node_id)  # It is expected to exit.
 
         def fill_disk() -> bool:
             # The node frees space when it truncates its WAL, so this repeats.
@@ -356,16 +355,12 @@ def run_full_disk(run: Run) -> None:
                     filler.write(bytes(1 << 20))
             return "No space left" in cluster.get_path(node_id, "log").read_text()
 
-        try:
-            wait_until(fill_disk, f"node {node_id} reported the full disk")
-            wait_until(lambda: all(shard["is_available"] and shard["leader"] != node_id
-                                   for shard in cluster.get_shards()),
-                       f"every shard served without node {node_id}")
-        finally:
-            process.kill()
-            process.wait()
+        wait_until(fill_disk, f"node {node_id} reported the full disk")
+        wait_until(lambda: fill_disk() and all(shard["is_available"] and shard["leader"] != node_id
+                                               for shard in cluster.get_shards()),
+                   f"every shard served without node {node_id}")
+        cluster.check_processes()
         (data_directory / "filler").unlink()
-        cluster.start_nodes([node_id])
         run.finish_load()
     finally:
         subprocess.run(["umount", "--lazy", data_directory], check=True)

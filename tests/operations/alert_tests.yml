@@ -81,3 +81,15 @@ tests:
       - expr: count(ALERTS{alertname="TandemKVShardUnavailable", alertstate="firing"})
         eval_time: 2m
         exp_samples: [{value: 1}]
+  - name: one node has a hung disk, one flaps, and one has had a single probation
+    interval: 1m
+    input_series:
+      - {series: 'tandemkv_unfit_to_lead{cluster="game", instance="1", reason="slow_wal"}', values: "1x30"}
+      - {series: 'tandemkv_unfit_to_lead{cluster="game", instance="2", reason="unstable"}', values: "1x30"}
+      - {series: 'tandemkv_unfit_to_lead{cluster="game", instance="3", reason="unstable"}', values: "0x15 1x5 0x10"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS)
+        eval_time: 21m
+        exp_samples:
+          - {labels: '{alertname="TandemKVNodeUnfit", instance="1"}', value: 1}
+          - {labels: '{alertname="TandemKVNodeFlapping", instance="2"}', value: 1}
