@@ -43,7 +43,7 @@ RequestGenerator::RequestGenerator(Random& random, std::uint32_t shard_count)
       records_by_shard_(shard_count),
       strong_probability_(random.draw_item({0.05, 0.3, 0.5, 0.5, 0.9})),
       shard_change_probability_(random.draw_item({0.05, 0.3, 1.0})),
-      large_value_probability_(random.draw_item({0.0, 0.0, 0.02})),
+      large_value_probability_(random.draw_item({0.0, 0.0, 0.02, 0.3})),
       list_capacity_(random.draw_item({2, 8, 1000})) {
   const int account_count = random.draw_item({1, 1, 2, 4});
   const int transient_count = random.draw_item({0, 0, 1, 2});

@@ -57,6 +57,7 @@ Settings draw_settings(Random& random) {
   vary_size(settings.max_shard_waiting_requests, {2, 8});
   vary_size(settings.max_waiting_bytes, {2048, 65536});
   vary_size(settings.max_shard_witness_records, {1, 2, 8});
+  vary_size(settings.memory_bytes, {256 * kibibyte, mebibyte});  // For client tables and witnesses.
   vary_size(settings.cache_bytes, {1024, 4096, 32768});
   settings.large_value_bytes = random.draw_item<std::size_t>({1, 1, 8, 4096});
   vary_size(settings.checkpoint_wal_bytes, {8192, 32768});

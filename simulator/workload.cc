@@ -45,6 +45,9 @@ Workload::Workload(SimulatedCluster& cluster, Duration period)
 }
 
 void Workload::start_burst() {
+  if (random_.draw_boolean(0.2)) {
+    random_.draw_item(clients_)->close_client_ids();
+  }
   if (orders_) {
     orders_->start_order();
   }

@@ -129,6 +129,10 @@ void SimulatedClient::flush_sessions() {
   }
 }
 
+void SimulatedClient::close_client_ids() {
+  process_.post_event([this] { core_->close_client_ids(); });
+}
+
 void SimulatedClient::crash_process(Failure failure) {
   scheduler_.write_trace("{} crashes", process_.get_name());
   recorder_.record_client_crash(scheduler_.take_timestamp(), number_);

@@ -43,6 +43,7 @@ class SimulatedClient {
   // callback gets nothing if the export fails.
   void submit_export(SessionId session, std::function<void(std::optional<SessionToken>)> callback);
   void flush_sessions();
+  void close_client_ids();
   void crash_process(Failure failure);
 
   [[nodiscard]] const SessionReports& get_reports(SessionId session) const {

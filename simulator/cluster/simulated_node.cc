@@ -33,7 +33,8 @@ void SimulatedNode::start_process() {
   wal_ = storage_.open_wal();
   store_ = storage_.open_store();
   auto node = Node::open_node(
-      config_, id_, {process_, host_, *wal_, *store_, scheduler_.get_random().draw_bits()});
+      config_, id_,
+      {process_, host_, *wal_, *store_, memory_budget_, scheduler_.get_random().draw_bits()});
   CHECK_INVARIANT(node.is_ok(), "{} cannot start: {}", get_name(), node.get_status().message);
   node_ = std::move(*node);
   node_->get_worker().get_disk_limiter().set_budget_source([this] { return disk_budget_; });
@@ -148,6 +149,7 @@ Instant SimulatedNode::run_loop_body() {
   if (map_.version > node_->get_cluster_map().version) {
     node_->set_cluster_map(map_);  // An empty node has ignored it.
   }
+  client_output_.set_byte_count(host_.measure_client_output());
   Instant deadline = admin_service_ ? admin_service_->run_pending_work() : Instant::max();
   deadline = std::min(deadline, node_->run_pending_work());
   host_.flush_output();

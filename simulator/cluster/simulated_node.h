@@ -47,6 +47,7 @@ class SimulatedNode {
   [[nodiscard]] const Host& get_host() const { return host_; }
   Process& get_process() { return process_; }
   [[nodiscard]] const Process& get_process() const { return process_; }
+  MemoryBudget& get_memory_budget() { return memory_budget_; }
   SimulatedStorage& get_storage() { return storage_; }
   [[nodiscard]] bool is_running() const { return node_ != nullptr; }
   // After begin_shutdown or a failed disk write.
@@ -88,6 +89,8 @@ class SimulatedNode {
   bool is_exiting_ = false;
   std::uint64_t iteration_count_ = 0;
   std::map<std::string, std::uint64_t> state_hashes_;
+  MemoryBudget memory_budget_;
+  Reservation client_output_ = memory_budget_.reserve_bytes(MemoryPool::Output, 0);
   std::unique_ptr<Wal> wal_;
   std::unique_ptr<RecordStore> store_;
   std::unique_ptr<Node> node_;

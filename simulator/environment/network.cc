@@ -87,6 +87,24 @@ void Host::set_frame_limit(ConnectionId connection, std::size_t max_payload_byte
   network_.get_socket(connection).frame_limit = max_payload_bytes;
 }
 
+bool Host::admit_client(ConnectionId connection) {
+  client_connections_.push_back(connection);
+  return true;
+}
+
+// A severed connection does not count, since TcpStreams closes one that stalls.
+std::size_t Host::measure_client_output() {
+  std::erase_if(client_connections_, [this](ConnectionId connection) {
+    const Network::Socket& socket = network_.get_socket(connection);
+    return socket.handler == nullptr || socket.peer->is_severed;
+  });
+  std::size_t byte_count = 0;
+  for (const ConnectionId connection : client_connections_) {
+    byte_count += get_queued_bytes(connection);
+  }
+  return byte_count;
+}
+
 void Host::start_listening(TransportHandler& listener) {
   listener_ = &listener;
   has_power_ = true;

@@ -50,6 +50,9 @@ class Host final : public Transport {
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const override;
   [[nodiscard]] Rights get_rights(ConnectionId /*connection*/) const override { return {}; }
   void set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) override;
+  bool admit_client(ConnectionId connection) override;
+  // Returns the bytes that the clients of this host have not received yet.
+  std::size_t measure_client_output();
 
   [[nodiscard]] const std::string& get_name() const { return process_.get_name(); }
   void start_listening(TransportHandler& listener);
@@ -66,6 +69,7 @@ class Host final : public Transport {
   TransportHandler* listener_ = nullptr;
   bool has_power_ = true;
   std::vector<ConnectionId> written_connections_;
+  std::vector<ConnectionId> client_connections_;
 };
 
 // A frame at the moment of its delivery.

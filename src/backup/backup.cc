@@ -116,7 +116,7 @@ Status scan_keys(AdminClient& admin, std::string_view key_prefix,
         continue;
       }
       const std::string key = get_record_key(pair.key);
-      if (is_gateway_record(key) && !is_gateway_record(key_prefix)) {
+      if (is_internal_record(key) && !is_gateway_record(key_prefix)) {
         continue;
       }
       if (std::exchange(last_keys[shard], key) != key && !handle_key(key)) {

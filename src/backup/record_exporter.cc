@@ -54,7 +54,7 @@ void RecordExporter::export_record() {
     cells_.clear();
     apply_overrides();
   }
-  if (is_gateway_record(key_)) {
+  if (is_internal_record(key_)) {
     cells_.clear();
   }
   const auto first_field = cells_.lower_bound(std::string_view(&field_cell_tag, 1));

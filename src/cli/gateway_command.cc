@@ -8,6 +8,7 @@
 #include "common/address.h"
 #include "common/config_file.h"
 #include "common/logging.h"
+#include "common/memory_plan.h"
 #include "gateway/gateway.h"
 #include "net/signal_watcher.h"
 #include "net/tcp_transport.h"
@@ -42,13 +43,17 @@ Status run_gateway(const GatewayArguments& arguments) {
   }
   EventLoop loop(config->settings.poll_duration);
   const SignalWatcher signals(loop, security->credentials);
+  MemoryBudget budget;
+  budget.set_gateway_limits(
+      std::min(config->settings.memory_bytes,
+               get_usable_bytes(find_cgroup_memory_limit().value_or(SIZE_MAX))));
   TcpTransport transport(loop, *security);
   ClientCore client(*config, make_initial_map(*config).placement,
                     {.default_timeout = std::chrono::milliseconds(arguments.timeout_ms),
                      .slow_request_threshold = config->settings.slow_request_threshold,
                      .on_warning = log_warning},
                     loop, transport, make_random_seed());
-  gateway::Gateway gateway(*config, arguments.gateway, loop, client, *security);
+  gateway::Gateway gateway(*config, arguments.gateway, loop, client, budget, *security);
   const Result<std::uint16_t> port =
       gateway.start_listening(format_address(arguments.host, arguments.port));
   if (!port.is_ok()) {

@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "common/config_file.h"
 #include "common/logging.h"
+#include "common/memory_plan.h"
 #include "net/signal_watcher.h"
 #include "server/server.h"
 
@@ -39,7 +40,12 @@ void add_server_command(CLI::App& program) {
   set_action(*command, [arguments] {
     ignore_nonfatal_signals();
     start_background_logging();
-    const Result<ClusterConfig> config = load_config(arguments->connection.config_path);
+    Result<ClusterConfig> config = load_config(arguments->connection.config_path);
+    if (const auto cgroup_bytes = find_cgroup_memory_limit(); cgroup_bytes && config.is_ok()) {
+      if (Status status = fit_to_cgroup_limit(config->settings, *cgroup_bytes); !status.is_ok()) {
+        return status;
+      }
+    }
     arguments->server.credentials_directory = arguments->connection.credentials_directory;
     return config.is_ok() ? run_server(*config, arguments->server) : config.get_status();
   });

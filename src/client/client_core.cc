@@ -184,4 +184,6 @@ void ClientCore::fail_unanswered_requests() {
   }
 }
 
+void ClientCore::close_client_ids() { implementation_->caller.close_client_ids(); }
+
 }  // namespace tandemkv

@@ -81,6 +81,9 @@ class ClientCore {
   // Answers every request, and all later ones, with Unavailable or Indeterminate. Must not be
   // called from a callback.
   void fail_unanswered_requests();
+  // R7: tells each shard on which no request is unresolved that it may forget this client. A later
+  // request gets a new client id.
+  void close_client_ids();
 
  private:
   class Implementation;

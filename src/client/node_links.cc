@@ -69,10 +69,12 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
     }
     link.connection = transport_.open_connection(link.address, *this);
     links_by_connection_[link.connection] = &link;
-    transport_.send_message(link.connection, Hello{.cluster_name = context_.cluster_name,
-                                                   .shard_count = context_.shard_count,
-                                                   .target = link.node,
-                                                   .cluster_id = context_.cluster_id});
+    transport_.send_message(link.connection,
+                            Hello{.cluster_name = context_.cluster_name,
+                                  .shard_count = context_.shard_count,
+                                  .target = link.node,
+                                  .cluster_id = context_.cluster_id,
+                                  .uses_reserve = context_.options.uses_reserved_connections});
     link.has_sent_cluster_id = context_.cluster_id != ClusterId::None;
   }
   transport_.send_message(link.connection, ShardLookup{shard, context_.is_in_node});
@@ -83,7 +85,7 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
 
 void NodeLinks::send_request(NodeLink& link, const ClientRequest& request) {
   transport_.send_message(link.connection, request);
-  if (request.kind != RequestKind::DiscardResults) {
+  if (has_reply(request.kind)) {
     expect_answer(link);
   }
 }

@@ -1,6 +1,7 @@
 #include "client/request_ids.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tandemkv {
 
@@ -56,6 +57,14 @@ void RequestIds::retire_client(ShardId shard, const ClientId& client) {
   if (Identity& identity = identities_[to_integer(shard)]; identity.client == client) {
     identity = {};
   }
+}
+
+std::optional<ClientId> RequestIds::retire_idle_client(ShardId shard) {
+  Identity& identity = identities_[to_integer(shard)];
+  if (identity.watermark == 0 || !identity.is_resolved.empty()) {
+    return std::nullopt;
+  }
+  return std::exchange(identity, {}).client;
 }
 
 }  // namespace tandemkv

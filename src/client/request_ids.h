@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "client/client_context.h"
@@ -25,6 +26,8 @@ class RequestIds {
   [[nodiscard]] std::uint64_t get_watermark(ShardId shard, const ClientId& client) const;
   // Makes later requests use a new client id, because the shard has expired client.
   void retire_client(ShardId shard, const ClientId& client);
+  // Retires and returns the client id on shard, unless there is none or it has unresolved requests.
+  std::optional<ClientId> retire_idle_client(ShardId shard);
 
  private:
   struct Identity {

@@ -117,7 +117,7 @@ void ShardCaller::dispatch_call(Call& call) {
   call.state = CallState::Sent;
   shard.sent_calls.push_back(call);
   send_attempt(call, route);
-  if (call.request.kind == RequestKind::DiscardResults) {
+  if (!has_reply(call.request.kind)) {
     call.callback = nullptr;
     finish_call(call, {});
   }
@@ -239,6 +239,16 @@ void ShardCaller::expire_calls() {
     Call& call = calls_.get_slot(index);
     if (call.state != CallState::Free && call.deadline != Instant::max()) {
       abandon_call(call, {ErrorCode::Unavailable, "the client was closed"});
+    }
+  }
+}
+
+void ShardCaller::close_client_ids() {
+  for (ShardId shard{}; to_integer(shard) < shards_.size(); shard = get_successor(shard)) {
+    const std::optional<ClientId> client = ids_.retire_idle_client(shard);
+    if (client && router_.get_route(shard).has_ready_leader()) {
+      start_call({.kind = RequestKind::CloseClient, .shard = shard, .id = {*client}},
+                 Instant::max(), nullptr);
     }
   }
 }

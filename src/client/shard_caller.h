@@ -51,6 +51,8 @@ class ShardCaller {
   void fail_held_calls(ShardId shard, Duration outage, const Status& reason);
   // Ends every call that has a deadline, as if that had passed.
   void expire_calls();
+  // See ClientCore::close_client_ids.
+  void close_client_ids();
 
  private:
   enum class CallState : std::uint8_t {

@@ -15,6 +15,7 @@
 #include "common/config_keys.h"
 #include "common/files.h"
 #include "common/keys.h"
+#include "common/memory_plan.h"
 #include "common/name_normalization.h"
 
 namespace tandemkv {
@@ -235,33 +236,6 @@ Status read_nodes(const toml::node& nodes, ClusterConfig& config) {
   return validate_nodes(config.nodes, *nodes.as_array());
 }
 
-// Gives the settings that have their default for old_memory_bytes that for the new memory_bytes.
-void update_memory_shares(Settings& settings, std::size_t old_memory_bytes) {
-  const Settings old_defaults{.memory_bytes = old_memory_bytes};
-  const Settings new_defaults{.memory_bytes = settings.memory_bytes};
-  for (const auto field :
-       {&Settings::retained_log_bytes, &Settings::max_pending_bytes, &Settings::max_waiting_bytes,
-        &Settings::cache_bytes, &Settings::checkpoint_batch_bytes}) {
-    if (settings.*field == old_defaults.*field) {
-      settings.*field = new_defaults.*field;
-    }
-  }
-}
-
-// Returns memory_bytes if it is sufficient. Otherwise raises it, with its shares, until it is.
-std::size_t find_sufficient_memory_bytes(Settings settings) {
-  for (;;) {
-    const std::size_t byte_count = settings.cache_bytes + settings.retained_log_bytes +
-                                   settings.max_pending_bytes + settings.max_waiting_bytes;
-    if (byte_count <= settings.memory_bytes / 8 * 5) {
-      return settings.memory_bytes;
-    }
-    const std::size_t old_memory_bytes = settings.memory_bytes;
-    settings.memory_bytes = ((byte_count + 4) / 5 * 8 / mebibyte + 1) * mebibyte;
-    update_memory_shares(settings, old_memory_bytes);
-  }
-}
-
 // Settings that have their default follow a change of memory_bytes, unless table names them.
 Status read_settings(const toml::table& table, Settings& settings) {
   const auto read_keys = [&] {
@@ -272,7 +246,7 @@ Status read_settings(const toml::table& table, Settings& settings) {
   if (Status status = read_keys(); !status.is_ok()) {
     return status;
   }
-  update_memory_shares(settings, old_memory_bytes);
+  set_memory_bytes(settings, std::exchange(settings.memory_bytes, old_memory_bytes));
   return read_keys();
 }
 
@@ -341,13 +315,8 @@ Status validate_constraints(const ClusterConfig& config) {
                             quote_bytes(pattern) + " is empty or has '*' before its end");
     }
   }
-  if (const std::size_t memory_bytes = find_sufficient_memory_bytes(config.settings);
-      memory_bytes > config.settings.memory_bytes) {
-    return make_key_error(
-        "settings.", "memory_bytes",
-        fmt::format("expected at least {} MiB, which is 1.6 times the sum of cache_bytes, "
-                    "retained_log_bytes, max_pending_bytes and max_waiting_bytes",
-                    memory_bytes / mebibyte));
+  if (const Status status = check_memory_plan(config.settings); !status.is_ok()) {
+    return make_key_error("settings.", "memory_bytes", status.message);
   }
   if (config.settings.failure_timeout <= config.settings.heartbeat_interval) {
     return make_key_error("settings.", "failure_timeout", "must exceed heartbeat_interval");

@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "common/config.h"
+#include "common/memory_plan.h"
 
 namespace tandemkv {
 
@@ -46,8 +47,8 @@ void visit_node_keys(auto& node, auto&& visit) {
 
 void visit_settings_keys(auto& settings, auto&& visit) {
   visit("memory_bytes", settings.memory_bytes,
-        "Resident memory of a node. The defaults of its caches and queues are shares of it.",
-        ValueRange{.min = 512 * mebibyte});
+        "Limit on the resident memory of a node or gateway. A cgroup lowers the default.",
+        ValueRange{.min = min_memory_bytes});
 
   visit("batch_window", settings.batch_window,
         "Longest wait of a causal write before it is written and replicated.",

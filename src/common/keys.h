@@ -17,6 +17,14 @@ inline bool is_gateway_record(std::string_view key) {
   return key.starts_with(gateway_record_prefix);
 }
 
+// See shard/result_record.h. No request may name a key with this prefix.
+inline constexpr std::string_view result_record_prefix = "\xFF\xFFtandemkv:result:";
+
+// Scans, backups and exports omit such a record.
+inline bool is_internal_record(std::string_view key) {
+  return is_gateway_record(key) || key.starts_with(result_record_prefix);
+}
+
 // Stable across releases and machines.
 std::uint64_t hash_bytes(std::string_view bytes);
 

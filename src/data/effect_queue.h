@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <string_view>
 
 #include "data/effects.h"
@@ -47,14 +48,16 @@ class EffectQueue {
   // Precondition: !is_empty().
   [[nodiscard]] LogIndex get_first_index() const { return entries_.front().index; }
 
-  // Applies effects at once if they need not be queued.
-  void add_entry(LogIndex index, std::string_view effects, CellCache& cache) {
+  // Applies effects at once if they need not be queued. storage holds effects that are not in the
+  // log.
+  void add_entry(LogIndex index, std::string_view effects, CellCache& cache,
+                 std::unique_ptr<ByteBuffer> storage = nullptr) {
     const bool is_large = effects.size() > large_entry_bytes_;
     if (is_empty() && !is_large) [[likely]] {
       apply_effects(effects, cache);
       return;
     }
-    entries_.push_back({index, EffectCursor(effects), is_large});
+    entries_.push_back({index, EffectCursor(effects), is_large, std::move(storage)});
     large_entry_count_ += is_large ? 1 : 0;
     // A replica that cannot keep up in slices must still keep up.
     while (large_entry_count_ > max_large_entry_count || entries_.size() > max_entry_count) {
@@ -88,6 +91,7 @@ class EffectQueue {
     LogIndex index = 0;
     EffectCursor cursor;
     bool is_large = false;
+    std::unique_ptr<ByteBuffer> storage;
   };
 
   std::size_t apply_first_entry(CellCache& cache, std::size_t max_work) {

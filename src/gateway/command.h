@@ -15,6 +15,7 @@
 #include "gateway/client_library.h"
 #include "gateway/plan.h"
 #include "gateway/resp_parser.h"
+#include "runtime/memory_budget.h"
 
 namespace tandemkv {
 class ClientCore;
@@ -31,6 +32,7 @@ struct Environment {
   const ClusterConfig& config;
   const Clock& clock;
   ClientCore& client;
+  MemoryBudget& memory_budget;
   bool requires_idempotency_key = false;
   std::string run_id;
   std::uint16_t port = 0;
@@ -44,6 +46,7 @@ struct OpenTransaction {
   std::size_t operation_count = 0;
   std::size_t byte_count = 0;
   bool has_error = false;
+  std::optional<Reservation> reservation{};
 };
 
 // The state of a connection that its commands change. It is updated when a command is translated.

@@ -60,6 +60,13 @@ void queue_command(Command& command) {
                                   max_operation_count, max_request_bytes));
     return;
   }
+  MemoryBudget& budget = command.environment.memory_budget;
+  const std::size_t memory_bytes = transaction.byte_count + transaction.plans.size() * sizeof(Plan);
+  if (budget.is_full_for(MemoryPool::Transactions, memory_bytes)) {
+    command.set_error("OOM the gateway's memory for open transactions is full");
+    return;
+  }
+  transaction.reservation = budget.reserve_bytes(MemoryPool::Transactions, memory_bytes);
   transaction.plans.push_back(std::exchange(command.plan, Plan(Consistency::Strong)));
   command.get_writer().write_status("QUEUED");
 }

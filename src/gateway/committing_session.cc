@@ -14,6 +14,28 @@ namespace {
 // Above the sessions of connections, and below HistoryStore::first_session.
 constexpr SessionId first_read_session = SessionId{1} << 61;
 
+// Adds the results of reply to reservation, or else replaces reply with a refusal.
+void reserve_results(const MemoryBudget& budget, Reservation& reservation, Reply& reply) {
+  std::size_t byte_count = reservation.get_byte_count();
+  const auto add_elements = [&](const std::vector<std::string>& elements) {
+    for (const std::string& element : elements) {
+      byte_count += sizeof(std::string) + element.size();
+    }
+  };
+  for (const OperationResult& result : reply.results) {
+    byte_count += result.value ? result.value->size() : 0;
+    add_elements(result.elements);
+    for (const Field& field : result.fields) {
+      byte_count += sizeof(Field) + field.name.size() + field.value.size();
+      add_elements(field.elements);
+    }
+  }
+  if (reply.is_ok() && budget.is_full_for(MemoryPool::Transactions, byte_count)) {
+    reply = {{ErrorCode::Overloaded, "the gateway's memory for reads of several shards is full"}};
+  }
+  reservation.set_byte_count(reply.is_ok() ? byte_count : 0);
+}
+
 }  // namespace
 
 void CommittingSession::submit_request(Request request, ReplyCallback callback) {
@@ -58,6 +80,7 @@ void CommittingSession::read_shards(const std::vector<Operation>& operations,
   struct PendingRead {
     std::size_t part_count = 0;
     ReplyCallback callback;
+    Reservation reservation;  // Of the results so far.
     Reply reply;
   };
   std::map<ShardId, Part> parts;
@@ -66,13 +89,17 @@ void CommittingSession::read_shards(const std::vector<Operation>& operations,
     part.request.add_operation(operations[index]);
     part.operation_indexes.push_back(index);
   }
-  const auto read = std::make_shared<PendingRead>(PendingRead{parts.size(), std::move(callback)});
+  const auto read = std::make_shared<PendingRead>(PendingRead{
+      parts.size(), std::move(callback), budget_.reserve_bytes(MemoryPool::Transactions, 0)});
   read->reply.results.resize(operations.size());
   SessionId session = first_read_session + id_ * max_operation_count;
   for (auto& [shard, part] : parts) {
     client_.submit_request(
         session++, ++last_request_number_, std::move(part.request),
-        [read, indexes = std::move(part.operation_indexes)](Reply reply) {
+        [&budget = budget_, read, indexes = std::move(part.operation_indexes)](Reply reply) {
+          if (read->part_count > 1 && read->reply.is_ok()) {
+            reserve_results(budget, read->reservation, reply);
+          }
           if (read->reply.is_ok() && reply.is_ok()) {
             for (std::size_t index = 0; index < indexes.size(); ++index) {
               read->reply.results[indexes[index]] = std::move(reply.results[index]);

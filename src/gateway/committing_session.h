@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "client/client_core.h"
+#include "runtime/memory_budget.h"
 
 namespace tandemkv::gateway {
 
@@ -12,8 +13,9 @@ namespace tandemkv::gateway {
 // its next command can use any session. It runs one request at a time.
 class CommittingSession {
  public:
-  CommittingSession(SessionId id, std::uint32_t shard_count, ClientCore& client)
-      : id_(id), shard_count_(shard_count), client_(client) {}
+  CommittingSession(SessionId id, std::uint32_t shard_count, ClientCore& client,
+                    MemoryBudget& budget)
+      : id_(id), shard_count_(shard_count), client_(client), budget_(budget) {}
 
   // Calls callback for a causal write once that has committed. RolledBack then means that a
   // failover undid this request.
@@ -29,6 +31,7 @@ class CommittingSession {
   const SessionId id_;
   const std::uint32_t shard_count_;
   ClientCore& client_;
+  MemoryBudget& budget_;
   RequestNumber last_request_number_ = 0;
   // A causal write was reported as indeterminate. Its loss would fail a later request.
   bool has_unconfirmed_write_ = false;

@@ -12,6 +12,8 @@ namespace {
 // Beyond either limit, the connection is not read.
 constexpr std::size_t max_queued_plan_count = 256;
 constexpr std::size_t max_queued_plan_bytes = mebibyte;
+// Part of the fixed memory of a connection.
+constexpr std::size_t unreserved_plan_bytes = 4 * kibibyte;
 // An interrupted plan holds no request. The whole pipeline should fit, so that its end is seen.
 constexpr std::size_t max_interrupted_plan_count = 16384;
 // After a merged transaction fails, a connection merges only within shards for this long.
@@ -44,7 +46,12 @@ Connection::Connection(ConnectionId id, std::uint64_t session_id, ConnectionServ
       clock_(services.environment.clock),
       state_{.id = session_id, .is_read_only = !services.streams.get_rights(id).is_client},
       guard_(services.histories, services.streams.get_remote_host(id), state_, activity_, clock_),
-      session_(session_id, services.environment.config.shard_count, services.environment.client) {}
+      session_(session_id, services.environment.config.shard_count, services.environment.client,
+               services.environment.memory_budget),
+      reservation_(
+          services.environment.memory_budget.reserve_bytes(MemoryPool::WaitingRequests, 0)) {}
+
+std::size_t Connection::get_fixed_bytes() { return sizeof(Connection) + unreserved_plan_bytes; }
 
 std::size_t Connection::handle_input(std::string_view input) {
   // During a shutdown, only the first input can confirm replies. More must not delay the close.
@@ -64,11 +71,17 @@ std::size_t Connection::handle_input(std::string_view input) {
 std::size_t Connection::translate_input(std::string_view input) {
   std::size_t offset = 0;
   while (offset < input.size() && close_cause_ == CloseCause::None) {
-    if (is_queue_full()) {
+    // It must leave the input, where it holds a reservation that others may wait for.
+    const bool is_reserved = std::exchange(has_incomplete_command_, false);
+    if (!is_reserved && is_queue_full()) {
       update_backlog(true);
       run_plans();
     }
-    if (is_queue_full()) {
+    if (!is_reserved && services_.streams.is_output_full(id_)) {
+      update_backlog(true);
+      break;
+    }
+    if (!is_reserved && is_queue_full()) {
       is_input_paused_ = true;
       services_.streams.set_input_paused(id_, true);
       break;
@@ -81,6 +94,8 @@ std::size_t Connection::translate_input(std::string_view input) {
       close_cause_ = CloseCause::ProtocolError;
       queue_plan(std::move(plan));
     } else if (*byte_count == 0) {
+      has_incomplete_command_ = true;
+      services_.streams.expect_message(id_, services_.parser.get_expected_bytes());
       break;
     } else {
       if (const Arguments arguments = services_.parser.get_arguments(); !arguments.empty()) {
@@ -152,7 +167,26 @@ bool Connection::is_stream_open() const { return services_.streams.is_open(id_);
 bool Connection::is_queue_full() const {
   return plans_.size() >=
              (interruption_time_ ? max_interrupted_plan_count : max_queued_plan_count) ||
-         queued_bytes_ >= max_queued_plan_bytes;
+         queued_bytes_ >= max_queued_plan_bytes ||
+         (reservation_.get_byte_count() > 0 &&
+          services_.environment.memory_budget.is_half_full(MemoryPool::WaitingRequests));
+}
+
+bool Connection::must_wait_for_output() const {
+  const MemoryBudget& budget = services_.environment.memory_budget;
+  // That pool stays full only while no spill file can be written.
+  if (budget.is_full(MemoryPool::Output) && plans_.front().uses_session()) {
+    return true;
+  }
+  // Large commands run regardless if their memory is needed, since the client may never read.
+  const bool is_memory_needed = queued_bytes_ > plans_.size() * unreserved_plan_bytes &&
+                                budget.is_full(MemoryPool::WaitingRequests);
+  return !is_memory_needed && services_.streams.is_output_full(id_);
+}
+
+void Connection::update_reservation() {
+  const std::size_t byte_count = queued_bytes_ + plans_.size() * sizeof(Plan);
+  reservation_.set_byte_count(std::max(byte_count, unreserved_plan_bytes) - unreserved_plan_bytes);
 }
 
 bool Connection::has_unanswered_input() const {
@@ -176,6 +210,7 @@ void Connection::queue_plan(Plan plan) {
     stale_input_time_ = {};
   }
   plans_.push_back(std::move(plan));
+  update_reservation();
 }
 
 void Connection::discard_waiting_plans() {
@@ -188,6 +223,7 @@ void Connection::discard_waiting_plans() {
     has_unqueued_input_ = true;
   }
   recorded_count_ = plans_.size();
+  update_reservation();
 }
 
 void Connection::record_writes() {
@@ -274,7 +310,7 @@ bool Connection::start_first_plan() {
   const bool is_close = first.action == Plan::Action::Close;
   // If the stream has failed, handle_close follows.
   if (!is_stream_open() || recorded_count_ == 0 ||
-      services_.streams.get_queued_bytes(id_) > (is_close ? 0 : max_output_bytes)) {
+      (is_close ? services_.streams.get_queued_bytes(id_) > 0 : must_wait_for_output())) {
     return false;
   }
   if (!first.uses_session()) {
@@ -395,6 +431,9 @@ void Connection::answer_first_plan(const auto& write_reply) {
   if (ByteBuffer* output = services_.streams.get_output(id_)) {
     RespWriter writer(*output, plan.protocol);
     write_reply(plan, writer);
+    if (output->get_size() > max_usual_request_bytes) {
+      services_.streams.record_output(id_);
+    }
     guard_.handle_reply(plan);
     services_.command_latency.record_duration(clock_.get_time() - plan.arrival_time);
   } else {
@@ -404,6 +443,7 @@ void Connection::answer_first_plan(const auto& write_reply) {
   unmerged_count_ -= unmerged_count_ > 0 ? 1 : 0;
   --recorded_count_;
   plans_.pop_front();
+  update_reservation();
 }
 
 }  // namespace tandemkv::gateway

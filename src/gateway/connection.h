@@ -42,6 +42,9 @@ class Connection {
  public:
   Connection(ConnectionId id, std::uint64_t session_id, ConnectionServices& services);
 
+  // The memory that a connection may use without a reservation.
+  static std::size_t get_fixed_bytes();
+
   // Returns the number of bytes consumed.
   std::size_t handle_input(std::string_view input);
   // Discards the plans that have not started, since the client may resend them.
@@ -57,6 +60,8 @@ class Connection {
  private:
   [[nodiscard]] bool is_stream_open() const;
   [[nodiscard]] bool is_queue_full() const;
+  [[nodiscard]] bool must_wait_for_output() const;
+  void update_reservation();
   [[nodiscard]] bool has_unanswered_input() const;
   void update_backlog(bool is_backlogged);
   std::size_t translate_input(std::string_view input);
@@ -89,6 +94,7 @@ class Connection {
   CommittingSession session_;
 
   std::deque<Plan> plans_;
+  Reservation reservation_;         // Of plans_.
   std::size_t queued_bytes_ = 0;    // Of plans_.
   std::size_t running_count_ = 0;   // The first plans_, which the session is executing.
   std::size_t unmerged_count_ = 0;  // The first plans_, which failed as one request.
@@ -102,6 +108,7 @@ class Connection {
 
   CloseCause close_cause_ = CloseCause::None;  // Once it is set, no input is translated.
   bool has_unqueued_input_ = false;  // Unanswered input outside plans_: incomplete or discarded.
+  bool has_incomplete_command_ = false;  // The stream reserves its memory.
   bool is_stalled_ = false;
   bool is_input_paused_ = false;
   bool is_closed_ = false;

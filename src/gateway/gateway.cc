@@ -21,11 +21,15 @@ std::string make_run_id() {
 }  // namespace
 
 Gateway::Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop& loop,
-                 ClientCore& client, Security security)
+                 ClientCore& client, MemoryBudget& budget, Security security)
     : options_(options),
       loop_(loop),
-      streams_(loop, std::move(security)),
-      environment_{config, loop, client, options.requires_idempotency_key, make_run_id()},
+      streams_(loop, std::move(security),
+               {.budget = &budget,
+                .handler_bytes = Connection::get_fixed_bytes(),
+                .consumer_pool = MemoryPool::WaitingRequests,
+                .spills_output = true}),
+      environment_{config, loop, client, budget, options.requires_idempotency_key, make_run_id()},
       services_{environment_, streams_,
                 HistoryStore(environment_.run_id, config.shard_count, client, loop)} {
   loop.add_work_hook([this] { return run_pending_work(); });
@@ -52,6 +56,7 @@ bool Gateway::is_drained() const {
 }
 
 void Gateway::add_metrics(MetricList& list) const {
+  environment_.memory_budget.add_metrics(list);
   list.add_histogram("gateway_command_seconds", "Time from reading a command to its reply",
                      services_.command_latency);
   list.add_gauge("gateway_connections", "Connections of Redis clients", connections_.size());
@@ -67,7 +72,7 @@ void Gateway::handle_open(ConnectionId id) {
   std::string error;
   if (streams_.get_rights(id) == no_rights) {
     error = "NOPERM the certificate has no client right";
-  } else if (connections_.size() >= options_.max_connection_count) {
+  } else if (connections_.size() >= options_.max_connection_count || !streams_.admit_client(id)) {
     ++refused_connection_count_;
     error = "ERR max number of clients reached";
   } else if (!is_shutting_down_) {

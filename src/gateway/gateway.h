@@ -24,7 +24,7 @@ class Gateway final : private StreamHandler {
  public:
   // The references must outlive this object. It adds the work hook that drives client to loop.
   Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop& loop, ClientCore& client,
-          Security security);
+          MemoryBudget& budget, Security security);
 
   // See TcpStreams::start_listening.
   Result<std::uint16_t> start_listening(const std::string& address);

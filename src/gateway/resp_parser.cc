@@ -88,6 +88,7 @@ std::optional<std::string> take_word(std::string_view& text) {
 
 Result<std::size_t> RespParser::parse_command(std::string_view input) {
   arguments_.clear();
+  expected_bytes_ = 2 * input.size();
   return input.starts_with('*') ? parse_array(input) : parse_inline(input);
 }
 
@@ -108,6 +109,11 @@ Result<std::size_t> RespParser::parse_array(std::string_view input) {
       return make_error(invalid, "command has more than {} bytes", max_command_bytes);
     }
     if (bulk->byte_count == incomplete || offset > input.size()) {
+      // The sizes of later arguments are unknown, and are taken to be those of the earlier ones.
+      const std::size_t known_bytes = std::max(offset, input.size() + 1);
+      expected_bytes_ = std::max(
+          known_bytes,
+          std::min(known_bytes * array->length / (arguments_.size() + 1), max_command_bytes));
       return incomplete;
     }
     if (!input.substr(0, offset).ends_with(line_end)) {

@@ -27,6 +27,8 @@ class RespParser {
   Result<std::size_t> parse_command(std::string_view input);
   // Empty for a blank line. Valid while input is, until the next parse_command.
   [[nodiscard]] Arguments get_arguments() const { return arguments_; }
+  // After an incomplete command, an estimate of its size. It exceeds the size of the input.
+  [[nodiscard]] std::size_t get_expected_bytes() const { return expected_bytes_; }
 
  private:
   Result<std::size_t> parse_array(std::string_view input);
@@ -34,6 +36,7 @@ class RespParser {
 
   std::vector<std::string_view> arguments_;
   std::vector<std::string> inline_words_;
+  std::size_t expected_bytes_ = 0;
 };
 
 // Compares ASCII text without regard to case.

@@ -11,8 +11,6 @@
 namespace tandemkv {
 namespace {
 
-constexpr int max_accepts_per_iteration = 32;
-constexpr std::uint64_t max_reserved_descriptor_count = 2048;
 constexpr Duration retry_delay = std::chrono::milliseconds(100);
 constexpr Duration log_interval = std::chrono::seconds(10);
 
@@ -38,9 +36,11 @@ Result<FileDescriptor> open_guarded_listener(const std::string& address, const S
 
 Listener::Listener(EventLoop& loop, FileDescriptor socket,
                    std::function<void(FileDescriptor)> on_accept)
-    : loop_(loop), socket_(std::move(socket)), on_accept_(std::move(on_accept)) {
-  const std::uint64_t limit = get_descriptor_limit();
-  first_reserved_descriptor_ = limit - std::min(limit / 4, max_reserved_descriptor_count);
+    : loop_(loop),
+      socket_(std::move(socket)),
+      on_accept_(std::move(on_accept)),
+      // A connection must be read before later ones can displace it (ConnectionLimiter).
+      max_accept_count_(std::clamp<std::uint64_t>(get_descriptor_limit() / 128, 1, 32)) {
   loop_.add_io_hook(*this);
 }
 
@@ -50,7 +50,7 @@ Listener::~Listener() {
 }
 
 void Listener::handle_events(int descriptor, std::uint32_t /*events*/) {
-  for (int attempt = 0; attempt < max_accepts_per_iteration; ++attempt) {
+  for (std::uint64_t attempt = 0; attempt < max_accept_count_; ++attempt) {
     FileDescriptor accepted(::accept4(descriptor, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!accepted.is_open()) {
       if (errno != EAGAIN && errno != ECONNABORTED) {
@@ -61,12 +61,7 @@ void Listener::handle_events(int descriptor, std::uint32_t /*events*/) {
       }
       return;
     }
-    // The kernel assigns the lowest free number, so all lower ones are in use.
-    if (static_cast<std::uint64_t>(accepted.get_number()) >= first_reserved_descriptor_) {
-      log_refusal("the process is near its limit on open files (ulimit -n)");
-    } else {
-      on_accept_(std::move(accepted));
-    }
+    on_accept_(std::move(accepted));
   }
 }
 

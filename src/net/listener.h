@@ -14,8 +14,7 @@ namespace tandemkv {
 // Binds address, unless it is beyond loopback and security has neither TLS nor a trusted network.
 Result<FileDescriptor> open_guarded_listener(const std::string& address, const Security& security);
 
-// Accepts connections from a listening socket. Near the descriptor limit it closes them at once,
-// which leaves descriptors for files and outbound connections.
+// Accepts connections from a listening socket.
 class Listener final : private EventLoop::DescriptorHandler, private EventLoop::IoHook {
  public:
   Listener(EventLoop& loop, FileDescriptor socket, std::function<void(FileDescriptor)> on_accept);
@@ -31,7 +30,7 @@ class Listener final : private EventLoop::DescriptorHandler, private EventLoop::
   EventLoop& loop_;
   FileDescriptor socket_;
   std::function<void(FileDescriptor)> on_accept_;
-  std::uint64_t first_reserved_descriptor_;
+  const std::uint64_t max_accept_count_;  // In one iteration.
   Instant resume_time_;  // When to subscribe to the socket; Instant::max() while subscribed.
   Instant next_log_time_;
 };

@@ -45,9 +45,8 @@ bool TcpConnection::is_output_delivered() const {
                                 : get_queued_bytes() == 0 && is_output_acknowledged(socket);
 }
 
-Status TcpConnection::read_socket(ByteBuffer& plaintext, ByteBuffer& scratch) {
-  // The limit grows with a long message, which takes no time before it is complete.
-  const std::size_t read_bytes = std::max(max_read_bytes, std::min(plaintext.get_size(), mebibyte));
+Status TcpConnection::read_socket(std::size_t read_bytes, ByteBuffer& plaintext,
+                                  ByteBuffer& scratch) {
   char* destination = (tls ? scratch : plaintext).reserve_tail(read_bytes);
   const ssize_t byte_count = ::recv(socket.get_number(), destination, read_bytes, 0);
   if (byte_count == 0) {
@@ -56,6 +55,7 @@ Status TcpConnection::read_socket(ByteBuffer& plaintext, ByteBuffer& scratch) {
   if (byte_count < 0) {
     return errno == EAGAIN ? Status() : make_socket_error("cannot receive", errno);
   }
+  total_received_bytes += byte_count;
   if (tls) {
     return tls->decrypt_input({destination, static_cast<std::size_t>(byte_count)}, plaintext,
                               wire_output);
@@ -68,10 +68,15 @@ void TcpConnection::send_output(BufferPool& pool) {
   if (phase != Phase::Open && phase != Phase::Handshaking) {
     return;
   }
-  while (!wire_output.is_empty() || refill_wire_output(*this, pool)) {
+  if (spill_file.get_unsent_bytes() > 0 && !spill_file.send_bytes(socket)) {
+    ::shutdown(socket.get_number(), SHUT_RDWR);
+  }
+  while (spill_file.get_unsent_bytes() == 0 &&
+         (!wire_output.is_empty() || refill_wire_output(*this, pool))) {
     const std::string_view unsent = wire_output.get_view().substr(sent_bytes);
     const ssize_t byte_count =
         ::send(socket.get_number(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
+    total_sent_bytes += std::max<ssize_t>(byte_count, 0);
     if (byte_count < 0 && errno != EAGAIN) {
       ::shutdown(socket.get_number(), SHUT_RDWR);
     } else if (std::cmp_less(byte_count, unsent.size())) {
@@ -81,6 +86,18 @@ void TcpConnection::send_output(BufferPool& pool) {
     sent_bytes = 0;
     pool.reclaim_capacity(wire_output);
   }
+}
+
+Status TcpConnection::spill_output(BufferPool& pool) {
+  while (!wire_output.is_empty() || refill_wire_output(*this, pool)) {
+    if (Status status = spill_file.append_bytes(wire_output.get_view().substr(sent_bytes));
+        !status.is_ok()) {
+      return status;
+    }
+    sent_bytes = 0;
+    pool.reclaim_capacity(wire_output);
+  }
+  return {};
 }
 
 }  // namespace tandemkv

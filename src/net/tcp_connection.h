@@ -1,11 +1,15 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
 
 #include "common/config.h"
 #include "net/buffer_pool.h"
+#include "net/connection_limiter.h"
+#include "net/input_scheduler.h"
+#include "net/spill_file.h"
 #include "net/tls.h"
 #include "runtime/file_descriptor.h"
 
@@ -13,26 +17,59 @@ namespace tandemkv {
 
 class StreamHandler;
 
+// The memory that a connection has taken from the budget. See InboundMemory.
+struct ConnectionAccount {
+  struct Progress {
+    std::uint64_t start_bytes = 0;
+    Instant start_time;
+    Instant check_time{};
+  };
+
+  ConnectionAccount(InputScheduler& scheduler, ConnectionId id, Reservation output_reservation)
+      : input(scheduler, id), output(std::move(output_reservation)) {}
+
+  InputScheduler::Account input;
+  Reservation output;
+  bool is_output_blocked = false;  // There is no memory for more of its replies.
+  Progress input_progress;
+  Progress output_progress;
+};
+
 // The state, buffers and socket I/O of one connection. Internal to TcpStreams.
 struct TcpConnection {
   enum class Phase : std::uint8_t { Connecting, Handshaking, Open, Failed };
 
   [[nodiscard]] std::size_t get_queued_bytes() const {
-    return output.get_size() + wire_output.get_size() - sent_bytes;
+    return output.get_size() + wire_output.get_size() - sent_bytes + spill_file.get_unsent_bytes();
   }
   [[nodiscard]] bool is_readable() const {
-    return phase != Phase::Failed && !is_paused &&
-           !(is_inbound && get_queued_bytes() > max_output_bytes);
+    if (phase == Phase::Failed || is_paused) {
+      return false;
+    }
+    // A message with a reservation is read to its end, since others may wait for that memory.
+    return !account || (!account->input.is_waiting() &&
+                        (!is_output_full() || account->input.get_reserved_bytes() > 0));
+  }
+  [[nodiscard]] bool is_output_full() const {
+    return account && (account->is_output_blocked || get_queued_bytes() > max_output_bytes);
+  }
+  [[nodiscard]] std::size_t get_missing_bytes() const {
+    return message_bytes - std::min(input.get_size(), message_bytes);
+  }
+  [[nodiscard]] bool has_wire_output() const {
+    return !wire_output.is_empty() || spill_file.get_unsent_bytes() > 0;
   }
   // See Transport::describe_remote.
   [[nodiscard]] std::string describe_remote() const;
   [[nodiscard]] bool is_output_delivered() const;
 
   // Appends the plaintext of one recv call to plaintext. TLS uses scratch and may add wire_output.
-  Status read_socket(ByteBuffer& plaintext, ByteBuffer& scratch);
+  Status read_socket(std::size_t read_bytes, ByteBuffer& plaintext, ByteBuffer& scratch);
   // Sends until the socket buffer is full. An error shuts the socket down, so that it is reported
   // by a later read, after any input that the other side sent before it closed.
   void send_output(BufferPool& pool);
+  // Moves the output to spill_file.
+  Status spill_output(BufferPool& pool);
 
   ConnectionId id = ConnectionId::None;  // None while the slot is free.
   Phase phase = Phase::Connecting;
@@ -48,9 +85,15 @@ struct TcpConnection {
   ByteBuffer output;       // Plaintext that follows wire_output.
   ByteBuffer wire_output;  // The first sent_bytes of it have been sent.
   std::size_t sent_bytes = 0;
+  SpillFile spill_file;                         // Precedes wire_output.
   std::size_t max_output_bytes = 4 * mebibyte;  // An inbound connection with more is not read.
   std::size_t max_read_bytes = 256 * kibibyte;  // In one iteration.
   ByteBuffer input;                             // Unconsumed plaintext.
+  std::size_t message_bytes = 0;  // See TcpStreams::expect_message. 0 if it is unknown.
+  std::uint64_t total_received_bytes = 0;
+  std::uint64_t total_sent_bytes = 0;
+  ConnectionLimiter::Ticket ticket;
+  std::unique_ptr<ConnectionAccount> account;  // Null for outbound connections and links.
 };
 
 }  // namespace tandemkv

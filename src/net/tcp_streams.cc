@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "net/buffer_pool.h"
+#include "net/inbound_memory.h"
 #include "net/listener.h"
 #include "net/resolver.h"
 #include "net/socket.h"
@@ -21,6 +22,9 @@ namespace {
 constexpr std::size_t max_copied_input_bytes = 16 * kibibyte;
 // Covers the name lookup and the TCP and TLS handshakes.
 constexpr Duration setup_timeout = std::chrono::seconds(10);
+// The state of a connection, with its allowance of input; and an OpenSSL session with one record.
+constexpr std::size_t connection_bytes = kibibyte + InputScheduler::allowance_bytes;
+constexpr std::size_t tls_session_bytes = 20 * kibibyte;
 
 using Connection = TcpConnection;
 using Phase = TcpConnection::Phase;
@@ -30,8 +34,15 @@ using Phase = TcpConnection::Phase;
 // Handlers may close or open any connection, so a Connection is looked up again after each call.
 class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop::IoHook {
  public:
-  Implementation(EventLoop& loop, Security security)
-      : loop_(loop), security_(std::move(security)), resolver_(loop) {
+  Implementation(EventLoop& loop, Security security, const InboundPolicy& policy)
+      : loop_(loop),
+        security_(std::move(security)),
+        resolver_(loop),
+        memory_(policy),
+        limiter_(memory_.get_budget(),
+                 connection_bytes + policy.handler_bytes +
+                     (security_.credentials ? tls_session_bytes : 0),
+                 get_descriptor_limit()) {
     if (security_.credentials) {
       rotation_ = std::make_unique<TlsRotation>(*security_.credentials, slots_);
     }
@@ -52,11 +63,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     }
     const std::uint16_t port = get_local_port(*socket);
     listeners_.emplace_back(loop_, std::move(*socket), [this, &handler](FileDescriptor accepted) {
-      Connection& connection = allocate_connection(handler);
-      connection.is_inbound = true;
-      if (attach_socket(connection, std::move(accepted), EPOLLIN)) {
-        start_session(connection);
-      }
+      accept_connection(std::move(accepted), handler);
     });
     return port;
   }
@@ -137,7 +144,17 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     std::erase_if(priority_connections_,
                   [&](ConnectionId other) { return find_connection(other) == nullptr; });
     priority_connections_.push_back(id);
+    if (Connection* connection = find_connection(id)) {
+      connection->account.reset();
+    }
   }
+
+  void record_output(Connection& connection) {
+    memory_.record_output(connection);
+    memory_.spill_output(slots_, buffer_pool_, loop_.get_time());
+  }
+
+  [[nodiscard]] ConnectionLimiter& get_limiter() { return limiter_; }
 
   [[nodiscard]] bool has_tls() const { return rotation_ != nullptr; }
 
@@ -165,6 +182,19 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     return connection;
   }
 
+  void accept_connection(FileDescriptor socket, StreamHandler& handler) {
+    Connection& connection = allocate_connection(handler);
+    connection.is_inbound = true;
+    connection.ticket = limiter_.add_connection(connection.id, socket.get_number());
+    memory_.open_account(connection);
+    if (Connection* displaced = find_slot(limiter_.find_displaced_connection())) {
+      fail_connection(*displaced, {ErrorCode::Overloaded, "a newer connection displaced it"});
+    }
+    if (attach_socket(connection, std::move(socket), EPOLLIN)) {
+      start_session(connection);
+    }
+  }
+
   void free_connection(Connection& connection) {
     close_socket(connection);
     free_ids_.push_back(connection.id);
@@ -172,6 +202,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   }
 
   void close_socket(Connection& connection) {
+    limiter_.remove_connection(connection.ticket);
     if (connection.socket.is_open()) {
       loop_.unwatch_descriptor(connection.socket.get_number());
       connection.socket = {};
@@ -262,10 +293,19 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   }
 
   void receive_input(Connection& connection) {
+    const std::size_t read_bytes = memory_.reserve_read(connection);
+    if (read_bytes == 0) {
+      mark_dirty(connection);
+      return;
+    }
     ByteBuffer large_input;
-    const bool is_large = connection.input.get_size() > max_copied_input_bytes;
+    const bool is_large =
+        std::max(connection.input.get_size(), connection.message_bytes) > max_copied_input_bytes;
     ByteBuffer& input = is_large ? large_input : shared_input_;
     if (is_large) {
+      // One allocation, with room for the last read. Doubling would exceed the reservation.
+      connection.input.reserve_tail(connection.get_missing_bytes() + connection.max_read_bytes +
+                                    (connection.tls ? 2 * tls_session_bytes : 0));
       large_input = std::move(connection.input);
     } else {
       shared_input_.clear_contents();
@@ -273,7 +313,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     }
 
     const ConnectionId id = connection.id;
-    const Status status = connection.read_socket(input, shared_wire_input_);
+    const Status status = connection.read_socket(read_bytes, input, shared_wire_input_);
     if (connection.get_queued_bytes() > 0) {
       mark_dirty(connection);
     }
@@ -293,26 +333,26 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   // Replaces connection.input with the part of input that the handler does not consume.
   void deliver_input(Connection& connection, ByteBuffer& input) {
     const ConnectionId id = connection.id;
-    const std::size_t consumed_bytes = !input.is_empty() && connection.is_readable()
-                                           ? connection.handler->handle_input(id, input.get_view())
-                                           : 0;
-    if (find_connection(id) == nullptr) {
-      return;
+    std::size_t consumed_bytes = 0;
+    if (!input.is_empty() && connection.is_readable()) {
+      connection.message_bytes = 0;
+      consumed_bytes = connection.handler->handle_input(id, input.get_view());
     }
-    if (consumed_bytes == input.get_size()) {
-      connection.input = {};
+    if (find_connection(id) == nullptr) {
       return;
     }
     if (consumed_bytes == 0 && &input != &shared_input_) {
       connection.input = std::move(input);
     } else {
-      connection.input.clear_contents();
-      if (input.get_size() - consumed_bytes > max_copied_input_bytes) {
+      connection.input = {};
+      // A recycled buffer may be of any size, which a connection's account could not afford.
+      if (!connection.account && connection.message_bytes > max_copied_input_bytes) {
         buffer_pool_.provide_capacity(connection.input);
       }
       connection.input.append_bytes(input.get_view().substr(consumed_bytes));
     }
-    if (!connection.is_readable()) {
+    InboundMemory::record_input(connection, consumed_bytes);
+    if (!connection.input.is_empty() && !connection.is_readable()) {
       connection.has_deferred_input = true;
       mark_dirty(connection);
     }
@@ -323,8 +363,9 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
         !waiting_handshakes_.empty()) {
       return Instant();
     }
-    return std::min(setup_deadlines_.empty() ? Instant::max() : setup_deadlines_.front().second,
-                    rotation_ ? rotation_->get_deadline() : Instant::max());
+    return std::min({setup_deadlines_.empty() ? Instant::max() : setup_deadlines_.front().second,
+                     rotation_ ? rotation_->get_deadline() : Instant::max(),
+                     memory_.get_deadline()});
   }
 
   void run_deferred_work() override {
@@ -332,6 +373,10 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       read_priority_connections();
     }
     expire_setups();
+    for (const ConnectionId id : memory_.find_stalled_connections(slots_, loop_.get_time())) {
+      fail_connection(*find_slot(id),
+                      {ErrorCode::Overloaded, "it stalled while memory was scarce"});
+    }
     follow_credentials();
     continue_one_handshake();
     for (const ConnectionId id : std::exchange(resumed_connections_, {})) {
@@ -408,27 +453,33 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
         continue;
       }
       connection->send_output(buffer_pool_);
-      if (connection->handler == nullptr && connection->wire_output.is_empty()) {
+      if (connection->handler == nullptr && !connection->has_wire_output()) {
         free_connection(*connection);
         continue;
       }
+      record_output(*connection);
       const bool is_readable = connection->is_readable();
       if (is_readable && connection->has_deferred_input) {
         resumed_connections_.push_back(id);
       }
       const bool is_paused_by_handler = connection->is_paused && connection->handler != nullptr &&
                                         connection->phase == Phase::Open;
-      watch_events(*connection,
-                   (is_readable ? std::uint32_t{EPOLLIN} : 0) |
-                       (is_paused_by_handler ? std::uint32_t{EPOLLRDHUP} : 0) |
-                       (connection->wire_output.is_empty() ? 0 : std::uint32_t{EPOLLOUT}));
+      watch_events(*connection, (is_readable ? std::uint32_t{EPOLLIN} : 0) |
+                                    (is_paused_by_handler ? std::uint32_t{EPOLLRDHUP} : 0) |
+                                    (connection->has_wire_output() ? std::uint32_t{EPOLLOUT} : 0));
     }
     dirty_connections_.clear();
+    // Last in the iteration, so that it sees all memory that has been released.
+    if (InputScheduler& scheduler = memory_.get_input_scheduler(); scheduler.has_waiters()) {
+      scheduler.grant_turns([this](ConnectionId id) { mark_dirty(*find_slot(id)); });
+    }
   }
 
   EventLoop& loop_;
   const Security security_;
   Resolver resolver_;
+  InboundMemory memory_;
+  ConnectionLimiter limiter_;
   std::list<Listener> listeners_;
   BufferPool buffer_pool_;
   ByteBuffer shared_input_;       // The plaintext of the connection that is being read.
@@ -445,8 +496,8 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   std::deque<std::pair<ConnectionId, Instant>> setup_deadlines_;  // In ascending order.
 };
 
-TcpStreams::TcpStreams(EventLoop& loop, Security security)
-    : implementation_(std::make_unique<Implementation>(loop, std::move(security))) {}
+TcpStreams::TcpStreams(EventLoop& loop, Security security, const InboundPolicy& policy)
+    : implementation_(std::make_unique<Implementation>(loop, std::move(security), policy)) {}
 
 TcpStreams::~TcpStreams() = default;
 
@@ -517,6 +568,11 @@ bool TcpStreams::is_readable(ConnectionId connection) const {
   return state != nullptr && state->is_readable();
 }
 
+bool TcpStreams::is_output_full(ConnectionId connection) const {
+  const Connection* state = implementation_->find_connection(connection);
+  return state != nullptr && state->is_output_full();
+}
+
 bool TcpStreams::is_output_delivered(ConnectionId connection) const {
   const Connection* state = implementation_->find_slot(connection);
   return state != nullptr && state->is_output_delivered();
@@ -531,6 +587,29 @@ void TcpStreams::disable_send_timeout(ConnectionId connection) {
 void TcpStreams::set_read_limit(ConnectionId connection, std::size_t max_read_bytes) {
   if (auto* state = implementation_->find_connection(connection)) {
     state->max_read_bytes = max_read_bytes;
+  }
+}
+
+void TcpStreams::expect_message(ConnectionId connection, std::size_t message_bytes) {
+  if (auto* state = implementation_->find_connection(connection)) {
+    state->message_bytes = message_bytes;
+  }
+}
+
+void TcpStreams::record_output(ConnectionId connection) {
+  if (auto* state = implementation_->find_connection(connection)) {
+    implementation_->record_output(*state);
+  }
+}
+
+bool TcpStreams::admit_client(ConnectionId connection) {
+  Connection* state = implementation_->find_connection(connection);
+  return state != nullptr && implementation_->get_limiter().admit_client(state->ticket);
+}
+
+void TcpStreams::admit_to_reserve(ConnectionId connection) {
+  if (auto* state = implementation_->find_connection(connection)) {
+    implementation_->get_limiter().admit_to_reserve(state->ticket);
   }
 }
 

@@ -10,6 +10,7 @@
 #include "common/types.h"
 #include "net/connection_slot.h"
 #include "net/credentials.h"
+#include "net/inbound_policy.h"
 #include "net/transport.h"
 #include "runtime/event_loop.h"
 #include "tandemkv/status.h"
@@ -23,7 +24,8 @@ class StreamHandler {
   // An outbound connection is established, or an inbound one is accepted and authenticated.
   virtual void handle_open(ConnectionId connection) = 0;
   // input holds all unconsumed bytes and is valid during the call. Returns how many it consumed.
-  // The handler must close a connection whose unconsumed input exceeds its protocol's limit.
+  // The handler must close a connection whose unconsumed input exceeds its protocol's limit, and
+  // call expect_message if it leaves an incomplete message.
   virtual std::size_t handle_input(ConnectionId connection, std::string_view input) = 0;
   // The last call for a connection that failed or that the other side closed. An inbound
   // connection gets it only after handle_open.
@@ -36,7 +38,7 @@ class StreamHandler {
 class TcpStreams {
  public:
   // loop must outlive this object. Destruction closes all connections without a callback.
-  explicit TcpStreams(EventLoop& loop, Security security = {});
+  explicit TcpStreams(EventLoop& loop, Security security = {}, const InboundPolicy& policy = {});
   ~TcpStreams();
 
   // Returns the bound port, which the kernel chooses if address has port 0. Refuses an address
@@ -63,6 +65,8 @@ class TcpStreams {
   // False if the connection is closed, paused or has too much queued output. handle_input should
   // then return; it gets the unconsumed input again when the connection is readable.
   [[nodiscard]] bool is_readable(ConnectionId connection) const;
+  // True if the output exceeds its limit, or the budget has no memory for more of it.
+  [[nodiscard]] bool is_output_full(ConnectionId connection) const;
   // Whether the other side's kernel has acknowledged all output, and has sent no reset. Inside
   // handle_close, it refers to the moment of the failure.
   [[nodiscard]] bool is_output_delivered(ConnectionId connection) const;
@@ -73,7 +77,14 @@ class TcpStreams {
   void set_output_limit(ConnectionId connection, std::size_t max_output_bytes);
   // Replaces the default of 256 KiB that the connection is read in one iteration.
   void set_read_limit(ConnectionId connection, std::size_t max_read_bytes);
-  // The connection is read in every iteration, however many others have input.
+  // For handle_input: the input that it leaves starts a message of about message_bytes. The rest is
+  // read once that much memory is reserved.
+  void expect_message(ConnectionId connection, std::size_t message_bytes);
+  // Charges the output to the budget now, instead of at the end of the iteration.
+  void record_output(ConnectionId connection);
+  [[nodiscard]] bool admit_client(ConnectionId connection);
+  void admit_to_reserve(ConnectionId connection);
+  // The connection is read in every iteration, however many others have input or wait for memory.
   void prioritize_input(ConnectionId connection);
   // While paused, the connection is not read and handle_input is not called. If the other side
   // closes meanwhile, handle_close is called and the unread input is discarded.

@@ -6,8 +6,8 @@
 
 namespace tandemkv {
 
-TcpTransport::TcpTransport(EventLoop& loop, Security security)
-    : streams_(loop, std::move(security)) {}
+TcpTransport::TcpTransport(EventLoop& loop, Security security, MemoryBudget* budget)
+    : streams_(loop, std::move(security), {.budget = budget, .handler_bytes = kibibyte}) {}
 
 Result<std::uint16_t> TcpTransport::start_listening(const std::string& address,
                                                     TransportHandler& handler) {
@@ -77,6 +77,7 @@ std::size_t TcpTransport::handle_input(ConnectionId connection, std::string_view
     }
     const std::optional<std::string_view> payload = take_frame(rest);
     if (!payload) {
+      streams_.expect_message(connection, frame_header_bytes + get_payload_size(rest).value_or(0));
       break;
     }
     framing.handler->handle_frame(connection, *payload);

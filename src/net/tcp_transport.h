@@ -17,8 +17,9 @@ namespace tandemkv {
 // outbound connection opens only if the other side holds a peer certificate.
 class TcpTransport final : public Transport, private StreamHandler {
  public:
-  // loop must outlive this object. Destruction closes all connections without a callback.
-  explicit TcpTransport(EventLoop& loop, Security security = {});
+  // loop and budget, which bounds the inbound connections, must outlive this object. Destruction
+  // closes all connections without a callback.
+  explicit TcpTransport(EventLoop& loop, Security security = {}, MemoryBudget* budget = nullptr);
 
   // Call at most once. See TcpStreams::start_listening.
   Result<std::uint16_t> start_listening(const std::string& address, TransportHandler& handler);
@@ -33,6 +34,8 @@ class TcpTransport final : public Transport, private StreamHandler {
   [[nodiscard]] Rights get_rights(ConnectionId connection) const override;
   [[nodiscard]] std::string describe_remote(ConnectionId connection) const override;
   void set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) override;
+  bool admit_client(ConnectionId connection) override { return streams_.admit_client(connection); }
+  void admit_to_reserve(ConnectionId connection) override { streams_.admit_to_reserve(connection); }
 
  private:
   struct Framing {

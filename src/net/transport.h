@@ -62,6 +62,11 @@ class Transport {
   // A larger incoming payload closes the connection. The initial limit is max_hello_frame_bytes
   // on an inbound connection and max_node_frame_bytes on an outbound one.
   virtual void set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) = 0;
+  // Until one of these two has admitted it, an inbound connection may be closed to make room for a
+  // newer one. The first returns false if clients are at their limit. The second is for peers and
+  // operators.
+  [[nodiscard]] virtual bool admit_client(ConnectionId /*connection*/) { return true; }
+  virtual void admit_to_reserve(ConnectionId /*connection*/) {}
 
   void send_message(ConnectionId connection, const auto& message) {
     if (ByteBuffer* output = get_output(connection)) {

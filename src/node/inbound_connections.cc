@@ -105,6 +105,9 @@ bool InboundConnections::admit_client(ConnectionId connection, Connection& state
     reason = "its upgrade from version 0.1.0 waits for the metadata shard";
   } else if (state.cluster_id == ClusterId::None && !identity_poll_.may_serve_new_clients()) {
     reason = "it is starting, or more nodes belong to another cluster than to its own";
+  } else if (!transport_.admit_client(connection)) {
+    reason = "it has as many clients as its memory_bytes and its limit on open files permit";
+    ++worker_.get_counters().refused_connections;
   }
   if (!reason.empty()) {
     transport_.send_message(connection, Refusal{ErrorCode::Unavailable, reason});
@@ -138,6 +141,10 @@ bool InboundConnections::handle_hello(ConnectionId connection, Connection& state
   }
   if (!check_cluster_id(connection, hello)) {
     return false;
+  }
+  if (hello.sender != NodeId::None ||
+      (hello.uses_reserve && (state.rights.is_peer || state.rights.is_operator))) {
+    transport_.admit_to_reserve(connection);
   }
   state.has_hello = true;
   state.cluster_id = hello.cluster_id;
@@ -193,12 +200,16 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
   }
   if (IdentityLookup lookup;
       type == IdentityLookup::type && state.rights.is_peer && decode_frame(payload, lookup)) {
+    transport_.admit_to_reserve(connection);
     identity_poll_.record_claim(lookup.sender, lookup.sender_address, lookup.cluster_id);
     transport_.send_message(connection, IdentityReply{has_cluster() ? map_ : ClusterMap{}});
     return true;
   }
   if (AdminRequest request;
       type == AdminRequest::type && decode_frame(payload, request) && admin_handler_) {
+    if (state.rights.is_operator) {
+      transport_.admit_to_reserve(connection);
+    }
     admin_handler_(connection, request);
     return true;
   }

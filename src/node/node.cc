@@ -19,8 +19,8 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
       map_(make_initial_map(config_)),
       group_commit_(environment.wal, environment.transport),
       cluster_clock_(environment.clock, config_.replica_count, config_.settings.failure_timeout),
-      client_(config_, map_.placement, {}, environment.clock, environment.transport,
-              random_.draw_bits()),
+      client_(config_, map_.placement, {.uses_reserved_connections = true}, environment.clock,
+              environment.transport, random_.draw_bits()),
       links_(id, config_, map_, environment.clock, environment.transport, group_commit_, addresses_,
              cluster_clock_, std::bind_front(&Worker::handle_peer_change, &worker_),
              std::bind_front(&Worker::resume_link, &worker_)),
@@ -36,12 +36,15 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
                    environment.store,
                    links_,
                    cluster_clock_,
-                   client_},
+                   client_,
+                   environment.memory_budget},
       worker_(environment_),
       fitness_(environment_, worker_, links_),
       map_follower_(id, config_, map_, addresses_, client_, cluster_clock_,
                     worker_.get_replica_set()),
-      identity_(id, environment.store, group_commit_, worker_.get_replica_set(), map_follower_) {}
+      identity_(id, environment.store, group_commit_, worker_.get_replica_set(), map_follower_) {
+  environment.memory_budget.set_node_limits(config_.settings);
+}
 
 Result<std::unique_ptr<Node>> Node::open_node(ClusterConfig config, NodeId id,
                                               NodeEnvironment environment) {

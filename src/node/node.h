@@ -13,6 +13,7 @@ struct NodeEnvironment {
   Transport& transport;
   Wal& wal;
   RecordStore& store;
+  MemoryBudget& memory_budget;    // The node sets its limits. The transport may share it.
   std::uint64_t random_seed = 0;  // Must differ at every start: it yields the boot id.
 };
 

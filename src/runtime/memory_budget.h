@@ -1,19 +1,39 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <utility>
+
+#include "common/config.h"
+#include "common/metric_list.h"
+#include "tandemkv/request.h"
 
 namespace tandemkv {
 
 enum class MemoryPool : std::uint8_t {
-  PendingEntries,   // Uncommitted, in the shards that the node leads (B1).
-  WaitingRequests,  // Unexecuted requests, and replies that wait for a commit (B2).
-  StoredResults,    // Large results that shards keep for retries (R9).
+  Connections,           // A fixed size for each inbound connection.
+  Input,                 // Incomplete requests of up to max_usual_request_bytes.
+  LargeInput,            // Larger ones.
+  WaitingRequests,       // Unexecuted requests, and results that wait for a commit (B2).
+  LargeWaitingRequests,  // Those above max_usual_request_bytes.
+  PendingEntries,        // Uncommitted, in the shards that the node leads (B1).
+  Output,                // Unsent replies.
+  ClientTables,          // What shards keep to answer retries (R3, R7).
+  Transactions,    // Locks in a node (T1). Open transactions and partial results in a gateway.
+  WitnessRecords,  // Must be the last.
 };
-inline constexpr std::size_t memory_pool_count = 3;
+inline constexpr std::size_t memory_pool_count =
+    static_cast<std::size_t>(MemoryPool::WitnessRecords) + 1;
+
+// Larger requests and results have pools of their own, so that they cannot displace the others.
+inline constexpr std::size_t max_usual_request_bytes = 128 * kibibyte;
+
+constexpr MemoryPool get_waiting_pool(std::size_t byte_count) {
+  return byte_count > max_usual_request_bytes ? MemoryPool::LargeWaitingRequests
+                                              : MemoryPool::WaitingRequests;
+}
 
 // Bytes of one pool, which the destructor releases. The budget must outlive it.
 class Reservation {
@@ -43,14 +63,17 @@ class Reservation {
   std::size_t byte_count_ = 0;
 };
 
-// The memory that the parts of one event loop share. Not thread-safe.
+// The memory limits of one process, and their use. Not thread-safe.
 class MemoryBudget {
  public:
-  MemoryBudget() = default;
+  MemoryBudget() = default;  // Has no limits.
   MemoryBudget(const MemoryBudget&) = delete;
   MemoryBudget& operator=(const MemoryBudget&) = delete;
 
+  void set_node_limits(const Settings& settings);
+  void set_gateway_limits(std::size_t memory_bytes);
   void set_limit(MemoryPool pool, std::size_t max_bytes) { get_pool(pool).max_bytes = max_bytes; }
+
   [[nodiscard]] std::size_t get_limit(MemoryPool pool) const { return get_pool(pool).max_bytes; }
   [[nodiscard]] std::size_t get_used_bytes(MemoryPool pool) const {
     return get_pool(pool).used_bytes;
@@ -58,13 +81,23 @@ class MemoryBudget {
   [[nodiscard]] bool is_full(MemoryPool pool) const {
     return get_used_bytes(pool) >= get_limit(pool);
   }
-
-  // Fails if the pool is full. It ignores byte_count, so no item is too large for an empty pool.
-  [[nodiscard]] std::optional<Reservation> try_reserve_bytes(MemoryPool pool,
-                                                             std::size_t byte_count) {
-    return is_full(pool) ? std::nullopt : std::optional(reserve_bytes(pool, byte_count));
+  // For a pool that a single large item can fill. Items of usual size may then exceed its limit.
+  [[nodiscard]] bool is_full_for(MemoryPool pool, std::size_t item_bytes) const {
+    const std::size_t excess_bytes =
+        item_bytes > max_usual_request_bytes ? 0 : max_request_bytes / 4 * 9;
+    return get_used_bytes(pool) >= get_limit(pool) + excess_bytes;
   }
-  // For memory that cannot be refused.
+  [[nodiscard]] bool is_half_full(MemoryPool pool) const {
+    return get_used_bytes(pool) >= get_limit(pool) / 2;
+  }
+  // The setting cache_bytes, less what connections and client tables have borrowed.
+  [[nodiscard]] std::size_t get_cache_limit() const {
+    return cache_bytes_ - get_borrowed_bytes(MemoryPool::Connections) -
+           get_borrowed_bytes(MemoryPool::ClientTables);
+  }
+  void add_metrics(MetricList& list) const;
+
+  // Never fails. AdmissionControl and InputScheduler decide who may call it.
   [[nodiscard]] Reservation reserve_bytes(MemoryPool pool, std::size_t byte_count) {
     return {get_pool(pool).used_bytes, byte_count};
   }
@@ -72,15 +105,22 @@ class MemoryBudget {
  private:
   struct Pool {
     std::size_t used_bytes = 0;
-    std::size_t max_bytes = SIZE_MAX;
+    std::size_t max_bytes = SIZE_MAX / 16;  // Leaves room for multiples.
   };
 
   Pool& get_pool(MemoryPool pool) { return pools_[static_cast<std::size_t>(pool)]; }
   [[nodiscard]] const Pool& get_pool(MemoryPool pool) const {
     return pools_[static_cast<std::size_t>(pool)];
   }
+  [[nodiscard]] std::size_t get_borrowed_bytes(MemoryPool pool) const {
+    return std::clamp(get_used_bytes(pool), client_bytes_, client_bytes_ + max_borrowed_bytes_) -
+           client_bytes_;
+  }
 
   std::array<Pool, memory_pool_count> pools_;
+  std::size_t cache_bytes_ = Pool().max_bytes;
+  std::size_t client_bytes_ = 0;  // See MemoryPlan.
+  std::size_t max_borrowed_bytes_ = 0;
 };
 
 }  // namespace tandemkv

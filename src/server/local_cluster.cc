@@ -209,8 +209,14 @@ Status LocalCluster::create_if_empty(Duration timeout) const {
 }
 
 Status LocalCluster::wait_until_serving(Duration timeout) const {
-  Result<Client> client =
-      Client::open_cluster(get_config_path(directory_), {.use_io_thread = false});
+  Result<Client> client = Client::open_cluster(
+      get_config_path(directory_),
+      {.use_io_thread = false,
+       .credentials_directory = config_.credentials_directory.empty()
+                                    ? ""
+                                    : std::filesystem::path(config_.credentials_directory) /
+                                          role_names[to_integer(Role::Operator)],
+       .uses_reserved_connections = true});
   if (!client.is_ok()) {
     return client.get_status();
   }

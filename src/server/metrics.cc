@@ -136,12 +136,20 @@ void add_damage_metrics(MetricList& list, const Node& node) {
                  node.get_store().needs_rewrite());
 }
 
+void add_memory_metrics(MetricList& list, const Node& node) {
+  list.add_gauge("memory_limit_bytes", "The setting memory_bytes",
+                 node.get_config().settings.memory_bytes);
+  node.get_worker().get_memory_budget().add_metrics(list);
+  list.add_counter("refused_connections_total", "Clients refused at the limit on connections",
+                   node.get_counters().refused_connections);
+}
+
 void add_storage_metrics(MetricList& list, const Node& node, const Wal& wal) {
   const CacheAccount& cache = node.get_worker().get_cache_account();
   list.add_gauge("cache_bytes", "Size of the cell cache", cache.total_bytes);
   list.add_gauge("cache_dirty_bytes", "Cached records not yet in the store", cache.dirty_bytes);
-  list.add_gauge("cache_limit_bytes", "The setting cache_bytes",
-                 node.get_config().settings.cache_bytes);
+  list.add_gauge("cache_limit_bytes", "The setting cache_bytes, less what clients have borrowed",
+                 node.get_worker().get_memory_budget().get_cache_limit());
   list.add_counter("cache_misses_total", "Records loaded from the store", cache.load_count);
   list.add_counter("cache_evictions_total", "Records evicted", cache.eviction_count);
   list.add_counter("written_cells_total", "Cells written to the store", cache.written_cell_count);
@@ -157,6 +165,7 @@ std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonito
   add_process_metrics(list, security);
   add_request_metrics(list, node.get_counters());
   add_replication_metrics(list, node);
+  add_memory_metrics(list, node);
   add_storage_metrics(list, node, wal);
   add_damage_metrics(list, node);
   const ProcessUsage usage = monitor.get_usage();

@@ -6,6 +6,7 @@
 #include <ctime>
 
 #include "common/check.h"
+#include "common/memory_plan.h"
 #include "net/listener.h"
 #include "net/signal_watcher.h"
 #include "net/tcp_transport.h"
@@ -66,16 +67,16 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   if (!wal.is_ok()) {
     return wal.get_status();
   }
+  const MemoryPlan plan(config.settings);
   auto store = open_rocksdb_store(
       {.directory = options.data_directory / "store",
        .can_set_aside_corrupt_store = config.replica_count > 1,
        .last_shard = config.get_metadata_shard(),
        .shard_count = std::size_t{config.shard_count} * config.replica_count / config.nodes.size(),
-       // A small cache misses often, and each miss reads every run that has cells of its record.
-       .max_run_count = std::max<std::size_t>(config.settings.memory_bytes / (40 * mebibyte), 16),
-       .block_cache_bytes = config.settings.memory_bytes / 32,
-       .compaction_readahead_bytes = std::min(config.settings.memory_bytes / 4096, mebibyte),
-       .max_loaded_bytes = config.settings.memory_bytes / 256,
+       .max_run_count = plan.max_run_count,
+       .block_cache_bytes = plan.block_cache_bytes,
+       .compaction_readahead_bytes = plan.compaction_readahead_bytes,
+       .max_loaded_bytes = plan.max_loaded_bytes,
        .disk_space = disk_space.get()},
       loop);
   if (!store.is_ok()) {
@@ -171,15 +172,16 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   if (!options.loop_core) {
     core_pinner.emplace();
   }
-  TcpTransport transport(loop, *security);
+  MemoryBudget memory_budget;
+  TcpTransport transport(loop, *security, &memory_budget);
   Result<Storage> storage = open_storage(config, options, loop);
   if (!storage.is_ok()) {
     return storage.get_status();
   }
   loop.update_time();
-  const Result<std::unique_ptr<Node>> node =
-      Node::open_node(config, options.node_id,
-                      {loop, transport, *storage->wal, *storage->store, make_random_seed()});
+  const Result<std::unique_ptr<Node>> node = Node::open_node(
+      config, options.node_id,
+      {loop, transport, *storage->wal, *storage->store, memory_budget, make_random_seed()});
   if (!node.is_ok()) {
     return node.get_status();
   }

@@ -11,31 +11,41 @@ namespace {
 // Bounds the elements that one insertion moves.
 constexpr std::size_t max_insertion_distance = 16;
 
-std::size_t get_large_size(const Completion& completion) {
-  return completion.result.size() > max_small_result_bytes ? completion.result.size() : 0;
+std::size_t get_memory_bytes(const Completion& completion) {
+  return sizeof(Completion) + completion.result.size();
+}
+
+std::size_t get_memory_bytes(const Lock& lock) {
+  return 4 * sizeof(Lock) + lock.operations.size() + lock.prepared_effects.size();
 }
 
 }  // namespace
 
-std::size_t ControlState::ClientState::raise_watermark(std::uint64_t new_watermark) {
-  watermark = std::max(watermark, new_watermark);
-  std::size_t freed_bytes = 0;
-  for (; first_live < completions.size() && completions[first_live].sequence < watermark;
-       ++first_live) {
-    if (const std::size_t size = get_large_size(completions[first_live]); size > 0) [[unlikely]] {
-      freed_bytes += size;
-      std::string().swap(completions[first_live].result);
+void ControlState::raise_watermark(ClientTable::value_type& item, std::uint64_t watermark,
+                                   FreedResults freed_results) {
+  ClientState& client = item.second;
+  client.watermark = std::max(client.watermark, watermark);
+  const auto free_completion = [&](const Completion& completion) {
+    completion_bytes_ -= get_memory_bytes(completion);
+    if (completion.has_result_record() && freed_results != nullptr &&
+        !kept_results_.contains({item.first, completion.sequence})) [[unlikely]] {
+      freed_results->push_back(completion.index);
     }
+  };
+  auto& completions = client.completions;
+  std::size_t& first_live = client.first_live;
+  for (; first_live < completions.size() && completions[first_live].sequence < client.watermark;
+       ++first_live) {
+    free_completion(completions[first_live]);
   }
   if (2 * first_live >= completions.size()) {
     completions.erase(completions.begin(), completions.begin() + first_live);
     first_live = 0;
   }
-  while (!late_completions.empty() && late_completions.begin()->first < watermark) {
-    freed_bytes += get_large_size(late_completions.begin()->second);
-    late_completions.erase(late_completions.begin());
+  for (auto& late = client.late_completions;
+       !late.empty() && late.begin()->first < client.watermark; late.erase(late.begin())) {
+    free_completion(late.begin()->second);
   }
-  return freed_bytes;
 }
 
 std::size_t ControlState::ClientState::find_lower_bound(std::uint64_t sequence) const {
@@ -80,10 +90,12 @@ void ControlState::ClientState::encode_completions(ByteBuffer& output) const {
   }
 }
 
-const Completion& ControlState::add_completion(const Entry& entry, LogIndex index) {
-  ClientState& client = clients_[entry.id.client];
+const Completion& ControlState::add_completion(const Entry& entry, LogIndex index,
+                                               FreedResults freed_results) {
+  auto& item = *clients_.try_emplace(entry.id.client).first;
+  ClientState& client = item.second;
   client.last_index = index;
-  large_result_bytes_ -= client.raise_watermark(std::min(entry.watermark, entry.id.sequence));
+  raise_watermark(item, std::min(entry.watermark, entry.id.sequence), freed_results);
   Completion& completion = client.insert_completion(entry.id.sequence);
   completion.sequence = entry.id.sequence;
   completion.index = index;
@@ -91,19 +103,19 @@ const Completion& ControlState::add_completion(const Entry& entry, LogIndex inde
   completion.outcome = entry.outcome;
   if (!entry.result.empty()) {
     completion.result = entry.result;
-    large_result_bytes_ += get_large_size(completion);
   }
+  completion_bytes_ += get_memory_bytes(completion);
   return completion;
 }
 
-void ControlState::apply_entry(const Entry& entry, LogIndex index) {
+void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults freed_results) {
   switch (entry.kind) {
     case EntryKind::CausalWrite:
     case EntryKind::Cancel:
-      add_completion(entry, index);
+      add_completion(entry, index, freed_results);
       break;
     case EntryKind::StrongWrite: {
-      const Completion& completion = add_completion(entry, index);
+      const Completion& completion = add_completion(entry, index, freed_results);
       auto detail = decode_trusted<StrongWriteDetail>(entry.detail);
       entry_epoch_ = std::max(entry_epoch_, detail.epoch);
       if (entry.outcome == ErrorCode::Ok && !detail.participants.empty()) {
@@ -112,23 +124,23 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index) {
       break;
     }
     case EntryKind::Prepare:
-      add_completion(entry, index);
+      add_completion(entry, index, freed_results);
       if (entry.outcome == ErrorCode::Ok) {
         const auto detail = decode_trusted<PrepareDetail>(entry.detail);
-        locks_.insert_item(detail.transaction, {index, std::string(detail.operations),
-                                                std::string(detail.prepared_effects)});
+        insert_lock(detail.transaction,
+                    {index, std::string(detail.operations), std::string(detail.prepared_effects)});
       }
       break;
     case EntryKind::Decision:
-      locks_.erase_item(decode_trusted<TransactionId>(entry.detail));
+      erase_lock(decode_trusted<TransactionId>(entry.detail));
       break;
     case EntryKind::DiscardResults:
       for (const RequestId& id : decode_trusted<std::vector<RequestId>>(entry.detail)) {
-        kept_results_.erase(id);
+        discard_kept_result(id, freed_results);
       }
       break;
     case EntryKind::ExpireClients:
-      expire_clients(decode_trusted<LogIndex>(entry.detail));
+      expire_clients(decode_trusted<ClientExpiryDetail>(entry.detail), freed_results);
       break;
     case EntryKind::View:
       view_ = decode_trusted<View>(entry.detail);
@@ -140,15 +152,60 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index) {
   }
 }
 
-void ControlState::expire_clients(LogIndex index) {
-  absl::erase_if(clients_, [&](auto& client) {
-    const bool is_idle = client.second.last_index <= index;
-    large_result_bytes_ -= is_idle ? client.second.raise_watermark(UINT64_MAX) : 0;
-    if (is_idle) {
-      client_floor_ = std::max(client_floor_, client.first);
+void ControlState::insert_lock(const TransactionId& transaction, Lock lock) {
+  erase_lock(transaction);
+  lock_bytes_ += get_memory_bytes(lock);
+  locks_.insert_item(transaction, std::move(lock));
+}
+
+void ControlState::erase_lock(const TransactionId& transaction) {
+  if (const Lock* lock = locks_.find_item(transaction)) {
+    lock_bytes_ -= get_memory_bytes(*lock);
+    locks_.erase_item(transaction);
+  }
+}
+
+void ControlState::discard_kept_result(const RequestId& id, FreedResults freed_results) {
+  const auto kept = kept_results_.extract(id);
+  if (!kept.empty() && kept.mapped().completion.has_result_record() && freed_results != nullptr &&
+      find_request(id).completion == nullptr) {
+    freed_results->push_back(kept.mapped().completion.index);
+  }
+}
+
+void ControlState::expire_clients(const ClientExpiryDetail& detail, FreedResults freed_results) {
+  const auto erase_client = [&](ClientTable::iterator item) {
+    raise_watermark(*item, UINT64_MAX, freed_results);
+    if (item->first > client_floor_) {
+      client_floor_ = item->first;
     }
-    return is_idle;
-  });
+    clients_.erase(item);
+  };
+  for (const ClientId& id : detail.closed_clients) {
+    if (const auto item = clients_.find(id); item != clients_.end()) {
+      erase_client(item);
+    }
+  }
+  for (auto next = clients_.begin(); detail.idle_index != 0 && next != clients_.end();) {
+    if (const auto item = next++; item->second.last_index <= detail.idle_index) {
+      erase_client(item);
+    }
+  }
+  if (clients_.size() < clients_.capacity() / 4) {
+    clients_.rehash(0);
+  }
+}
+
+std::optional<std::size_t> ControlState::count_completions(const ClientId& id,
+                                                           std::uint64_t watermark) const {
+  const auto item = clients_.find(id);
+  if (item == clients_.end()) {
+    return std::nullopt;
+  }
+  const ClientState& client = item->second;
+  const auto& late = client.late_completions;
+  return client.completions.size() - client.find_lower_bound(watermark) +
+         (late.empty() || late.rbegin()->first < watermark ? 0 : late.size());
 }
 
 bool ControlState::has_idle_client(LogIndex index) const {
@@ -217,7 +274,7 @@ ControlState ControlState::decode_state(std::string_view bytes) {
     ClientState& client = state.clients_[id];
     decoder(client.watermark, client.last_index, client.completions);
     for (const Completion& completion : client.completions) {
-      state.large_result_bytes_ += get_large_size(completion);
+      state.completion_bytes_ += get_memory_bytes(completion);
     }
   }
   for (; kept_count > 0 && decoder.is_ok(); --kept_count) {
@@ -229,7 +286,7 @@ ControlState ControlState::decode_state(std::string_view bytes) {
     TransactionId transaction;
     Lock lock;
     decoder(transaction, lock);
-    state.locks_.insert_item(transaction, std::move(lock));
+    state.insert_lock(transaction, std::move(lock));
   }
   CHECK_INVARIANT(decoder.is_ok() && decoder.is_at_end(), "control state of {} bytes is malformed",
                   bytes.size());

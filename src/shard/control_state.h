@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "common/types.h"
 #include "data/footprint_table.h"
 #include "shard/entry.h"
+#include "shard/result_record.h"
 
 namespace tandemkv {
 
@@ -24,6 +26,7 @@ struct Completion {
   ErrorCode outcome = ErrorCode::Ok;
   std::string result;
 
+  [[nodiscard]] bool has_result_record() const { return result == result_record_marker; }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.sequence, self.index, self.is_cancelled, self.outcome, self.result);
   }
@@ -61,7 +64,10 @@ struct RequestLookup {
 // committed entries, and a leader has a second for its whole log.
 class ControlState {
  public:
-  void apply_entry(const Entry& entry, LogIndex index);
+  // Appends to freed_results, unless it is null, the indexes of result records that nothing refers
+  // to any more.
+  void apply_entry(const Entry& entry, LogIndex index,
+                   std::vector<LogIndex>* freed_results = nullptr);
 
   void prefetch_client(const ClientId& id) const {
     clients_.prefetch(id);
@@ -72,8 +78,15 @@ class ControlState {
   [[nodiscard]] bool has_idle_client(LogIndex index) const;
 
   [[nodiscard]] std::size_t get_client_count() const { return clients_.size(); }
-  // R9: the total size of the clients' stored results above max_small_result_bytes.
-  [[nodiscard]] std::size_t get_large_result_bytes() const { return large_result_bytes_; }
+  // Counts those that the client would keep after watermark. Returns nothing for an unknown client.
+  [[nodiscard]] std::optional<std::size_t> count_completions(const ClientId& id,
+                                                             std::uint64_t watermark) const;
+  // Estimates of the memory, with the free slots of the tables.
+  [[nodiscard]] std::size_t get_client_bytes() const {
+    return clients_.size() * sizeof(ClientTable::value_type) * 3 / 2 + completion_bytes_ +
+           kept_results_.size() * 2 * sizeof(KeptResult);
+  }
+  [[nodiscard]] std::size_t get_lock_bytes() const { return lock_bytes_; }
   [[nodiscard]] ClientId get_client_floor() const { return client_floor_; }
   [[nodiscard]] const LockTable& get_locks() const { return locks_; }
   [[nodiscard]] const std::map<RequestId, KeptResult>& get_kept_results() const {
@@ -90,8 +103,6 @@ class ControlState {
 
  private:
   struct ClientState {
-    // Returns the size of the large results that it has freed.
-    std::size_t raise_watermark(std::uint64_t new_watermark);
     [[nodiscard]] std::size_t find_lower_bound(std::uint64_t sequence) const;
     Completion& insert_completion(std::uint64_t sequence);
     [[nodiscard]] const Completion* find_completion(std::uint64_t sequence) const;
@@ -106,11 +117,20 @@ class ControlState {
     absl::btree_map<std::uint64_t, Completion> late_completions;
   };
 
-  const Completion& add_completion(const Entry& entry, LogIndex index);
-  void expire_clients(LogIndex index);
+  using ClientTable = absl::flat_hash_map<ClientId, ClientState>;
+  using FreedResults = std::vector<LogIndex>*;
 
-  absl::flat_hash_map<ClientId, ClientState> clients_;
-  std::size_t large_result_bytes_ = 0;
+  void raise_watermark(ClientTable::value_type& item, std::uint64_t watermark,
+                       FreedResults freed_results);
+  const Completion& add_completion(const Entry& entry, LogIndex index, FreedResults freed_results);
+  void discard_kept_result(const RequestId& id, FreedResults freed_results);
+  void expire_clients(const ClientExpiryDetail& detail, FreedResults freed_results);
+  void insert_lock(const TransactionId& transaction, Lock lock);
+  void erase_lock(const TransactionId& transaction);
+
+  ClientTable clients_;
+  std::size_t completion_bytes_ = 0;
+  std::size_t lock_bytes_ = 0;
   ClientId client_floor_;  // An unknown id that is not greater has expired.
   std::map<RequestId, KeptResult> kept_results_;
   LockTable locks_;

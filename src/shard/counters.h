@@ -78,6 +78,7 @@ struct Counters : RaftCounters {
   std::uint64_t prepares = 0;
   std::uint64_t flushes = 0;  // Barriers (R4) and explicit flushes.
   std::uint64_t overloaded_replies = 0;
+  std::uint64_t refused_connections = 0;
   std::uint64_t rolled_back_replies = 0;
   std::uint64_t replayed_writes = 0;
   std::uint64_t expired_records = 0;

@@ -26,7 +26,7 @@ enum class EntryKind : std::uint8_t {
   Decision = 5,        // TransactionId. A commit has the prepared effects.
   DiscardResults = 6,  // A vector of the deciders' RequestIds.
   ExpireRecord = 7,
-  ExpireClients = 8,       // A LogIndex: clients with no later entry expire.
+  ExpireClients = 8,       // ClientExpiryDetail.
   View = view_entry_kind,  // View.
   Marker = 10,             // An operator's label. Replicas can freeze their state at this entry.
 };
@@ -55,6 +55,16 @@ struct StrongWriteDetail {
   std::vector<ShardId> participants;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.epoch, self.participants); }
+};
+
+struct ClientExpiryDetail {
+  LogIndex idle_index = 0;  // Clients with no later entry expire.
+  std::vector<ClientId> closed_clients;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.idle_index);
+    visit.visit_added(self.closed_clients);
+  }
 };
 
 struct PrepareDetail {

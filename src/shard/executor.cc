@@ -21,7 +21,8 @@ Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, R
       cache_(state.get_cache()),
       latest_(state.get_committed()),
       versions_(cache_),
-      pending_entries_(environment.memory_budget.reserve_bytes(MemoryPool::PendingEntries, 0)) {
+      pending_entries_(environment.memory_budget.reserve_bytes(MemoryPool::PendingEntries, 0)),
+      client_table_(environment.memory_budget.reserve_bytes(MemoryPool::ClientTables, 0)) {
   CHECK_INVARIANT(state.get_applied_index() == raft.get_commit_index(),
                   "applied_index={} of shard={} is behind commit_index={}",
                   state.get_applied_index(), raft.get_shard(), raft.get_commit_index());
@@ -34,6 +35,7 @@ Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, R
 void Executor::add_pending_entry(const Entry& entry, std::string_view stored_entry,
                                  LogIndex index) {
   latest_.apply_entry(entry, index);
+  client_table_.set_byte_count(latest_.get_client_bytes());
   versions_.add_effects(stored_entry.substr(stored_entry.size() - entry.effects.size()), index);
   pending_entries_.set_byte_count(get_pending_bytes() + get_varint_size(stored_entry.size()) +
                                   stored_entry.size());
@@ -45,6 +47,28 @@ void Executor::append_entry(const Entry& entry) {
   encode_fields(encoded_entry, entry);
   const std::string_view stored_entry = leader_.append_entry(encoded_entry.get_view());
   add_pending_entry(entry, stored_entry, log_.get_last_index());
+}
+
+void Executor::add_closed_client(const ClientId& client) {
+  // The oldest have expired as idle clients meanwhile.
+  if (const std::size_t count = latest_.get_client_count(); closed_clients_.size() > 2 * count) {
+    closed_clients_.erase(closed_clients_.begin(),
+                          closed_clients_.end() - static_cast<std::ptrdiff_t>(count));
+  }
+  closed_clients_.push_back(client);
+}
+
+void Executor::expire_closed_clients() {
+  constexpr std::size_t max_clients_per_entry = 1024;
+  if (closed_clients_.empty()) {
+    return;
+  }
+  COVER_BRANCH("R7_closed_clients_expired");
+  const auto first = closed_clients_.end() - static_cast<std::ptrdiff_t>(std::min(
+                                                 closed_clients_.size(), max_clients_per_entry));
+  append_entry({.kind = EntryKind::ExpireClients,
+                .detail = encode_detail(ClientExpiryDetail{0, {first, closed_clients_.end()}})});
+  closed_clients_.erase(first, closed_clients_.end());
 }
 
 void Executor::release_entries() {
@@ -144,6 +168,13 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
     entry.kind = EntryKind::StrongWrite;
     entry.detail = encode_detail(
         StrongWriteDetail{is_replay ? request.epoch : Epoch::None, request.participants});
+  }
+  ByteBuffer effects;
+  if (entry.result.size() > max_small_result_bytes) {
+    effects.append_bytes(entry.effects);
+    append_result_effect(effects, log_.get_last_index() + 1, entry.result);
+    entry.effects = effects.get_view();
+    entry.result = result_record_marker;
   }
   append_entry(entry);
   if (is_prepare) {

@@ -64,6 +64,10 @@ class Executor {
   // Precondition: the latest state has the transaction's lock.
   void execute_decision(const TransactionId& transaction, bool is_commit);
   void append_entry(const Entry& entry);
+  // R7: the client has closed. Only this leader knows that, so a failover leaves it to expire.
+  void add_closed_client(const ClientId& client);
+  // Appends an entry that expires some of those clients, if there are any.
+  void expire_closed_clients();
   // Call after the committed entries have been applied, and before the log is trimmed.
   void release_entries();
 
@@ -99,6 +103,8 @@ class Executor {
   ControlState latest_;
   PendingVersions versions_;
   Reservation pending_entries_;
+  Reservation client_table_;  // Of latest_.
+  std::vector<ClientId> closed_clients_;
   WriteIntents write_intents_;
   std::map<std::string, ExpiryProgress> unfinished_expiries_;  // By key.
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

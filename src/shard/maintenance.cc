@@ -41,16 +41,30 @@ void Maintenance::run_timers() {
           kept_result_timer_.take_old_index(now, 4 * settings.lock_timeout, commit_index)) {
     confirm_kept_results(index);
   }
+  expire_clients();
+}
+
+// R7. Every expiry can make the outcome of a delayed retry unknowable, so none is early unless the
+// memory is needed.
+void Maintenance::expire_clients() {
   const ControlState& latest = executor_.get_latest();
-  // R9: the results of a crashed client would block other clients' writes until it expires.
-  const bool is_full = latest.get_client_count() > max_client_count ||
-                       (latest.get_large_result_bytes() > 0 &&
-                        environment_.memory_budget.is_full(MemoryPool::StoredResults));
-  const Duration expiry = settings.client_expiry / (is_full ? 32 : 1);
-  if (const LogIndex index = client_timer_.take_old_index(now, expiry, commit_index);
+  const std::size_t used_bytes =
+      environment_.memory_budget.get_used_bytes(MemoryPool::ClientTables);
+  const std::size_t limit = environment_.memory_budget.get_limit(MemoryPool::ClientTables);
+  const bool has_many_clients = latest.get_client_count() > max_client_count;
+  if (used_bytes >= limit / 4 || has_many_clients) {
+    executor_.expire_closed_clients();
+  }
+  Duration expiry = environment_.settings.client_expiry;
+  if (used_bytes >= limit / 4 * 3 || has_many_clients) {
+    expiry /= used_bytes >= limit / 8 * 7 ? 256 : 32;
+  }
+  if (const LogIndex index = client_timer_.take_old_index(environment_.clock.get_time(), expiry,
+                                                          raft_.get_commit_index());
       index != 0 && latest.has_idle_client(index)) {
     COVER_BRANCH("R7_clients_expired");
-    executor_.append_entry({.kind = EntryKind::ExpireClients, .detail = encode_to_string(index)});
+    executor_.append_entry({.kind = EntryKind::ExpireClients,
+                            .detail = encode_to_string(ClientExpiryDetail{index, {}})});
   }
 }
 
@@ -65,7 +79,10 @@ void Maintenance::resolve_locks(LogIndex old_index) {
     ++environment_.counters.lock_timeouts;
     send_control_request(
         environment_,
-        {.kind = RequestKind::Cancel, .shard = transaction.decider, .id = transaction.request},
+        {.kind = RequestKind::Cancel,
+         .shard = transaction.decider,
+         .id = transaction.request,
+         .transactions = {transaction}},
         [&environment = environment_, shard = raft_.get_shard(), transaction,
          resolving = resolving_transactions_](const ClientReply& reply) {
           resolving->erase(transaction);

@@ -29,6 +29,7 @@ class Maintenance {
     LogIndex index_ = 0;
   };
 
+  void expire_clients();
   void resolve_locks(LogIndex old_index);
   void confirm_kept_results(LogIndex old_index);
 

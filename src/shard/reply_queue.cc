@@ -52,7 +52,7 @@ void ReplyQueue::queue_reply(ReplyAddress address, ClientReply reply, LogIndex i
   pending_replies_.emplace_hint(
       pending_replies_.end(), index,
       PendingReply{address, reply, std::string(reply.result), environment_.clock.get_time(),
-                   environment_.memory_budget.reserve_bytes(MemoryPool::WaitingRequests,
+                   environment_.memory_budget.reserve_bytes(get_waiting_pool(reply.result.size()),
                                                             reply.result.size())});
 }
 

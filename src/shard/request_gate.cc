@@ -22,14 +22,15 @@ void RequestGate::refuse_attempt(const Attempt& attempt, RefusalReason reason) {
 
 Waiter* RequestGate::suspend_attempt(Attempt& attempt) {
   if (attempt.waiter == nullptr) {
+    if (!admit_attempt(attempt,
+                       environment_.admission.check_wait_queue(queues_.get_waiters().size(),
+                                                               attempt.encoded_request.size()))) {
+      return nullptr;
+    }
     attempt.waiter =
-        queues_.add_waiter(attempt.connection, attempt.request, attempt.encoded_request);
+        &queues_.add_waiter(attempt.connection, attempt.request, attempt.encoded_request);
   }
-  attempt.is_waiting = attempt.waiter != nullptr;
-  if (!attempt.is_waiting) {
-    COVER_BRANCH("B2_wait_queue_full");
-    refuse_attempt(attempt, RefusalReason::WaitQueue);
-  }
+  attempt.is_waiting = true;
   return attempt.waiter;
 }
 
@@ -62,20 +63,9 @@ void RequestGate::await_time(Attempt& attempt, std::int64_t deadline_ms) {
 }
 
 bool RequestGate::has_backlog_capacity(AdmissionClass admission_class) const {
-  const Settings& settings = environment_.settings;
-  const MemoryBudget& budget = environment_.memory_budget;
-  const auto is_below = [&](std::size_t value, std::size_t capacity) {
-    return 8 * value < to_integer(admission_class) * capacity;
-  };
-  return is_below(raft_.get_log().get_last_index() - raft_.get_commit_index(),
-                  settings.max_shard_pending_entries) &&
-         is_below(budget.get_used_bytes(MemoryPool::PendingEntries),
-                  leader_.get_progress().get_max_pending_bytes()) &&
-         is_below(executor_.get_pending_bytes(), settings.max_shard_pending_bytes) &&
-         is_below(budget.get_used_bytes(MemoryPool::PendingEntries),
-                  budget.get_limit(MemoryPool::PendingEntries)) &&
-         (admission_class == AdmissionClass::Control ||
-          !environment_.checkpoint_signals.is_cache_exhausted());
+  return !environment_.admission.check_backlog(
+      admission_class, raft_.get_log().get_last_index() - raft_.get_commit_index(),
+      executor_.get_pending_bytes(), leader_.get_progress().get_max_pending_bytes());
 }
 
 // W3. A deletion may come with an idempotency key or a gateway's record, both of which expire.
@@ -177,17 +167,37 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
   return std::nullopt;
 }
 
+std::optional<std::string_view> RequestGate::read_result_record(Attempt& attempt, LogIndex index) {
+  const std::string key = make_result_key(index);
+  const std::array read = {Operation{OperationKind::Get, key}};
+  const Operations operations = std::exchange(attempt.operations, read);
+  const bool is_open = open_records(attempt);
+  attempt.operations = operations;
+  if (!is_open) {
+    return std::nullopt;
+  }
+  Record& record = *attempt.records.front();
+  const Cell* const cell = record.cells.find_cell(result_cell_name);
+  // U6: the cache may lack the effects of a committed entry.
+  const std::string_view value =
+      cell != nullptr ? executor_.get_versions().read_cell(*cell, {}) : "";
+  if (value.size() > max_small_result_bytes) {
+    COVER_BRANCH("R9_result_record_read");
+    return value.substr(1);
+  }
+  CHECK_INVARIANT(!record.is_complete || (cell != nullptr && cell->is_truncated),
+                  "shard={} lacks the result of index={}", raft_.get_shard(), index);
+  await_records(attempt, {{&record}});
+  return std::nullopt;
+}
+
 void RequestGate::await_records(Attempt& attempt, std::vector<CellLoad> loads) {
   COVER_BRANCH("request_waits_for_load");
-  // Without this limit, loads beyond the store's capacity would queue until each finished after its
-  // request had timed out.
-  const std::deque<Instant>& start_times = environment_.cache_account.load_start_times;
-  if (attempt.waiter == nullptr && !start_times.empty() &&
-      environment_.clock.get_time() - start_times.front() >
-          std::chrono::milliseconds(attempt.request.timeout_ms) / 4) {
-    COVER_BRANCH("B2_load_queue_slow");
-    refuse_attempt(attempt, RefusalReason::LoadQueue);
-  } else if (Waiter* waiter = suspend_attempt(attempt)) {
+  if (attempt.waiter == nullptr &&
+      !admit_attempt(attempt, environment_.admission.check_load(attempt.request))) {
+    return;
+  }
+  if (Waiter* waiter = suspend_attempt(attempt)) {
     waiter->pins.release_records();
     executor_.load_records(attempt.records, std::move(loads), waiter->pins,
                            [this, id = waiter->id](bool is_loaded) {
@@ -252,41 +262,6 @@ bool RequestGate::enforce_deadlines(Attempt& attempt) {
     }
   }
   return true;
-}
-
-// The backlog bounds the replies that wait for their own entries. This bounds all others.
-bool RequestGate::reserve_reply(const Attempt& attempt) {
-  if (replies_.get_size() < environment_.settings.max_shard_waiting_requests &&
-      !environment_.memory_budget.is_full(MemoryPool::WaitingRequests)) {
-    return true;
-  }
-  COVER_BRANCH("B2_reply_queue_full");
-  refuse_attempt(attempt, RefusalReason::ReplyQueue);
-  return false;
-}
-
-// The transport stops reading from a connection whose output is long, but the reads that already
-// wait for loads would still add their results to it.
-bool RequestGate::reserve_output(const Attempt& attempt, std::size_t result_bytes) {
-  if (result_bytes <= environment_.settings.large_value_bytes ||
-      environment_.output_budget.reserve_bytes(attempt.connection, result_bytes,
-                                               environment_.clock.get_time())) {
-    return true;
-  }
-  COVER_BRANCH("B2_output_full");
-  refuse_attempt(attempt, RefusalReason::Output);
-  return false;
-}
-
-// R9. B1 bounds the results of pending entries.
-bool RequestGate::reserve_stored_result(const Attempt& attempt, std::size_t result_bytes) {
-  if (result_bytes <= max_small_result_bytes ||
-      !environment_.memory_budget.is_full(MemoryPool::StoredResults)) {
-    return true;
-  }
-  COVER_BRANCH("R9_stored_results_full");
-  refuse_attempt(attempt, RefusalReason::StoredResults);
-  return false;
 }
 
 }  // namespace tandemkv

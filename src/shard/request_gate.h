@@ -24,9 +24,6 @@ struct Attempt {
   [[nodiscard]] BoundOperations get_bound_operations() const { return {operations, records}; }
 };
 
-// B1: the share of the backlog's capacity, in eighths, that a kind of entry may fill.
-enum class AdmissionClass : std::uint8_t { Causal = 8, Strong = 10, Control = 12 };
-
 // Obtains what an attempt needs in order to run: capacity, its records and the time. A function
 // that returns false has made the attempt wait, or has refused it.
 class RequestGate {
@@ -58,9 +55,22 @@ class RequestGate {
   // Returns nothing if the attempt waits or was refused. Precondition: its records are open. The
   // views are valid until the attempt ends or the worker evaluates another.
   std::optional<Evaluation> evaluate_attempt(Attempt& attempt, ReadPoint point = {});
-  bool reserve_reply(const Attempt& attempt);
-  bool reserve_output(const Attempt& attempt, std::size_t result_bytes);
-  bool reserve_stored_result(const Attempt& attempt, std::size_t result_bytes);
+  // R9: returns the result of the committed entry at index, or nothing as evaluate_attempt does.
+  std::optional<std::string_view> read_result_record(Attempt& attempt, LogIndex index);
+  bool reserve_reply(const Attempt& attempt, std::size_t result_bytes = 0) {
+    return admit_attempt(
+        attempt, environment_.admission.check_reply_queue(replies_.get_size(), result_bytes));
+  }
+  bool reserve_output(const Attempt& attempt, std::size_t result_bytes) {
+    return admit_attempt(attempt,
+                         environment_.admission.reserve_output(attempt.connection, result_bytes));
+  }
+  bool admit_attempt(const Attempt& attempt, Verdict verdict) {
+    if (verdict) [[unlikely]] {
+      refuse_attempt(attempt, *verdict);
+    }
+    return !verdict;
+  }
   void refuse_attempt(const Attempt& attempt, RefusalReason reason);
 
   // These refuse the attempt if the wait queues are full.

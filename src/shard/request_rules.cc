@@ -58,6 +58,8 @@ void RequestRules::run_attempt(Attempt& attempt) {
       return run_confirmation(attempt);
     case RequestKind::DiscardResults:
       return run_discard(attempt);
+    case RequestKind::CloseClient:
+      return executor_.add_closed_client(request.id.client);
     case RequestKind::Witness:
     case RequestKind::Probe:
       break;
@@ -150,7 +152,7 @@ bool RequestRules::await_fast_entries(Attempt& attempt, ReadPoint& point) {
 
 // S5. The reply waits until no failover can lose what it shows, or the session's earlier writes.
 void RequestRules::run_strong_read(Attempt& attempt) {
-  if (!gate_.reserve_reply(attempt) || !gate_.open_records(attempt)) {
+  if (!gate_.open_records(attempt)) {
     return;
   }
   const TransactionId* transaction = latest_.get_locks().find_conflict(attempt.operations);
@@ -159,11 +161,16 @@ void RequestRules::run_strong_read(Attempt& attempt) {
     return;
   }
   const std::optional<Evaluation> evaluation = gate_.evaluate_attempt(attempt);
-  if (evaluation && gate_.reserve_output(attempt, evaluation->result.size())) {
+  if (!evaluation) {
+    return;
+  }
+  const std::size_t result_bytes = evaluation->result.size();
+  const LogIndex index = std::max(evaluation->last_write_index, attempt.request.dependency.index);
+  if ((index <= raft_.get_commit_index() || gate_.reserve_reply(attempt, result_bytes)) &&
+      gate_.reserve_output(attempt, result_bytes)) {
     ++environment_.counters.strong_reads;
-    replies_.send_reply_after_commit(
-        attempt.get_address(), make_reply(ReplyKind::Executed, *evaluation),
-        std::max(evaluation->last_write_index, attempt.request.dependency.index));
+    replies_.send_reply_after_commit(attempt.get_address(),
+                                     make_reply(ReplyKind::Executed, *evaluation), index);
   }
 }
 
@@ -178,6 +185,7 @@ void RequestRules::run_write(Attempt& attempt) {
   }
   const bool is_causal = request.kind == RequestKind::CausalWrite;
   if (!gate_.reserve_disk_space(attempt) ||
+      !gate_.admit_attempt(attempt, environment_.admission.check_control_state(request, latest_)) ||
       !gate_.reserve_entry(attempt, is_causal ? AdmissionClass::Causal : AdmissionClass::Strong) ||
       !gate_.open_records_for_write(attempt)) {
     return;
@@ -203,9 +211,8 @@ void RequestRules::run_write(Attempt& attempt) {
   const Evaluation& evaluation = *result;
   // The entry of a read-only part is small, so B1 does not bound its reply.
   const std::size_t result_bytes = evaluation.result.size();
-  if (request.is_read_only
-          ? !(gate_.reserve_reply(attempt) && gate_.reserve_output(attempt, result_bytes))
-          : !gate_.reserve_stored_result(attempt, result_bytes)) {
+  if ((request.is_read_only && !gate_.reserve_reply(attempt, result_bytes)) ||
+      !gate_.reserve_output(attempt, result_bytes)) {
     return;
   }
   executor_.append_write(request, attempt.operations, evaluation, /*is_replay=*/false);
@@ -255,7 +262,7 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
 }
 
 // R3, R5. A verdict that rests on a pending entry is sent once that entry has committed.
-void RequestRules::answer_known_request(const Attempt& attempt, const RequestLookup& lookup,
+void RequestRules::answer_known_request(Attempt& attempt, const RequestLookup& lookup,
                                         bool is_urgent) {
   COVER_BRANCH("R3_known_request");
   const Completion* completion = lookup.completion;
@@ -264,6 +271,10 @@ void RequestRules::answer_known_request(const Attempt& attempt, const RequestLoo
   ClientReply reply{.kind = ReplyKind::Committed};
   switch (lookup.state) {
     case RequestState::Executed:
+      if (completion->has_result_record()) {
+        answer_from_result_record(attempt, *completion);
+        return;
+      }
       reply.outcome = completion->outcome;
       reply.result = completion->result;
       if (attempt.request.kind == RequestKind::CausalWrite && is_pending) {
@@ -294,6 +305,27 @@ void RequestRules::answer_known_request(const Attempt& attempt, const RequestLoo
     leader_.expedite_commit(index);
   }
   replies_.queue_reply(attempt.get_address(), reply, index);
+}
+
+// R9. Only a retry takes this path, so it can wait for the commit and for a load.
+void RequestRules::answer_from_result_record(Attempt& attempt, const Completion& completion) {
+  if (completion.index > raft_.get_commit_index()) {
+    gate_.await_commit(attempt, completion.index);
+    return;
+  }
+  ClientReply reply{.kind = ReplyKind::Committed, .outcome = completion.outcome};
+  // T4: a participant needs only the outcome.
+  if (attempt.request.kind != RequestKind::Cancel || attempt.request.transactions.empty()) {
+    const std::optional<std::string_view> result =
+        gate_.read_result_record(attempt, completion.index);
+    if (!result) {
+      return;
+    }
+    reply.result = *result;
+  }
+  if (gate_.reserve_output(attempt, reply.result.size())) {
+    replies_.queue_reply(attempt.get_address(), reply, completion.index);
+  }
 }
 
 // R4, L1. The last index of a past term tells the client which of its writes survived.

@@ -40,7 +40,8 @@ class RequestRules {
   void answer_strong_write(const Attempt& attempt, const Evaluation& evaluation,
                            std::int64_t first_deadline_ms);
   // Without is_urgent, a reply that waits for a commit leaves that to the batch window.
-  void answer_known_request(const Attempt& attempt, const RequestLookup& lookup, bool is_urgent);
+  void answer_known_request(Attempt& attempt, const RequestLookup& lookup, bool is_urgent);
+  void answer_from_result_record(Attempt& attempt, const Completion& completion);
   void run_flush(Attempt& attempt);
   void run_cancel(Attempt& attempt);
   void run_decision(Attempt& attempt);

@@ -29,6 +29,9 @@ Status validate_operations(const ClientRequest& request, const ClusterConfig& co
       return make_error(invalid, "key {} is not in shard {}", quote_bytes(operation.key),
                         request.shard);
     }
+    if (operation.key.starts_with(result_record_prefix)) [[unlikely]] {
+      return make_error(invalid, "key {} has a reserved prefix", quote_bytes(operation.key));
+    }
     previous_key = operation.key;
   }
   if ((request.kind == RequestKind::CausalRead || request.kind == RequestKind::StrongRead ||
@@ -47,7 +50,7 @@ Status validate_request(const ClientRequest& request, const ClusterConfig& confi
                         std::vector<Operation>& operations) {
   using enum RequestKind;
   const RequestKind kind = request.kind;
-  if (kind < CausalRead || kind > DiscardResults) {
+  if (kind < CausalRead || kind > CloseClient) {
     return make_error(invalid, "request kind={} is out of range", kind);
   }
   const auto is_data_shard = [&](ShardId shard) { return shard < config.get_metadata_shard(); };

@@ -6,11 +6,11 @@
 #include "data/evaluator.h"
 #include "raft/raft_environment.h"
 #include "runtime/memory_budget.h"
+#include "shard/admission_control.h"
 #include "shard/cluster_clock.h"
 #include "shard/commit_notices.h"
 #include "shard/counters.h"
 #include "shard/entry.h"
-#include "shard/output_budget.h"
 #include "shard/shard_info_sender.h"
 #include "shard/shard_services.h"
 #include "shard/slice_scheduler.h"
@@ -30,6 +30,7 @@ struct ScratchBuffers {
   ByteBuffer encoded_record;  // An entry or a witness record.
   ByteBuffer encoded_detail;
   std::vector<Entry> entries;
+  std::vector<LogIndex> freed_results;
   Prefetcher prefetcher;
 };
 
@@ -42,7 +43,7 @@ struct ShardEnvironment : RaftEnvironment {
   const ShardInfoSender& info_sender;
   CommitNotices& commit_notices;
   MemoryBudget& memory_budget;
-  OutputBudget& output_budget;
+  AdmissionControl& admission;
   CacheAccount& cache_account;
   CheckpointSignals& checkpoint_signals;
   WaiterScheduler& waiter_scheduler;

@@ -11,7 +11,7 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
       raft_(raft),
       leader_(leader),
       executor_(environment, raft, leader, state),
-      queues_(environment.settings, environment.clock, environment.memory_budget),
+      queues_(environment.clock, environment.memory_budget),
       sliced_requests_(environment, raft.get_shard(), executor_, queues_),
       replies_(environment, raft, leader, state),
       gate_(environment, raft, leader, executor_, queues_, sliced_requests_, replies_),

@@ -15,7 +15,13 @@ ShardState::ShardState(const ShardEnvironment& environment, RaftState& raft, Wit
       effect_queue_(8 * environment.settings.slice_cell_count),
       cache_(std::make_unique<CellCache>(environment.store, environment.cache_account,
                                          get_generation_prefix(raft.get_shard(), 0), true)),
-      stored_results_(environment.memory_budget.reserve_bytes(MemoryPool::StoredResults, 0)) {}
+      client_table_(environment.memory_budget.reserve_bytes(MemoryPool::ClientTables, 0)),
+      lock_table_(environment.memory_budget.reserve_bytes(MemoryPool::Transactions, 0)) {}
+
+void ShardState::update_reservations() {
+  client_table_.set_byte_count(committed_.get_client_bytes());
+  lock_table_.set_byte_count(committed_.get_lock_bytes());
+}
 
 std::span<const Entry> ShardState::decode_entries() {
   constexpr std::size_t max_prefetched_bytes = 8 * kibibyte;
@@ -41,9 +47,24 @@ std::span<const Entry> ShardState::decode_entries() {
   return entries;
 }
 
+// The deletions pass through the queue, which may still hold the effects that create the records.
+void ShardState::delete_result_records(std::vector<LogIndex>& freed_results) {
+  auto effects = std::make_unique<ByteBuffer>();
+  for (const LogIndex index : freed_results) {
+    encode_fields(*effects, Effect{make_result_key(index), result_cell_name, {}});
+  }
+  freed_results.clear();
+  const std::string_view view = effects->get_view();
+  effect_queue_.add_entry(applied_index_, view, *cache_, std::move(effects));
+}
+
 void ShardState::apply_entry(const Entry& entry) {
-  committed_.apply_entry(entry, ++applied_index_);
+  std::vector<LogIndex>& freed_results = environment_.scratch.freed_results;
+  committed_.apply_entry(entry, ++applied_index_, &freed_results);
   effect_queue_.add_entry(applied_index_, entry.effects, *cache_);
+  if (!freed_results.empty()) [[unlikely]] {
+    delete_result_records(freed_results);
+  }
   // S4: no failover can need these records any more.
   if (entry.kind == EntryKind::StrongWrite || entry.kind == EntryKind::Prepare ||
       entry.kind == EntryKind::Cancel) {
@@ -66,7 +87,7 @@ void ShardState::apply_entries() {
     }
   }
   advance_cached_index();
-  stored_results_.set_byte_count(committed_.get_large_result_bytes());
+  update_reservations();
 }
 
 std::size_t ShardState::apply_effect_slice(std::size_t max_work) {
@@ -96,7 +117,7 @@ void ShardState::install_metadata(const ShardMetadata& metadata) {
   applied_index_ = cached_index_ = checkpoint_index_ = metadata.position.index;
   has_stale_generation_ = generation_ > 0;
   committed_ = ControlState::decode_state(metadata.control_state);
-  stored_results_.set_byte_count(committed_.get_large_result_bytes());
+  update_reservations();
   raft_.reset_log(applied_index_, metadata.term_starts, committed_.get_view());
   cache_ =
       std::make_unique<CellCache>(environment_.store, environment_.cache_account,

@@ -85,6 +85,9 @@ class ShardState {
   std::span<const Entry> decode_entries();
   void apply_entry(const Entry& entry);
   void advance_cached_index();
+  void update_reservations();
+  // R9: deletes the records of freed_results, and clears it.
+  void delete_result_records(std::vector<LogIndex>& freed_results);
   [[nodiscard]] KeyRange get_stale_range() const;
 
   const ShardEnvironment& environment_;
@@ -95,7 +98,8 @@ class ShardState {
   EffectQueue effect_queue_;
   std::unique_ptr<CellCache> cache_;
   ControlState committed_;
-  Reservation stored_results_;
+  Reservation client_table_;
+  Reservation lock_table_;
   LogIndex checkpoint_index_ = 0;
   LogIndex newest_cell_index_ = 0;
   std::uint32_t generation_ = 0;

@@ -4,13 +4,8 @@
 
 namespace tandemkv {
 
-Waiter* WaitQueues::add_waiter(ConnectionId connection, const ClientRequest& request,
+Waiter& WaitQueues::add_waiter(ConnectionId connection, const ClientRequest& request,
                                std::string_view encoded_request) {
-  std::optional<Reservation> reservation = budget_.try_reserve_bytes(
-      MemoryPool::WaitingRequests, 2 * sizeof(Waiter) + encoded_request.size());
-  if (!reservation || waiters_.size() >= settings_.max_shard_waiting_requests) {
-    return nullptr;
-  }
   Waiter& waiter = waiters_.try_emplace(waiters_.end(), ++last_id_)->second;
   waiter.id = last_id_;
   waiter.connection = connection;
@@ -21,10 +16,11 @@ Waiter* WaitQueues::add_waiter(ConnectionId connection, const ClientRequest& req
   }
   waiter.encoded_request = encoded_request;
   waiter.arrival_time = clock_.get_time();
-  waiter.reservation = std::move(reservation);
+  waiter.reservation = budget_.reserve_bytes(get_waiting_pool(encoded_request.size()),
+                                             2 * sizeof(Waiter) + encoded_request.size());
   const std::chrono::milliseconds timeout(std::min(request.timeout_ms, max_leader_wait_ms));
   deadlines_.emplace(waiter.arrival_time + timeout, waiter.id);
-  return &waiter;
+  return waiter;
 }
 
 void WaitQueues::erase_waiter(WaiterId id) {

@@ -41,11 +41,9 @@ struct Waiter {
 // Queues hold ids, and skip those of waiters that have timed out.
 class WaitQueues {
  public:
-  WaitQueues(const Settings& settings, const Clock& clock, MemoryBudget& budget)
-      : settings_(settings), clock_(clock), budget_(budget) {}
+  WaitQueues(const Clock& clock, MemoryBudget& budget) : clock_(clock), budget_(budget) {}
 
-  // Returns null if the shard or the node is at its capacity.
-  Waiter* add_waiter(ConnectionId connection, const ClientRequest& request,
+  Waiter& add_waiter(ConnectionId connection, const ClientRequest& request,
                      std::string_view encoded_request);
   void erase_waiter(WaiterId id);
   // Returns null if the waiter has timed out.
@@ -84,7 +82,6 @@ class WaitQueues {
  private:
   using Deadline = std::pair<Instant, WaiterId>;
 
-  const Settings& settings_;
   const Clock& clock_;
   MemoryBudget& budget_;
   WaiterId last_id_ = 0;

@@ -46,7 +46,9 @@ SlowReason Witness::check_stamp(const ClientRequest& request, const RaftState& r
 SlowReason Witness::check_footprint(const ClientRequest& request, Operations operations) const {
   const std::size_t record_count = records_.get_items().size();
   if (record_count >= environment_.settings.max_shard_witness_records ||
-      byte_count_ >= max_witness_bytes || operations.size() > max_witness_operation_count ||
+      reservation_.get_byte_count() >= max_witness_bytes ||
+      environment_.memory_budget.is_full(MemoryPool::WitnessRecords) ||
+      operations.size() > max_witness_operation_count ||
       request.operations.size() > max_witness_request_bytes ||
       environment_.peers.get_own_state().disk.is_full()) {
     COVER_BRANCH("witness_full");
@@ -102,7 +104,8 @@ void Witness::add_record(std::string_view encoded_request, Instant report_time,
                          LogIndex fast_index) {
   const auto request = decode_trusted<ClientRequest>(encoded_request);
   drop_record(request.id);
-  byte_count_ += encoded_request.size();
+  reservation_.set_byte_count(reservation_.get_byte_count() + sizeof(WitnessRecord) +
+                              encoded_request.size());
   const auto offset = static_cast<std::size_t>(request.operations.data() - encoded_request.data());
   records_.insert_item(
       request.id, {std::string(encoded_request), offset, request.operations.size(), request.view,
@@ -111,7 +114,8 @@ void Witness::add_record(std::string_view encoded_request, Instant report_time,
 
 void Witness::drop_record(const RequestId& id) {
   if (const WitnessRecord* record = records_.find_item(id)) {
-    byte_count_ -= record->request.size();
+    reservation_.set_byte_count(reservation_.get_byte_count() - sizeof(WitnessRecord) -
+                                record->request.size());
     records_.erase_item(id);
   }
 }
@@ -130,7 +134,7 @@ void Witness::drop_records_before(Position view) {
 
 void Witness::drop_all_records() {
   records_ = {};
-  byte_count_ = 0;
+  reservation_.set_byte_count(0);
 }
 
 void Witness::rewrite_wal_records() const {

@@ -31,7 +31,9 @@ class Witness final : public VoteRecordSource {
   using Records = FootprintTable<RequestId, WitnessRecord>;
 
   Witness(const ShardEnvironment& environment, ShardId shard)
-      : environment_(environment), shard_(shard) {}
+      : environment_(environment),
+        shard_(shard),
+        reservation_(environment.memory_budget.reserve_bytes(MemoryPool::WitnessRecords, 0)) {}
 
   [[nodiscard]] const Records& get_records() const { return records_; }
   [[nodiscard]] std::vector<std::string_view> get_vote_records(Position view) const override;
@@ -58,7 +60,7 @@ class Witness final : public VoteRecordSource {
   const ShardEnvironment& environment_;
   const ShardId shard_;
   Records records_;
-  std::size_t byte_count_ = 0;
+  Reservation reservation_;
 };
 
 }  // namespace tandemkv

@@ -70,16 +70,18 @@ struct Hello {
   NodeId target = NodeId::None;            // The node that the sender expects at this address.
   ClusterId cluster_id = ClusterId::None;  // None if the sender does not know it yet.
   bool accepts_legacy_target = false;  // N5: the sender's map has target among its legacy_nodes.
-  // The remaining fields are set only by nodes.
+  // These four are set only by nodes.
   NodeId sender = NodeId::None;  // Makes the connection a replication link.
   BootId boot_id = BootId::None;
   std::uint64_t placement_hash = 0;  // Of the initial placement, on which all nodes must agree.
   std::string_view sender_address;
 
+  bool uses_reserve = false;  // ClientOptions::uses_reserved_connections.
+
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.cluster_name, self.shard_count, self.target, self.cluster_id,
           self.accepts_legacy_target, self.sender, self.boot_id, self.placement_hash,
-          self.sender_address);
+          self.sender_address, self.uses_reserve);
   }
 };
 
@@ -176,7 +178,8 @@ enum class RequestKind : std::uint8_t {
   // of a past term, the index of the Committed or RolledBack reply is that term's last index (L1).
   // Without a dependency it only flushes, and there is no reply.
   Flush = 7,
-  // For id (R5, T4): Committed with the stored result, Cancelled, Forgotten or Expired.
+  // For id (R5, T4): Committed with the stored result, Cancelled, Forgotten or Expired. A
+  // participant names its transaction, and gets only the outcome.
   Cancel = 8,
   // For transactions[0] (T1): as for StrongWrite. Outcome Ok is a yes. id is the prepare's own.
   Prepare = 9,
@@ -189,9 +192,15 @@ enum class RequestKind : std::uint8_t {
   // T4: discards the kept results of transactions, whose participants have all answered a decision
   // or ConfirmRelease; epoch covers those answers. There is no reply.
   DiscardResults = 13,
+  // R7: id.client has no unresolved request and will send no other. There is no reply.
+  CloseClient = 14,
 };
 
-// R9: a client releases the larger results of its writes, and a node bounds their total.
+constexpr bool has_reply(RequestKind kind) {
+  return kind != RequestKind::DiscardResults && kind != RequestKind::CloseClient;
+}
+
+// R9: a shard keeps the larger results of writes as records, and a client releases them.
 inline constexpr std::size_t max_small_result_bytes = 256;
 
 struct ClientRequest {

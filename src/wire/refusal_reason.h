@@ -13,7 +13,7 @@ enum class RefusalReason : std::uint8_t {
   ReplyQueue,
   LoadQueue,
   Output,
-  StoredResults,
+  LockTable,
   ClientTable,
   ClockDifference,
   InputQueue,
@@ -24,7 +24,7 @@ inline constexpr std::size_t refusal_reason_count =
     static_cast<std::size_t>(RefusalReason::Unknown) + 1;
 
 struct RefusalText {
-  std::string_view name;  // In metrics and error messages. docs/operations.md lists them.
+  std::string_view name;  // In metrics and error messages. docs/monitoring.md lists them.
   std::string_view description;
 };
 
@@ -40,8 +40,8 @@ constexpr RefusalText get_refusal_text(RefusalReason reason) {
       return {"load_queue", "the leader's disk would not read the record within the timeout"};
     case RefusalReason::Output:
       return {"output", "the leader's memory for replies in transit is full"};
-    case RefusalReason::StoredResults:
-      return {"stored_results", "the leader's memory for the results of writes is full"};
+    case RefusalReason::LockTable:
+      return {"lock_table", "the leader's memory for prepared transactions is full"};
     case RefusalReason::ClientTable:
       return {"client_table", "the leader's memory for the state of clients is full"};
     case RefusalReason::ClockDifference:

@@ -27,8 +27,8 @@ Checkpointer::Checkpointer(const ShardEnvironment& environment, Wal& wal, WalHis
 
 bool Checkpointer::is_cache_full() const {
   const CacheAccount& cache = environment_.cache_account;
-  return cache.total_bytes > environment_.settings.cache_bytes &&
-         cache.dirty_bytes > environment_.settings.cache_bytes / 2;
+  return cache.total_bytes > environment_.memory_budget.get_cache_limit() &&
+         cache.dirty_bytes > environment_.memory_budget.get_cache_limit() / 2;
 }
 
 // Unless someone waits for it, a checkpoint spreads its shards over most of the WAL that is written
@@ -43,7 +43,7 @@ bool Checkpointer::is_ahead_of_schedule() const {
       std::max({1.125 * get_ratio(wal_.get_live_bytes() - start_wal_bytes_,
                                   std::min(settings.checkpoint_wal_bytes, max_wal_bytes_)),
                 4 * get_ratio(environment_.cache_account.replay_bytes - start_replay_bytes_,
-                              settings.cache_bytes),
+                              environment_.memory_budget.get_cache_limit()),
                 2 * get_ratio((environment_.clock.get_time() - start_time_).count(),
                               settings.checkpoint_interval.count())});
   return !is_urgent_ && !environment_.checkpoint_signals.is_cache_exhausted() && !is_cache_full() &&
@@ -65,7 +65,8 @@ bool Checkpointer::is_due() const {
   };
   return (wal_.get_live_bytes() >= std::min(wal_byte_limit_, max_wal_bytes_) &&
           wal_.get_durable_batch() > last_wal_batch_) ||
-         is_cache_full() || std::cmp_greater(cache.replay_bytes, settings.cache_bytes / 2) ||
+         is_cache_full() ||
+         std::cmp_greater(cache.replay_bytes, environment_.memory_budget.get_cache_limit() / 2) ||
          (idle_time >= settings.checkpoint_interval &&
           (cache.dirty_bytes > 0 ||
            absl::c_any_of(replicas_.get_replicas(), has_stale_generation)));
@@ -81,7 +82,8 @@ bool Checkpointer::run_slice(std::size_t record_count) {
   const CacheAccount& cache = environment_.cache_account;
   const Settings& settings = environment_.settings;
   // Recovery cannot evict, so what it would replay has to fit in the cache too.
-  const std::size_t max_bytes = settings.cache_bytes + settings.checkpoint_batch_bytes;
+  const std::size_t max_bytes =
+      environment_.memory_budget.get_cache_limit() + settings.checkpoint_batch_bytes;
   environment_.checkpoint_signals.set_cache_exhausted(
       phase_ != Phase::Idle &&
       (cache.dirty_bytes > max_bytes || std::cmp_greater(cache.replay_bytes, max_bytes) ||

@@ -91,7 +91,7 @@ void ReplicaSet::trim_logs() {
 bool ReplicaSet::evict_records(std::size_t record_count) {
   constexpr std::size_t records_per_visit = 16;
   const auto is_over_limit = [&] {
-    return environment_.cache_account.total_bytes > environment_.settings.cache_bytes;
+    return environment_.cache_account.total_bytes > environment_.memory_budget.get_cache_limit();
   };
   bool has_progress = false;
   for (std::size_t count = 0; count < record_count && is_over_limit(); count += records_per_visit) {

@@ -14,13 +14,15 @@ namespace tandemkv {
 Worker::Worker(const WorkerEnvironment& environment)
     : config_(environment.config),
       wal_(environment.wal),
-      output_budget_(environment.transport, 3 * config_.settings.max_waiting_bytes),
+      memory_budget_(environment.memory_budget),
       cache_account_{.large_value_bytes = config_.settings.large_value_bytes,
                      .slice_cell_count = config_.settings.slice_cell_count},
       flush_schedule_(config_, environment.clock),
       info_sender_(environment.transport, config_, environment.map, environment.addresses,
                    environment.cluster_clock),
       commit_notices_(config_.settings, environment.clock),
+      admission_(config_.settings, environment.clock, environment.transport, memory_budget_,
+                 cache_account_, checkpoint_signals_),
       waiter_scheduler_(config_),
       slice_scheduler_(config_),
       snapshot_limiter_(config_.settings, environment.clock),
@@ -35,7 +37,7 @@ Worker::Worker(const WorkerEnvironment& environment)
                    info_sender_,
                    commit_notices_,
                    memory_budget_,
-                   output_budget_,
+                   admission_,
                    cache_account_,
                    checkpoint_signals_,
                    waiter_scheduler_,
@@ -55,9 +57,6 @@ Worker::Worker(const WorkerEnvironment& environment)
       damage_handler_(environment_, replicas_, checkpointer_),
       scrub_worker_(environment_, replicas_, checkpointer_, damage_handler_),
       scrub_coordinator_(environment_, replicas_) {
-  memory_budget_.set_limit(MemoryPool::PendingEntries, config_.settings.max_pending_bytes);
-  memory_budget_.set_limit(MemoryPool::WaitingRequests, config_.settings.max_waiting_bytes);
-  memory_budget_.set_limit(MemoryPool::StoredResults, config_.settings.max_waiting_bytes);
   freezer_.add_subscriber(std::bind_front(&ScrubWorker::is_awaiting_marker, &scrub_worker_),
                           std::bind_front(&ScrubWorker::handle_frozen_shard, &scrub_worker_));
 }
@@ -233,6 +232,7 @@ Instant Worker::run_storage_work() {
   has_more_work |= replicas_.evict_records(4 * record_count);
   has_more_work |= cache_account_.free_discarded_records();
   environment_.group_commit.start_write();
+  admission_.finish_iteration();
   return has_more_work || waiter_scheduler_.has_scheduled_shard() ||
                  environment_.group_commit.has_releasable_messages()
              ? now
@@ -241,7 +241,8 @@ Instant Worker::run_storage_work() {
 
 bool Worker::is_busy() const {
   return snapshot_limiter_.get_sender_count() > 0 ||
-         memory_budget_.get_used_bytes(MemoryPool::WaitingRequests) > 0;
+         memory_budget_.get_used_bytes(MemoryPool::WaitingRequests) > 0 ||
+         memory_budget_.get_used_bytes(MemoryPool::LargeWaitingRequests) > 0;
 }
 
 bool Worker::is_drained() const {

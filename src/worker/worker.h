@@ -27,6 +27,7 @@ struct WorkerEnvironment {
   PeerChannel& peers;
   ClusterClock& cluster_clock;
   ClientCore& client;
+  MemoryBudget& memory_budget;
 };
 
 // The replicas of one event loop, the limits that they share, and their background work.
@@ -89,8 +90,7 @@ class Worker {
   const ClusterConfig& config_;
   Wal& wal_;
   Counters counters_;
-  MemoryBudget memory_budget_;
-  OutputBudget output_budget_;
+  MemoryBudget& memory_budget_;
   CacheAccount cache_account_;
   FlushSchedule flush_schedule_;
   Pacer transfer_pacer_;
@@ -98,6 +98,7 @@ class Worker {
   ShardInfoSender info_sender_;
   CommitNotices commit_notices_;
   CheckpointSignals checkpoint_signals_;
+  AdmissionControl admission_;
   WaiterScheduler waiter_scheduler_;
   SliceScheduler slice_scheduler_;
   SnapshotLimiter snapshot_limiter_;

@@ -41,8 +41,8 @@ class NodeHarness final : public Clock, public Transport {
     config.settings.cache_bytes = 4096;
     config.settings.checkpoint_wal_bytes = 4096;
     config.settings.client_expiry = std::chrono::seconds(3);
-    node_ =
-        std::move(*Node::open_node(config, node_id, {*this, *this, *wal_, *store_, ++boot_count_}));
+    node_ = std::move(*Node::open_node(
+        config, node_id, {*this, *this, *wal_, *store_, memory_budget_, ++boot_count_}));
     terms_ = {};
     for (int step = 0; std::count(terms_.begin(), terms_.end(), Term::None) > 0; ++step) {
       CHECK_INVARIANT(step < 200, "a shard has no leader after {} steps", step);
@@ -149,6 +149,7 @@ class NodeHarness final : public Clock, public Transport {
   std::uint64_t connection_count_ = 0;
   std::uint64_t boot_count_ = 0;
   std::array<Term, shard_count + 1> terms_{};
+  MemoryBudget memory_budget_;
   std::unique_ptr<Node> node_;
 };
 

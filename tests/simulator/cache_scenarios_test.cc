@@ -172,61 +172,6 @@ TEST_F(CacheScenario, KeepsReloadedValueOnlyAfterSecondRead) {
   }
 }
 
-TEST_F(CacheScenario, RefusesLargeReadOnlyOnConnectionWithQueuedOutput) {
-  constexpr std::size_t read_count = 8;
-  options_.settings.max_waiting_bytes = 8 * kibibyte;
-  const std::string value(options_.settings.max_waiting_bytes / 2 * 5, 'x');
-  start_cluster();
-  const TestSession slow_session = open_session();
-  const TestSession other_session = open_session();
-  write_value("blob", value);
-  write_value("small", "1");
-  for (const Consistency consistency : {Causal, Strong}) {
-    const std::uint64_t old_count = wait_for_leader().get_counters().overloaded_replies;
-    const FilterId filter = filter_messages<ClientReply>(
-        FilterAction::Stall, [&](const Envelope& envelope, const auto&) {
-          return envelope.destination == &slow_session.get_host();
-        });
-    std::vector<PendingReply> replies;
-    for (std::size_t index = 0; index < read_count; ++index) {
-      replies.push_back(submit_request({slow_session.client, slow_session.client->open_session()},
-                                       make_get(consistency, "blob")));
-    }
-    const PendingReply small_reply = submit_request(slow_session, make_get(consistency, "small"));
-    run_for(20ms);
-
-    EXPECT_EQ(execute_request(other_session, make_get(consistency, "blob")).results.at(0).value,
-              value);
-    EXPECT_EQ(wait_for_leader().get_counters().overloaded_replies - old_count, read_count - 1);
-    get_network().remove_filter(filter);
-    EXPECT_TRUE(wait_for_reply(small_reply).is_ok());
-    EXPECT_EQ(wait_for_reply(replies.front()).results.at(0).value, value);
-    EXPECT_EQ(wait_for_reply(replies.back()).status.code, ErrorCode::Overloaded);
-    EXPECT_TRUE(execute_request(slow_session, make_get(consistency, "blob")).is_ok());
-  }
-}
-
-TEST_F(CacheScenario, ServesResultAboveOutputBudgetAndRefusesOthersUntilStallTimeout) {
-  options_.settings.max_waiting_bytes = 8 * kibibyte;
-  const std::string value(4 * options_.settings.max_waiting_bytes, 'x');
-  start_cluster();
-  const TestSession stalled_session = open_session();
-  const TestSession session = open_session();
-  write_value("blob", value);
-  const FilterId filter =
-      filter_messages<ClientReply>(FilterAction::Stall, [&](const Envelope& envelope, const auto&) {
-        return envelope.destination == &stalled_session.get_host();
-      });
-  const PendingReply stalled_reply = submit_request(stalled_session, make_get(Causal, "blob"));
-  run_for(20ms);
-
-  EXPECT_EQ(execute_request(session, make_get(Causal, "blob")).status.code, ErrorCode::Overloaded);
-  run_for(OutputBudget::stall_timeout);
-  EXPECT_EQ(execute_request(session, make_get(Causal, "blob")).results.at(0).value, value);
-  get_network().remove_filter(filter);
-  EXPECT_EQ(wait_for_reply(stalled_reply).results.at(0).value, value);
-}
-
 TEST_F(CacheScenario, CheckpointClearsReplayBytes) {
   start_cluster();
   write_value("save", large_value);

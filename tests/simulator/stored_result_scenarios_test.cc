@@ -1,7 +1,8 @@
-// The memory of the large results that shards keep for retries (R9).
+// The large results that shards keep for retries (R9).
 
 #include <algorithm>
 
+#include "store/store_keys.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -9,76 +10,113 @@ namespace {
 
 using enum Consistency;
 
-const std::string large_value(5 * kibibyte, 'x');
+const std::string large_value(50 * kibibyte, 'x');
 
 class StoredResultScenario : public ScenarioTest {
  protected:
   StoredResultScenario() {
     options_.shard_count = 2;
-    options_.settings.max_waiting_bytes = 8 * kibibyte;
+    options_.settings.client_expiry = 1min;
+    start_cluster();
+    write_value("save", large_value);
+    write_value("save", large_value, second_shard);
   }
 
   [[nodiscard]] Request make_login(Consistency consistency) const {
     return Request(consistency)
         .increment_field(get_key(), "logins", 1)
-        .get_field(get_key(), "save");
+        .get_field(get_key(), "save")
+        .set_timeout(20s);
   }
 
-  // Returns the highest total of any node.
-  std::size_t get_stored_bytes() {
-    std::size_t max_bytes = 0;
+  [[nodiscard]] std::vector<Request> make_logins() const {
+    return {make_login(Causal), make_login(Strong),
+            make_login(Strong).get_field(get_key(second_shard), "save")};
+  }
+
+  void complete_checkpoints() {
     for (SimulatedNode& node : cluster_->get_nodes()) {
-      max_bytes =
-          std::max(max_bytes, node.get_node().get_worker().get_memory_budget().get_used_bytes(
-                                  MemoryPool::StoredResults));
+      node.request_checkpoint();
     }
-    return max_bytes;
+    run_for(500ms);
+  }
+
+  // Counts those in the leaders' stores after a checkpoint.
+  std::size_t count_result_records() {
+    run_for(500ms);
+    complete_checkpoints();
+    std::size_t record_count = 0;
+    for (const ShardId shard : {first_shard, second_shard}) {
+      const SimulatedNode& leader = wait_for_leader(shard);
+      bool is_scanned = false;
+      leader.get_node().get_store().scan_range(
+          get_key_prefix_range(leader.get_state(shard).get_cache().get_generation_prefix(),
+                               result_record_prefix),
+          SIZE_MAX, nullptr, [&](const Result<ScanResult>& result) {
+            StorePair pair;
+            for (Decoder decoder(result->pairs.get_view()); !decoder.is_at_end(); decoder(pair)) {
+              ++record_count;
+            }
+            is_scanned = true;
+          });
+      wait_until("the scan ends", [&] { return is_scanned; });
+    }
+    return record_count;
   }
 };
 
 TEST_F(StoredResultScenario, IdleClientsReleaseTheirResults) {
-  start_cluster();
-  write_value("save", large_value);
-  write_value("save", large_value, second_shard);
-  for (const Request& request : {make_login(Causal), make_login(Strong),
-                                 make_login(Strong).get_field(get_key(second_shard), "save")}) {
+  for (const Request& request : make_logins()) {
     EXPECT_EQ(execute_request(open_session(), request).results.at(1).value, large_value);
-    run_for(500ms);
-    EXPECT_EQ(get_stored_bytes(), 0);
+    EXPECT_EQ(count_result_records(), 0);
   }
 }
 
-TEST_F(StoredResultScenario, RefusesLargeResultsUntilThoseOfCrashedClientsExpire) {
-  options_.settings.client_expiry = 10min;
-  start_cluster();
-  write_value("save", large_value);
+// Checkpoints, new leaders and markers copy the control state.
+TEST_F(StoredResultScenario, KeepsResultsOfCrashedClientsOutOfTheControlStateUntilTheyExpire) {
+  constexpr std::size_t client_count = 20;
   const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::Cancel);
-  for (int count = 0; count < 2; ++count) {
+  for (std::size_t count = 0; count < client_count; ++count) {
     const TestSession session = open_session(false);
     ASSERT_TRUE(execute_request(session, make_login(Strong)).is_ok());
     session.client->crash_process(Failure::ProcessCrash);
   }
-  run_for(10ms);  // The filter acts on delivery, and the last release may still be in transit.
+
+  EXPECT_EQ(count_result_records(), client_count);
+  EXPECT_LT(wait_for_leader().get_state(first_shard).get_committed().encode_state().size(),
+            100 * client_count);
   get_network().remove_filter(filter);
-  const TestSession session = open_session();
-  for (const Consistency consistency : {Causal, Strong}) {
-    EXPECT_EQ(execute_request(session, make_login(consistency)).status.code, ErrorCode::Overloaded);
+  run_for(2 * options_.settings.client_expiry);
+  EXPECT_EQ(count_result_records(), 0);
+}
+
+TEST_F(StoredResultScenario, AnswersRetryFromTheStoreAfterAllNodesRestart) {
+  int login_count = 0;
+  for (const Request& request : make_logins()) {
+    const TestSession session = open_session(false);
+    const FilterId filter =
+        filter_messages<ClientReply>(FilterAction::Drop, [](const Envelope&, const auto& reply) {
+          return reply.shard == first_shard && reply.result.size() > large_value.size();
+        });
+    const PendingReply reply = submit_request(session, request);
+    ASSERT_GE(count_result_records(), 1);
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.stop_process(Failure::ProcessCrash);
+      node.start_process();
+    }
+    get_network().remove_filter(filter);
+
+    const Reply result = wait_for_reply(reply);
+    EXPECT_EQ(result.results.at(0).value, std::to_string(++login_count));
+    EXPECT_EQ(result.results.at(1).value, large_value);
+    run_for(10s);
+    EXPECT_EQ(count_result_records(), 0);
   }
-  EXPECT_TRUE(execute_request(session, make_set(Strong, "small", "1")).is_ok());
-  EXPECT_EQ(read_value("save"), large_value);
-  EXPECT_EQ(read_value("logins"), "2");
+}
 
-  const ControlState& committed = wait_for_leader().get_state(first_shard).get_committed();
-  EXPECT_GT(committed.get_large_result_bytes(), 2 * large_value.size());
-  EXPECT_EQ(ControlState::decode_state(committed.encode_state()).get_large_result_bytes(),
-            committed.get_large_result_bytes());
-
-  wait_until(
-      "the clients expire early",
-      [&] { return get_stored_bytes() < options_.settings.max_waiting_bytes; }, 40s);
-  EXPECT_EQ(execute_request(session, make_login(Strong)).results.at(0).value, "3");
-  wait_until(
-      "all results are freed", [&] { return get_stored_bytes() == 0; }, 21min);
+TEST_F(StoredResultScenario, RefusesRequestsThatNameAResultRecord) {
+  const Request request = Request(Strong).delete_record(make_result_key(1));
+  EXPECT_EQ(execute_request(open_session(), request).status.code, ErrorCode::InvalidArgument);
 }
 
 }  // namespace

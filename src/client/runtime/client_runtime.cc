@@ -202,6 +202,7 @@ void ClientRuntime::close_client() {
     const auto host_scope = override_value(running_host, host_.get());
     const auto failure_scope = override_value(is_failing_request, true);
     core_->fail_unanswered_requests();
+    core_->close_client_ids();
     core_timer_.unlink();
     core_.reset();
     if (has_io_thread_) {

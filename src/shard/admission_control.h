@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+
+#include "net/transport.h"
+#include "runtime/memory_budget.h"
+#include "shard/control_state.h"
+#include "shard/shard_services.h"
+#include "wire/messages.h"
+
+namespace tandemkv {
+
+// B1: the share of the backlog's capacity, in eighths, that a kind of entry may fill.
+enum class AdmissionClass : std::uint8_t { Causal = 8, Strong = 10, Control = 12 };
+
+// Empty if a request may take a resource.
+using Verdict = std::optional<RefusalReason>;
+
+// B1, B2: decides for all leaders of a worker whether a request may take a resource. Each check
+// precedes the request's first effect. RequestGate::admit_attempt sends the refusals.
+class AdmissionControl {
+ public:
+  AdmissionControl(const Settings& settings, const Clock& clock, const Transport& transport,
+                   MemoryBudget& budget, const CacheAccount& cache,
+                   const CheckpointSignals& checkpoint_signals);
+
+  // The counts and sizes are those of the request's shard. max_disk_bytes bounds the pending
+  // entries of the node, so that they fit the shard's disks (W5).
+  [[nodiscard]] Verdict check_backlog(AdmissionClass admission_class, std::size_t entry_count,
+                                      std::size_t entry_bytes, std::size_t max_disk_bytes) const;
+  [[nodiscard]] Verdict check_wait_queue(std::size_t waiter_count, std::size_t request_bytes) const;
+  [[nodiscard]] Verdict check_reply_queue(std::size_t reply_count, std::size_t result_bytes) const;
+  [[nodiscard]] Verdict check_load(const ClientRequest& request) const;
+  // For the completion and the lock that a write or a prepare would add to state.
+  [[nodiscard]] Verdict check_control_state(const ClientRequest& request,
+                                            const ControlState& state) const;
+  // If it admits the result, that counts as output until finish_iteration.
+  [[nodiscard]] Verdict reserve_output(ConnectionId connection, std::size_t result_bytes) {
+    return result_bytes <= max_small_result_bytes ? Verdict()
+                                                  : reserve_large_output(connection, result_bytes);
+  }
+  // Call it before output is sent. The transport then charges what remains unsent.
+  void finish_iteration() { new_output_.set_byte_count(0); }
+
+ private:
+  Verdict reserve_large_output(ConnectionId connection, std::size_t result_bytes);
+  [[nodiscard]] bool has_output_capacity(ConnectionId connection, std::size_t result_bytes) const;
+
+  const Settings& settings_;
+  const Clock& clock_;
+  const Transport& transport_;
+  const MemoryBudget& budget_;
+  const CacheAccount& cache_;
+  const CheckpointSignals& checkpoint_signals_;
+  Reservation new_output_;
+};
+
+}  // namespace tandemkv

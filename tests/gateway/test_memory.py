@@ -1,0 +1,71 @@
+"""The gateway's memory is bounded, and no client is closed or starved for that."""
+
+import contextlib
+import pathlib
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from gateway_process import start_gateway
+from resp_connection import RespConnection
+from test_security import make_tls_context
+
+MEBIBYTE = 2**20
+VALUE = bytes(range(256)) * (8 * MEBIBYTE // 256)
+CLUSTER_OPTIONS = ["--nodes", "1", "--shards", "4", "--set", "settings.memory_bytes=512MiB"]
+
+
+@pytest.fixture(scope="module")
+def cluster(make_cluster):
+    return make_cluster(*CLUSTER_OPTIONS)
+
+
+def count_spill_files(gateway):
+    paths = pathlib.Path(f"/proc/{gateway.process.pid}/fd").iterdir()
+    return sum("tandemkv-output-" in str(path.resolve()) for path in paths)
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+def test_replies_to_clients_that_do_not_read_leave_memory_and_arrive_whole(make_cluster, uses_tls):
+    cluster = make_cluster(*CLUSTER_OPTIONS, *(["--tls"] if uses_tls else []))
+    credentials = cluster.directory / "credentials" / "client"
+    context = make_tls_context(credentials, credentials) if uses_tls else None
+    with start_gateway(cluster) as gateway, contextlib.ExitStack() as stack:
+        reader, *stalled = [stack.enter_context(RespConnection(gateway.port, context))
+                            for _ in range(13)]
+        assert reader.run_command(["SET", "save", VALUE]) == "OK"
+        for connection in stalled:
+            connection.send_commands("GET save", "INCR count", "GET save")
+            socket.socket.recv(connection.socket, 1, socket.MSG_PEEK)
+            assert reader.run_command("GET save") == VALUE
+
+        assert count_spill_files(gateway) >= 4
+        for connection in stalled:
+            replies = [connection.read_reply() for _ in range(3)]
+            assert replies[0] == replies[2] == VALUE
+        assert reader.run_command("GET count") == b"12"
+        assert count_spill_files(gateway) == 0
+
+
+def test_concurrent_commands_of_unannounced_size_all_finish(gateway):
+    def run_command(_):
+        with RespConnection(gateway.port) as connection:
+            return connection.run_command(["ECHO", *(VALUE[:2**power] for power in range(12, 24))])
+
+    with ThreadPoolExecutor(12) as executor:
+        for reply in executor.map(run_command, range(12)):
+            assert "wrong number of arguments" in reply
+
+
+def test_open_transactions_share_a_limit_that_spares_small_ones(gateway, connection):
+    large_write = ["SET", "save", VALUE]
+    with contextlib.ExitStack() as stack:
+        holders = [stack.enter_context(RespConnection(gateway.port)) for _ in range(4)]
+        for holder in holders:
+            assert holder.run_pipeline("MULTI", large_write) == ["OK", "QUEUED"]
+        replies = connection.run_pipeline("MULTI", large_write, "EXEC")
+        assert [reply.split()[0] for reply in replies] == ["OK", "OOM", "EXECABORT"]
+        assert connection.run_pipeline("MULTI", "SET small 1", "EXEC")[2] == ["OK"]
+        holders[0].run_command("DISCARD")
+        assert connection.run_pipeline("MULTI", large_write, "EXEC")[2] == ["OK"]

@@ -1,0 +1,172 @@
+// The limits of MemoryBudget, and the refusals that enforce them (B2, R7).
+
+#include <gmock/gmock.h>
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using enum Consistency;
+
+class AdmissionScenario : public ScenarioTest {
+ protected:
+  void set_pool_limit(MemoryPool pool, std::size_t max_bytes) {
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.get_memory_budget().set_limit(pool, max_bytes);
+    }
+  }
+
+  std::uint64_t count_refusals(RefusalReason reason) {
+    std::uint64_t count = 0;
+    for (const SimulatedNode& node : cluster_->get_nodes()) {
+      count += node.get_counters().refusals[to_integer(reason)];
+    }
+    return count;
+  }
+
+  void expect_refusal(const Reply& reply, RefusalReason reason) {
+    EXPECT_EQ(reply.status.code, ErrorCode::Overloaded);
+    EXPECT_THAT(reply.status.message, testing::HasSubstr(get_refusal_text(reason).name));
+    EXPECT_GT(count_refusals(reason), 0);
+  }
+
+  FilterId stall_replies(const TestSession& session) {
+    return filter_messages<ClientReply>(FilterAction::Stall,
+                                        [session](const Envelope& envelope, const auto&) {
+                                          return envelope.destination == &session.get_host();
+                                        });
+  }
+
+  static TestSession open_sibling(const TestSession& session) {
+    return {session.client, session.client->open_session()};
+  }
+
+  std::size_t get_client_count() {
+    return wait_for_leader().get_state(first_shard).get_committed().get_client_count();
+  }
+};
+
+TEST_F(AdmissionScenario, KeepsOutputMemoryForResultsOfUsualSizeOnOtherConnections) {
+  start_cluster();
+  set_pool_limit(MemoryPool::Output, 320 * kibibyte);
+  const TestSession slow_session = open_session();
+  const TestSession session = open_session();
+  write_value("blob", std::string(8 * kibibyte, 'x'));
+  write_value("huge", std::string(400 * kibibyte, 'x'));
+  write_value("small", "1");
+  for (const Consistency consistency : {Causal, Strong}) {
+    const std::uint64_t old_count = count_refusals(RefusalReason::Output);
+    const FilterId filter = stall_replies(slow_session);
+    std::vector<PendingReply> replies(40);
+    for (PendingReply& reply : replies) {
+      reply = submit_request(open_sibling(slow_session), make_get(consistency, "blob"));
+    }
+    const PendingReply small_reply = submit_request(slow_session, make_get(consistency, "small"));
+    run_for(1500ms);
+
+    EXPECT_EQ(count_refusals(RefusalReason::Output) - old_count, 11);  // 29 fill three quarters.
+    EXPECT_TRUE(execute_request(session, make_get(consistency, "blob")).is_ok());
+    expect_refusal(execute_request(session, make_get(consistency, "huge")), RefusalReason::Output);
+    expect_refusal(
+        execute_request(session, make_set(consistency, "flag", "1").get_field(get_key(), "huge")),
+        RefusalReason::Output);
+    get_network().remove_filter(filter);
+    EXPECT_TRUE(wait_for_reply(small_reply).is_ok());
+    EXPECT_TRUE(wait_for_reply(replies.front()).is_ok());
+    expect_refusal(wait_for_reply(replies.back()), RefusalReason::Output);
+    run_for(100ms);
+    EXPECT_TRUE(execute_request(session, make_get(consistency, "huge")).is_ok());
+    run_for(100ms);
+  }
+}
+
+TEST_F(AdmissionScenario, ForgetsClosedClientsInsteadOfRefusingNewOnes) {
+  options_.settings.client_expiry = 10min;
+  start_cluster();
+  set_pool_limit(MemoryPool::ClientTables, 40 * kibibyte);
+  const TestSession live_session = open_session();
+  ASSERT_TRUE(execute_request(live_session, make_set(Causal, "x", "first")).is_ok());
+  const auto expired_count = count_messages<ClientReply>([&](const Envelope& envelope, auto reply) {
+    return reply.kind == ReplyKind::Expired && envelope.destination == &live_session.get_host();
+  });
+  for (int count = 0; count < 300; ++count) {
+    const TestSession session = open_session();
+    ASSERT_TRUE(execute_request(session, make_set(Strong, "x", std::to_string(count))).is_ok());
+    session.client->close_client_ids();
+  }
+
+  EXPECT_LT(get_client_count(), 50);
+  EXPECT_TRUE(execute_request(live_session, make_set(Causal, "x", "last")).is_ok());
+  EXPECT_EQ(*expired_count, 0);
+}
+
+TEST_F(AdmissionScenario, RefusesOnlyNewClientsUntilIdleOnesExpireEarly) {
+  options_.settings.client_expiry = 10min;
+  start_cluster();
+  const TestSession known_session = open_session();
+  const TestSession new_session = open_session();
+  ASSERT_TRUE(execute_request(known_session, make_set(Strong, "x", "1")).is_ok());
+  set_pool_limit(MemoryPool::ClientTables, 200);
+
+  expect_refusal(execute_request(new_session, make_set(Causal, "x", "2")),
+                 RefusalReason::ClientTable);
+  EXPECT_TRUE(execute_request(known_session, make_set(Strong, "x", "3")).is_ok());
+  run_for(5s);
+  EXPECT_TRUE(execute_request(new_session, make_set(Causal, "x", "4")).is_ok());
+}
+
+TEST_F(AdmissionScenario, RefusesLargePreparesWhileLocksFillTheirPool) {
+  options_.shard_count = 2;
+  options_.settings.lock_timeout = 2s;
+  start_cluster();
+  set_pool_limit(MemoryPool::Transactions, max_usual_request_bytes);
+  const auto make_trade = [&](const std::string& field, std::size_t value_bytes) {
+    return make_set(Strong, field, std::string(value_bytes, 'x'))
+        .set_field(get_key(second_shard), field, std::string(value_bytes, 'x'));
+  };
+  const TestSession session = open_session();
+  const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+  submit_request(open_session(), make_trade("a", max_usual_request_bytes));
+  run_for(300ms);
+
+  expect_refusal(execute_request(session, make_trade("b", max_usual_request_bytes)),
+                 RefusalReason::LockTable);
+  get_network().remove_filter(filter);
+  EXPECT_TRUE(execute_request(session, make_trade("c", 1)).is_ok());
+  run_for(5s);
+  EXPECT_TRUE(execute_request(session, make_trade("b", max_usual_request_bytes)).is_ok());
+}
+
+TEST_F(AdmissionScenario, LargeWaitingRequestsLeaveTheQueueToSmallOnes) {
+  options_.settings.max_waiting_bytes = max_usual_request_bytes;
+  options_.settings.max_shard_pending_entries = 1;
+  start_cluster();
+  const std::string value(max_usual_request_bytes, 'x');
+  const TestSession session = open_session();
+  const FilterId filter = drop_appends();
+  ASSERT_TRUE(execute_request(session, make_set(Causal, "a", "1")).is_ok());
+  const PendingReply large_reply =
+      submit_request(open_sibling(session), make_set(Causal, "b", value));
+  const PendingReply small_reply =
+      submit_request(open_sibling(session), make_set(Causal, "c", "1"));
+
+  expect_refusal(execute_request(open_sibling(session), make_set(Causal, "d", value)),
+                 RefusalReason::WaitQueue);
+  get_network().remove_filter(filter);
+  EXPECT_TRUE(wait_for_reply(large_reply).is_ok());
+  EXPECT_TRUE(wait_for_reply(small_reply).is_ok());
+}
+
+TEST_F(AdmissionScenario, TakesTheSlowPathWhileWitnessRecordsFillTheirPool) {
+  start_cluster();
+  set_pool_limit(MemoryPool::WitnessRecords, 0);
+  const auto accepted_count = count_messages<ClientReply>(
+      [](const Envelope&, const auto& reply) { return reply.kind == ReplyKind::Accepted; });
+
+  EXPECT_TRUE(execute_request(open_session(), make_set(Strong, "x", "1")).is_ok());
+  EXPECT_EQ(*accepted_count, 0);
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
