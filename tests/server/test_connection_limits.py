@@ -26,7 +26,7 @@ def send_lookup(connection, config, node_id):
     name = config["name"].encode()
     connection.sendall(
         encode_frame(HELLO, WIRE_VERSION, len(name), *name, config["shard_count"], node_id,
-                     *[0] * 7) + encode_frame(SHARD_LOOKUP, 0))
+                     *[0] * 7) + encode_frame(SHARD_LOOKUP, 0, 0))
     with connection.makefile("rb") as reader:
         return reader.read(struct.unpack("<I", reader.read(4))[0])
 

@@ -41,27 +41,30 @@ class StoredResultScenario : public ScenarioTest {
     run_for(500ms);
   }
 
+  std::size_t count_stored_records(const SimulatedNode& node, ShardId shard) {
+    std::size_t record_count = 0;
+    bool is_scanned = false;
+    node.get_node().get_store().scan_range(
+        get_key_prefix_range(node.get_state(shard).get_cache().get_generation_prefix(),
+                             result_record_prefix),
+        SIZE_MAX, nullptr, [&](const Result<ScanResult>& result) {
+          StorePair pair;
+          for (Decoder decoder(result->pairs.get_view()); !decoder.is_at_end(); decoder(pair)) {
+            ++record_count;
+          }
+          is_scanned = true;
+        });
+    wait_until("the scan ends", [&] { return is_scanned; });
+    return record_count;
+  }
+
   // Counts those in the leaders' stores after a checkpoint.
   std::size_t count_result_records() {
     run_for(500ms);
     complete_checkpoints();
-    std::size_t record_count = 0;
-    for (const ShardId shard : {first_shard, second_shard}) {
-      const SimulatedNode& leader = wait_for_leader(shard);
-      bool is_scanned = false;
-      leader.get_node().get_store().scan_range(
-          get_key_prefix_range(leader.get_state(shard).get_cache().get_generation_prefix(),
-                               result_record_prefix),
-          SIZE_MAX, nullptr, [&](const Result<ScanResult>& result) {
-            StorePair pair;
-            for (Decoder decoder(result->pairs.get_view()); !decoder.is_at_end(); decoder(pair)) {
-              ++record_count;
-            }
-            is_scanned = true;
-          });
-      wait_until("the scan ends", [&] { return is_scanned; });
-    }
-    return record_count;
+    const std::size_t record_count =
+        count_stored_records(wait_for_leader(first_shard), first_shard);
+    return record_count + count_stored_records(wait_for_leader(second_shard), second_shard);
   }
 };
 
@@ -70,6 +73,23 @@ TEST_F(StoredResultScenario, IdleClientsReleaseTheirResults) {
     EXPECT_EQ(execute_request(open_session(), request).results.at(1).value, large_value);
     EXPECT_EQ(count_result_records(), 0);
   }
+}
+
+// The follower applies both entries at once, while the first one's effects wait for a slice (U6).
+TEST_F(StoredResultScenario, FollowerThatCatchesUpDeletesAResultAfterCreatingIt) {
+  const SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& follower = *std::ranges::find_if(
+      cluster_->get_nodes(), [&](const SimulatedNode& node) { return &node != &leader; });
+  follower.stop_process(Failure::ProcessCrash);
+  ASSERT_TRUE(execute_request(open_session(), make_login(Strong)).is_ok());
+  run_for(1s);
+  follower.start_process();
+  run_for(2s);
+  complete_checkpoints();
+
+  ASSERT_EQ(follower.get_state(first_shard).get_applied_index(),
+            wait_for_leader().get_state(first_shard).get_applied_index());
+  EXPECT_EQ(count_stored_records(follower, first_shard), 0);
 }
 
 // Checkpoints, new leaders and markers copy the control state.
