@@ -22,6 +22,7 @@ if(TANDEMKV_SANITIZERS)
   add_link_options(-fsanitize=${TANDEMKV_SANITIZERS})
 endif()
 
+include(cmake/warnings.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 

@@ -8,6 +8,7 @@ shift
 simulator=$build_directory/bin/tandemkv-simulator
 scenarios=$build_directory/test_bin/simulator_test
 seed_count=${SEED_COUNT:-10000}
+job_count=${JOBS:-$(nproc)}
 
 run_scenarios() {
   # The largest scenario reaches no rule that the others miss.
@@ -23,14 +24,29 @@ mutations=("$@")
 if ((${#mutations[@]} == 0)); then
   mapfile -t mutations < <("$simulator" --list-mutations)
 fi
-missed_count=0
 for mutation in "${mutations[@]}"; do
   "$simulator" --mutation "$mutation" --list-mutations > /dev/null || exit 2
-  verdict=""
-  if ! output=$(TANDEMKV_MUTATION=$mutation run_scenarios); then
-    verdict=$(sed -n '/^\[  FAILED/q; s/^\[ RUN *\] //p' <<<"$output" | tail -n 1)
-  elif ! output=$("$simulator" --mutation "$mutation" --seed-count "$seed_count" \
-    --jobs "${JOBS:-$(nproc)}" 2>&1); then
+done
+
+# Prints the mutation, and the first scenario that fails with it, if any.
+find_failing_scenario() {
+  local output scenario=""
+  if ! output=$(TANDEMKV_MUTATION=$1 run_scenarios); then
+    scenario=$(sed -n '/^\[  FAILED/q; s/^\[ RUN *\] //p' <<<"$output" | tail -n 1)
+  fi
+  echo "$1 $scenario"
+}
+export -f run_scenarios find_failing_scenario
+export scenarios
+# shellcheck disable=SC2016
+mapfile -t results < <(printf '%s\n' "${mutations[@]}" |
+  xargs --max-args=1 --max-procs="$job_count" bash -c 'find_failing_scenario "$1"' - | sort)
+
+missed_count=$((${#mutations[@]} - ${#results[@]}))
+for result in "${results[@]}"; do
+  read -r mutation verdict <<<"$result"
+  if [[ -z $verdict ]] && ! output=$("$simulator" --mutation "$mutation" \
+    --seed-count "$seed_count" --jobs "$job_count" 2>&1); then
     read -r _ seed _ reason < <(grep -m 1 '^seed .* FAILED' <<<"$output")
     # The failure counts only if the same seed passes without the mutation.
     "$simulator" --seed "$seed" >/dev/null && verdict="seed $seed: ${reason:0:60}"

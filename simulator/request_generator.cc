@@ -118,9 +118,12 @@ Request RequestGenerator::generate_request(ShardId preferred_shard) {
       return audit_;
     case RequestType::Offer:
       return generate_offer_request(shard, request.get_consistency());
-    default:
-      return generate_transfer(type);
+    case RequestType::Payment:
+    case RequestType::Drop:
+    case RequestType::Trade:
+      break;
   }
+  return generate_transfer(type);
 }
 
 std::vector<Request> RequestGenerator::generate_liveness_requests() {
@@ -248,7 +251,17 @@ void RequestGenerator::add_operation(Request& request, OperationKind kind, const
     case GetExpiry:
       operation.field = {};
       break;
-    default:
+    case RequireExists:
+    case RequireAbsent:
+    case RequireExpiryAtLeast:
+    case RequireExpiryAtMost:
+    case RequireSizeAtMost:
+    case RequireTimeToLiveAtLeast:
+    case RequireTimeToLiveAtMost:
+    case RequireUnclaimed:
+    case TrimList:
+    case StoreOutcome:
+    case GetTimeToLive:
       break;
   }
   request.add_operation(operation);

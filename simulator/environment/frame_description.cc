@@ -115,7 +115,8 @@ class FieldPrinter {
 
 std::string describe_frame(std::string_view payload) {
   const std::string_view body = payload.substr(1);
-  switch (const auto type = get_frame_type<MessageType>(payload)) {
+  const auto type = get_frame_type<MessageType>(payload);
+  switch (type) {
     case MessageType::Hello:
       return FieldPrinter::describe_message<Hello>("Hello", body);
     case MessageType::ShardLookup:
@@ -173,9 +174,11 @@ std::string describe_frame(std::string_view payload) {
       return FieldPrinter::describe_message<IdentityLookup>("IdentityLookup", body);
     case MessageType::IdentityReply:
       return FieldPrinter::describe_message<IdentityReply>("IdentityReply", body);
-    default:
-      return fmt::format("type={} <{}B>", type, body.size());
+    case MessageType::AdminRequest:
+    case MessageType::AdminReply:
+      break;
   }
+  return fmt::format("type={} <{}B>", type, body.size());
 }
 
 std::string describe_operations(std::string_view encoded_operations) {

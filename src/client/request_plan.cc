@@ -33,9 +33,14 @@ std::pair<int, std::size_t> rank_outcome(const RequestPlan& plan, ErrorCode code
       return {3, 0};
     case ErrorCode::Ok:
       return {5, 0};
-    default:
-      return {2, 0};
+    case ErrorCode::Unavailable:
+    case ErrorCode::Overloaded:
+    case ErrorCode::Indeterminate:
+    case ErrorCode::Unauthorized:
+    case ErrorCode::IoError:
+      break;
   }
+  return {2, 0};
 }
 
 Status check_reserved_operations(Operations operations, bool permits_reserved_keys) {

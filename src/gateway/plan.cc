@@ -31,9 +31,13 @@ std::string format_status(const Status& status, bool has_mutation) {
       return "ROLLEDBACK 0 acknowledged writes were lost, but a failover undid this command";
     case ErrorCode::Unauthorized:
       return fmt::format("NOPERM {}", message);
-    default:
-      return fmt::format("ERR {}", message);
+    case ErrorCode::Ok:
+    case ErrorCode::ConditionFailed:
+    case ErrorCode::InvalidArgument:
+    case ErrorCode::IoError:
+      break;
   }
+  return fmt::format("ERR {}", message);
 }
 
 namespace {

@@ -29,9 +29,11 @@ bool add_item(const ResultItem& item, OperationResult& result) {
     case ResultItemKind::Skipped:
       result.is_skipped = true;
       return true;
-    default:
-      return false;
+    case ResultItemKind::Failure:
+    case ResultItemKind::Omitted:
+      break;
   }
+  return false;
 }
 
 }  // namespace

@@ -51,9 +51,16 @@ std::string_view get_request_kind_name(RequestKind kind) {
       return "prepare";
     case RequestKind::Flush:
       return "flush";
-    default:
-      return "control";
+    case RequestKind::Witness:
+    case RequestKind::Probe:
+    case RequestKind::Cancel:
+    case RequestKind::CommitTransaction:
+    case RequestKind::AbortTransaction:
+    case RequestKind::ConfirmRelease:
+    case RequestKind::DiscardResults:
+      break;
   }
+  return "control";
 }
 
 void SlowRequestLog::record_request(Instant now, const ClientRequest& request,

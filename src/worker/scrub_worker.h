@@ -4,7 +4,6 @@
 #include <memory>
 #include <string_view>
 
-#include "worker/checkpointer.h"
 #include "worker/damage_handler.h"
 #include "worker/frozen_shard.h"
 #include "worker/scrub_messages.h"
@@ -15,12 +14,9 @@ namespace tandemkv {
 // entry, at scrub_bytes_per_second for the whole node, and applies the leader's verdict.
 class ScrubWorker {
  public:
-  ScrubWorker(const ShardEnvironment& environment, ReplicaSet& replicas, Checkpointer& checkpointer,
+  ScrubWorker(const ShardEnvironment& environment, ReplicaSet& replicas,
               DamageHandler& damage_handler)
-      : environment_(environment),
-        replicas_(replicas),
-        checkpointer_(checkpointer),
-        damage_handler_(damage_handler) {}
+      : environment_(environment), replicas_(replicas), damage_handler_(damage_handler) {}
 
   void handle_request(NodeId sender, const ScrubRequest& request);
   [[nodiscard]] bool is_awaiting_marker(ShardId shard, std::string_view label) const;
@@ -45,7 +41,6 @@ class ScrubWorker {
 
   const ShardEnvironment& environment_;
   ReplicaSet& replicas_;
-  Checkpointer& checkpointer_;
   DamageHandler& damage_handler_;
   std::map<ShardId, Job> jobs_;
   bool is_reading_ = false;

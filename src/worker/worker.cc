@@ -55,7 +55,7 @@ Worker::Worker(const WorkerEnvironment& environment)
       checkpointer_(environment_, wal_, wal_history_, replicas_),
       disk_limiter_(environment_, wal_, wal_history_, checkpointer_),
       damage_handler_(environment_, replicas_, checkpointer_),
-      scrub_worker_(environment_, replicas_, checkpointer_, damage_handler_),
+      scrub_worker_(environment_, replicas_, damage_handler_),
       scrub_coordinator_(environment_, replicas_) {
   freezer_.add_subscriber(std::bind_front(&ScrubWorker::is_awaiting_marker, &scrub_worker_),
                           std::bind_front(&ScrubWorker::handle_frozen_shard, &scrub_worker_));

@@ -10,7 +10,6 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from cluster import NODE_IDS, Json, require_condition, wait_until
-from network import CLIENTS
 from run import Run
 
 NODE_ID = 1

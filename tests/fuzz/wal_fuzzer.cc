@@ -51,7 +51,7 @@ bool damage_image(FuzzInput& input, DiskImage& image, std::uint64_t log_id) {
     case 4:
       image.segments.erase(segment);
       break;
-    default: {  // A header whose own checksum is valid.
+    case 5: {  // A header whose own checksum is valid.
       contents.resize(std::max<std::size_t>(contents.size(), offset + sizeof(FragmentHeader)));
       FragmentHeader header;
       header.payload_bytes = input.take_below(std::uint64_t{1} << input.take_below(33));

@@ -72,7 +72,23 @@ inline bool apply_operation(const Operation& operation, ReferenceRecord& record,
         }
       }
       break;
-    default:
+    case RequireEqual:
+    case RequirePrefix:
+    case RequireNoPrefix:
+    case RequireExpiryAtLeast:
+    case RequireExpiryAtMost:
+    case RequireSizeAtMost:
+    case RequireTimeToLiveAtLeast:
+    case RequireTimeToLiveAtMost:
+    case RequireUnclaimed:
+    case ExpireAt:
+    case ExpireAfter:
+    case TrimList:
+    case StoreOutcome:
+    case GetSize:
+    case CountPrefix:
+    case GetExpiry:
+    case GetTimeToLive:
       break;
   }
   return true;
