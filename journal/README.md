@@ -1,0 +1,79 @@
+# Journal
+
+One entry per design decision: the problem, the options with their numbers, and what failed. Entries
+describe the code at the time of writing; [docs/](../docs/) describes the present.
+
+## Protocol
+
+- [core-structure](core-structure.md): The structure of the replication core
+- [batching-and-polling](batching-and-polling.md): The batch window, polling, and what flushes at once
+- [witness-sync](witness-sync.md): One sync or two for a witness record and its entry
+- [fast-prepares](fast-prepares.md): Prepares on the fast path
+- [cross-shard-barrier](cross-shard-barrier.md): The cost of the barrier between a session's writes to two shards
+- [epoch-pause](epoch-pause.md): The pause that an election causes on other shards
+- [transaction-starvation](transaction-starvation.md): Starvation between cross-shard transactions
+- [stored-results](stored-results.md): Bounding the results that shards keep for retries
+- [idempotency-keys](idempotency-keys.md): Idempotency keys in the store
+- [request-counters](request-counters.md): Limits on the epochs and ids in a request
+- [cluster-time](cluster-time.md): Deadlines that no single clock can move
+- [old-disks](old-disks.md): A quorum that tolerates any minority of old disks
+- [recovery-after-power-loss](recovery-after-power-loss.md): Shards that need a snapshot before they can serve
+
+## Storage and memory
+
+- [wal-io](wal-io.md): How the WAL reaches the disk, and how it detects damage
+- [record-store](record-store.md): The CPU cost of writing checkpoints to RocksDB
+- [fuzzy-checkpoints](fuzzy-checkpoints.md): Checkpoints and snapshots that do not stop the event loop
+- [disk-stalls](disk-stalls.md): Stalls of the WAL and of cold loads during compaction
+- [damage](damage.md): Detecting and repairing damaged disks
+- [memory-budget](memory-budget.md): Bounding a node's memory, with an active set larger than the cache
+- [large-read-memory](large-read-memory.md): The memory and latency of large cold reads
+- [large-records](large-records.md): Records of millions of fields
+- [memory-latency](memory-latency.md): Cache misses and page faults
+
+## Network and load
+
+- [event-loop-and-sockets](event-loop-and-sockets.md): The event loop and the socket layer
+- [tcp-or-udp](tcp-or-udp.md): TCP or UDP for thousands of clients
+- [fan-in](fan-in.md): The cost of fan-in, and connection storms
+- [core-pinning](core-pinning.md): Pinning event loops to cores
+- [overload](overload.md): Behavior beyond capacity
+- [rebuild-latency](rebuild-latency.md): Other sessions' latency while a node returns
+- [tls](tls.md): TLS: authentication and the cost per frame
+- [certificate-rotation](certificate-rotation.md): Replacing certificates without a restart
+
+## Cluster and operations
+
+- [placement-and-repair](placement-and-repair.md): Placement, the cluster map and repair
+- [cluster-identity](cluster-identity.md): Telling clusters apart, and creating one explicitly
+- [shard-creation](shard-creation.md): How version 0.1.0 created shards
+- [failure-domain-names](failure-domain-names.md): Parsing the names of hosts and zones
+- [stored-settings](stored-settings.md): Settings that the cluster stores
+- [process-lifecycle](process-lifecycle.md): Finding, starting and stopping node processes
+- [backup-cut](backup-cut.md): A consistent cut for backups
+- [monitoring](monitoring.md): Alerts and operator checks
+
+## Client and gateway
+
+- [client-structure](client-structure.md): The layers of the client
+- [session-interruptions](session-interruptions.md): Requests that are queued behind a lost write
+- [gateway-data-mapping](gateway-data-mapping.md): Redis types on records
+- [gateway-pipelines](gateway-pipelines.md): Merging the commands of a pipeline
+- [gateway-reconnects](gateway-reconnects.md): Silent reconnects of Redis clients
+
+## Measurement
+
+- [baseline](baseline.md): The commit that later ones are timed against
+- [benchmark](benchmark.md): The load generator and its audit
+- [single-machine-limits](single-machine-limits.md): The roofline of one machine
+- [multi-machine](multi-machine.md): What separate machines showed
+- [special-loads](special-loads.md): The fast path at 2 ms, idle nodes, overload and degraded clusters
+
+## Testing and reviews
+
+- [simulator-findings](simulator-findings.md): The simulator and what it found
+- [mutation-lists](mutation-lists.md): Keeping mutations out of the rules
+- [history-checker](history-checker.md): Checking histories against the promises
+- [independent-check](independent-check.md): Model-labelled checks of the promises under faults
+- [design-review](design-review.md): A model-labelled review of the design
+- [new-user-run](new-user-run.md): A model-labelled run through the manual
