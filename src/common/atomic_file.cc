@@ -9,7 +9,7 @@
 #include <cerrno>
 
 #include "common/check.h"
-#include "common/files.h"
+#include "common/file_error.h"
 
 namespace tandemkv {
 namespace {

@@ -1,10 +1,8 @@
 #include "common/files.h"
 
 #include <array>
-#include <cerrno>
 #include <cstdio>
 #include <memory>
-#include <system_error>
 
 #include "common/atomic_file.h"
 #include "common/check.h"
@@ -15,11 +13,6 @@ namespace {
 using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
 }  // namespace
-
-Status make_file_error(std::string_view action, const std::filesystem::path& path) {
-  const std::string reason = std::generic_category().message(errno);
-  return make_error(ErrorCode::IoError, "{} {}: {}", action, path.native(), reason);
-}
 
 Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_bytes) {
   const File file(std::fopen(path.c_str(), "re"), std::fclose);

@@ -6,12 +6,10 @@
 #include <string>
 #include <string_view>
 
+#include "common/file_error.h"
 #include "tandemkv/status.h"
 
 namespace tandemkv {
-
-// Returns "ACTION PATH: " and the description of errno.
-Status make_file_error(std::string_view action, const std::filesystem::path& path);
 
 // Fails if the file is longer than max_bytes.
 Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_bytes);
