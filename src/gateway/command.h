@@ -57,7 +57,8 @@ struct ConnectionState {
   std::string name;
   const ClientLibrary* library = &find_client_library({});
   std::optional<OpenTransaction> transaction;
-  bool is_read_only = false;  // The client has reader credentials.
+  bool has_application_command = false;  // See Plan::is_from_application.
+  bool is_read_only = false;             // The client has reader credentials.
 };
 
 // Builds the plan of one command. After set_error, the plan is discarded and the first error is the

@@ -146,6 +146,7 @@ Plan translate_command(Arguments arguments, ConnectionState& state,
     return make_error_plan(command.get_error());
   }
   command.plan.protocol = state.protocol;
+  state.has_application_command |= command.plan.is_from_application();
   return std::move(command.plan);
 }
 

@@ -38,6 +38,12 @@ bool is_transient(const Reply& reply) {
          reply.status.code == ErrorCode::Overloaded;
 }
 
+// The application does not know of a library's resend, so its error must cover the first send too.
+bool may_be_keyed_resend(const Plan& plan, const ClientLibrary& library) {
+  return plan.has_idempotency_key &&
+         (plan.is_in_first_pipeline || library.resends_on_used_connection);
+}
+
 }  // namespace
 
 Connection::Connection(ConnectionId id, std::uint64_t session_id, ConnectionServices& services)
@@ -259,7 +265,7 @@ void Connection::interrupt_pipeline() {
 void Connection::mark_interrupted(Plan& plan) {
   if (plan.uses_session()) {
     plan.is_interrupted = true;
-    if (plan.has_idempotency_key && plan.is_in_first_pipeline && plan.refusal.empty()) {
+    if (may_be_keyed_resend(plan, *state_.library) && plan.refusal.empty()) {
       plan.refusal = std::string(possible_resend_error) + "repeat it with its idempotency key";
     }
     queued_bytes_ -= std::exchange(plan.byte_count, 0);
@@ -399,7 +405,9 @@ std::size_t Connection::add_fence_condition(Request& request) const {
 void Connection::refuse_running_plans(const Status& status) {
   for (; running_count_ > 0; --running_count_) {
     Plan& plan = plans_[running_count_ - 1];
-    plan.refusal = format_status(status, plan.has_mutation);
+    plan.refusal = is_transient({status}) && may_be_keyed_resend(plan, *state_.library)
+                       ? std::string(possible_resend_error) + status.message
+                       : format_status(status, plan.has_mutation);
     plan.may_be_applied = status.code == ErrorCode::Indeterminate;
   }
 }

@@ -85,7 +85,6 @@ void ResendGuard::retire_old_writes() {
 
 void ResendGuard::add_command(std::string_view command, Plan& plan) {
   pipeline_bytes_ += command.size();
-  has_application_command_ |= plan.is_from_application();
   plan.is_in_first_pipeline = is_first_pipeline_;
   if (state_.transaction) {
     block_fingerprint_ = hash_bytes(encode_to_string(block_fingerprint_, hash_bytes(command)));
@@ -101,7 +100,7 @@ void ResendGuard::handle_reply(const Plan& plan) {
   const Instant time = clock_.get_time();
   history_->change_time = time;
   has_application_reply_ |= plan.is_from_application();
-  if (!has_application_command_) {
+  if (!state_.has_application_command) {
     handshake_time_ = time;
   }
   if (plan.history_index) {
@@ -303,12 +302,15 @@ void ResendGuard::handle_close(CloseCause cause, bool is_delivered) {
       cause == CloseCause::Shutdown && library.resends &&
       (library.is_multiplexed || time < history_->change_time + short_history_lifetime);
   history_->state = is_delivered && !may_lose_reply ? DeliveryState::Closed : DeliveryState::Failed;
+  // A multiplexed client resends after the close, however long it has waited for the reply.
+  if (history_->state == DeliveryState::Failed || library.is_multiplexed) {
+    history_->change_time = time;
+  }
   if (cause == CloseCause::Quit || (is_delivered && !library.resends)) {
     retire_writes();
-  } else if (history_->state == DeliveryState::Failed) {
-    history_->change_time = time;
-  } else if (history_->resend_number > max_resend_number ||
-             (history_->resend_number == 0 && !(library.is_multiplexed && is_first_pipeline_))) {
+  } else if (history_->state == DeliveryState::Closed &&
+             (history_->resend_number > max_resend_number ||
+              (history_->resend_number == 0 && !(library.is_multiplexed && is_first_pipeline_)))) {
     // A pool's next connection, or a program that runs again, begins with the same commands.
     history_->remove_writes_before(first_pipeline_end_index_);
   }

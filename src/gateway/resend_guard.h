@@ -93,7 +93,6 @@ class ResendGuard {
   std::deque<ReplyMark> reply_marks_;
   Instant delivery_time_;   // When TCP was last seen to have acknowledged every reply to a write.
   Instant handshake_time_;  // Of the last reply before the application's first command.
-  bool has_application_command_ = false;
   bool has_application_reply_ = false;
   bool is_first_pipeline_ = true;  // No input has followed a reply to the application.
   std::uint64_t first_pipeline_end_index_ = 0;

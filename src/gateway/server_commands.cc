@@ -116,6 +116,12 @@ void translate_client(Command& command) {
 
 // Returns all sections, whichever the arguments name.
 void translate_info(Command& command) {
+  // Older versions of ioredis send no name, but this readiness check, in lower case.
+  if (ConnectionState& state = command.state;
+      state.library->name.empty() && !state.has_application_command &&
+      command.arguments.size() == 1 && command.arguments[0] == "info") {
+    state.library = &find_client_library("ioredis");
+  }
   const Environment& environment = command.environment;
   command.get_writer().write_bulk(fmt::format(
       "# Server\r\nredis_version:{}\r\nredis_mode:standalone\r\nserver_name:tandemkv\r\n"

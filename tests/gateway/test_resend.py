@@ -127,6 +127,32 @@ def test_ioredis_resend_of_its_first_pipeline_is_refused(proxy, key):
         assert successor.run_pipeline(*commands) == [2, [1]]
 
 
+@pytest.mark.parametrize("delay_seconds", [0, 16])
+def test_resend_of_ioredis_without_library_name_is_refused(proxy, connection, key, delay_seconds):
+    with RespConnection(proxy.port) as original:
+        original.run_command("info")
+        lose_replies(proxy, original, [f"INCR {key}"], 1)
+        time.sleep(delay_seconds)
+        proxy.cut_connections()
+    with RespConnection(proxy.port) as successor:
+        successor.run_command("info")
+        assert str(successor.run_command(f"INCR {key}")).startswith("RESENT")
+    assert connection.run_command(f"GET {key}") == b"1"
+
+
+def test_resend_with_idempotency_key_is_indeterminate_during_an_outage(make_cluster):
+    cluster = make_cluster("--nodes", "1", "--shards", "1")
+    payment = "APPLY ID payment:1 INCREMENT player coins 5"
+    with (start_gateway(cluster, "--timeout-ms", "2000") as gateway,
+          CuttingProxy(gateway.port) as proxy, connect_as("redis-py", proxy.port) as original):
+        lose_replies(proxy, original, [payment], 2)
+        cluster.signal_nodes(signal.SIGKILL)
+        proxy.cut_connections()
+        with connect_as("redis-py", proxy.port) as successor:
+            assert successor.run_command(payment).startswith("INDETERMINATE")
+            assert successor.run_command(payment.replace(":1", ":2")).startswith("TRYAGAIN")
+
+
 def test_resend_that_arrives_before_the_close_is_refused(gateway, connection, key):
     connection.run_command(["SET", f"{key}:large", b"v" * 2**23])
     with RespConnection(gateway.port) as original, RespConnection(gateway.port) as observer:
