@@ -53,8 +53,9 @@ bool creates_record(std::string_view effects, std::int64_t time_ms) {
 
 }  // namespace
 
-Result<BackupSummary> create_backup(AdminClient& admin, const std::filesystem::path& path,
-                                    Duration max_pause, const ProgressHandler& report_progress) {
+Result<BackupSummary> create_backup(AdminClient& admin, const ClusterMap& map,
+                                    const std::filesystem::path& path, Duration max_pause,
+                                    const ProgressHandler& report_progress) {
   BackupWriter writer(path);
   const std::vector<ShardId> shards = get_data_shards(admin.get_config());
   Exporters exporters;
@@ -89,8 +90,9 @@ Result<BackupSummary> create_backup(AdminClient& admin, const std::filesystem::p
   if (!status.is_ok()) {
     return status;
   }
-  return writer.finish_file(admin.get_config().name, admin.find_cluster_id(),
-                            snapshot.get_cut_time_ms());
+  ClusterConfig config = admin.get_config();
+  apply_stored_settings(map.settings, config);
+  return writer.finish_file(config, map.cluster_id, snapshot.get_cut_time_ms());
 }
 
 Status scan_keys(AdminClient& admin, std::string_view key_prefix,

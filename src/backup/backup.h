@@ -7,14 +7,16 @@
 
 #include "backup/backup_file.h"
 #include "backup/cluster_snapshot.h"
+#include "cluster/cluster_map.h"
 #include "tandemkv/client.h"
 
 namespace tandemkv {
 
 // Writes one cut of the causal order, with every transaction whole or absent, to a new file.
 // Writes to the cluster wait for at most max_pause in each attempt at a cut.
-Result<BackupSummary> create_backup(AdminClient& admin, const std::filesystem::path& path,
-                                    Duration max_pause, const ProgressHandler& report_progress);
+Result<BackupSummary> create_backup(AdminClient& admin, const ClusterMap& map,
+                                    const std::filesystem::path& path, Duration max_pause,
+                                    const ProgressHandler& report_progress);
 
 // Replaces each record of the file in the cluster, which may have any shard count. It can be
 // repeated after a failure. client must have no I/O thread. record_count is for the progress.

@@ -71,12 +71,13 @@ void BackupWriter::add_operation(const Operation& operation) {
   }
 }
 
-Result<BackupSummary> BackupWriter::finish_file(std::string cluster_name, ClusterId cluster_id,
+Result<BackupSummary> BackupWriter::finish_file(const ClusterConfig& config, ClusterId cluster_id,
                                                 std::uint64_t creation_time_ms) {
   if (!operations_.empty()) {
     write_block(operations_block, operations_);
   }
-  summary_.cluster_name = std::move(cluster_name);
+  summary_.cluster_name = config.name;
+  summary_.strong_only_fields = config.strong_only_fields;
   summary_.cluster_id = cluster_id;
   summary_.creation_time_ms = creation_time_ms;
   write_block(summary_block, encode_to_string(summary_));

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "common/atomic_file.h"
+#include "common/config.h"
 #include "common/types.h"
 #include "tandemkv/request.h"
 #include "tandemkv/status.h"
@@ -20,11 +21,13 @@ struct BackupSummary {
   std::uint64_t creation_time_ms = 0;  // Unix time.
   std::uint64_t record_count = 0;
   std::uint64_t operation_count = 0;
-  ClusterId cluster_id = ClusterId::None;  // None in format version 1.
+  ClusterId cluster_id = ClusterId::None;       // None in format version 1.
+  std::vector<std::string> strong_only_fields;  // Empty in format version 1.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cluster_name, self.creation_time_ms, self.record_count, self.operation_count);
     visit.visit_added(self.cluster_id);
+    visit.visit_added(self.strong_only_fields);
   }
 };
 
@@ -39,7 +42,7 @@ class BackupWriter {
   void add_operation(const Operation& operation);
   [[nodiscard]] const Status& get_status() const { return status_; }
   [[nodiscard]] std::uint64_t get_record_count() const { return summary_.record_count; }
-  Result<BackupSummary> finish_file(std::string cluster_name, ClusterId cluster_id,
+  Result<BackupSummary> finish_file(const ClusterConfig& config, ClusterId cluster_id,
                                     std::uint64_t creation_time_ms);
 
  private:

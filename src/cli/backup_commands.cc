@@ -1,3 +1,4 @@
+#include <absl/algorithm/container.h>
 #include <absl/strings/escaping.h>
 #include <fmt/chrono.h>
 
@@ -6,6 +7,7 @@
 #include "backup/backup.h"
 #include "cli/admin_support.h"
 #include "cluster/admin/map_client.h"
+#include "cluster/admin/settings_client.h"
 #include "common/check.h"
 #include "common/cluster_id.h"
 #include "common/keys.h"
@@ -79,12 +81,13 @@ Result<BackupSummary> verify_backup(const std::filesystem::path& path) {
 }
 
 Status run_backup(AdminClient& admin, const BackupOptions& options) {
-  if (Status status = discover_nodes(admin); !status.is_ok()) {
-    return status;
+  const Result<ClusterMap> map = MapClient(admin).fetch_map();
+  if (!map.is_ok()) {
+    return map.get_status();
   }
   return print_summary(
-      "Saved", create_backup(admin, options.path, std::chrono::milliseconds(options.max_pause_ms),
-                             ProgressPrinter()));
+      "Saved", create_backup(admin, *map, options.path,
+                             std::chrono::milliseconds(options.max_pause_ms), ProgressPrinter()));
 }
 
 Status check_cluster_empty(AdminClient& admin) {
@@ -105,6 +108,30 @@ Status check_cluster_empty(AdminClient& admin) {
   return status;
 }
 
+// The file from which the target was created may predate a `config set` in the source.
+Status restore_strong_only_fields(AdminClient& admin, const BackupSummary& summary) {
+  const Result<ClusterMap> map = MapClient(admin).fetch_map();
+  if (!map.is_ok() || map->cluster_id == summary.cluster_id) {
+    return map.get_status();
+  }
+  ClusterConfig config;
+  apply_stored_settings(map->settings, config);
+  for (const std::string& field : summary.strong_only_fields) {
+    if (!absl::c_linear_search(config.strong_only_fields, field)) {
+      config.strong_only_fields.push_back(field);
+    }
+  }
+  std::vector<std::string> changes = list_stored_assignments(config);
+  std::erase_if(changes, [&](const std::string& change) {
+    return absl::c_linear_search(map->settings.assignments, change);
+  });
+  if (changes.empty()) {
+    return {};
+  }
+  fmt::print("Setting {}, which adds those of the backup.\n", fmt::join(changes, " "));
+  return set_stored_settings(admin, changes).get_status();
+}
+
 Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
                    const BackupOptions& options) {
   if (std::filesystem::is_other(options.path)) {
@@ -123,6 +150,9 @@ Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
     return summary.get_status();
   }
   if (Status status = check_source(admin, *summary, options); !status.is_ok()) {
+    return status;
+  }
+  if (Status status = restore_strong_only_fields(admin, *summary); !status.is_ok()) {
     return status;
   }
   Result<Client> client = Client::open_cluster(

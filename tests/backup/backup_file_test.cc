@@ -21,7 +21,7 @@ class BackupFileTest : public testing::Test {
       writer.add_operation({OperationKind::DeleteRecord, std::to_string(index)});
       writer.add_operation({OperationKind::Set, std::to_string(index), "field", value});
     }
-    ASSERT_TRUE(writer.finish_file("name", ClusterId{2}, 1).is_ok());
+    ASSERT_TRUE(writer.finish_file({.name = "name"}, ClusterId{2}, 1).is_ok());
   }
 
   [[nodiscard]] std::string get_error(std::string_view contents) const {
@@ -72,7 +72,7 @@ TEST_F(BackupFileTest, KeepsAFileThatAppearsDuringTheBackup) {
   BackupWriter writer(path);
   ASSERT_TRUE(writer.create_file().is_ok());
   ASSERT_TRUE(replace_file(path, "other").is_ok());
-  EXPECT_THAT(writer.finish_file("name", ClusterId{2}, 1).get_status().message,
+  EXPECT_THAT(writer.finish_file({.name = "name"}, ClusterId{2}, 1).get_status().message,
               testing::HasSubstr("already exists"));
   EXPECT_EQ(*read_file(path, mebibyte), "other");
 }

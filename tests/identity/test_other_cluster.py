@@ -117,3 +117,15 @@ def test_overwrite_needs_the_name_of_another_source(source_name):
             target.run_client_command(*command, "--source-cluster", name)
             assert target.run_client_command("get", "a", "b") == "source\n"
             target.run_client_command("restore", "--overwrite", target.directory / "backup")
+
+
+def test_restore_adds_the_strong_only_fields_of_its_source():
+    with prepare_cluster(1, 1) as source, prepare_cluster(1, 1) as target:
+        for cluster, field in ((source, "coins"), (target, "gems")):
+            cluster.create_cluster(1)
+            cluster.run_client_command("config", "set", f'strong_only_fields=["{field}"]')
+        source.run_client_command("backup", source.directory / "backup")
+        target.run_client_command("restore", source.directory / "backup")
+
+        for field in ("coins", "gems"):
+            assert "strong-only" in target.get_error("set", "a", field, 1, "--consistency=causal")
