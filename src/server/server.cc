@@ -62,7 +62,8 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   auto wal = open_posix_wal({.directory = options.data_directory / "wal",
                              .marker_file = *marker_path,
                              .segment_bytes = config.settings.wal_segment_bytes,
-                             .disk_space = disk_space.get()},
+                             .disk_space = disk_space.get(),
+                             .accepts_damage = config.replica_count > 1},
                             loop);
   if (!wal.is_ok()) {
     return wal.get_status();

@@ -17,10 +17,12 @@ constexpr std::size_t recovery_readahead_bytes = 8 * mebibyte;
 
 }  // namespace
 
-SegmentedWal::SegmentedWal(std::unique_ptr<WalDisk> disk, std::size_t max_segment_bytes)
+SegmentedWal::SegmentedWal(std::unique_ptr<WalDisk> disk, std::size_t max_segment_bytes,
+                           bool accepts_damage)
     : disk_(*disk),
       pool_(disk_, max_segment_bytes, [this] { start_pending_jobs(); }),
       block_bytes_(disk_.get_block_bytes()),
+      accepts_damage_(accepts_damage),
       owned_disk_(std::move(disk)) {}
 
 Result<WalRecovery> SegmentedWal::recover_frames(
@@ -76,10 +78,17 @@ Result<WalRecovery> SegmentedWal::replay_batches(
     has_cursor_batch = true;
     contains_marker |= marker && marker->durable_end == end_;
   }
-  const bool is_damaged =
-      !has_cursor_batch || (marker && !contains_marker) || reader.has_later_batch();
+  const bool is_damaged = !has_cursor_batch || (marker && !contains_marker) ||
+                          reader.has_truncated_segment() || reader.has_later_batch();
   if (!reader.get_status().is_ok()) {
     return reader.get_status();
+  }
+  if (is_damaged && !accepts_damage_) {
+    return make_error(ErrorCode::IoError,
+                      "the WAL is corrupt, incomplete or an old copy from offset {} of segment {} "
+                      "on, and no other replica can rebuild it; put the right files back, or "
+                      "restore a backup",
+                      end_.position.offset, end_.position.segment);
   }
   if (is_damaged) {
     return WalRecovery{WalCondition::Damaged, fresh_boot_id};

@@ -14,7 +14,9 @@ namespace tandemkv {
 // The WAL of the server and of the simulator. See docs/disk-format.md.
 class SegmentedWal final : public Wal {
  public:
-  SegmentedWal(std::unique_ptr<WalDisk> disk, std::size_t max_segment_bytes);
+  // Without accepts_damage, recovery fails and writes nothing instead of returning Damaged.
+  SegmentedWal(std::unique_ptr<WalDisk> disk, std::size_t max_segment_bytes,
+               bool accepts_damage = true);
 
   Result<WalRecovery> recover_frames(
       std::string_view cursor, BootId fresh_boot_id,
@@ -57,6 +59,7 @@ class SegmentedWal final : public Wal {
   WalDisk& disk_;
   SegmentPool pool_;
   const std::uint32_t block_bytes_;
+  const bool accepts_damage_;
   BootId boot_id_ = BootId::None;
   ByteBuffer open_buffer_;
   BatchNumber open_batch_ = 1;

@@ -12,6 +12,7 @@ std::optional<std::string_view> WalReader::read_batch() {
   auto segment = segments_.find(next.position.segment);
   while (segment != segments_.end()) {
     if (next.position.offset >= segment->second) {
+      has_truncated_segment_ |= segment->second == 0;
       ++segment;
       next.position.offset = 0;
       continue;
@@ -25,7 +26,8 @@ std::optional<std::string_view> WalReader::read_batch() {
     }
     const std::string_view fragment = read_bytes(
         *segment, next.position.offset, sizeof *header + header->payload_bytes, readahead_bytes_);
-    if (fragment.empty()) {
+    if (fragment.size() < sizeof *header + header->payload_bytes) {
+      has_truncated_segment_ = status_.is_ok();
       break;
     }
     const std::string_view payload = fragment.substr(sizeof *header);

@@ -24,6 +24,8 @@ class WalReader {
   // Call after read_batch returned nothing. A batch is written only after its predecessor is
   // durable, so any fragment of a later batch proves that the unreadable one is not a torn tail.
   bool has_later_batch();
+  // Segments have their full size before any write, so no torn write can cause this.
+  [[nodiscard]] bool has_truncated_segment() const { return has_truncated_segment_; }
   // An error once a read has failed, or has met an intact header of another format version.
   [[nodiscard]] const Status& get_status() const { return status_; }
 
@@ -43,6 +45,7 @@ class WalReader {
   WalPosition loaded_position_;
   ByteBuffer batch_;
   Status status_;
+  bool has_truncated_segment_ = false;
 };
 
 }  // namespace tandemkv

@@ -260,7 +260,7 @@ Result<std::unique_ptr<Wal>> open_posix_wal(const PosixWalOptions& options, Even
   return {std::make_unique<SegmentedWal>(
       std::make_unique<PosixWalDisk>(options.directory, std::move(*lock), std::move(*marker),
                                      options.disk_space, loop),
-      options.segment_bytes)};
+      options.segment_bytes, options.accepts_damage)};
 }
 
 }  // namespace tandemkv
