@@ -28,7 +28,7 @@ class MapFollower {
   [[nodiscard]] const std::vector<NodeId>& get_clock_peers() const { return clock_peers_; }
 
  private:
-  void select_clock_peers();
+  void update_clock_sources();
 
   const NodeId node_id_;
   ClusterConfig& config_;

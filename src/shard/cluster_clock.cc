@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
 
 #include "common/instrumentation.h"
 
@@ -47,11 +48,36 @@ std::int64_t to_milliseconds(Duration time) {
 
 }  // namespace
 
+NodeId ClockSources::get_clock(NodeId node) const {
+  const auto entry = clock_by_node.find(node);
+  return entry == clock_by_node.end() ? node : entry->second;
+}
+
 ClusterClock::ClusterClock(const Clock& clock, std::size_t replica_count, Duration failure_timeout)
     : clock_(clock),
       replica_count_(replica_count),
       steady_offset_(clock.get_wall_time() - get_monotonic_time()) {
   set_failure_timeout(failure_timeout);
+}
+
+void ClusterClock::set_sample(NodeId peer, const ClockSample& sample) {
+  if (const NodeId clock = sources_.get_clock(peer); clock != sources_.own_clock) {
+    samples_[clock] = {sample, peer};
+  }
+}
+
+void ClusterClock::erase_sample(NodeId peer) {
+  const auto entry = samples_.find(sources_.get_clock(peer));
+  if (entry != samples_.end() && entry->second.peer == peer) {
+    samples_.erase(entry);
+  }
+}
+
+void ClusterClock::set_sources(ClockSources sources) {
+  sources_ = std::move(sources);
+  for (const auto& [clock, sample] : std::exchange(samples_, {})) {
+    set_sample(sample.peer, sample);
+  }
 }
 
 void ClusterClock::set_failure_timeout(Duration failure_timeout) {
@@ -60,17 +86,19 @@ void ClusterClock::set_failure_timeout(Duration failure_timeout) {
 
 std::size_t ClusterClock::get_quorum_size() const {
   // Without replication, a node serves its shards while all other nodes are down.
-  const bool can_be_alone =
-      is_single_node_ || (is_confirmed_ && isolated_tick_count_ >= min_isolated_tick_count);
-  return std::max<std::size_t>(std::max(samples_.size() + 1, replica_count_) / 2 + 1,
-                               can_be_alone ? 1 : 2);
+  const bool can_be_alone = sources_.clock_count == 1 ||
+                            (is_confirmed_ && isolated_tick_count_ >= min_isolated_tick_count);
+  // A majority of a shard's replicas has at least this many clocks.
+  const std::size_t majority_clock_count = (std::min(replica_count_, sources_.clock_count) + 1) / 2;
+  return std::max<std::size_t>(
+      {(samples_.size() + 1) / 2 + 1, majority_clock_count, can_be_alone ? 1U : 2U});
 }
 
 ClusterClock::OffsetRange ClusterClock::find_range(Duration ClockSample::*time, Duration own_offset,
                                                    std::size_t quorum_size) const {
   Durations min_offsets{own_offset};
   Durations max_offsets{own_offset};
-  for (const auto& [peer, sample] : samples_) {
+  for (const auto& [clock, sample] : samples_) {
     min_offsets.push_back(sample.*time - sample.max_read_time.time_since_epoch());
     max_offsets.push_back(sample.*time - sample.min_read_time.time_since_epoch());
   }
@@ -106,7 +134,7 @@ void ClusterClock::update_bounds() {
   latest_offset_ = limit_offset(steady_offset_, range.min_upper, range.max_upper);
   // The lower bound adds nothing for the age of a sample, which this node's clock alone measures.
   Durations times;
-  for (const auto& [peer, sample] : samples_) {
+  for (const auto& [clock, sample] : samples_) {
     times.push_back(sample.steady_time);
   }
   min_earliest_time_ =
@@ -137,10 +165,10 @@ Duration ClusterClock::get_wall_clock_error() const {
 
 std::string ClusterClock::describe_problem() const {
   if (const Duration error = get_wall_clock_error(); abs(error) > max_wall_clock_error) {
-    return fmt::format("its clock is {:.1f} s {} the cluster time{}",
-                       std::chrono::duration<double>(abs(error)).count(),
-                       error > 0s ? "ahead of" : "behind",
-                       is_single_node_ ? "; if the clock is correct, restart the node" : "");
+    return fmt::format(
+        "its clock is {:.1f} s {} the cluster time{}",
+        std::chrono::duration<double>(abs(error)).count(), error > 0s ? "ahead of" : "behind",
+        sources_.clock_count == 1 ? "; if the clock is correct, restart the node" : "");
   }
   if (get_bounds().is_precise) {
     return {};

@@ -26,6 +26,16 @@ struct ClockSample {
   Instant max_read_time;
 };
 
+// The nodes of one machine read the same clock, which must count once. A clock is identified by
+// one of its nodes.
+struct ClockSources {
+  std::map<NodeId, NodeId> clock_by_node;  // A node that is absent has a clock of its own.
+  NodeId own_clock = NodeId::None;
+  std::size_t clock_count = SIZE_MAX;  // Of the whole cluster.
+
+  [[nodiscard]] NodeId get_clock(NodeId node) const;
+};
+
 // X1, X2: the time by which records expire, which a minority of wrong clocks cannot move.
 //
 // Each node has a steady time: its monotonic clock plus an offset that only a quorum of wall clocks
@@ -36,10 +46,10 @@ class ClusterClock {
   ClusterClock(const Clock& clock, std::size_t replica_count, Duration failure_timeout);
 
   // These take effect with the next update_bounds.
-  void set_sample(NodeId peer, const ClockSample& sample) { samples_[peer] = sample; }
-  void erase_sample(NodeId peer) { samples_.erase(peer); }
+  void set_sample(NodeId peer, const ClockSample& sample);
+  void erase_sample(NodeId peer);
   void set_failure_timeout(Duration failure_timeout);
-  void set_single_node(bool is_single_node) { is_single_node_ = is_single_node; }
+  void set_sources(ClockSources sources);
 
   void update_bounds();
   // Call once per tick. It includes update_bounds.
@@ -58,6 +68,10 @@ class ClusterClock {
   [[nodiscard]] bool has_sample_request() const { return has_sample_request_; }
 
  private:
+  struct PeerSample : ClockSample {
+    NodeId peer = NodeId::None;
+  };
+
   // Offsets from the monotonic clock. A quorum of clocks is at least at lower. The value that a
   // quorum does not exceed is between min_upper and max_upper, which differ by message delays.
   struct OffsetRange {
@@ -75,9 +89,9 @@ class ClusterClock {
   const Clock& clock_;
   const std::size_t replica_count_;
   Duration max_uncertainty_{};
-  std::map<NodeId, ClockSample> samples_;
+  ClockSources sources_;
+  std::map<NodeId, PeerSample> samples_;  // The latest of each other clock.
   Duration steady_offset_;
-  bool is_single_node_ = false;
   bool is_confirmed_ = false;  // A quorum of wall clocks has agreed since the start.
   std::size_t isolated_tick_count_ = 0;
 
