@@ -150,6 +150,17 @@ void SimulatedCluster::set_placement(ShardId shard, std::vector<NodeId> placemen
   scheduler_.write_trace("fault: shard={} is placed on {}", shard, fmt::join(placement, ","));
   ++map_.version;
   map_.placement[to_integer(shard)] = std::move(placement);
+  if (map_.find_move(shard) == nullptr) {
+    map_.moves.push_back({shard});
+  }
+}
+
+void SimulatedCluster::complete_moves() {
+  ++map_.version;
+  map_.moves.clear();
+  for (SimulatedNode& node : nodes_) {
+    node.set_cluster_map(map_);
+  }
 }
 
 void SimulatedCluster::end_faults() {
@@ -199,7 +210,7 @@ std::string SimulatedCluster::find_divergence(ShardId shard) {
   if (leader == nullptr) {
     return "no leader serves";
   }
-  if (!map_.moves.empty()) {
+  if (has_admin_service_ && !map_.moves.empty()) {
     return fmt::format("the move of shard {} is not complete", map_.moves.front().shard);
   }
   const RaftState& leader_state = leader->get_raft_state(shard);

@@ -70,6 +70,8 @@ class SimulatedCluster {
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // Creates the next version of the cluster map. The caller passes it to the nodes.
   void set_placement(ShardId shard, std::vector<NodeId> placement);
+  // Gives the nodes a map without moves. Precondition: every view has reached its placement.
+  void complete_moves();
   // Restores the network, the clocks and the disks, and starts every node with the latest map.
   // From then on, foreign disks are replaced.
   void end_faults();

@@ -17,12 +17,14 @@ constexpr std::size_t sample_size = 8;
 }  // namespace
 
 IdentityPoll::IdentityPoll(const ClusterConfig& config, NodeId node_id, const Clock& clock,
-                           Transport& transport, NodeIdentity& identity, std::uint64_t random_seed)
+                           Transport& transport, NodeIdentity& identity, ReplicaSet& replicas,
+                           std::uint64_t random_seed)
     : config_(config),
       node_id_(node_id),
       clock_(clock),
       transport_(transport),
       identity_(identity),
+      replicas_(replicas),
       random_(random_seed),
       round_interval_(config.settings.tick_interval),
       announced_cluster_id_(identity.get_cluster_id()) {
@@ -69,7 +71,7 @@ Instant IdentityPoll::run_pending_work() {
   start_time_ = now;
   round_interval_ = std::min(2 * round_interval_, round_timeout);
   if (!identity_.has_chosen_cluster() || announced_cluster_id_ != identity_.get_cluster_id() ||
-      !may_serve_new_clients()) {
+      !may_serve_new_clients() || replicas_.has_suspended_replica()) {
     start_round();
     return now;
   }
@@ -116,6 +118,7 @@ void IdentityPoll::finish_round() {
   maps_.clear();
   is_round_open_ = false;
   has_finished_round_ = true;
+  replicas_.confirm_map();
 }
 
 // Returns the latest map of the cluster to join, or null if there is none or the unanswered lookups
@@ -154,6 +157,8 @@ void IdentityPoll::handle_frame(ConnectionId connection, std::string_view payloa
     if (!identity_.has_chosen_cluster() && reply.map.cluster_id != ClusterId::None &&
         reply.map.placement.size() == config_.shard_count + 1) {
       maps_[node] = std::move(reply.map);
+    } else if (reply.map.cluster_id == identity_.get_cluster_id()) {
+      identity_.update_map(std::move(reply.map));
     }
   }
   transport_.close_connection(connection);

@@ -34,11 +34,13 @@ struct IdentityReply {
 
 // N2: asks a sample of the other nodes for their clusters, in rounds, and lets an empty node join
 // the one that is running. A lookup also tells its receiver the sender's cluster, so one round of
-// each node that has joined spreads a new cluster to all founders.
+// each node that has joined spreads a new cluster to all founders. The replies also bring
+// a restarted node the latest map without the metadata shard (V8).
 class IdentityPoll final : public TransportHandler {
  public:
   IdentityPoll(const ClusterConfig& config, NodeId node_id, const Clock& clock,
-               Transport& transport, NodeIdentity& identity, std::uint64_t random_seed);
+               Transport& transport, NodeIdentity& identity, ReplicaSet& replicas,
+               std::uint64_t random_seed);
 
   // Call when node says, in a lookup or a Hello, that it belongs to cluster_id.
   void record_claim(NodeId node, std::string_view address, ClusterId cluster_id);
@@ -70,6 +72,7 @@ class IdentityPoll final : public TransportHandler {
   const Clock& clock_;
   Transport& transport_;
   NodeIdentity& identity_;
+  ReplicaSet& replicas_;
   std::mt19937_64 random_;
   std::map<NodeId, Contact> contacts_;
   // Of the current round.

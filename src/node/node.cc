@@ -86,7 +86,7 @@ Status Node::recover_state() {
   identity_.recover_disk_id(DiskId{random_.draw_bits() | 1}, needs_first_checkpoint_,
                             startup_batch);
   identity_poll_.emplace(config_, get_id(), environment_.clock, environment_.transport, identity_,
-                         random_.draw_bits());
+                         worker_.get_replica_set(), random_.draw_bits());
   connections_.emplace(environment_, identity_, *identity_poll_, links_,
                        fitness_.get_reachability(), worker_);
   spdlog::info("node {} {}", get_id(),

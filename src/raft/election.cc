@@ -36,6 +36,21 @@ bool Election::is_yielding_to_fitter_replicas() const {
          state_.get_leaderless_time() < environment_.settings.failure_timeout;
 }
 
+void Election::set_possibly_removed(bool is_possibly_removed) {
+  const bool was_suspended = is_suspended();
+  is_possibly_removed_ = is_possibly_removed;
+  if (was_suspended && !is_suspended()) {
+    attempt_count_ = 0;
+    schedule_first_campaign();
+  }
+}
+
+// Old disks of all voters of an earlier view would otherwise be a quorum (V2).
+bool Election::is_suspended() const {
+  return is_possibly_removed_ && state_.get_trust() != Trust::Verified &&
+         !IS_MUTATED("V8_removed_old_disk_votes");
+}
+
 bool Election::is_eligible() const {
   // A replica that a pending view removes may hold the only log that can win. So may a learner,
   // whose vote another candidate needs because that one's pending view has promoted it.
@@ -43,7 +58,7 @@ bool Election::is_eligible() const {
     return view.find_member(environment_.node_id) != nullptr;
   };
   return state_.get_trust() != Trust::Excluded && !environment_.peers.get_own_state().is_stopping &&
-         !state_.is_frozen() && !is_yielding_to_intact_replicas() &&
+         !state_.is_frozen() && !is_suspended() && !is_yielding_to_intact_replicas() &&
          (is_candidate_in(state_.get_last_view()) || is_candidate_in(state_.get_committed_view()));
 }
 

@@ -47,6 +47,11 @@ class Election {
   void start_election();
   [[nodiscard]] bool is_eligible() const;
 
+  // V8: whether the shard may have completed a change of its members that removed this replica.
+  void set_possibly_removed(bool is_possibly_removed);
+  // A suspended replica neither votes nor stands for election.
+  [[nodiscard]] bool is_suspended() const;
+
  private:
   // Ends any campaign, and leaves another candidate the time to win.
   void postpone_campaign();
@@ -68,6 +73,7 @@ class Election {
   const VoteRecordSource& records_;
   bool is_pre_candidate_ = false;  // For the next term.
   bool is_candidate_ = false;      // In the current term.
+  bool is_possibly_removed_ = false;
   Instant campaign_time_;
   std::size_t attempt_count_ = 0;  // Since the replica last knew a leader.
   BatchNumber voting_batch_ = 0;   // Holds the term or the vote. 0 once that is durable.

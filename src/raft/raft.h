@@ -41,6 +41,11 @@ class Raft {
   void set_initial_trust(Trust trust);
   // V3: call after a recovery that has found the disk corrupt or old.
   void exclude_damaged_disk();
+  // V8.
+  void set_possibly_removed(bool is_possibly_removed) {
+    election_.set_possibly_removed(is_possibly_removed);
+  }
+  [[nodiscard]] bool is_suspended() const { return election_.is_suspended(); }
 
   [[nodiscard]] RaftState& get_state() { return state_; }
   [[nodiscard]] const RaftState& get_state() const { return state_; }

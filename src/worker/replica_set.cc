@@ -30,7 +30,7 @@ Replica& ReplicaSet::open_replica(ShardId shard) {
   if (!replica) {
     replica = std::make_unique<Replica>(environment_, shard, initial_placement_[to_integer(shard)],
                                         log_bytes_);
-    replica->get_raft().get_state().set_placement(map_.placement[to_integer(shard)]);
+    apply_placement(*replica);
     const auto next =
         absl::c_find_if(replicas_, [&](Replica* other) { return other->get_shard() > shard; });
     replicas_.insert(next, replica.get());
@@ -41,9 +41,36 @@ Replica& ReplicaSet::open_replica(ShardId shard) {
 void ReplicaSet::follow_placement() {
   for (std::uint32_t shard = 0; shard < by_shard_.size(); ++shard) {
     if (by_shard_[shard] || absl::c_linear_search(map_.placement[shard], environment_.node_id)) {
-      open_replica(ShardId{shard}).get_raft().get_state().set_placement(map_.placement[shard]);
+      apply_placement(open_replica(ShardId{shard}));
     }
   }
+}
+
+void ReplicaSet::apply_placement(Replica& replica) {
+  const ShardId shard = replica.get_shard();
+  Raft& raft = replica.get_raft();
+  raft.get_state().set_placement(map_.placement[to_integer(shard)]);
+  bool is_removed =
+      !raft.get_state().is_placed(environment_.node_id) && map_.find_move(shard) == nullptr;
+  // After a power loss, the map that added a replica of the metadata shard may exist only in that
+  // shard's log, which then needs this replica's vote.
+  if (to_integer(shard) == by_shard_.size() - 1) {
+    was_metadata_member_ |= !is_removed;
+    is_removed &= was_metadata_member_;
+  }
+  raft.set_possibly_removed(is_removed || !is_map_confirmed_);
+}
+
+void ReplicaSet::confirm_map() {
+  if (!std::exchange(is_map_confirmed_, true)) {
+    follow_placement();
+  }
+}
+
+bool ReplicaSet::has_suspended_replica() const {
+  return !is_map_confirmed_ || absl::c_any_of(replicas_, [](Replica* replica) {
+    return replica->get_raft().is_suspended() && !replica->get_raft_state().is_inactive();
+  });
 }
 
 bool ReplicaSet::run_timers() {

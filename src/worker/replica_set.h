@@ -28,6 +28,9 @@ class ReplicaSet {
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // Call after the map has changed.
   void follow_placement();
+  // V8: call when other nodes have had the time to report a later map.
+  void confirm_map();
+  [[nodiscard]] bool has_suspended_replica() const;
   void send_shard_info(ConnectionId connection, ShardId shard) const;
   [[nodiscard]] const Placement& get_initial_placement() const { return initial_placement_; }
 
@@ -43,12 +46,16 @@ class ReplicaSet {
   bool evict_records(std::size_t record_count);
 
  private:
+  void apply_placement(Replica& replica);
+
   const ShardEnvironment& environment_;
   const ClusterMap& map_;
   std::size_t log_bytes_ = 0;
   const Placement initial_placement_;
   std::vector<std::unique_ptr<Replica>> by_shard_;
   std::vector<Replica*> replicas_;
+  bool is_map_confirmed_ = false;
+  bool was_metadata_member_ = false;  // In any map that this process has followed.
   std::size_t eviction_cursor_ = 0;
   bool has_follower_progress_ = false;  // In this round of the eviction cursor.
   bool are_leaders_spared_ = false;

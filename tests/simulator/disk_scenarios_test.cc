@@ -121,6 +121,38 @@ TEST_F(DiskScenario, ElectsNoOutdatedReplicaWithOldDiskAndRemovedReplica) {
   EXPECT_EQ(read_value("owner"), "committed");
 }
 
+TEST_F(DiskScenario, ElectsNoLeaderAmongOldDisksOfEarlierView) {
+  options_.replica_count = 3;
+  options_.spare_node_count = 2;
+  start_cluster();
+  write_value("owner", "old");
+  const auto get_node = [&](std::uint32_t id) -> auto& { return cluster_->get_node(NodeId{id}); };
+  const std::array old_disks{get_node(1).get_storage().copy_disk(),
+                             get_node(2).get_storage().copy_disk(),
+                             get_node(3).get_storage().copy_disk()};
+  replace_node(get_node(2), get_node(4));
+  replace_node(get_node(3), get_node(5));
+  cluster_->complete_moves();
+  ASSERT_TRUE(execute_request(open_session(), make_set(Strong, "owner", "new")).is_ok());
+  // The current leader must not be the first to reach the old disks.
+  const FilterId appends = drop_appends();
+  const FilterId signals = filter_messages<ShardSignal>(
+      FilterAction::Drop, [](const Envelope&, const ShardSignal&) { return true; });
+  for (std::uint32_t id = 1; id <= old_disks.size(); ++id) {
+    get_node(id).stop_process(Failure::PowerLoss);
+    get_node(id).get_storage().restore_disk(*old_disks[id - 1]);
+    get_node(id).start_process();
+  }
+  const FilterId votes = restrict_elections(&get_node(2));
+  run_for(5s);
+  EXPECT_EQ(get_node(2).get_counters().won_elections, 0);
+
+  for (const FilterId filter : {appends, signals, votes}) {
+    get_network().remove_filter(filter);
+  }
+  EXPECT_EQ(read_value("owner"), "new");
+}
+
 TEST_F(DiskScenario, ConvergesAfterLeaderDiesDuringSnapshotTransfer) {
   use_tiny_storage();
   start_cluster();
