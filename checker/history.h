@@ -37,6 +37,8 @@ struct HistoryHeader {
   std::vector<std::uint32_t> sampled_shards;  // Empty: all shards.
   // The times order each session's submissions and the deliveries of its replies exactly.
   bool has_delivery_order = false;
+  // A session may send consecutive requests as one, as the gateway does with a pipeline.
+  bool has_merged_requests = false;
   // Bound on how early or late a time to live ends. Absent: a record may expire at any time.
   std::optional<Timestamp> max_expiry_error;
 

@@ -162,6 +162,9 @@ std::string format_header(const HistoryHeader& header) {
   if (header.has_delivery_order) {
     writer.add_key("has_delivery_order").add_scalar(true);
   }
+  if (header.has_merged_requests) {
+    writer.add_key("has_merged_requests").add_scalar(true);
+  }
   writer.close_line();
   return writer.take_text();
 }

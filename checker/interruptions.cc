@@ -32,9 +32,10 @@ void check_follower(Model& model, const SessionFailures& failures, Index request
   const Index interruption = failures.interruption;
   ++model.report.coverage.interrupted_request_count;
   const RequestState& state = model.requests[request];
-  // The gateway sends several commands as one atomic request, so they are indeterminate together.
+  const bool may_share_outcome =
+      model.history.header.has_merged_requests && failures.is_indeterminate;
   if (state.is_answered() ||
-      (state.outcome->code == ErrorCode::Indeterminate && !failures.is_indeterminate)) {
+      (state.outcome->code == ErrorCode::Indeterminate && !may_share_outcome)) {
     model.add_violation(
         ViolationKind::LossReport,
         fmt::format("{} was sent, although it was submitted before the application had the reply "

@@ -132,6 +132,7 @@ HistoryHeader parse_header(Json object) {
                          return static_cast<std::uint32_t>(parse_number(shard));
                        })};
   header.has_delivery_order = get_optional<bool>(object, "has_delivery_order");
+  header.has_merged_requests = get_optional<bool>(object, "has_merged_requests");
   if (has_member(object, "max_expiry_error")) {
     header.max_expiry_error = get_time(object, "max_expiry_error");
   }
@@ -152,6 +153,7 @@ void merge_header(const HistoryHeader& header, HistoryHeader& merged) {
   }
   merged.initial_state = std::max(merged.initial_state, header.initial_state);
   merged.has_delivery_order &= header.has_delivery_order;
+  merged.has_merged_requests |= header.has_merged_requests;
   merged.max_clock_error = std::max(merged.max_clock_error, header.max_clock_error);
   merged.max_expiry_error = merged.max_expiry_error && header.max_expiry_error
                                 ? std::max(merged.max_expiry_error, header.max_expiry_error)

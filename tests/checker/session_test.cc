@@ -102,6 +102,27 @@ TEST_F(SessionTest, RejectsEffectOfRequestSubmittedBeforeDeliveryOfRefusal) {
   expect_violation_from(LossReport, 1, make_strong().set_field("player", "reward", "sword"));
 }
 
+TEST_F(SessionTest, RejectsIndeterminateWriteBehindAnotherUnlessRequestsAreMerged) {
+  for (const bool has_merged_requests : {false, true}) {
+    recorder_ = HistoryRecorder({.shard_count = 1000,
+                                 .has_delivery_order = true,
+                                 .has_merged_requests = has_merged_requests});
+    const Timestamp submission_time = advance_time();
+    for (const RequestNumber number : {1U, 2U}) {
+      recorder_.record_invocation(submission_time, {1, 1}, number,
+                                  make_strong().set_integer("player", "step", number));
+    }
+    for (const RequestNumber number : {1U, 2U}) {
+      recorder_.record_completion(advance_time(), {1, 1}, {{ErrorCode::Indeterminate}, number});
+    }
+    if (has_merged_requests) {
+      expect_no_violation();
+    } else {
+      expect_violation(LossReport);
+    }
+  }
+}
+
 TEST_F(SessionTest, RejectsRollbackWithoutLoss) {
   add_two_causal_writes();
   add_rollback({});

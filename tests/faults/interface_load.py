@@ -252,7 +252,8 @@ class InterfaceLoad:
         """Requires a passed history check, and returns figures."""
         path = self.cluster.directory / "interface_history.jsonl"
         header = {"type": "tandemkv_history", "version": 1, "shard_count": SHARD_COUNT,
-                  "initial_state": "empty", "has_delivery_order": True}
+                  "initial_state": "empty", "has_delivery_order": True,
+                  "has_merged_requests": True}
         path.write_text("".join(json.dumps(event) + "\n" for event in [header, *self.events]))
         counts = check_history(self.cluster, path)
         statuses = Counter(
