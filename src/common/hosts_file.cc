@@ -161,7 +161,8 @@ Status check_distinct_hosts(const std::vector<HostLine>& lines) {
 // Finds a line that is valid by itself, but is unlike the others.
 Status check_uniform_lines(const std::vector<HostLine>& lines) {
   const auto is_plain_word = [](const HostLine& line) {
-    return line.entry.host.find_first_of("0123456789.") == std::string::npos;
+    return line.entry.host != "localhost" &&
+           line.entry.host.find_first_of("0123456789.:") == std::string::npos;
   };
   if (lines.size() > 2 && is_plain_word(lines.front()) &&
       std::none_of(lines.begin() + 1, lines.end(), is_plain_word)) {

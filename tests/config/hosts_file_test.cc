@@ -25,6 +25,12 @@ TEST(HostsFileTest, VariantsGiveResultOfCleanFile) {
   }
 }
 
+TEST(HostsFileTest, LocalhostOnFirstLineIsNoTitle) {
+  EXPECT_THAT(*parse_hosts_file("localhost\n127.0.0.2\n127.0.0.3", 1),
+              ElementsAre(HostEntry{"localhost", "", 1}, HostEntry{"127.0.0.2", "", 1},
+                          HostEntry{"127.0.0.3", "", 1}));
+}
+
 TEST(HostsFileTest, EmptyZoneColumnOfEveryLineMeansNoZones) {
   EXPECT_THAT(*parse_hosts_file("kv1,,2\nkv2;;3", 1),
               ElementsAre(HostEntry{"kv1", "", 2}, HostEntry{"kv2", "", 3}));
