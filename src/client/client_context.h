@@ -9,10 +9,15 @@
 
 #include "client/client_metrics.h"
 #include "client/timer_queue.h"
+#include "common/rate_limited_log.h"
 #include "common/types.h"
 #include "tandemkv/client.h"
 
 namespace tandemkv {
+
+inline WarningHandler get_warning_handler(const ClientOptions& options) {
+  return options.on_warning ? options.on_warning : print_warning;
+}
 
 // The state that all parts of one ClientCore share.
 struct ClientContext {

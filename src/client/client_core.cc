@@ -186,4 +186,16 @@ void ClientCore::fail_unanswered_requests() {
 
 void ClientCore::close_client_ids() { implementation_->caller.close_client_ids(); }
 
+void ClientCore::resolve_causal_writes(const std::function<bool()>& wait_for_events) {
+  WriteTracker& tracker = implementation_->scheduler.get_write_tracker();
+  tracker.flush_all_shards();
+  while (const std::size_t count = tracker.count_causal_writes()) {
+    if (!wait_for_events()) {
+      get_warning_handler(implementation_->context.options)(fmt::format(
+          "the client was closed with {} causal writes that may not be committed", count));
+      return;
+    }
+  }
+}
+
 }  // namespace tandemkv

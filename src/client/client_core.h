@@ -10,17 +10,12 @@
 #include "client/session_token.h"
 #include "common/config.h"
 #include "common/metric_list.h"
-#include "common/rate_limited_log.h"
 #include "common/types.h"
 #include "net/transport.h"
 #include "tandemkv/client.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
-
-inline WarningHandler get_warning_handler(const ClientOptions& options) {
-  return options.on_warning ? options.on_warning : print_warning;
-}
 
 // The session logic of a client, without I/O or threads. The client library, the simulator and a
 // node's own requests (T4, the cluster map) all run it. Callbacks run only inside run_pending_work
@@ -84,6 +79,9 @@ class ClientCore {
   // R7: tells each shard on which no request is unresolved that it may forget this client. A later
   // request gets a new client id.
   void close_client_ids();
+  // Calls wait_for_events until every causal write is committed or lost, or until it returns false,
+  // and then warns of those that are neither. Call it after fail_unanswered_requests.
+  void resolve_causal_writes(const std::function<bool()>& wait_for_events);
 
  private:
   class Implementation;

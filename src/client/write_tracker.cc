@@ -1,5 +1,7 @@
 #include "client/write_tracker.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <limits>
 #include <map>
@@ -81,8 +83,16 @@ void WriteTracker::resolve_term(ShardId shard, Position last_position) {
       listener_.handle_confirmed_write(shard, write);
     }
   });
+  std::size_t lost_count = 0;
   for (const auto& [session, numbers] : lost_writes) {
+    lost_count += numbers.size();
     listener_.handle_lost_writes(session, numbers);
+  }
+  // A session that makes no further request has no other way to learn of it.
+  if (lost_count > 0 && (!context_.options.on_lost_writes || context_.is_closed)) {
+    get_warning_handler(context_.options)(
+        fmt::format("a failover of shard {} has lost {} causal writes of {} sessions", shard,
+                    lost_count, lost_writes.size()));
   }
 }
 
@@ -109,6 +119,21 @@ void WriteTracker::handle_leader_loss(ShardId shard) {
   if (ShardWrites& state = shards_[to_integer(shard)]; !state.writes.empty()) {
     context_.timers.schedule_now(state.flush_timer);
   }
+}
+
+void WriteTracker::flush_all_shards() {
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    handle_leader_loss(ShardId{index});
+  }
+}
+
+std::size_t WriteTracker::count_causal_writes() const {
+  std::size_t count = 0;
+  for (const ShardWrites& state : shards_) {
+    count += std::count_if(state.writes.begin(), state.writes.end(),
+                           [](const UnconfirmedWrite& write) { return write.is_causal; });
+  }
+  return count;
 }
 
 void WriteTracker::flush_oldest_term(ShardId shard) {

@@ -40,6 +40,8 @@ class WriteTracker {
                         std::function<void(const Status&)> callback);
   // The commit notices of the shard's leader will not arrive.
   void handle_leader_loss(ShardId shard);
+  void flush_all_shards();
+  [[nodiscard]] std::size_t count_causal_writes() const;
 
  private:
   struct ShardWrites {

@@ -4,6 +4,7 @@
 #include <system_error>
 #include <utility>
 
+#include "client/client_context.h"
 #include "client/runtime/client_runtime.h"
 #include "client/session_token.h"
 #include "common/check.h"

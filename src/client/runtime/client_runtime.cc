@@ -12,6 +12,9 @@
 namespace tandemkv {
 namespace {
 
+// The longest wait for causal writes at the close. It covers a failover.
+constexpr Duration close_timeout = std::chrono::seconds(2);
+
 // The host whose callbacks this thread is running, if any.
 thread_local const ClientHost* running_host = nullptr;
 // This thread is running the callback of a request that failed because its client is closed.
@@ -52,6 +55,7 @@ ClientRuntime::ClientRuntime(std::shared_ptr<ClientHost> host, ClientOptions opt
     io_thread_ = std::thread([this] {
       running_host = host_.get();
       host_->loop.run_until_stopped();
+      close_core();
     });
   }
 }
@@ -198,20 +202,31 @@ void ClientRuntime::close_client() {
     const std::unique_lock lock = lock_state();
     is_closed_ = true;
   }
-  run_on_loop([this] {
-    const auto host_scope = override_value(running_host, host_.get());
-    const auto failure_scope = override_value(is_failing_request, true);
-    core_->fail_unanswered_requests();
-    core_->close_client_ids();
-    core_timer_.unlink();
-    core_.reset();
-    if (has_io_thread_) {
-      host_->loop.request_stop();
-    }
-  });
   if (has_io_thread_) {
+    run_on_loop([this] { host_->loop.request_stop(); });
     io_thread_.join();
+  } else {
+    close_core();
   }
+}
+
+void ClientRuntime::close_core() {
+  const auto host_scope = override_value(running_host, host_.get());
+  const auto failure_scope = override_value(is_failing_request, true);
+  core_->fail_unanswered_requests();
+  host_->loop.update_time();
+  const Instant deadline = host_->loop.get_time() + close_timeout;
+  core_->resolve_causal_writes([&] {
+    // A shared loop would run the callbacks of other clients inside this one's destructor.
+    if (host_.use_count() > 1 || host_->loop.get_time() >= deadline) {
+      return false;
+    }
+    host_->loop.run_iteration(deadline - host_->loop.get_time());
+    return true;
+  });
+  core_->close_client_ids();
+  core_timer_.unlink();
+  core_.reset();
 }
 
 }  // namespace tandemkv

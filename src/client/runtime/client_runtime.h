@@ -62,6 +62,8 @@ class ClientRuntime {
   void deliver_on_io_thread(SessionId session, const ReplyCallback& callback, Reply reply);
   std::unique_lock<std::mutex> lock_state();
   void schedule_core(Instant time);
+  // Runs on the loop's thread, outside the loop.
+  void close_core();
 
   const std::shared_ptr<ClientHost> host_;
   const bool has_io_thread_;

@@ -110,6 +110,50 @@ TEST_P(ClientTest, DestructionAnswersRequestsAndEndsResubmission) {
   EXPECT_THAT(session.flush_writes(), HasCode(ErrorCode::Unavailable));
 }
 
+// The parameter is use_io_thread. The node commits a causal write only on request.
+class ClientCloseTest : public testing::TestWithParam<bool> {
+ protected:
+  ClientCloseTest() {
+    EXPECT_THAT(
+        client->open_session().execute_request(Request(Causal).set_integer("player", "step", 1)),
+        HasCode(ErrorCode::Ok));
+  }
+
+  void restart_node() {
+    cluster.kill_all_nodes();
+    cluster.start_all_nodes();
+  }
+
+  TestCluster cluster{{.node_count = 1, .adjust_config = [](ClusterConfig& config) {
+                         config.settings.batch_window = 1h;
+                       }}};
+  std::vector<std::string> warnings;
+  std::optional<Client> client = cluster.open_client(
+      {.use_io_thread = GetParam(),
+       .on_warning = [this](std::string_view line) { warnings.emplace_back(line); }});
+};
+
+INSTANTIATE_TEST_SUITE_P(, ClientCloseTest, testing::Bool());
+
+TEST_P(ClientCloseTest, CommitsCausalWrites) {
+  client.reset();
+  restart_node();
+  EXPECT_EQ(cluster.run_command({"get", "player", "step"}).output, "1\n");
+  EXPECT_THAT(warnings, ElementsAre());
+}
+
+TEST_P(ClientCloseTest, WarnsOfLostWrite) {
+  restart_node();
+  client.reset();
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("has lost 1 causal writes")));
+}
+
+TEST_P(ClientCloseTest, WarnsOfUnconfirmedWrite) {
+  cluster.kill_all_nodes();
+  client.reset();
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("1 causal writes that may not be committed")));
+}
+
 TEST(ClientOpenTest, ReportsWrongClusterNameBeforeTimeout) {
   const TestCluster cluster;
   ClusterConfig config = cluster.get_config();
