@@ -212,6 +212,26 @@ TEST(BackupTest, WaitsForAFollowerIfTheOnlyHolderOfASnapshotFails) {
   EXPECT_EQ(snapshot.read_transactions(ShardId{0}).get_status().message, "");
 }
 
+TEST(BackupTest, FailsIfAByteChangesOnItsWayFromTheNode) {
+  const TestCluster cluster({.node_count = 1});
+  ASSERT_THAT(cluster.run_command({"set", "player", "save", std::string(4000, 'v')}),
+              succeeds_with(""));
+  ClusterConfig config = cluster.get_config();
+  const DelayingProxy proxy(config.nodes.front().address, 0ms, [](std::string& bytes) {
+    if (const std::size_t offset = bytes.find(std::string(100, 'v')); offset != std::string::npos) {
+      bytes[offset + 50] = 'w';
+    }
+  });
+  config.nodes.front().address = proxy.get_address();
+  const std::string config_path = cluster.get_directory() / "proxy.toml";
+  ASSERT_TRUE(write_config(config_path, config).is_ok());
+
+  const std::string path = cluster.get_directory() / "backup";
+  EXPECT_THAT(run_tandemkv({"backup", path, "--config", config_path}),
+              fails_with("differs from what its replicas have hashed"));
+  EXPECT_FALSE(std::filesystem::exists(path));
+}
+
 TEST(BackupTest, RefusesToRestoreFromAPipe) {
   const TestCluster cluster({.node_count = 1});
   const std::string path = cluster.get_directory() / "pipe";

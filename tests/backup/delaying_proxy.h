@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <functional>
 #include <map>
 #include <string>
 #include <thread>
@@ -12,11 +13,15 @@
 namespace tandemkv {
 
 // Forwards loopback connections to target_address, and delays what it forwards in each direction.
+// edit_bytes may change that in place.
 class DelayingProxy final : private StreamHandler {
  public:
-  DelayingProxy(std::string target_address, Duration delay)
+  DelayingProxy(
+      std::string target_address, Duration delay,
+      std::function<void(std::string&)> edit_bytes = [](std::string&) {})
       : target_address_(std::move(target_address)),
         delay_(delay),
+        edit_bytes_(std::move(edit_bytes)),
         port_(*streams_.start_listening("127.0.0.1:0", *this)),
         thread_([this] { loop_.run_until_stopped(); }) {}
   ~DelayingProxy() override { loop_.request_stop(); }
@@ -33,7 +38,9 @@ class DelayingProxy final : private StreamHandler {
   std::size_t handle_input(ConnectionId connection, std::string_view input) override {
     std::this_thread::sleep_for(delay_);
     if (ByteBuffer* output = streams_.get_output(counterparts_.at(connection))) {
-      output->append_bytes(input);
+      std::string bytes(input);
+      edit_bytes_(bytes);
+      output->append_bytes(bytes);
     }
     return input.size();
   }
@@ -43,6 +50,7 @@ class DelayingProxy final : private StreamHandler {
 
   const std::string target_address_;
   const Duration delay_;
+  const std::function<void(std::string&)> edit_bytes_;
   EventLoop loop_;
   TcpStreams streams_{loop_};
   std::map<ConnectionId, ConnectionId> counterparts_;

@@ -221,6 +221,23 @@ TEST_F(ExpiryScenario, ReplaysTimeToLiveFromTimeOfRequest) {
   expect_expiry_after(deadline - cluster_->get_scheduler().get_time());
 }
 
+TEST_F(ExpiryScenario, KeepsDeadlineOfWriteThatIsRetriedAtNextLeader) {
+  start_cluster();
+  const TestSession session = open_session(false);
+  SimulatedNode& leader = wait_for_leader();
+  get_network().delay_route(leader.get_host(), session.get_host(), 10s);
+  const Instant deadline = cluster_->get_scheduler().get_time() + 5s;
+  const auto send_count = count_requests(RequestKind::StrongWrite);
+  const PendingReply reply = submit_request(session, make_offer(5s).set_timeout(20s));
+  run_for(300ms);
+  ASSERT_FALSE(reply->has_value());
+  leader.stop_process(Failure::PowerLoss);
+
+  ASSERT_TRUE(wait_for_reply(reply).is_ok());
+  ASSERT_GT(*send_count, 1);
+  expect_expiry_after(deadline - cluster_->get_scheduler().get_time());
+}
+
 TEST_F(ExpiryScenario, ReplaysCompleteWriteThatOneWitnessReceivedAfterDeadline) {
   start_cluster();
   const TestSession session = open_session();
