@@ -51,9 +51,10 @@ bool IdentityPoll::is_in_minority() const {
   return absl::c_any_of(node_counts, [&](const auto& item) { return item.second > own_count; });
 }
 
-// A client takes a leader as the proof that a cluster runs, but a sole replica elects itself.
+// A client takes a leader as the proof that a cluster runs. A few foreign disks can be a quorum of
+// one shard, and a sole replica elects itself before it has heard any other node.
 bool IdentityPoll::may_serve_new_clients() const {
-  return config_.replica_count > 1 || (has_finished_round_ && !is_in_minority());
+  return (config_.replica_count > 1 || has_finished_round_) && !is_in_minority();
 }
 
 Instant IdentityPoll::run_pending_work() {

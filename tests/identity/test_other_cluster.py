@@ -2,7 +2,7 @@
 
 import pytest
 from gateway_process import start_gateway
-from manual_cluster import prepare_cluster
+from manual_cluster import prepare_cluster, wait_until
 from resp_connection import RespConnection
 from tandemkv import Client, IndeterminateError, InvalidArgumentError, Request
 
@@ -129,3 +129,31 @@ def test_restore_adds_the_strong_only_fields_of_its_source():
 
         for field in ("coins", "gems"):
             assert "strong-only" in target.get_error("set", "a", field, 1, "--consistency=causal")
+
+
+def test_foreign_quorum_of_one_shard_serves_no_new_client():
+    keys = [f"player:{index}" for index in range(20)]
+    with prepare_cluster(5, 3, shard_count=10) as cluster:
+        cluster.create_cluster(1, 2, 3, 4, 5)
+        for key in keys:
+            cluster.run_client_command("set", key, "coins", "foreign")
+        foreign_volumes = {node_id: cluster.detach_volume(node_id) for node_id in range(1, 6)}
+        foreign_markers = {path: path.read_bytes() for path in cluster.runtime_directory.iterdir()}
+        cluster.clear_markers()
+        cluster.create_cluster(1, 2, 3, 4, 5)
+        for key in keys:
+            cluster.run_client_command("set", key, "coins", "right")
+        cluster.wipe_nodes(1, 2)
+        log_paths = [cluster.directory / f"node-{node_id}.log" for node_id in (1, 2)]
+        # With their markers the two disks count as current, so they elect leaders.
+        for path, contents in foreign_markers.items():
+            if any(str(path) in log_path.read_text() for log_path in log_paths):
+                path.write_bytes(contents)
+        for node_id in (1, 2):
+            foreign_volumes[node_id].rename(cluster.get_data_directory(node_id))
+        cluster.spawn_nodes(1, 2)
+        wait_until(lambda: any("leads shard" in path.read_text() for path in log_paths))
+
+        outputs = [cluster.try_command("get", key, "coins", "--timeout-ms=1000")[1] for key in keys]
+        assert "foreign\n" not in outputs
+        assert "right\n" in outputs

@@ -72,6 +72,8 @@ TEST_F(IdentityScenario, RefusesForeignDiskWithHigherTerm) {
 TEST_F(IdentityScenario, ServesNewClientThatFirstHearsForeignNode) {
   start_cluster();
   write_value("owner", "player:42");
+  // The foreign node would refuse the client if it knew that it is in the minority.
+  filter_messages<IdentityReply>(FilterAction::Drop, [](const auto&, const auto&) { return true; });
   insert_foreign_disk(get_node(1));
   run_for(3s);
   const auto is_from_foreign_node = [&](const Envelope& envelope, const ShardInfo&) {
