@@ -47,8 +47,7 @@ void Election::set_possibly_removed(bool is_possibly_removed) {
 
 // Old disks of all voters of an earlier view would otherwise be a quorum (V2).
 bool Election::is_suspended() const {
-  return is_possibly_removed_ && state_.get_trust() != Trust::Verified &&
-         !IS_MUTATED("V8_removed_old_disk_votes");
+  return is_possibly_removed_ && state_.get_trust() != Trust::Verified;
 }
 
 bool Election::is_eligible() const {

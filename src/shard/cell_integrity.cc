@@ -1,5 +1,7 @@
 #include "shard/cell_integrity.h"
 
+#include <utility>
+
 #include "store/store_keys.h"
 
 namespace tandemkv {
@@ -9,9 +11,10 @@ struct StoredIntegrity {
   std::uint32_t generation = 0;
   CellCondition condition = CellCondition::Intact;
   std::int64_t scrub_time_ms = 0;
+  std::string hash_conflict;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.generation, self.condition, self.scrub_time_ms);
+    visit(self.generation, self.condition, self.scrub_time_ms, self.hash_conflict);
   }
 };
 
@@ -21,6 +24,7 @@ void CellIntegrity::read_from_store() {
   const std::optional<std::string> bytes = store_.read_value(get_integrity_key(raft_.get_shard()));
   const auto stored = bytes ? decode_trusted<StoredIntegrity>(*bytes) : StoredIntegrity{};
   scrub_time_ms_ = stored.scrub_time_ms;
+  hash_conflict_ = stored.hash_conflict;
   raft_.set_condition(stored.generation == state_.get_generation() ? stored.condition
                                                                    : CellCondition::Unconfirmed);
 }
@@ -47,8 +51,15 @@ void CellIntegrity::record_confirmation(std::int64_t scrub_time_ms) {
   write_to_store();
 }
 
+void CellIntegrity::set_hash_conflict(const std::string& description) {
+  if (std::exchange(hash_conflict_, description) != description) {
+    write_to_store();
+  }
+}
+
 void CellIntegrity::write_to_store() {
-  const StoredIntegrity stored{state_.get_generation(), get_condition(), scrub_time_ms_};
+  const StoredIntegrity stored{state_.get_generation(), get_condition(), scrub_time_ms_,
+                               hash_conflict_};
   StoreBatch batch;
   encode_fields(batch.pairs,
                 StorePair{get_integrity_key(raft_.get_shard()), encode_to_string(stored)});

@@ -27,6 +27,7 @@ void Replica::handle_events(RaftEvents events) {
     state_.apply_effect_slice(SIZE_MAX);
     leader_ =
         std::make_unique<ShardLeader>(environment_, raft, *raft_.get_leader(), state_, witness_);
+    leader_->set_hash_conflict(integrity_.get_hash_conflict());
   }
   // A follower waits for a full batch, except that a view drops witness records.
   if (events.has_committed &&

@@ -183,18 +183,20 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
   history.retry_time = environment_.clock.get_time() + history.retry_delay;
   history.failed_conditions = hash ? std::nullopt : std::optional(scrub.conditions);
   if (hash) {
-    replica.get_leader()->set_hash_conflict({});
-    scrub.request.has_verdict = true;
     scrub.request.agreed_hash = *hash;
     scrub.request.verdict_time_ms = environment_.clock.get_wall_time_ms();
-    send_requests(scrub);
   } else if (tally.has_difference()) {
     COVER_BRANCH("D4_replicas_conflict");
     spdlog::error("the replicas of shard {} differ, and no version has a majority; see `status`",
                   scrub.request.shard);
-    replica.get_leader()->set_hash_conflict(describe_conflict(scrub.replies));
+    scrub.request.hash_conflict = describe_conflict(scrub.replies);
+  } else {
+    return false;
   }
-  return hash.has_value();
+  scrub.request.has_verdict = true;
+  replica.get_leader()->set_hash_conflict(scrub.request.hash_conflict);
+  send_requests(scrub);
+  return true;
 }
 
 }  // namespace tandemkv

@@ -30,9 +30,11 @@ struct ScrubRequest {
   bool has_verdict = false;  // Without one, the receiver joins the scrub and reports its stage.
   std::uint64_t agreed_hash = 0;
   std::int64_t verdict_time_ms = 0;
+  std::string hash_conflict;  // Set if the verdict is that the hashes differ and none is agreed.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.shard, self.id, self.has_verdict, self.agreed_hash, self.verdict_time_ms);
+    visit(self.shard, self.id, self.has_verdict, self.agreed_hash, self.verdict_time_ms,
+          self.hash_conflict);
   }
 };
 

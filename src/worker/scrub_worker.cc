@@ -122,6 +122,10 @@ void ScrubWorker::hash_next_chunk(const Job& job) {
 }
 
 void ScrubWorker::apply_verdict(Job& job, const ScrubRequest& request) {
+  job.replica->get_integrity().set_hash_conflict(request.hash_conflict);
+  if (!request.hash_conflict.empty()) {
+    return;
+  }
   if (job.reply.hash == request.agreed_hash) {
     COVER_BRANCH("D3_replica_confirmed");
     job.replica->get_integrity().record_confirmation(request.verdict_time_ms);

@@ -211,6 +211,33 @@ TEST_F(DamageScenario, TwoReplicasThatDifferAnswerNothingUntilThirdReturns) {
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
+TEST_F(DamageScenario, TwoReplicasThatDifferAnswerNothingAfterRestartsAndElections) {
+  options_.settings.scrub_interval = 1s;
+  start_with_cold_record();
+  const std::array nodes{&wait_for_leader(), get_followers().front()};
+  SimulatedNode& third = *get_followers().back();
+  third.stop_process(Failure::ProcessCrash);
+  nodes[0]->get_storage().lose_key(get_owner_key(*nodes[0]));
+  run_for(60s);
+  // A new leader must refuse before its own scrub has a result.
+  const FilterId scrubs = filter_messages<ScrubRequest>(
+      FilterAction::Drop, [](const Envelope&, const auto&) { return true; });
+  for (SimulatedNode* candidate : {nodes[0], nodes[1]}) {
+    const FilterId votes = restrict_elections(candidate);
+    restart_node(*nodes[1]);
+    restart_node(*nodes[0]);
+    wait_until("the candidate leads", [&] { return candidate->is_serving(first_shard); });
+    EXPECT_THAT(execute_request(open_idle_session(), make_get(Strong, "owner")).status.message,
+                HasSubstr("is damaged"));
+    get_network().remove_filter(votes);
+  }
+
+  get_network().remove_filter(scrubs);
+  third.start_process();
+  run_for(10s);
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
 TEST_F(DamageScenario, MoveKeepsOnlyReplicaIfItsCopyDiffers) {
   options_.replica_count = 1;
   options_.spare_node_count = 1;
