@@ -14,6 +14,7 @@ effect or an unreported loss while only a minority of the replicas has failed.
 | Restore after `config set strong_only_fields` | The target took the older list from its file | The backup carries the list |
 | An ioredis without `CLIENT SETINFO` resends; an ioredis waits 16 s for a lost reply | A second effect | Recognized by its `info`; the 15 s count from the close |
 | The resend of an applied `APPLY ID` meets an outage | `TRYAGAIN`, which means "not applied" | `INDETERMINATE` |
+| ioredis resends a game loop's commands, each in its own segment, and the first is a read or has an `ID` | Its reply overtook the others, which then counted as new. An applied `APPLY ID` got `ABORTED`; a plain write ran again | The first reply waits 100 ms, a long first pipeline may continue, and a resending library's `APPLY ID` fails only with `INDETERMINATE` |
 | A scrub ends in a tie, and the leader restarts | The refusal was only in the leader's memory, so the wrong replica answered | Every replica that answered stores the tie |
 | Two disks of another cluster hold a quorum of one shard of three replicas | A new client that reached them first took their cluster for its own | The rule for sole replicas in N4 now holds for every replica count |
 | A program closes its client after a causal write, or has no `on_lost_writes` and sends nothing more | A loss was reported to nobody | The close waits for the commit, and both cases warn |

@@ -40,8 +40,7 @@ bool is_transient(const Reply& reply) {
 
 // The application does not know of a library's resend, so its error must cover the first send too.
 bool may_be_keyed_resend(const Plan& plan, const ClientLibrary& library) {
-  return plan.has_idempotency_key &&
-         (plan.is_in_first_pipeline || library.resends_on_used_connection);
+  return plan.has_idempotency_key && (plan.is_in_first_pipeline || library.resends);
 }
 
 }  // namespace
@@ -315,7 +314,7 @@ bool Connection::start_first_plan() {
   Plan& first = plans_.front();
   const bool is_close = first.action == Plan::Action::Close;
   // If the stream has failed, handle_close follows.
-  if (!is_stream_open() || recorded_count_ == 0 ||
+  if (!is_stream_open() || recorded_count_ == 0 || guard_.must_delay_plan(first) ||
       (is_close ? services_.streams.get_queued_bytes(id_) > 0 : must_wait_for_output())) {
     return false;
   }

@@ -18,6 +18,8 @@ constexpr Duration reply_retention = 10s;
 constexpr Duration reply_mark_interval = 1s;
 // The time that a proxy which cannot forward a reply gets to close the connection.
 constexpr Duration delivery_delay = 100ms;
+// The time in which a multiplexed client, which sends each command by itself, completes a resend.
+constexpr Duration first_reply_delay = 100ms;
 // A client is streaming after this many inputs without a pause.
 constexpr std::uint32_t min_streak_length = 16;
 constexpr Duration max_streak_pause = 1s;
@@ -86,6 +88,7 @@ void ResendGuard::retire_old_writes() {
 void ResendGuard::add_command(std::string_view command, Plan& plan) {
   pipeline_bytes_ += command.size();
   plan.is_in_first_pipeline = is_first_pipeline_;
+  has_long_first_pipeline_ |= is_first_pipeline_ && pipeline_bytes_ > max_unsplit_pipeline_bytes;
   if (state_.transaction) {
     block_fingerprint_ = hash_bytes(encode_to_string(block_fingerprint_, hash_bytes(command)));
     return;
@@ -117,7 +120,7 @@ CandidateWrite ResendGuard::make_candidate(const Plan& plan) const {
           .library = state_.library,
           .client_name = state_.name,
           .reconnect_time = state_.library->is_multiplexed ? handshake_time_ : history_->open_time,
-          .follows_reply = !plan.is_in_first_pipeline};
+          .follows_reply = !plan.is_in_first_pipeline && !has_long_first_pipeline_};
 }
 
 std::optional<Status> ResendGuard::record_write(Plan& plan) {
@@ -248,6 +251,12 @@ bool ResendGuard::poll_storage(Plan& plan) {
 
 bool ResendGuard::is_pipeline_complete() const {
   return state_.library->waits_for_replies() && pipeline_bytes_ <= max_unsplit_pipeline_bytes;
+}
+
+bool ResendGuard::must_delay_plan(const Plan& plan) const {
+  return !has_application_reply_ && state_.library->resends && state_.library->is_multiplexed &&
+         plan.is_from_application() && !plan.needs_resend_guard() &&
+         clock_.get_time() < plan.arrival_time + first_reply_delay;
 }
 
 bool ResendGuard::is_receiving_resend() {

@@ -49,6 +49,9 @@ class ResendGuard {
   [[nodiscard]] std::uint64_t get_stored_end_index() const { return history_->stored_end_index; }
   // Whether the client is known to send nothing before it has the pending replies.
   [[nodiscard]] bool is_pipeline_complete() const;
+  // Whether a reply to plan could overtake the first write of a resend, which would then look like
+  // a response to it.
+  [[nodiscard]] bool must_delay_plan(const Plan& plan) const;
   // While this is true the connection sends no reply, so that all of its input is the resend.
   bool is_receiving_resend();
 
@@ -94,7 +97,8 @@ class ResendGuard {
   Instant delivery_time_;   // When TCP was last seen to have acknowledged every reply to a write.
   Instant handshake_time_;  // Of the last reply before the application's first command.
   bool has_application_reply_ = false;
-  bool is_first_pipeline_ = true;  // No input has followed a reply to the application.
+  bool is_first_pipeline_ = true;         // No input has followed a reply to the application.
+  bool has_long_first_pipeline_ = false;  // Later input may be the rest of it.
   std::uint64_t first_pipeline_end_index_ = 0;
   Instant activity_update_time_;  // The earliest time to store the header only for its activity.
 

@@ -150,7 +150,31 @@ def test_resend_with_idempotency_key_is_indeterminate_during_an_outage(make_clus
         proxy.cut_connections()
         with connect_as("redis-py", proxy.port) as successor:
             assert successor.run_command(payment).startswith("INDETERMINATE")
-            assert successor.run_command(payment.replace(":1", ":2")).startswith("TRYAGAIN")
+        # The rest of a resend can arrive after the first reply.
+        with connect_as("ioredis", proxy.port) as successor:
+            successor.run_command("PING")
+            assert [reply.split()[0] for reply in successor.run_pipeline(payment, payment)] == [
+                "INDETERMINATE"] * 2
+
+
+@pytest.mark.parametrize("library, read_count", [("ioredis", 1), ("redis-py", 100)])
+def test_resend_that_is_split_before_its_first_write_is_refused(proxy, connection, key, library,
+                                                                read_count):
+    reads = [f"EXISTS {key}"] * read_count
+    with connect_as(library, proxy.port) as original:
+        original.run_command("PING")
+        lose_replies(proxy, original, [*reads, f"INCR {key}"], read_count + 1)
+        proxy.cut_connections()
+    with connect_as(library, proxy.port) as successor:
+        start_time = time.monotonic()
+        successor.send_commands(*reads)
+        time.sleep(0.02)
+        successor.send_commands(f"INCR {key}")
+        if library == "ioredis" and time.monotonic() - start_time >= 0.1:
+            pytest.skip("this process was too slow to complete the resend within 100 ms")
+        assert [successor.read_reply() for _ in reads] == [1] * read_count
+        assert str(successor.read_reply()).startswith("RESENT")
+    assert connection.run_command(f"GET {key}") == b"1"
 
 
 def test_resend_that_arrives_before_the_close_is_refused(gateway, connection, key):
