@@ -102,13 +102,14 @@ def print_figures(report: Report, election_count: int) -> None:
                           if sample["max_node_pending_entry_count"] >= TARGET_PENDING_COUNT),
                          samples[-1])
     before, limited = (report["phases"][name] for name in ("before", "limited"))
-    p99_ratio = limited["readers"]["causal"]["p99_us"] / before["readers"]["causal"]["p99_us"]
+    before_us, limited_us = (phase["readers"]["causal"]["p99_us"] for phase in (before, limited))
     recovery = measure_all.format_latency_recovery(
         report, end_seconds, measure_all.get_buckets(report, 0, start_seconds))
     print(f"elections: {election_count} (limit 0)\n"
           f"failed independent reads: {limited['readers']['causal']['failed_count']} (limit 0)\n"
           f"failed independent writes: {limited['writers']['causal']['failed_count']} (limit 0)\n"
-          f"p99 of those reads: {p99_ratio:.2f}x (limit 1.5x)\n"
+          f"p99 of those reads: {before_us} us before, {limited_us} us meanwhile:"
+          f" {limited_us / before_us:.2f}x (limit 1.5x)\n"
           f"growth of the largest node: {format_growth(target_sample)}"
           f" (limit 128 MiB at {TARGET_PENDING_COUNT}); {format_growth(samples[-1])}\n"
           f"latency of all sessions: {recovery} (limit 2 s)")
