@@ -60,6 +60,8 @@ def main() -> int:
             run_load_until_power_loss(cluster, options)
             for marker in Path(runtime_directory).iterdir():
                 marker.unlink()
+            wal_bytes = max(sum(path.stat().st_size for path in directory.iterdir())
+                            for directory in cluster.directory.glob("node-*/data/wal"))
             start_time = time.monotonic()
             start = executor.submit(cluster.start_nodes)
             service_seconds = wait_for_shards(
@@ -69,6 +71,7 @@ def main() -> int:
             start.result()
             snapshot_count = sum(path.read_text().count("sends a snapshot")
                                  for path in cluster.directory.glob("node-*/log"))
+    print(f"largest WAL, with retained segments: {wal_bytes >> 20} MiB")
     print(f"every shard served after {service_seconds:.2f} s (limit {MAX_SERVICE_SECONDS} s)")
     print(f"every replica had caught up after {catch_up_seconds:.2f} s")
     print(f"snapshots sent: {snapshot_count} (limit 0)")

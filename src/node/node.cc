@@ -47,15 +47,16 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
 }
 
 Result<std::unique_ptr<Node>> Node::open_node(ClusterConfig config, NodeId id,
-                                              NodeEnvironment environment) {
+                                              NodeEnvironment environment,
+                                              const Worker::UsageListener& follow_usage) {
   std::unique_ptr<Node> node(new Node(std::move(config), id, environment));
-  if (Status status = node->recover_state(); !status.is_ok()) {
+  if (Status status = node->recover_state(follow_usage); !status.is_ok()) {
     return status;
   }
   return node;
 }
 
-Status Node::recover_state() {
+Status Node::recover_state(const Worker::UsageListener& follow_usage) {
   RecordStore& store = environment_.store;
   NodeMetadata metadata{data_format_version, config_.name, get_id(), config_.shard_count,
                         hash_placement(map_.placement)};
@@ -68,7 +69,7 @@ Status Node::recover_state() {
   map_follower_.follow_map(map ? decode_trusted<ClusterMap>(*map) : map_);
   const bool is_upgrade =
       std::exchange(metadata.version, data_format_version) != data_format_version;
-  const Result<WalCondition> condition = worker_.recover_replicas(metadata);
+  const Result<WalCondition> condition = worker_.recover_replicas(metadata, follow_usage);
   if (!condition.is_ok()) {
     return condition.get_status();
   }

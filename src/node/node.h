@@ -25,7 +25,8 @@ class Node {
   // Recovers from the store and the WAL. Fails if they belong to another node, cluster or format.
   // Precondition: config lists id.
   static Result<std::unique_ptr<Node>> open_node(ClusterConfig config, NodeId id,
-                                                 NodeEnvironment environment);
+                                                 NodeEnvironment environment,
+                                                 const Worker::UsageListener& follow_usage = {});
 
   // Call after each batch of events, before output is sent. Returns the latest time for the next
   // call, which is the present if background work is waiting.
@@ -79,7 +80,7 @@ class Node {
  private:
   Node(ClusterConfig config, NodeId id, NodeEnvironment environment);
 
-  Status recover_state();
+  Status recover_state(const Worker::UsageListener& follow_usage);
   // Returns whether a tick is due now.
   bool schedule_tick();
   void run_timers(Duration lateness);

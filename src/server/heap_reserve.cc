@@ -49,8 +49,11 @@ HeapReserve::HeapReserve(EventLoop& loop, const Settings& settings)
       worker_(loop, "heap-reserve", 1) {}
 
 void HeapReserve::follow_usage(std::size_t used_bytes) {
-  const std::size_t target_bytes = std::min(used_bytes / 2 * 3, max_bytes_);
-  const std::size_t region_bytes = (reserved_bytes_ / 8 / segment_bytes + 1) * segment_bytes;
+  const std::size_t target_bytes = std::min(used_bytes / 4 * 5 + min_used_bytes, max_bytes_);
+  // The regions grow just fast enough for 64 of them to reach max_bytes_.
+  const std::size_t growth_divisor = max_bytes_ <= max_reserve_bytes / 16 ? 16 : 8;
+  const std::size_t region_bytes =
+      (reserved_bytes_ / growth_divisor / segment_bytes + 1) * segment_bytes;
   if (used_bytes >= min_used_bytes && reserved_bytes_ + region_bytes <= target_bytes) {
     reserved_bytes_ += region_bytes;
     worker_.submit_job([region_bytes] { add_region(region_bytes); }, [] {});

@@ -180,9 +180,11 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
     return storage.get_status();
   }
   loop.update_time();
+  HeapReserve heap_reserve(loop, config.settings);
   const Result<std::unique_ptr<Node>> node = Node::open_node(
       config, options.node_id,
-      {loop, transport, *storage->wal, *storage->store, memory_budget, make_random_seed()});
+      {loop, transport, *storage->wal, *storage->store, memory_budget, make_random_seed()},
+      std::bind_front(&HeapReserve::follow_usage, &heap_reserve));
   if (!node.is_ok()) {
     return node.get_status();
   }
@@ -197,10 +199,8 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   admin.add_command("process", [&](const nlohmann::json&, const AdminResponder& responder) {
     responder.send_json(monitor.get_usage());
   });
-  HeapReserve heap_reserve(loop, config.settings);
   loop.add_work_hook([&] {
-    heap_reserve.follow_usage((*node)->get_worker().get_cache_account().total_bytes +
-                              (*node)->get_worker().get_replica_set().get_log_bytes());
+    heap_reserve.follow_usage((*node)->get_worker().count_used_bytes());
     const Instant admin_time = admin.run_pending_work();
     const Instant node_time = (*node)->run_pending_work();
     monitor.record_iteration();

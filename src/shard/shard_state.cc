@@ -173,7 +173,10 @@ void ShardState::recover_record(std::string_view payload) {
     raft_.recover_record(decode_trusted<HardState>(payload));
   } else if (type == WalRecordType::Entries) {
     raft_.recover_record(decode_trusted<WalEntries>(payload));
-    apply_entries();
+    // A record has a few entries, too few for their cache misses to overlap.
+    if (raft_.get_commit_index() >= applied_index_ + 4 * apply_batch_size) {
+      apply_entries();
+    }
   } else {
     CHECK_INVARIANT(type == WalRecordType::Witness, "WAL record type={} is unknown", type);
     witness_.recover_record(decode_trusted<WalWitness>(payload).request, committed_);

@@ -61,7 +61,8 @@ Worker::Worker(const WorkerEnvironment& environment)
                           std::bind_front(&ScrubWorker::handle_frozen_shard, &scrub_worker_));
 }
 
-Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata) {
+Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata,
+                                              const UsageListener& follow_usage) {
   RecordStore& store = environment_.store;
   for (ShardId shard{}; shard <= config_.get_metadata_shard(); shard = get_successor(shard)) {
     if (const std::optional<std::string> stored = store.read_value(get_shard_metadata_key(shard))) {
@@ -70,13 +71,16 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata) {
     }
   }
   wal_history_.set_index(std::exchange(metadata.wal_index, {}));
-  const auto recover_record = [this](std::string_view payload) {
+  const auto recover_record = [&](std::string_view payload) {
     wal_history_.follow_wal();
     if (get_frame_type<WalRecordType>(payload) != WalRecordType::Checkpoint) {
       ShardId shard{};
       Decoder(payload.substr(1))(shard);
       replicas_.open_replica(shard).get_state().recover_record(payload);
       replicas_.trim_logs();
+      if (follow_usage) {
+        follow_usage(count_used_bytes());
+      }
     }
   };
   const Result<WalRecovery> recovery = wal_.recover_frames(
@@ -91,6 +95,7 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata) {
   environment_.peers.set_boot_id(recovery->boot_id);
   checkpointer_.set_metadata(std::move(metadata));
   for (Replica* replica : replicas_.get_replicas()) {
+    replica->get_state().apply_entries();
     replica->get_integrity().read_from_store();
   }
   if (recovery->condition == WalCondition::Damaged || store.has_lost_contents()) {

@@ -33,11 +33,18 @@ struct WorkerEnvironment {
 // The replicas of one event loop, the limits that they share, and their background work.
 class Worker {
  public:
+  // Receives count_used_bytes() during a recovery, in which the event loop does not run.
+  using UsageListener = std::function<void(std::size_t)>;
+
   explicit Worker(const WorkerEnvironment& environment);
 
   // Rebuilds the replicas from the store and the WAL. Checkpoints then store metadata, with a new
   // cursor.
-  Result<WalCondition> recover_replicas(NodeMetadata metadata);
+  Result<WalCondition> recover_replicas(NodeMetadata metadata, const UsageListener& follow_usage);
+  // The memory of the cache and the logs.
+  [[nodiscard]] std::size_t count_used_bytes() const {
+    return cache_account_.total_bytes + replicas_.get_log_bytes();
+  }
 
   void add_connection(ConnectionId connection) { commit_notices_.add_connection(connection); }
   void remove_connection(ConnectionId connection) { commit_notices_.remove_connection(connection); }
