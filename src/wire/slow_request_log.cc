@@ -58,6 +58,7 @@ std::string_view get_request_kind_name(RequestKind kind) {
     case RequestKind::AbortTransaction:
     case RequestKind::ConfirmRelease:
     case RequestKind::DiscardResults:
+    case RequestKind::CloseClient:
       break;
   }
   return "control";
