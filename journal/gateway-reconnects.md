@@ -31,7 +31,7 @@ reached another client. Calling `SET` and `HDEL` idempotent was wrong too: a res
 |---|---|
 | Replay a stored reply | Rejected: a false match would silently drop a real write |
 | Store only that a connection is open | Rejected: after a crash, every new connection's first write would fail |
-| Store the hash in the write's own request | Not built. It saves a round trip, but spreads a connection's history over all shards, where it must be found and deleted |
+| Store the hash in the write's own request | Added later for busy connections; see [gateway-leases.md](gateway-leases.md) |
 | Store the hash first, in one record per client host | Chosen. Four sessions per host batch the updates |
 
 A client that waits for replies confirms them with its next command, unless its pipeline was long enough to
@@ -74,4 +74,4 @@ the new code was built with `-O1` against the release's `-O2`, so only the rough
 | `-P 16 causal hset`, one key | 762,000 (722,000 to 941,000) | 212,000 (197,000 to 214,000) |
 
 The cost is mostly latency: two durable round trips halve a closed loop's rate, while 1,000 connections lose a tenth.
-Storing the hash in the write's own request is the next thing to try.
+[gateway-leases.md](gateway-leases.md) removes one of them.

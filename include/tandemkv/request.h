@@ -49,6 +49,8 @@ class Request {
   explicit Request(Consistency consistency = Consistency::Strong) : consistency_(consistency) {}
 
   Request& add_operation(const Operation& operation);
+  // Adds the operations of other, but none of its options.
+  Request& add_operations(const Request& other);
 
   Request& require_exists(std::string_view key, std::string_view field);
   Request& require_absent(std::string_view key, std::string_view field);

@@ -12,6 +12,11 @@ namespace {
 constexpr Duration contention_hint_duration = std::chrono::milliseconds(200);
 constexpr std::size_t max_contention_hint_count = 4096;
 
+// A hint per record would also slow the writes to its other fields.
+std::uint64_t hash_cell(const Operation& operation) {
+  return hash_bytes(operation.key) * 31 + hash_bytes(operation.field);
+}
+
 }  // namespace
 
 void ReplicaPoll::reset_poll(Position view, const std::vector<NodeLink*>& voters) {
@@ -50,7 +55,7 @@ bool WitnessPolicy::is_fast_path_possible(const ShardRoute& route, const ClientR
     return false;
   }
   for (const Operation& operation : operations_) {
-    const auto hint = hint_deadlines_.find(hash_bytes(operation.key));
+    const auto hint = hint_deadlines_.find(hash_cell(operation));
     if (hint != hint_deadlines_.end() && context_.get_time() < hint->second) {
       COVER_BRANCH("client_skips_witnesses_for_contended_key");
       return false;
@@ -74,7 +79,7 @@ void WitnessPolicy::record_contention(const ClientRequest& request) {
     hint_deadlines_.clear();
   }
   for (const Operation& operation : operations_) {
-    hint_deadlines_[hash_bytes(operation.key)] = context_.get_time() + contention_hint_duration;
+    hint_deadlines_[hash_cell(operation)] = context_.get_time() + contention_hint_duration;
   }
 }
 

@@ -48,7 +48,7 @@ class WitnessPolicy {
  private:
   ClientContext& context_;
   NodeLinks& links_;
-  absl::flat_hash_map<std::uint64_t, Instant> hint_deadlines_;  // By the hash of a key.
+  absl::flat_hash_map<std::uint64_t, Instant> hint_deadlines_;  // By key and field.
   std::vector<Operation> operations_;                           // Scratch space.
 };
 

@@ -26,6 +26,8 @@ std::int64_t Command::parse_integer_argument(std::string_view text) {
 }
 
 std::size_t Command::add_operation(const Operation& operation) {
+  constexpr std::size_t typical_operation_count = 8;
+  operations_.reserve(typical_operation_count);
   operations_.push_back(operation);
   return operations_.size() - 1;
 }

@@ -38,9 +38,9 @@ void reserve_results(const MemoryBudget& budget, Reservation& reservation, Reply
 
 }  // namespace
 
-void CommittingSession::submit_request(Request request, ReplyCallback callback) {
+void CommittingSession::submit_request(Request request, bool has_mutation, ReplyCallback callback) {
   const bool is_causal = request.get_consistency() == Consistency::Causal;
-  if (is_causal && std::ranges::none_of(request.get_operations(), &Operation::is_mutation)) {
+  if (is_causal && !has_mutation) {
     // R5: the reads use other sessions, so they wait here for an indeterminate write.
     submit_flush(
         [this, request = std::move(request), callback = std::move(callback)](Reply reply) mutable {
@@ -54,11 +54,11 @@ void CommittingSession::submit_request(Request request, ReplyCallback callback) 
   }
   std::optional<Request> copy = has_unconfirmed_write_ ? std::optional(request) : std::nullopt;
   client_.submit_request(id_, ++last_request_number_, std::move(request),
-                         [this, is_causal, copy = std::move(copy),
+                         [this, is_causal, has_mutation, copy = std::move(copy),
                           callback = std::move(callback)](Reply reply) mutable {
                            if (copy && reply.status.code == ErrorCode::RolledBack) {
                              has_unconfirmed_write_ = false;
-                             submit_request(std::move(*copy), std::move(callback));
+                             submit_request(std::move(*copy), has_mutation, std::move(callback));
                            } else if (is_causal && !reply.is_interruption()) {
                              // A false condition can rest on pending writes too.
                              commit_write(std::move(reply), std::move(callback));

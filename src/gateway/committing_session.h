@@ -19,7 +19,7 @@ class CommittingSession {
 
   // Calls callback for a causal write once that has committed. RolledBack then means that a
   // failover undid this request.
-  void submit_request(Request request, ReplyCallback callback);
+  void submit_request(Request request, bool has_mutation, ReplyCallback callback);
   // Completes once no indeterminate write is pending.
   void submit_flush(ReplyCallback callback);
   void close_session() { client_.close_session(id_); }

@@ -367,36 +367,43 @@ void Connection::submit_plans() {
     }
   }
   request.set_conflict_retry(!merge.is_transaction);
-  const std::size_t fence_index = add_fence_condition(request);
-  session_.submit_request(std::move(request), [this, fence_index,
-                                               is_transaction =
-                                                   merge.is_transaction](const Reply& reply) {
-    const bool is_contended = is_transaction && is_transient(reply);
-    if (is_contended) {
-      transaction_merge_time_ = clock_.get_time() + transaction_merge_pause;
-    }
-    if (reply.status.code == ErrorCode::ConditionFailed &&
-        reply.failed_operation_index == fence_index) {
-      refuse_running_plans({ErrorCode::Unavailable, "another connection has resent this command"});
-      run_plans();
-    } else if (is_contended || (is_rejected(reply) && running_count_ > 1)) {
-      unmerged_count_ = std::exchange(running_count_, 0);
-      run_plans();
-    } else {
-      handle_reply(reply);
-    }
-  });
+  const std::size_t fence_index = add_fence_conditions(request);
+  const bool has_mutation = std::ranges::any_of(
+      plans_.begin(), plans_.begin() + static_cast<std::ptrdiff_t>(running_count_),
+      &Plan::has_mutation);
+  session_.submit_request(
+      std::move(request), has_mutation,
+      [this, fence_index, is_transaction = merge.is_transaction](const Reply& reply) {
+        const bool is_fenced = reply.status.code == ErrorCode::ConditionFailed &&
+                               reply.failed_operation_index >= fence_index;
+        guard_.handle_outcome(reply.is_ok(), is_fenced);
+        const bool is_contended = is_transaction && is_transient(reply);
+        if (is_contended) {
+          transaction_merge_time_ = clock_.get_time() + transaction_merge_pause;
+        }
+        if (is_fenced) {
+          refuse_running_plans(
+              {ErrorCode::Unavailable, "another connection has resent this command"});
+          run_plans();
+        } else if (is_contended || (is_rejected(reply) && running_count_ > 1)) {
+          unmerged_count_ = std::exchange(running_count_, 0);
+          run_plans();
+        } else {
+          handle_reply(reply);
+        }
+      });
 }
 
-std::size_t Connection::add_fence_condition(Request& request) const {
-  const Plan* first_write = nullptr;
+std::size_t Connection::add_fence_conditions(Request& request) {
   std::size_t operation_count = 0;
-  for (std::size_t index = running_count_; index-- > 0;) {
+  for (std::size_t index = 0; index < running_count_; ++index) {
     operation_count += plans_[index].operation_count;
-    first_write = plans_[index].history_index ? &plans_[index] : first_write;
   }
-  if (first_write != nullptr && operation_count < max_operation_count) {
-    guard_.add_fence_condition(*first_write, request);
+  for (std::size_t index = 0; index < running_count_ && operation_count < max_operation_count;
+       ++index) {
+    if (plans_[index].history_index) {
+      guard_.add_fence_conditions(plans_[index], request);
+    }
   }
   return operation_count;
 }

@@ -77,8 +77,8 @@ class Connection {
   // Returns false if the first plan must wait.
   bool start_first_plan();
   void submit_plans();
-  // Returns the operation count of the running plans, which is the index of the condition.
-  std::size_t add_fence_condition(Request& request) const;
+  // Returns the operation count of the running plans, which is the index of the first condition.
+  std::size_t add_fence_conditions(Request& request);
   void refuse_running_plans(const Status& status);
   void handle_reply(const Reply& reply);
   // Calls write_reply(plan, writer) for the first plan, unless the connection is closed, and

@@ -129,7 +129,7 @@ Instant Gateway::run_pending_work() {
     connections_.erase(id);
   }
   environment_.connection_count = connections_.size();
-  if (services_.histories.has_records()) {
+  if (services_.histories.needs_maintenance()) {
     deadline = std::min(deadline, maintenance_time_);
   }
   if (!services_.stalled_connections.empty()) {

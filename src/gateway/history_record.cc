@@ -176,6 +176,9 @@ HistoryRecord::Update HistoryRecord::add_update(const std::shared_ptr<StoredHist
   Update update{.history = history,
                 .end_index = history->end_index,
                 .first_chunk = history->first_chunk_ + deleted_count,
+                .time = clock_.get_time(),
+                .lease_number = history->lease_number,
+                .has_lease = history->has_lease,
                 .is_complete = deleted_count == obsolete_count,
                 .deletes_header = deleted_count == obsolete_count && history->is_empty()};
 
@@ -212,6 +215,9 @@ void HistoryRecord::finish_update(const Update& update, const Status& status) {
   StoredHistory& history = *update.history;
   if (status.is_ok()) {
     history.stored_end_index = update.end_index;
+    history.store_time = update.time;
+    history.last_stored_lease = update.lease_number;
+    history.last_ended_lease = update.lease_number - (update.has_lease ? 1 : 0);
     history.first_chunk_ = std::min(update.first_chunk, history.end_chunk_);
   } else {
     history.failed_end_index = update.end_index;
@@ -264,11 +270,36 @@ void HistoryRecord::update_remote_histories(const std::vector<Field>& headers) {
       history.change_time = clock_.get_time();
       history.max_expiry_time = Instant::max();
       history.is_stored_ = true;
+      history.running_revocation = history.failed_revocation = nullptr;
+      history.is_revocation_finished_ = false;
     }
+    merge_revocation(history);
   }
   std::erase_if(histories_, [&](const auto& entry) {
     return entry.second->is_remote && entry.second->last_lookup_ != finished_lookup_;
   });
+}
+
+// A gateway that resumes stores a new header and then deletes its inline writes. So the result of a
+// revocation is valid only if a lookup that starts after it finds the header unchanged.
+void HistoryRecord::merge_revocation(StoredHistory& history) {
+  if (!history.running_revocation || history.running_revocation->pending_shard_count > 0 ||
+      !std::exchange(history.is_revocation_finished_, true)) {
+    return;
+  }
+  history.is_revocation_finished_ = false;
+  auto revocation = std::exchange(history.running_revocation, nullptr);
+  if (!history.has_lease) {
+    return;  // The history has expired meanwhile.
+  }
+  history.merge_writes(revocation->last_writes.at(history.lease_number));
+  history.has_lease = !revocation->failed_shards.empty();
+  if (history.has_lease) {
+    history.failed_revocation = std::move(revocation);
+    history.revocation_failure_time = clock_.get_time();
+  } else if (history.is_empty()) {
+    schedule_update(histories_.at(history.id));
+  }
 }
 
 void HistoryRecord::load_fingerprints(const std::shared_ptr<StoredHistory>& history) {
@@ -294,6 +325,7 @@ void HistoryRecord::run_maintenance() {
     const bool is_expired = !history->is_empty() && time >= history->get_expiry_time();
     if (is_expired) {
       history->remove_all_writes();
+      history->has_lease = false;
     }
     if (is_expired || history->needs_retry_) {
       schedule_update(history);

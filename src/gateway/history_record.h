@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -20,6 +21,14 @@ namespace tandemkv::gateway {
 // Empty until the request of WriteFences has finished.
 using FenceOutcome = std::shared_ptr<std::optional<Status>>;
 
+// The progress of WriteFences::revoke_leases.
+struct Revocation {
+  std::size_t pending_shard_count = 0;
+  std::set<ShardId> failed_shards;
+  Status failure;
+  std::map<LeaseNumber, InlineWrites> last_writes;
+};
+
 // A history, and the progress of storing or loading it.
 struct StoredHistory : WriteHistory {
   [[nodiscard]] std::string get_gateway_id() const { return id.substr(0, id.find('-')); }
@@ -30,6 +39,16 @@ struct StoredHistory : WriteHistory {
   Status store_failure;                // for this reason.
   bool has_new_input = false;          // Since the last stored header.
   std::map<std::pair<ShardId, std::uint64_t>, FenceOutcome> fence_outcomes;  // With the end index.
+
+  // As of the last stored header, unless is_remote.
+  Instant store_time;
+  LeaseNumber last_stored_lease = 0;
+  LeaseNumber last_ended_lease = 0;
+
+  // If has_remote_lease().
+  std::shared_ptr<const Revocation> running_revocation;
+  std::shared_ptr<const Revocation> failed_revocation;  // Its writes are merged.
+  Instant revocation_failure_time;
 
  private:
   friend class HistoryRecord;
@@ -43,6 +62,7 @@ struct StoredHistory : WriteHistory {
   bool is_dirty_ = false;          // It is in its writer's queue.
   bool needs_retry_ = false;
   bool is_loading_ = false;
+  bool is_revocation_finished_ = false;  // As of the last lookup.
 };
 
 // The record in the cluster that holds the write histories of one client host, of all gateways.
@@ -96,6 +116,9 @@ class HistoryRecord {
     std::shared_ptr<StoredHistory> history;
     std::uint64_t end_index = 0;
     std::uint64_t first_chunk = 0;
+    Instant time;
+    LeaseNumber lease_number = 0;
+    bool has_lease = false;
     bool is_complete = false;  // No obsolete chunk remains.
     bool deletes_header = false;
   };
@@ -109,6 +132,7 @@ class HistoryRecord {
   static void finish_update(const Update& update, const Status& status);
   void submit_lookup();
   void update_remote_histories(const std::vector<Field>& headers);
+  void merge_revocation(StoredHistory& history);
 
   const std::string key_;
   const std::string gateway_id_;

@@ -11,7 +11,8 @@ HistoryStore::HistoryStore(std::string gateway_id, std::uint32_t shard_count, Cl
       client_(client),
       clock_(clock),
       heartbeats_(gateway_id_, first_session, client, clock),
-      fences_(shard_count, 2 * first_session, client) {}
+      fences_(gateway_id_, shard_count, 2 * first_session, client),
+      leases_(fences_, 3 * first_session, client, clock) {}
 
 HistoryRecord& HistoryStore::get_record(const std::string& host) {
   const auto [entry, is_new] =
@@ -43,6 +44,7 @@ void HistoryStore::run_maintenance() {
       has_open_history |= !history->is_remote && history->is_open() && !history->is_empty();
     }
   }
+  leases_.run_maintenance();
   heartbeats_.run_maintenance(has_open_history);
   absl::erase_if(records_, [](const auto& entry) {
     return entry.second.get_histories().empty() && !entry.second.has_pending_request();

@@ -8,6 +8,7 @@
 #include "gateway/heartbeats.h"
 #include "gateway/history_record.h"
 #include "gateway/write_fences.h"
+#include "gateway/write_leases.h"
 
 namespace tandemkv::gateway {
 
@@ -25,11 +26,14 @@ class HistoryStore {
   HistoryRecord& get_record(const std::string& host);
   Heartbeats& get_heartbeats() { return heartbeats_; }
   WriteFences& get_fences() { return fences_; }
+  WriteLeases& get_leases() { return leases_; }
   // Call it once per loop iteration, so that the updates of that iteration share requests.
   void submit_requests();
   [[nodiscard]] bool has_scheduled_request() const { return !scheduled_records_.empty(); }
   [[nodiscard]] bool has_pending_request() const;
-  [[nodiscard]] bool has_records() const { return !records_.empty(); }
+  [[nodiscard]] bool needs_maintenance() const {
+    return !records_.empty() || leases_.needs_maintenance();
+  }
   void run_maintenance();
 
  private:
@@ -38,6 +42,7 @@ class HistoryStore {
   const Clock& clock_;
   Heartbeats heartbeats_;
   WriteFences fences_;
+  WriteLeases leases_;
   absl::node_hash_map<std::string, HistoryRecord> records_;
   std::vector<HistoryRecord*> scheduled_records_;
   SessionId next_session_ = first_session + Heartbeats::session_count;

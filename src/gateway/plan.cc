@@ -86,9 +86,7 @@ void Plan::write_failure(const Reply& reply, RespWriter& writer) const {
 }
 
 void append_operations(Request& destination, const Request& source) {
-  for (const Operation& operation : source.get_operations()) {
-    destination.add_operation(operation);
-  }
+  destination.add_operations(source);
   for (const IdempotencyKey& key : source.get_idempotency_keys()) {
     destination.add_idempotency_key(key);
   }

@@ -15,7 +15,7 @@ bool may_include(const WriteHistory& history, const CandidateWrite& write) {
   return history.library_name == write.library->name &&
          (write.client_name.empty() || history.client_name.empty() ||
           history.client_name == write.client_name) &&
-         history.may_contain(write.fingerprint);
+         (history.has_remote_lease() || history.may_contain(write.fingerprint));
 }
 
 }  // namespace
@@ -46,9 +46,10 @@ Relation classify_history(const WriteHistory& history, const CandidateWrite& wri
 }
 
 PredecessorSearch::PredecessorSearch(HistoryRecord& record, Heartbeats& heartbeats,
-                                     CandidateWrite write)
+                                     WriteFences& fences, CandidateWrite write)
     : record_(record),
       heartbeats_(heartbeats),
+      fences_(fences),
       write_(std::move(write)),
       lookup_(record.schedule_lookup()) {}
 
@@ -66,22 +67,32 @@ std::optional<Result<Predecessors>> PredecessorSearch::poll_result(Instant time)
   if (!first_result_time_) {
     first_result_time_ = time;
     for (const auto& [id, history] : record_.get_histories()) {
-      if (find_relation(*history, history->activity_count, time) != Relation::Unrelated) {
-        initial_activity_counts_.emplace(id, history->activity_count);
+      const InitialState initial{history->activity_count, history->has_remote_lease()};
+      if (find_relation(*history, initial, time) != Relation::Unrelated) {
+        initial_states_.emplace(id, initial);
       }
     }
   }
   Predecessors predecessors;
   bool is_decided = true;
-  for (const auto& [id, activity_count] : initial_activity_counts_) {
+  for (const auto& [id, initial] : initial_states_) {
     const auto entry = record_.get_histories().find(id);
     if (entry == record_.get_histories().end()) {
       continue;
     }
     const std::shared_ptr<StoredHistory>& history = entry->second;
-    const Relation relation = find_relation(*history, activity_count, time);
+    const Relation relation = find_relation(*history, initial, time);
     if (relation == Relation::Unrelated) {
       continue;
+    }
+    if (history->has_remote_lease()) {
+      if (history->failed_revocation && history->revocation_failure_time > *first_result_time_) {
+        return history->failed_revocation->failure;
+      }
+      if (relation == Relation::Predecessor && !history->running_revocation) {
+        fences_.revoke_leases(record_, history->get_gateway_id(), time);
+      }
+      is_decided = false;
     }
     // A pending history usually changes before a load would finish.
     if (!history->is_loaded() &&
@@ -99,11 +110,18 @@ std::optional<Result<Predecessors>> PredecessorSearch::poll_result(Instant time)
   return predecessors;
 }
 
-Relation PredecessorSearch::find_relation(const StoredHistory& history,
-                                          std::uint64_t initial_activity_count,
+Relation PredecessorSearch::find_relation(const StoredHistory& history, const InitialState& initial,
                                           Instant time) const {
-  // The first increment may stem from input that preceded the reconnect.
-  if (history.is_open() && history.activity_count >= initial_activity_count + 2) {
+  // The first increment may stem from input that preceded the reconnect. Under a lease the second
+  // may too, since input does not wait for the header that is in flight.
+  if (history.is_open() &&
+      history.activity_count >= initial.activity_count + (initial.has_remote_lease ? 3 : 2)) {
+    return Relation::Unrelated;
+  }
+  // See the invariant of InlineRecorder.
+  if (history.failed_revocation &&
+      !history.failed_revocation->failed_shards.contains(write_.shard) &&
+      !history.may_contain(write_.fingerprint)) {
     return Relation::Unrelated;
   }
   const Relation relation = classify_history(history, write_, time);
@@ -118,7 +136,9 @@ Relation PredecessorSearch::find_relation(const StoredHistory& history,
     }
   }
   // The peer of a connection that keeps delivering the replies of a long pipeline still reads.
-  const bool makes_progress = history.change_time > *first_result_time_ + max_connect_delay;
+  // The end of a lease also changes the header, but shows nothing about the peer.
+  const bool makes_progress =
+      !initial.has_remote_lease && history.change_time > *first_result_time_ + max_connect_delay;
   return relation == Relation::Undecided && makes_progress ? Relation::Unrelated : relation;
 }
 

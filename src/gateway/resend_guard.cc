@@ -42,6 +42,7 @@ ResendGuard::ResendGuard(HistoryStore& store, const std::string& host, const Con
       activity_(activity),
       clock_(clock),
       history_(record_.create_history(state.id)),
+      inline_recorder_(history_, record_, store.get_leases(), clock),
       handshake_time_(clock.get_time()) {}
 
 void ResendGuard::begin_input(bool follows_replies) {
@@ -107,6 +108,7 @@ void ResendGuard::handle_reply(const Plan& plan) {
     handshake_time_ = time;
   }
   if (plan.history_index) {
+    inline_recorder_.handle_write_reply();
     if (reply_marks_.empty() || reply_marks_.back().time < time) {
       reply_marks_.push_back({time + reply_mark_interval});
     }
@@ -117,6 +119,7 @@ void ResendGuard::handle_reply(const Plan& plan) {
 CandidateWrite ResendGuard::make_candidate(const Plan& plan) const {
   // A multiplexed client's last input may be read after its next connection was accepted.
   return {.fingerprint = plan.fingerprint,
+          .shard = plan.shard,
           .library = state_.library,
           .client_name = state_.name,
           .reconnect_time = state_.library->is_multiplexed ? handshake_time_ : history_->open_time,
@@ -141,9 +144,18 @@ std::optional<Status> ResendGuard::record_write(Plan& plan) {
   }
   history_->state = DeliveryState::Pending;
   history_->change_time = clock_.get_time();
-  history_->library_name = state_.library->name;
-  history_->client_name = state_.name;
-  record_.schedule_update(history_);
+  const bool is_renamed =
+      history_->library_name != state_.library->name || history_->client_name != state_.name;
+  if (is_renamed) {
+    inline_recorder_.end_lease();
+    history_->library_name = state_.library->name;
+    history_->client_name = state_.name;
+  }
+  // A write that will not run has no request that could store its fingerprint.
+  const bool is_refused = matcher_ || plan.is_interrupted || !plan.refusal.empty();
+  const bool is_near_limit =
+      plan.operation_count + 2 > max_operation_count || plan.byte_count > max_request_bytes / 2;
+  inline_recorder_.record_write(plan.shard, is_refused || is_near_limit);
   if (matcher_) {
     plan.may_be_applied = matcher_->match_write(plan.fingerprint);
     if (plan.may_be_applied) {
@@ -160,7 +172,7 @@ std::optional<Status> ResendGuard::record_write(Plan& plan) {
 std::optional<Status> ResendGuard::search_predecessors(const Plan& plan) {
   if (!search_) {
     history_->first_fingerprint = plan.fingerprint;
-    search_.emplace(record_, heartbeats_, make_candidate(plan));
+    search_.emplace(record_, heartbeats_, fences_, make_candidate(plan));
   }
   const std::optional<Result<Predecessors>> result = search_->poll_result(clock_.get_time());
   if (!result) {
@@ -199,8 +211,26 @@ void ResendGuard::fence_predecessors(ShardId shard) {
   }
 }
 
-void ResendGuard::add_fence_condition(const Plan& plan, Request& request) const {
-  fences_.add_condition(*history_, plan.history_index.value(), plan.shard, request);
+void ResendGuard::add_fence_conditions(const Plan& plan, Request& request) {
+  if (inline_recorder_.is_inline()) {
+    if (std::ranges::find(running_shards_, plan.shard) == running_shards_.end()) {
+      running_shards_.push_back(plan.shard);
+      inline_recorder_.add_inline_writes(plan.shard, request);
+    }
+  } else if (running_shards_.empty()) {
+    running_shards_.push_back(plan.shard);
+    fences_.add_condition(*history_, plan.history_index.value(), plan.shard, request);
+  }
+}
+
+void ResendGuard::handle_outcome(bool is_applied, bool is_fenced) {
+  if (is_fenced) {
+    inline_recorder_.end_lease();  // Every later request under that lease would fail too.
+  }
+  if (!running_shards_.empty()) {
+    running_shards_.clear();
+    inline_recorder_.handle_outcome(is_applied);
+  }
 }
 
 void ResendGuard::end_resend() {
@@ -233,7 +263,7 @@ bool ResendGuard::poll_storage(Plan& plan) {
   if (has_failed_fence_ && plan.refusal == resent_error) {
     plan.refusal = format_status({ErrorCode::Indeterminate, "resent"}, true);
   }
-  if (plan.history_index < history_->stored_end_index) {
+  if (plan.history_index < get_stored_end_index()) {
     return true;
   }
   if (plan.history_index >= history_->failed_end_index) {
@@ -280,15 +310,18 @@ bool ResendGuard::has_pending_reply() const {
 void ResendGuard::run_maintenance(bool has_unanswered_command,
                                   const std::function<bool()>& is_output_delivered) {
   consume_predecessors();
+  inline_recorder_.end_expired_lease();
   const Instant time = clock_.get_time();
+  const bool is_idle = time >= history_->change_time + delivery_delay && !has_unanswered_command;
+  const bool is_check_due = is_idle || time >= delivery_time_ + reply_mark_interval;
   if (history_->state == DeliveryState::Delivered ||
-      (has_pending_reply() && is_output_delivered())) {
+      (has_pending_reply() && is_check_due && is_output_delivered())) {
     delivery_time_ = time;
   }
   retire_old_writes();
   bool needs_update = history_->is_empty();
-  if (has_pending_reply() && time >= history_->change_time + delivery_delay &&
-      !has_unanswered_command && delivery_time_ == time) {
+  if (has_pending_reply() && is_idle && delivery_time_ == time) {
+    inline_recorder_.end_lease();
     history_->state = DeliveryState::Delivered;
     needs_update = true;
   }
@@ -296,7 +329,9 @@ void ResendGuard::run_maintenance(bool has_unanswered_command,
     history_->is_streaming = false;
     needs_update = true;
   }
-  if (needs_update || (history_->has_new_input && time >= activity_update_time_)) {
+  // Only its activity lets another gateway rule out a history that has a lease.
+  if (needs_update ||
+      (history_->has_new_input && (history_->has_lease || time >= activity_update_time_))) {
     activity_update_time_ = time + activity_update_interval;
     record_.schedule_update(history_);
   }
@@ -305,6 +340,7 @@ void ResendGuard::run_maintenance(bool has_unanswered_command,
 void ResendGuard::handle_close(CloseCause cause, bool is_delivered) {
   const Instant time = clock_.get_time();
   const ClientLibrary& library = *state_.library;
+  inline_recorder_.end_lease();
   // A shutdown can cost a client the replies that it, or a proxy, has not read yet. A multiplexed
   // client has no timeout, so it may have been paused for any length of time.
   const bool may_lose_reply =

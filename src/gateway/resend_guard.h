@@ -12,6 +12,7 @@
 
 #include "gateway/command.h"
 #include "gateway/history_store.h"
+#include "gateway/inline_recorder.h"
 #include "gateway/input_activity.h"
 #include "gateway/predecessor_search.h"
 #include "gateway/resend_matcher.h"
@@ -22,8 +23,8 @@ namespace tandemkv::gateway {
 enum class CloseCause : std::uint8_t { None, Quit, ProtocolError, Shutdown };
 
 // Keeps a client's automatic resend from taking effect twice. It records each write of one
-// connection in the cluster before that write runs, and refuses the writes that repeat those of a
-// failed connection. journal/gateway-reconnects.md has the reasoning.
+// connection in the cluster no later than that write takes effect, and refuses the writes that
+// repeat those of a failed connection. journal/gateway-reconnects.md has the reasoning.
 class ResendGuard {
  public:
   // The references must outlive this object.
@@ -44,9 +45,15 @@ class ResendGuard {
   // Returns true once the recorded plan is stored, or has a refusal because that failed. A resent
   // plan also waits until its first send can no longer take effect.
   bool poll_storage(Plan& plan);
-  // Adds a condition that is false once a resend of the recorded plan has been refused.
-  void add_fence_condition(const Plan& plan, Request& request) const;
-  [[nodiscard]] std::uint64_t get_stored_end_index() const { return history_->stored_end_index; }
+  // Call it for each recorded plan of request, in order. Adds conditions that are false once a
+  // resend of those plans has been refused, and any inline fingerprints.
+  void add_fence_conditions(const Plan& plan, Request& request);
+  // Call it for each request. is_fenced: one of those conditions was false.
+  void handle_outcome(bool is_applied, bool is_fenced);
+  // The writes before it are stored, or will be by their own request.
+  [[nodiscard]] std::uint64_t get_stored_end_index() const {
+    return inline_recorder_.is_inline() ? history_->end_index : history_->stored_end_index;
+  }
   // Whether the client is known to send nothing before it has the pending replies.
   [[nodiscard]] bool is_pipeline_complete() const;
   // Whether a reply to plan could overtake the first write of a resend, which would then look like
@@ -89,6 +96,8 @@ class ResendGuard {
   const InputActivity& activity_;
   const Clock& clock_;
   const std::shared_ptr<StoredHistory> history_;
+  InlineRecorder inline_recorder_;
+  std::vector<ShardId> running_shards_;  // Those with a fence condition in the running request.
 
   Fingerprint block_fingerprint_ = 0;  // Of the commands of the open MULTI block.
   std::size_t pipeline_bytes_ = 0;     // Of the commands since all were last answered.

@@ -32,6 +32,30 @@ void WriteHistory::append_write(Fingerprint fingerprint) {
   ++end_index;
 }
 
+InlineWrites WriteHistory::copy_writes_from(std::uint64_t index) const {
+  const auto count =
+      static_cast<std::ptrdiff_t>(end_index - std::clamp(index, first_index, end_index));
+  return {first_index, end_index, {fingerprints.end() - count, fingerprints.end()}};
+}
+
+void WriteHistory::merge_writes(const InlineWrites& writes) {
+  if (writes.end_index <= end_index || writes.first_index > writes.end_index) {
+    return;
+  }
+  const auto new_count = static_cast<std::ptrdiff_t>(
+      std::min<std::uint64_t>(writes.end_index - end_index, writes.fingerprints.size()));
+  fingerprints.insert(fingerprints.end(), writes.fingerprints.end() - new_count,
+                      writes.fingerprints.end());
+  end_index = writes.end_index;
+  if (writes.first_index > first_index) {
+    first_index = writes.first_index;
+    overflow_count = get_write_count() == max_write_count ? overflow_count + new_count : 0;
+  }
+  while (fingerprints.size() > get_write_count()) {
+    fingerprints.pop_front();
+  }
+}
+
 void WriteHistory::remove_writes_before(std::uint64_t index) {
   for (; first_index < std::min(index, end_index); ++first_index) {
     fingerprints.pop_front();

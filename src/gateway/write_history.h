@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <string>
+#include <vector>
 
 #include "common/types.h"
 
@@ -11,6 +12,9 @@ namespace tandemkv::gateway {
 
 // A hash of the bytes of a command or MULTI block. It is the same in every gateway process.
 using Fingerprint = std::uint64_t;
+
+// Counts the leases of one gateway process from 1; see WriteLeases.
+using LeaseNumber = std::uint64_t;
 
 // What a gateway knows about the replies of a connection. The values are stored.
 enum class DeliveryState : std::uint8_t {
@@ -44,11 +48,24 @@ struct HistoryHeader {
   Fingerprint overflow_fingerprint = 0;
   // If the history is a refused resend: its position in a series of resends, from 1.
   std::uint32_t resend_number = 0;
+  LeaseNumber lease_number = 0;  // Of the connection's last lease, or 0.
+  bool has_lease = false;        // Later writes may be stored only inline. Implies Pending.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.state, self.library_name, self.client_name, self.first_index, self.end_index,
           self.activity_count, self.is_streaming, self.overflow_count, self.overflow_fingerprint,
-          self.resend_number);
+          self.resend_number, self.lease_number, self.has_lease);
+  }
+};
+
+// The end of a history, as a request under a lease stores it.
+struct InlineWrites {
+  std::uint64_t first_index = 0;  // Of the whole history.
+  std::uint64_t end_index = 0;
+  std::vector<Fingerprint> fingerprints;  // Of the last writes before end_index.
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.first_index, self.end_index, self.fingerprints);
   }
 };
 
@@ -59,14 +76,19 @@ struct WriteHistory : HistoryHeader {
   static constexpr std::uint64_t chunk_size = 64;
 
   [[nodiscard]] std::uint64_t get_write_count() const { return end_index - first_index; }
-  [[nodiscard]] bool is_empty() const { return end_index == first_index; }
+  [[nodiscard]] bool is_empty() const { return end_index == first_index && !has_lease; }
+  // Writes after end_index may have taken effect.
+  [[nodiscard]] bool has_remote_lease() const { return has_lease && is_remote; }
   [[nodiscard]] bool is_loaded() const { return fingerprints.size() == get_write_count(); }
   [[nodiscard]] bool is_open() const { return state <= DeliveryState::Delivered; }
   // True for every fingerprint unless is_loaded().
   [[nodiscard]] bool may_contain(Fingerprint fingerprint) const;
   [[nodiscard]] Instant get_expiry_time() const;
+  [[nodiscard]] InlineWrites copy_writes_from(std::uint64_t index) const;
 
   void append_write(Fingerprint fingerprint);
+  // Has no effect unless writes is newer than this history.
+  void merge_writes(const InlineWrites& writes);
   void remove_writes_before(std::uint64_t index);
   // No write may be appended afterward, since it would reuse an index.
   void remove_writes_from(std::uint64_t index);

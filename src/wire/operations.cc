@@ -58,10 +58,15 @@ std::string find_violation(const Operation& operation) {
 }  // namespace
 
 void append_operation(std::string& encoded_operations, const Operation& operation) {
+  // With this capacity, most requests need one allocation.
+  constexpr std::size_t min_capacity = 127;
   thread_local ByteBuffer buffer;
   buffer.clear_contents();
   Encoder encoder(buffer);
   visit_operation(operation, encoder);
+  if (encoded_operations.empty()) {
+    encoded_operations.reserve(std::max(min_capacity, buffer.get_size()));
+  }
   encoded_operations.append(buffer.get_view());
 }
 

@@ -9,6 +9,11 @@ Request& Request::add_operation(const Operation& operation) {
   return *this;
 }
 
+Request& Request::add_operations(const Request& other) {
+  encoded_operations_ += other.encoded_operations_;
+  return *this;
+}
+
 Request& Request::require_exists(std::string_view key, std::string_view field) {
   return add_operation({OperationKind::RequireExists, key, field});
 }

@@ -37,6 +37,16 @@ TEST_F(StrongPathTest, SkipsWitnessesWhileKeyIsContended) {
   EXPECT_EQ(take_requests(RequestKind::Witness).size(), 4);
 }
 
+TEST_F(StrongPathTest, UsesWitnessesForAnotherFieldOfAContendedRecord) {
+  const Request contended = make_write(Strong, 0);
+  submit_request(contended);
+  take_requests(RequestKind::Witness);
+  send_reply(take_request(RequestKind::StrongWrite),
+             {.kind = ReplyKind::Committed, .is_contended = true});
+  submit_request(Request(Strong).set_field(contended.get_operations()[0].key, "other_field", ""));
+  EXPECT_EQ(take_requests(RequestKind::Witness).size(), 4);
+}
+
 TEST_F(StrongPathTest, SkipsWitnessesIfTooFewAreReachable) {
   crashed_nodes = {NodeId{4}, NodeId{5}};
   submit_request(make_write(Strong, 0));

@@ -1,0 +1,106 @@
+#!/usr/bin/env python3
+"""Times the Redis gateway with redis-benchmark, and prints a Markdown table.
+
+Each cell has the median commands/s of the runs, their range, and the median CPU microseconds per
+command of the gateway and of the nodes. The runs alternate between the builds.
+"""
+
+import argparse
+import contextlib
+import copy
+import csv
+import re
+import statistics
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import harness
+
+# The options of redis-benchmark, which uses 50 connections by default, and the commands per run.
+WORKLOADS = (
+    ("-c 1 -r 100000 -t set", 1000),
+    ("-r 100000 -t set", 30000),
+    ("-t incr", 30000),
+    ("-c 1000 -t incr", 80000),
+    ("-P 16 -r 1000000 -t set", 100000),
+    ("-r 100000 -t get", 50000),
+    ("-r 100000 causal get key:__rand_int__", 50000),
+    ("-r 100000 causal hset player:__rand_int__ position 1", 30000),
+    ("-P 16 causal hset player position 1", 400000),
+)
+
+
+@dataclass
+class Gateway:
+    cluster: harness.LocalCluster
+    process_id: int
+    port: int
+
+    def get_cpu_seconds(self) -> tuple[float, float]:
+        """Returns the CPU time of the gateway's event loop, and that of the nodes."""
+        schedstat = Path(f"/proc/{self.process_id}/schedstat").read_text()
+        return int(schedstat.split()[0]) / 1e9, self.cluster.get_cpu_seconds()
+
+    def measure_workload(self, arguments: str, command_count: int) -> tuple[float, ...]:
+        start_seconds = self.get_cpu_seconds()
+        output = harness.run_command(
+            ["redis-benchmark", "-h", "127.0.0.1", "-p", self.port, "--csv", "-n", command_count,
+             *arguments.split()])
+        return (float(next(csv.DictReader(output.splitlines()))["rps"]),
+                *((end - start) * 1e6 / command_count
+                  for start, end in zip(start_seconds, self.get_cpu_seconds())))
+
+
+@contextlib.contextmanager
+def start_gateway(options: argparse.Namespace) -> Iterator[Gateway]:
+    with harness.start_cluster(options) as cluster, subprocess.Popen(
+            [options.bin_directory / "tandemkv", "gateway", "--config", cluster.get_config_path(),
+             "--port", "0"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+            text=True) as process:
+        try:
+            line = process.stdout.readline() if process.stdout else ""
+            match = re.search(r"listens on 127.0.0.1:(\d+)", line)
+            if not match:
+                raise RuntimeError(f"the gateway did not start: {line}")
+            yield Gateway(cluster, process.pid, int(match[1]))
+        finally:
+            process.kill()
+
+
+def format_cell(runs: list[tuple[float, ...]]) -> str:
+    rates, gateway_us, node_us = zip(*runs)
+    return (f"{statistics.median(rates):,.0f} ({min(rates):,.0f} to {max(rates):,.0f}), "
+            f"{statistics.median(gateway_us):.1f} + {statistics.median(node_us):.1f} µs")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    harness.add_cluster_options(parser)
+    parser.add_argument("--compare", type=Path, action="append", default=[], metavar="DIRECTORY",
+                        help="the bin directory of another build")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--filter", default="", help="a regular expression for the workloads")
+    options = parser.parse_args()
+    bin_directories = [*options.compare, options.bin_directory]
+    with contextlib.ExitStack() as stack:
+        gateways = []
+        for index, bin_directory in enumerate(bin_directories):
+            build_options = copy.copy(options)
+            build_options.bin_directory = bin_directory
+            build_options.base_port += index * 200
+            gateways.append(stack.enter_context(start_gateway(build_options)))
+        print("| Options |", " | ".join(map(str, bin_directories)), "|")
+        print("|---" * (len(gateways) + 1) + "|")
+        for arguments, command_count in WORKLOADS:
+            if re.search(options.filter, arguments):
+                runs = [[gateway.measure_workload(arguments, command_count) for gateway in gateways]
+                        for _ in range(options.runs)]
+                cells = [format_cell(list(build_runs)) for build_runs in zip(*runs)]
+                print(f"| `{arguments}` |", " | ".join(cells), "|", flush=True)
+    return 0
+
+
+if __name__ == "__main__":
+    harness.run_main(main)
