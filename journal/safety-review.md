@@ -18,6 +18,7 @@ effect or an unreported loss while only a minority of the replicas has failed.
 | A scrub ends in a tie, and the leader restarts | The refusal was only in the leader's memory, so the wrong replica answered | Every replica that answered stores the tie |
 | Two disks of another cluster hold a quorum of one shard of three replicas | A new client that reached them first took their cluster for its own | The rule for sole replicas in N4 now holds for every replica count |
 | A program closes its client after a causal write, or has no `on_lost_writes` and sends nothing more | A loss was reported to nobody | The close waits for the commit, and both cases warn |
+| A hosts file has `10.0.0.1`, and `::ffff:10.0.0.1` or `0xa.0.0.1` | Two machines, so the reported tolerance was false | An error that names the line |
 | A hosts file starts with `localhost` | Refused as a possible title | Accepted |
 
 The tie could also have gone into the log, which would reach replicas that were down. That was not built: a tie needs a wrong
@@ -42,6 +43,9 @@ program would print it. A client with siblings still only warns: its wait would 
 |---|---|
 | 30 rounds that flip, zero, truncate, delete or exchange a random file of one of three nodes, with and without a reboot | All 400 records against a model, twice per round, and the state hashes |
 | 14 kills or pauses of one or two of five nodes, while two clocks jump by up to 400 days | 10,327 chains of four writes submitted without waiting, of which 10 were cut, always to a prefix. 7,043 payments that two clients raced under one idempotency key were each applied once |
+| Ten rounds in which two of five nodes return on copies of any age or empty, after writes and a `config set` that only they and one dead node had | No answer until that node returned, and then the last value and the stored setting |
+| A backup under 8 keyed payers with a node down, by an operator whose clock is off by 25 h or 400 days, restored into 3 shards | All 9,009 payments, repeated there, had their first result and one effect |
+| redis-py 4.3, set to retry as version 6 does, under 13 faults of the gateway, a proxy and the nodes | No second effect and no stale read in 8,296 iterations. Its pipelines report the failure instead of resending |
 | Version 0.1.0 writes 1,500 records and keys to 1, 3 and 5 nodes, rebuilds a node, and is stopped, killed or rebooted | The upgraded cluster, and a restore into 7 shards, return the same records and deadline, and refuse repeats of the keys |
 
 ## What remains

@@ -82,11 +82,12 @@ std::string check_host(const std::string& host) {
   if (std::count(host.begin(), host.end(), ':') == 1 || host.find("]:") != std::string::npos) {
     return "HOST must not have a port; use --base-port";
   }
-  // The resolver would read 010.0.0.1 as 8.0.0.1, and a row number as an address.
+  // The resolver would read 010.0.0.1 as 8.0.0.1, and 0xa.0.0.1 or a row number as an address.
   in_addr address{};
   if (!parse_address(format_address(host, 1)).is_ok() ||
       std::none_of(host.begin(), host.end(), absl::ascii_isalnum) ||
-      (host.find_first_not_of("0123456789.") == std::string::npos &&
+      ((host.find_first_not_of("0123456789.") == std::string::npos ||
+        inet_aton(host.c_str(), &address) != 0) &&
        inet_pton(AF_INET, host.c_str(), &address) != 1)) {
     return fmt::format("HOST {} is not a host name or an IP address", quote_bytes(host));
   }

@@ -24,7 +24,10 @@ std::string normalize_host(std::string_view host) {
   name = absl::AsciiStrToLower(name.substr(0, scope_offset));
   if (in6_addr address{}; inet_pton(AF_INET6, name.c_str(), &address) == 1) {
     std::array<char, INET6_ADDRSTRLEN> text{};
-    name = inet_ntop(AF_INET6, &address, text.data(), text.size());
+    constexpr std::size_t ipv4_offset = sizeof(in6_addr) - sizeof(in_addr);
+    name = IN6_IS_ADDR_V4MAPPED(&address)
+               ? inet_ntop(AF_INET, &address.s6_addr[ipv4_offset], text.data(), text.size())
+               : inet_ntop(AF_INET6, &address, text.data(), text.size());
   }
   return name + scope;
 }

@@ -41,6 +41,8 @@ TEST(HostsFileTest, AmbiguousLineIsErrorThatNamesIt) {
       {"kv1\r\n\r\nKV1", "line 3: host \"kv1\" is listed twice; see line 1"},
       {"kv1.game\nkv1.game.", "line 2: host \"kv1.game\" is listed twice"},
       {"fd00::1\n[FD00:0::01]", "line 2: host \"fd00::1\" is listed twice"},
+      {"10.0.0.1\n::ffff:10.0.0.1", "line 2: host \"10.0.0.1\" is listed twice"},
+      {"10.0.0.1\n0xa.0.0.1", "line 2: HOST \"0xa.0.0.1\" is not"},
       {"kv1.game\nkv1", "line 2: host \"kv1\" can be the machine"},
       {"host\nalpha\nbeta", "line 1: \"host\" is a column title"},
       {"zone,host\na,kv1", "line 1: \"zone\" is a column title"},
