@@ -198,6 +198,26 @@ TEST_F(FitnessScenario, GivesNoLeadershipToNodeThatPausesEveryNineSeconds) {
       "the leadership returns", [&] { return node.is_serving(first_shard); }, 35s);
 }
 
+TEST_F(FitnessScenario, ReturnsNoLeadershipToUnstableNodeThatIsOnlyFollower) {
+  options_.replica_count = 3;
+  start_cluster();
+  run_for(1s);  // The links are then established.
+  SimulatedNode& node = wait_for_leader();
+  const std::uint64_t won_count = node.get_counters().won_elections;
+  pause_node(node, 2s);
+  run_for(1s);
+  for (SimulatedNode* follower : get_followers()) {
+    if (follower != &node) {
+      follower->stop_process(Failure::ProcessCrash);
+    }
+  }
+
+  run_for(8s);
+  EXPECT_EQ(node.get_counters().won_elections, won_count);
+  wait_until(
+      "the leadership returns", [&] { return node.is_serving(first_shard); }, 3s);
+}
+
 TEST_F(FitnessScenario, LengthensProbationBeyondPeriodOfCrashes) {
   options_.replica_count = 3;
   start_cluster();

@@ -164,6 +164,8 @@ TEST_F(LinkWindowScenario, KeepsThroughputIfEventLoopsDelayReplies) {
     }
     submit_writes(first_shard, 10, 5000);
     ASSERT_LE(get_pending_count(leader), 20) << "step=" << step;
+    ASSERT_TRUE(step < 15 || leader.get_node().get_links().count_limited_links() == 0)
+        << "step=" << step;
   }
 }
 
