@@ -64,7 +64,7 @@ Status TcpConnection::read_socket(std::size_t read_bytes, ByteBuffer& plaintext,
   return {};
 }
 
-void TcpConnection::send_output(BufferPool& pool) {
+void TcpConnection::send_output(BufferPool& pool, std::size_t max_bytes) {
   if (phase != Phase::Open && phase != Phase::Handshaking) {
     return;
   }
@@ -74,9 +74,10 @@ void TcpConnection::send_output(BufferPool& pool) {
   while (spill_file.get_unsent_bytes() == 0 &&
          (!wire_output.is_empty() || refill_wire_output(*this, pool))) {
     const std::string_view unsent = wire_output.get_view().substr(sent_bytes);
-    const ssize_t byte_count =
-        ::send(socket.get_number(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
+    const ssize_t byte_count = ::send(socket.get_number(), unsent.data(),
+                                      std::min(unsent.size(), max_bytes), MSG_NOSIGNAL);
     total_sent_bytes += std::max<ssize_t>(byte_count, 0);
+    max_bytes -= std::max<ssize_t>(byte_count, 0);
     if (byte_count < 0 && errno != EAGAIN) {
       ::shutdown(socket.get_number(), SHUT_RDWR);
     } else if (std::cmp_less(byte_count, unsent.size())) {

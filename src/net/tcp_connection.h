@@ -65,9 +65,14 @@ struct TcpConnection {
 
   // Appends the plaintext of one recv call to plaintext. TLS uses scratch and may add wire_output.
   Status read_socket(std::size_t read_bytes, ByteBuffer& plaintext, ByteBuffer& scratch);
-  // Sends until the socket buffer is full. An error shuts the socket down, so that it is reported
-  // by a later read, after any input that the other side sent before it closed.
-  void send_output(BufferPool& pool);
+  // Per iteration, so that a large reply does not hold a server's loop while the kernel copies it.
+  // A client has no limit, since it may run one iteration per frame of its game.
+  [[nodiscard]] std::size_t get_send_limit() const {
+    return is_inbound ? std::max(max_read_bytes, 256 * kibibyte) : SIZE_MAX;
+  }
+  // Sends up to max_bytes, or until the socket buffer is full. An error shuts the socket down, so
+  // that it is reported by a later read, after any input that the other side sent before it closed.
+  void send_output(BufferPool& pool, std::size_t max_bytes = SIZE_MAX);
   // Moves the output to spill_file.
   Status spill_output(BufferPool& pool);
 

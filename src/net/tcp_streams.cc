@@ -452,7 +452,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       if (connection->phase == Phase::Connecting) {
         continue;
       }
-      connection->send_output(buffer_pool_);
+      connection->send_output(buffer_pool_, connection->get_send_limit());
       if (connection->handler == nullptr && !connection->has_wire_output()) {
         free_connection(*connection);
         continue;

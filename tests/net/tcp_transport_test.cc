@@ -187,6 +187,27 @@ TEST_P(TcpTransportTest, StopsReadingWhileOutputIsBackedUpAndResumesLater) {
   }));
 }
 
+TEST_P(TcpTransportTest, SendsLargeReplyInSlices) {
+  TcpStreams streams(pair.loop, security);
+  CountingHandler writer;
+  CountingHandler reader;
+  streams.open_connection(
+      fmt::format("127.0.0.1:{}", *streams.start_listening("127.0.0.1:0", writer)), reader);
+  ASSERT_TRUE(run_until(pair.loop, [&] { return writer.last_connection != ConnectionId::None; }));
+  streams.get_output(writer.last_connection)->append_bytes(std::string(32 * mebibyte, 'x'));
+
+  std::size_t queued_bytes = 32 * mebibyte;
+  std::size_t max_sent_bytes = 0;
+  ASSERT_TRUE(run_until(pair.loop, [&] {
+    const std::size_t previous_bytes =
+        std::exchange(queued_bytes, streams.get_queued_bytes(writer.last_connection));
+    max_sent_bytes =
+        std::max(max_sent_bytes, previous_bytes - std::min(previous_bytes, queued_bytes));
+    return reader.received_bytes == 32 * mebibyte;
+  }));
+  EXPECT_LE(max_sent_bytes, 256 * kibibyte);
+}
+
 TEST_P(TcpTransportTest, CloseAfterFlushDeliversAllOutput) {
   TcpStreams streams(pair.loop, security);
   CountingHandler writer;
