@@ -24,7 +24,15 @@ bool CaseRunner::check_reply(const Reply& reply, const ReplyPredicate& is_expect
   return true;
 }
 
+void CaseRunner::wait_for(std::chrono::milliseconds duration) {
+  for (const auto end_time = std::chrono::steady_clock::now() + duration;
+       std::chrono::steady_clock::now() < end_time;) {
+    client_.poll_events(1ms);
+  }
+}
+
 void CaseRunner::execute_request(const Request& request, const ReplyPredicate& is_expected) {
+  wait_for(pause_);
   const auto deadline = std::chrono::steady_clock::now() + 60s;
   for (;;) {
     const Reply reply = client_.open_session().execute_request(request);
@@ -40,6 +48,7 @@ void CaseRunner::execute_request(const Request& request, const ReplyPredicate& i
 
 void CaseRunner::execute_burst(const Request& request, std::size_t session_count,
                                const ReplyPredicate& is_expected) {
+  wait_for(pause_);
   std::vector<Reply> replies;
   for (std::size_t index = 0; index < session_count; ++index) {
     client_.open_session().submit_request(Request(request).set_timeout(2s), [&](Reply reply) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 
 #include "tandemkv/client.h"
@@ -12,7 +13,10 @@ using ReplyPredicate = std::function<bool(const Reply&)>;
 // answer or a permanent error.
 class CaseRunner {
  public:
-  explicit CaseRunner(Client& client) : client_(client) {}
+  // It waits for pause before each request or burst.
+  CaseRunner(Client& client, std::chrono::milliseconds pause) : client_(client), pause_(pause) {}
+
+  void wait_for(std::chrono::milliseconds duration);
 
   // Repeats request while it fails without an effect.
   void execute_request(const Request& request, const ReplyPredicate& is_expected = {});
@@ -28,6 +32,7 @@ class CaseRunner {
   bool check_reply(const Reply& reply, const ReplyPredicate& is_expected);
 
   Client& client_;
+  const std::chrono::milliseconds pause_;
   std::size_t success_count_ = 0;
   std::size_t refusal_count_ = 0;
 };

@@ -170,6 +170,16 @@ void read_largest_prefix(CaseRunner& runner, Key key) {
   delete_record(runner, key);
 }
 
+void read_prefix_repeatedly(CaseRunner& runner, Key key) {
+  constexpr std::size_t field_count = 500'000;
+  fill_record(runner, key, field_count);
+  for (int count = 0; count < 50; ++count) {
+    runner.execute_request(Request(Causal).get_prefix(key, "0"), expect_item_count(field_count));
+    runner.wait_for(std::chrono::milliseconds(100));
+  }
+  delete_record(runner, key);
+}
+
 void replace_largest_record(CaseRunner& runner, Key key) {
   fill_record(runner, key, max_deleted_cell_count, 256);
   runner.execute_request(
@@ -199,6 +209,7 @@ constexpr std::array extreme_cases = {
     ExtremeCase{"long_list_names", delete_full_lists<6, max_field_bytes>},
     ExtremeCase{"full_lists", delete_full_lists<50, 8>},
     ExtremeCase{"huge_record", expire_huge_record},
+    ExtremeCase{"repeated_prefix", read_prefix_repeatedly},
 };
 
 }  // namespace

@@ -11,8 +11,8 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-void run_case(Client& client, const ExtremeCase& extreme_case) {
-  CaseRunner runner(client);
+void run_case(Client& client, const ExtremeCase& extreme_case, std::chrono::milliseconds pause) {
+  CaseRunner runner(client, pause);
   fmt::print("{:<20}", extreme_case.name);
   std::fflush(stdout);
   const auto start_time = std::chrono::steady_clock::now();
@@ -32,11 +32,13 @@ int run_program(int argument_count, char** arguments) {
   }
   std::string config_path;
   double duration_seconds = 0;
+  unsigned pause_ms = 0;
   app.add_option("--config", config_path, "The cluster's configuration file")->required();
   app.add_option("--case", names, "Default: all")->check(CLI::IsMember(names));
   app.add_option("--seconds", duration_seconds,
                  "Starts cases in turn for this long. Default: runs each once")
       ->check(CLI::PositiveNumber);
+  app.add_option("--pause-ms", pause_ms, "Before each request or burst. Default: 0");
   CLI11_PARSE(app, argument_count, arguments);
 
   Result<Client> client = Client::open_cluster(
@@ -48,8 +50,10 @@ int run_program(int argument_count, char** arguments) {
   for (std::size_t index = 0;
        duration_seconds > 0 ? std::chrono::steady_clock::now() < end_time : index < names.size();
        ++index) {
-    run_case(*client, *std::ranges::find(get_extreme_cases(), names[index % names.size()],
-                                         &ExtremeCase::name));
+    run_case(
+        *client,
+        *std::ranges::find(get_extreme_cases(), names[index % names.size()], &ExtremeCase::name),
+        std::chrono::milliseconds(pause_ms));
   }
   return 0;
 }

@@ -19,6 +19,7 @@ def main() -> int:
     parser.add_argument("--sessions", type=int, default=200_000)
     parser.add_argument("--seconds", type=int, default=60, help="beside the extreme requests")
     parser.add_argument("--case", action="append", default=[], help="default: all, in turn")
+    parser.add_argument("--pause-ms", type=int, default=0, help="before each extreme request")
     options = parser.parse_args()
     baseline_seconds = options.seconds / 4
     generators: list[subprocess.Popen[bytes]] = []
@@ -28,9 +29,12 @@ def main() -> int:
 
         def start_generator() -> None:
             term_sums.append(sum_terms())
-            generators.append(subprocess.Popen(
-                [options.bin_directory / "tandemkv-extreme", "--config", cluster.get_config_path(),
-                 "--seconds=3600", *(f"--case={name}" for name in options.case)]))
+            with harness.restrict_cores(harness.list_background_cores(options)):
+                generators.append(subprocess.Popen(
+                    [options.bin_directory / "tandemkv-extreme",
+                     "--config", cluster.get_config_path(), "--seconds=3600",
+                     f"--pause-ms={options.pause_ms}",
+                     *(f"--case={name}" for name in options.case)]))
 
         term_sums: list[int] = []
         try:

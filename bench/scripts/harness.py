@@ -73,6 +73,11 @@ def restrict_cores(cores: Sequence[int]) -> Iterator[None]:
         os.sched_setaffinity(0, previous_cores)
 
 
+def list_background_cores(options: argparse.Namespace) -> list[int]:
+    cores = sorted(os.sched_getaffinity(0))
+    return cores[len(cores) * 5 // 8:] if options.pin_cores else cores
+
+
 def run_phases(command: Sequence[object], actions: PhaseActions, output: IO[str] | None,
                log: IO[str]) -> int:
     """Runs the benchmark, copies its standard error to log, and returns its exit status."""
@@ -128,8 +133,7 @@ class LocalCluster:
     def start_nodes(self) -> None:
         """Starts the nodes that are not running, and waits until every shard serves."""
         options = self.options
-        cores = sorted(os.sched_getaffinity(0))
-        with restrict_cores(cores[len(cores) * 5 // 8:] if options.pin_cores else cores):
+        with restrict_cores(list_background_cores(options)):
             self.run_tandemkv(
                 "cluster", "start", "--data-directory", self.directory, "--nodes", options.nodes,
                 "--shards", options.shards, "--base-port", options.base_port,
@@ -140,9 +144,10 @@ class LocalCluster:
     def get_config_path(self) -> Path:
         return self.directory / "cluster.toml"
 
-    def get_benchmark_command(self) -> list[object]:
+    def get_benchmark_command(self, core_offset: int = 0) -> list[object]:
+        first_core = self.options.nodes + core_offset
         return [self.options.bin_directory / "tandemkv-bench", "--config", self.get_config_path(),
-                *([f"--first-core={self.options.nodes}"] if self.options.pin_cores else [])]
+                *([f"--first-core={first_core}"] if self.options.pin_cores else [])]
 
     def get_shard_statuses(self) -> list[Report]:
         return list(json.loads(self.run_tandemkv(

@@ -2,13 +2,43 @@
 """Compares the other records' causal p99 before and during hot_auction.toml, on new clusters.
 
 Exits 1 if it grows by more than 1.5x in any run. Other options are passed to tandemkv-bench.
+The bidders have their own generator process, so that their load on it does not delay the others.
 """
 
 import argparse
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import harness
 
 MAX_RATIO = 1.5
+
+
+def measure_ratio(options: argparse.Namespace, arguments: list[str]) -> float:
+    with harness.start_cluster(options) as cluster, ThreadPoolExecutor() as executor:
+        auctions: list[Future[harness.Report]] = []
+
+        # With its warm-up, the auction covers the phase "auction" of the other players.
+        def start_auction() -> None:
+            auctions.append(executor.submit(harness.run_benchmark, [
+                *cluster.get_benchmark_command(core_offset=1), "--threads=1", "--duration=7",
+                "--workload", harness.WORKLOAD_DIRECTORY / "hot_auction.toml",
+                "--set=phases=[{name='auction',weight=1}]", "--set=groups.players.rate=10",
+                "--set=groups.players.session_count=1000", *arguments]))
+
+        report = harness.run_benchmark(
+            [*cluster.get_benchmark_command(), "--threads=1", "--duration=13",
+             "--workload", harness.WORKLOAD_DIRECTORY / "background.toml",
+             "--set=phases=[{name='before',weight=5},{name='start',weight=3},"
+             "{name='auction',weight=5}]", *arguments],
+            {"start": start_auction})
+        bids = auctions[0].result()["phases"]["auction"]["bidders"]["strong"]
+    before_us, during_us = (
+        report["phases"][name]["players"]["causal"]["p99_us"] for name in ("before", "auction"))
+    print(f"{bids['completed_ops_per_second']:.0f} bids/s with p99 {bids['p99_us']} us;"
+          f" others' causal p99 {before_us} us before, {during_us} us during:"
+          f" {during_us / before_us:.2f}x (limit {MAX_RATIO}x);"
+          f" generator p99 delay {report['generator_delay_p99_us']} us", flush=True)
+    return float(during_us / before_us)
 
 
 def main() -> int:
@@ -16,21 +46,7 @@ def main() -> int:
     harness.add_cluster_options(parser)
     parser.add_argument("--runs", type=int, default=3)
     options, arguments = parser.parse_known_args()
-    ratios = []
-    for _ in range(options.runs):
-        with harness.start_cluster(options) as cluster:
-            report = harness.run_benchmark(
-                [*cluster.get_benchmark_command(), "--workload",
-                 harness.WORKLOAD_DIRECTORY / "hot_auction.toml", "--duration=12", *arguments])
-        before_us, during_us = (
-            report["phases"][name]["players"]["causal"]["p99_us"] for name in ("before", "auction"))
-        bids = report["phases"]["auction"]["bidders"]["strong"]
-        ratios.append(during_us / before_us)
-        print(f"{bids['completed_ops_per_second']:.0f} bids/s with p99 {bids['p99_us']} us;"
-              f" others' causal p99 {before_us} us before, {during_us} us during:"
-              f" {ratios[-1]:.2f}x (limit {MAX_RATIO}x);"
-              f" generator p99 delay {report['generator_delay_p99_us']} us", flush=True)
-    return int(max(ratios) > MAX_RATIO)
+    return int(max(measure_ratio(options, arguments) for _ in range(options.runs)) > MAX_RATIO)
 
 
 if __name__ == "__main__":
