@@ -15,7 +15,8 @@ using tandemkv::Reply;
 using tandemkv::Request;
 using tandemkv::Status;
 
-constexpr int max_attempt_count = 10;
+// A time and not a count, since attempts fail at once while a shard is known to be unavailable.
+constexpr auto retry_timeout = 20s;
 constexpr auto retry_delay = 100ms;
 constexpr auto idempotency_key_lifetime = 1h;
 constexpr std::size_t max_uncommitted_write_count = 256;
@@ -77,7 +78,8 @@ Status PlayerSession::flush_writes() {
 }
 
 Reply PlayerSession::retry_call(bool is_repeatable, const std::function<Reply()>& execute) {
-  for (int attempt = 1;; ++attempt) {
+  const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
+  while (true) {
     Reply reply = restore_lost_writes();
     if (reply.is_ok()) {
       reply = execute();
@@ -86,7 +88,7 @@ Reply PlayerSession::retry_call(bool is_repeatable, const std::function<Reply()>
     if (code == ErrorCode::RolledBack) {
       queue_lost_writes(reply);
     }
-    if (attempt == max_attempt_count ||
+    if (std::chrono::steady_clock::now() >= deadline ||
         !(is_transient(code) || (is_repeatable && code == ErrorCode::Indeterminate))) {
       return reply;
     }

@@ -143,7 +143,8 @@ TEST(StatusTest, RefusesClientCredentialsAndInvalidCommands) {
   };
   EXPECT_THAT(get_error("other", {}), HasSubstr("is unknown"));
   EXPECT_THAT(get_error("throttle", {{"shard", "text"}}), HasSubstr("invalid arguments"));
-  EXPECT_THAT(get_error("read_cells", {{"label", "none"}}), HasSubstr("has expired"));
+  EXPECT_THAT(get_error("read_cells", {{"label", "none"}}),
+              HasSubstr("snapshot \"none\" has ended"));
 }
 
 TEST(StatusTest, LogsTheKeyOfARequestThatWaited) {
