@@ -20,7 +20,7 @@ struct PosixWalOptions {
   std::filesystem::path marker_file;
   std::size_t segment_bytes = Settings().wal_segment_bytes;
   DiskSpace* disk_space = nullptr;  // If set, it must outlive the WAL.
-  bool accepts_damage = true;  // See SegmentedWal.
+  bool accepts_damage = true;       // See SegmentedWal.
 };
 
 // Locks the directory. A write waits for disk space. Any other failed write is logged and exits the
