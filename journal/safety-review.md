@@ -35,6 +35,8 @@ program would print it. A client with siblings still only warns: its wait would 
 | The checker accepts an `indeterminate` behind another | Needed only for the gateway, but applied to every history. It now needs `has_merged_requests` |
 | The backup's hash of the received bytes | No test failed without it. One now changes a byte in a proxy |
 | `ServesNewClientThatFirstHearsForeignNode` | The wider N4 makes the node refuse first. The test now hides the other nodes' ids from it, and asserts the same |
+| `CommitsNothingWithOldDisksThatForgotLaterTerm` | It could not fail: the deposed leader resigned before a follower had its view. It now requires that both followers log the view, and that the leader stays. `V2_commit_without_answers` fails it |
+| `V3_keep_damaged_disk` | Neither a scenario nor 3,000 seeds caught it. `ElectsNoLeaderAmongDisksThatAreKnownToBeOld` does |
 | Two interrupted replays; results of crashed clients; a lost expiry; a locked record's expiry; creation; the store; `APPLY ID` | As strict. Their setup changed with the rules, and each keeps or extends its assertions |
 
 ## Inputs that found nothing

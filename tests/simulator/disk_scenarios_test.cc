@@ -392,14 +392,42 @@ TEST_F(DiskScenario, CommitsNothingWithOldDisksThatForgotLaterTerm) {
   get_network().end_faults();
   followers[0]->start_process();
   followers[1]->start_process();
-  run_for(2s);
+  run_for(100ms);
   deposed_leader.get_process().set_clock_rate(100);
-  wait_until("the deposed leader names the new boot ids", [&] {
-    return followers[0]->get_raft_state(first_shard).get_log().get_last_index() > commit_index;
-  });
+  for (const SimulatedNode* node : {followers[0], followers[1]}) {
+    wait_until("the deposed leader names the new boot id", [&] {
+      return node->get_raft_state(first_shard).get_log().get_last_index() > commit_index;
+    });
+  }
   run_for(2s);
+  ASSERT_TRUE(deposed_leader.is_leader(first_shard));
 
   EXPECT_EQ(deposed_leader.get_raft_state(first_shard).get_commit_index(), commit_index);
+}
+
+TEST_F(DiskScenario, ElectsNoLeaderAmongDisksThatAreKnownToBeOld) {
+  options_.replica_count = 3;
+  start_cluster();
+  std::map<SimulatedNode*, std::shared_ptr<const DiskImage>> images;
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    images[&node] = node.get_storage().copy_disk();
+  }
+  write_value("owner", "committed");
+  const auto swap_disks = [&](Failure failure) {
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.stop_process(failure);
+      node.get_storage().restore_disk(
+          *std::exchange(images[&node], node.get_storage().copy_disk()));
+    }
+    cluster_->end_faults();
+  };
+  // Without a reboot, each node's marker shows that its disk is old (V4).
+  swap_disks(Failure::ProcessCrash);
+  run_for(5s);
+  EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
+
+  swap_disks(Failure::PowerLoss);
+  EXPECT_EQ(read_value("owner"), "committed");
 }
 
 TEST_F(DiskScenario, ServesAfterPowerLossWithoutSnapshotsOfMinority) {
