@@ -174,7 +174,11 @@ void Election::start_pre_vote() {
   grant_pre_vote(environment_.node_id, request.term);
 }
 
-void Election::start_election() {
+bool Election::start_election() {
+  if (!candidate_.prepare_to_lead()) {
+    COVER_BRANCH("A3_election_postponed");
+    return false;
+  }
   ++environment_.counters.elections;
   enter_term(get_successor(state_.get_term()));
   is_candidate_ = true;
@@ -184,6 +188,7 @@ void Election::start_election() {
                      .term = state_.get_term(),
                      .last_entry = state_.get_log().get_last_position(),
                      .view = view});
+  return true;
 }
 
 void Election::send_vote(NodeId candidate, Position view) {

@@ -8,6 +8,15 @@
 
 namespace tandemkv {
 
+// What an election needs of the state machine.
+class CandidateState {
+ public:
+  virtual ~CandidateState() = default;
+  // A3: returns true if the replica could lead at once, which then holds until it follows a leader.
+  // Otherwise it prepares in the background. Must not call Raft.
+  virtual bool prepare_to_lead() = 0;
+};
+
 // F1: supplies the opaque records that a vote carries to the candidate.
 class VoteRecordSource {
  public:
@@ -26,8 +35,9 @@ struct Vote {
 // Pre-votes and votes of one replica, as a candidate and as a voter (F1, V2, V3).
 class Election {
  public:
-  Election(const RaftEnvironment& environment, RaftState& state, const VoteRecordSource& records)
-      : environment_(environment), state_(state), records_(records) {}
+  Election(const RaftEnvironment& environment, RaftState& state, const VoteRecordSource& records,
+           CandidateState& candidate)
+      : environment_(environment), state_(state), records_(records), candidate_(candidate) {}
 
   // Precondition: term is later than the replica's, and the replica does not lead.
   void enter_term(Term term);
@@ -43,8 +53,9 @@ class Election {
   // For a new shard, whose links are not up yet: the preferred leader goes first.
   void schedule_first_campaign();
   void stop_campaign();
-  // Enters the next term and asks for votes, without a pre-vote.
-  void start_election();
+  // Enters the next term and asks for votes, without a pre-vote. Returns false, with no effect on
+  // the election, while the state machine prepares (A3).
+  bool start_election();
   [[nodiscard]] bool is_eligible() const;
 
   // V8: whether the shard may have completed a change of its members that removed this replica.
@@ -71,6 +82,7 @@ class Election {
   const RaftEnvironment& environment_;
   RaftState& state_;
   const VoteRecordSource& records_;
+  CandidateState& candidate_;
   bool is_pre_candidate_ = false;  // For the next term.
   bool is_candidate_ = false;      // In the current term.
   bool is_possibly_removed_ = false;

@@ -164,9 +164,8 @@ RaftEvents Raft::handle_message(NodeId sender, const ShardSignal& message) {
     case SignalKind::ReportTerm:
       return observe_term(message.term);
     case SignalKind::Campaign:
-      if (is_from_leader && election_.is_eligible()) {
+      if (is_from_leader && election_.is_eligible() && election_.start_election()) {
         COVER_BRANCH("leadership_transfer");
-        election_.start_election();
         state_.mark_term_transferred();
       }
       break;

@@ -9,17 +9,17 @@
 
 namespace tandemkv {
 
-// One member of a Raft group. Entries are opaque bytes, apart from view entries. It calls nothing
-// of its state machine: each input returns the events that the state machine must handle.
-// Deterministic and not thread-safe.
+// One member of a Raft group. Entries are opaque bytes, apart from view entries. Beyond the two
+// interfaces of Election it calls nothing of its state machine: each input returns the events that
+// the state machine must handle. Deterministic and not thread-safe.
 class Raft {
  public:
   // The arguments that are references must outlive it. node_log_bytes counts the log's memory.
   Raft(const RaftEnvironment& environment, ShardId shard, const std::vector<NodeId>& initial_voters,
-       const VoteRecordSource& vote_records, std::size_t& node_log_bytes)
+       const VoteRecordSource& vote_records, CandidateState& candidate, std::size_t& node_log_bytes)
       : environment_(environment),
         state_(environment, shard, initial_voters, node_log_bytes),
-        election_(environment, state_, vote_records) {}
+        election_(environment, state_, vote_records, candidate) {}
 
   // Without has_capacity, a message with entries only counts as contact, and the leader repeats it.
   RaftEvents handle_message(NodeId sender, const Append& message, bool has_capacity = true);

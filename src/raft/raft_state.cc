@@ -206,9 +206,17 @@ bool RaftState::is_view_settled() const {
 }
 
 std::uint64_t RaftState::get_leader_priority(NodeId node) const {
-  if (!get_last_view().has_voter(node)) {
-    return UINT64_MAX;
-  }
+  return get_last_view().has_voter(node) ? get_voter_priority(node) : UINT64_MAX;
+}
+
+bool RaftState::is_likely_leader() const {
+  const auto precedes_own_node = [&](NodeId node) {
+    return get_voter_priority(node) < get_voter_priority(environment_.node_id);
+  };
+  return is_placed(environment_.node_id) && absl::c_count_if(placement_, precedes_own_node) < 2;
+}
+
+std::uint64_t RaftState::get_voter_priority(NodeId node) const {
   return placement_.front() == node ? 0 : hash_bytes(encode_to_string(get_shard(), node)) | 1;
 }
 

@@ -91,6 +91,8 @@ class RaftState {
   // Spreads the shards of a failed node over the others: in each shard the lowest priority goes
   // first. The preferred leader has priority 0, and a node that is no voter goes last.
   [[nodiscard]] std::uint64_t get_leader_priority(NodeId node) const;
+  // A1: the placement makes this node the preferred leader or the first to succeed it.
+  [[nodiscard]] bool is_likely_leader() const;
   // H5: the order in which members take over. The lowest goes first.
   [[nodiscard]] std::pair<int, std::uint64_t> get_succession_order(NodeId node) const {
     return {get_fitness_rank(environment_.peers.get_peer(node).fitness), get_leader_priority(node)};
@@ -108,6 +110,8 @@ class RaftState {
 
  private:
   void truncate_after(LogIndex index);
+  // The leader priority that node has if it is a voter.
+  [[nodiscard]] std::uint64_t get_voter_priority(NodeId node) const;
 
   const RaftEnvironment& environment_;
   HardState hard_state_;

@@ -10,9 +10,15 @@ Replica::Replica(const ShardEnvironment& environment, ShardId shard,
                  const std::vector<NodeId>& initial_voters, std::size_t& node_log_bytes)
     : environment_(environment),
       witness_(environment, shard),
-      raft_(environment, shard, initial_voters, witness_, node_log_bytes),
-      state_(environment, raft_.get_state(), witness_),
+      cells_(environment, shard),
+      raft_(environment, shard, initial_voters, witness_, cells_, node_log_bytes),
+      state_(environment, raft_.get_state(), witness_, cells_),
       integrity_(environment.store, raft_.get_state(), state_) {}
+
+void Replica::set_placement(std::vector<NodeId> placement) {
+  raft_.get_state().set_placement(std::move(placement));
+  cells_.set_likely_leader(get_raft_state().is_likely_leader());
+}
 
 void Replica::handle_events(RaftEvents events) {
   const RaftState& raft = raft_.get_state();
@@ -23,6 +29,8 @@ void Replica::handle_events(RaftEvents events) {
     snapshot_receiver_.reset();
   }
   if (events.has_won_election) {
+    CHECK_INVARIANT(cells_.is_ready_to_lead(), "shard={} was won in term={} with deferred effects",
+                    get_shard(), raft.get_term());
     apply_entries();
     state_.apply_effect_slice(SIZE_MAX);
     leader_ =
@@ -196,6 +204,7 @@ void Replica::run_timers() {
              is_report_due) {
     apply_entries();  // The batch will not fill soon.
   }
+  cells_.run_timers(!leader_ && get_raft_state().get_leader_node() != NodeId::None);
   trim_log(1);
   if (is_report_due) {
     next_report_time_ =

@@ -33,6 +33,7 @@ class Replica {
   // Called by the SliceScheduler. Returns the work that was done.
   std::size_t run_slice(std::size_t max_work);
   void run_timers();
+  void set_placement(std::vector<NodeId> placement);
   void send_shard_info(ConnectionId connection) const;
 
   [[nodiscard]] ShardId get_shard() const { return raft_.get_state().get_shard(); }
@@ -61,6 +62,7 @@ class Replica {
 
   const ShardEnvironment& environment_;
   Witness witness_;
+  ShardCells cells_;
   Raft raft_;
   ShardState state_;
   CellIntegrity integrity_;

@@ -18,12 +18,17 @@ class CheckpointSignals {
   // Returns true once after any number of requests.
   bool take_request() { return std::exchange(is_requested_, false); }
 
+  // A paced checkpoint can keep a store batch open for seconds.
+  void request_batch_submission() { is_submission_requested_ = true; }
+  bool take_submission_request() { return std::exchange(is_submission_requested_, false); }
+
   // Dirty records fill the cache, so the node takes no entries until a checkpoint makes room.
   [[nodiscard]] bool is_cache_exhausted() const { return is_cache_exhausted_; }
   void set_cache_exhausted(bool is_exhausted) { is_cache_exhausted_ = is_exhausted; }
 
  private:
   bool is_requested_ = false;
+  bool is_submission_requested_ = false;
   bool is_cache_exhausted_ = false;
 };
 

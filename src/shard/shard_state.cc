@@ -8,13 +8,12 @@
 
 namespace tandemkv {
 
-ShardState::ShardState(const ShardEnvironment& environment, RaftState& raft, Witness& witness)
+ShardState::ShardState(const ShardEnvironment& environment, RaftState& raft, Witness& witness,
+                       ShardCells& cells)
     : environment_(environment),
       raft_(raft),
       witness_(witness),
-      effect_queue_(8 * environment.settings.slice_cell_count),
-      cache_(std::make_unique<CellCache>(environment.store, environment.cache_account,
-                                         get_generation_prefix(raft.get_shard(), 0), true)),
+      cells_(cells),
       client_table_(environment.memory_budget.reserve_bytes(MemoryPool::ClientTables, 0)),
       lock_table_(environment.memory_budget.reserve_bytes(MemoryPool::Transactions, 0)) {}
 
@@ -25,6 +24,7 @@ void ShardState::update_reservations() {
 
 std::span<const Entry> ShardState::decode_entries() {
   constexpr std::size_t max_prefetched_bytes = 8 * kibibyte;
+  const bool is_deferring = cells_.is_deferring();
   LogIndex run_end = 0;
   const std::string_view run =
       raft_.get_log().get_run(applied_index_ + 1, raft_.get_commit_index(), run_end).entries;
@@ -32,16 +32,19 @@ std::span<const Entry> ShardState::decode_entries() {
   std::vector<Entry>& entries = environment_.scratch.entries;
   Prefetcher& prefetcher = environment_.scratch.prefetcher;
   entries.clear();
-  for (Decoder decoder(run); !decoder.is_at_end() && !prefetcher.is_full();) {
+  for (Decoder decoder(run);
+       !decoder.is_at_end() && !prefetcher.is_full() && entries.size() < Prefetcher::capacity;) {
     std::string_view bytes;
     decoder(bytes);
     Entry& entry = entries.emplace_back();
     CHECK_INVARIANT(decode_fields(bytes, entry), "an entry after index={} is malformed",
                     applied_index_);
     committed_.prefetch_client(entry.id.client);
-    visit_effects(entry.effects, [&](const Effect& effect, bool /*is_new_record*/) {
-      prefetcher.add_target(cache_->get_table(), effect.key, effect.cell_name);
-    });
+    if (!is_deferring) {
+      visit_effects(entry.effects, [&](const Effect& effect, bool /*is_new_record*/) {
+        prefetcher.add_target(get_cache().get_table(), effect.key, effect.cell_name);
+      });
+    }
   }
   prefetcher.prefetch_targets();
   return entries;
@@ -55,13 +58,13 @@ void ShardState::delete_result_records(std::vector<LogIndex>& freed_results) {
   }
   freed_results.clear();
   const std::string_view view = effects->get_view();
-  effect_queue_.add_entry(applied_index_, view, *cache_, std::move(effects));
+  cells_.add_effects(applied_index_, view, std::move(effects));
 }
 
 void ShardState::apply_entry(const Entry& entry) {
   std::vector<LogIndex>& freed_results = environment_.scratch.freed_results;
   committed_.apply_entry(entry, ++applied_index_, &freed_results);
-  effect_queue_.add_entry(applied_index_, entry.effects, *cache_);
+  cells_.add_effects(applied_index_, entry.effects);
   if (!freed_results.empty()) [[unlikely]] {
     delete_result_records(freed_results);
   }
@@ -91,16 +94,16 @@ void ShardState::apply_entries() {
 }
 
 std::size_t ShardState::apply_effect_slice(std::size_t max_work) {
-  const std::size_t work = effect_queue_.apply_slice(*cache_, max_work);
+  const std::size_t work = cells_.apply_slice(max_work);
   advance_cached_index();
   return work;
 }
 
 void ShardState::advance_cached_index() {
   cached_index_ = applied_index_;
-  if (!effect_queue_.is_empty()) {
+  if (!cells_.get_queue().is_empty()) {
     COVER_BRANCH("U6_effects_queued");
-    cached_index_ = effect_queue_.get_first_index() - 1;
+    cached_index_ = cells_.get_queue().get_first_index() - 1;
     environment_.slice_scheduler.schedule_shard(raft_.get_shard());
   }
 }
@@ -113,15 +116,12 @@ ShardMetadata ShardState::get_metadata() const {
 
 void ShardState::install_metadata(const ShardMetadata& metadata) {
   generation_ = metadata.generation;
-  effect_queue_.discard_entries();
+  cells_.reset_cells(generation_);
   applied_index_ = cached_index_ = checkpoint_index_ = metadata.position.index;
   has_stale_generation_ = generation_ > 0;
   committed_ = ControlState::decode_state(metadata.control_state);
   update_reservations();
   raft_.reset_log(applied_index_, metadata.term_starts, committed_.get_view());
-  cache_ =
-      std::make_unique<CellCache>(environment_.store, environment_.cache_account,
-                                  get_generation_prefix(raft_.get_shard(), generation_), false);
   witness_.drop_records_before(committed_.get_view().position);
 }
 

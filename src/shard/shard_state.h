@@ -1,15 +1,13 @@
 #pragma once
 
-#include <memory>
 #include <string>
 #include <vector>
 
-#include "data/effect_queue.h"
 #include "raft/raft_state.h"
 #include "shard/control_state.h"
+#include "shard/shard_cells.h"
 #include "shard/shard_environment.h"
 #include "shard/witness.h"
-#include "store/cell_cache.h"
 
 namespace tandemkv {
 
@@ -34,15 +32,17 @@ class ShardState {
   // Applying this many entries together overlaps their cache misses.
   static constexpr LogIndex apply_batch_size = 32;
 
-  ShardState(const ShardEnvironment& environment, RaftState& raft, Witness& witness);
+  ShardState(const ShardEnvironment& environment, RaftState& raft, Witness& witness,
+             ShardCells& cells);
 
   // Between the log's base index and the commit index. At a leader it is the commit index.
   [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
-  // U6: the cache has the effects up to this index. The log and a leader's versions must keep the
-  // later ones. It advances only in apply_entries and apply_effect_slice.
+  // U6: the cache or the buffer has the effects up to this index. The log and a leader's versions
+  // must keep the later ones. It advances only in apply_entries and apply_effect_slice.
   [[nodiscard]] LogIndex get_cached_index() const { return cached_index_; }
   [[nodiscard]] const ControlState& get_committed() const { return committed_; }
-  [[nodiscard]] CellCache& get_cache() const { return *cache_; }
+  [[nodiscard]] CellCache& get_cache() const { return cells_.get_cache(); }
+  [[nodiscard]] ShardCells& get_cells() const { return cells_; }
   [[nodiscard]] std::uint32_t get_generation() const { return generation_; }
   // False right after a snapshot installation or a restart, while cells may reflect later entries.
   [[nodiscard]] bool is_exact() const { return applied_index_ >= newest_cell_index_; }
@@ -51,8 +51,8 @@ class ShardState {
   void apply_entries();
   // Returns the work that was done.
   std::size_t apply_effect_slice(std::size_t max_work);
-  // Gives the cache the effects of all applied entries.
-  void finish_effects() { effect_queue_.apply_slice(*cache_, SIZE_MAX); }
+  // Empties the queue of U6.
+  void finish_effects() { cells_.finish_queued_effects(); }
 
   // Checkpoints.
   [[nodiscard]] ShardMetadata get_metadata() const;
@@ -93,10 +93,9 @@ class ShardState {
   const ShardEnvironment& environment_;
   RaftState& raft_;
   Witness& witness_;
+  ShardCells& cells_;
   LogIndex applied_index_ = 0;
   LogIndex cached_index_ = 0;
-  EffectQueue effect_queue_;
-  std::unique_ptr<CellCache> cache_;
   ControlState committed_;
   Reservation client_table_;
   Reservation lock_table_;

@@ -121,6 +121,12 @@ std::string_view CellCache::get_loaded_end(const Record& record, std::string_vie
   return end != nullptr ? std::string_view(*end) : name;
 }
 
+void CellCache::set_store_prefix(std::string_view key) {
+  store_key_.clear();
+  append_record_prefix(store_key_, generation_prefix_, key);
+  store_prefix_size_ = store_key_.size();
+}
+
 void CellCache::load_cells(const CellLoad& load, Instant now, LoadCallback callback) {
   Record& record = *load.record;
   std::vector<LoadCallback>& callbacks = (*load_callbacks_)[{&record, load.first_name}];

@@ -145,7 +145,6 @@ class CellCache {
   void merge_stored_cells(Record& record, std::string_view first_name, const ScanResult& result);
   void prefetch_dirty_records() const;
   void prepare_overwrite(const Record& record, const Cell& cell);
-  // Precondition of the second: the first was called for the record.
   void set_store_prefix(std::string_view key);
   void append_pair(ByteBuffer& pairs, std::string_view key, std::string_view name,
                    std::string_view value);

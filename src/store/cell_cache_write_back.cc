@@ -40,7 +40,6 @@ void CellCache::prepare_overwrite(const Record& record, const Cell& cell) {
   const auto freeze_value = [&](std::string_view value) {
     if (is_freezing_) {
       COVER_BRANCH("U5_overwritten_value_frozen");
-      set_store_prefix(key);
       append_pair(frozen_pairs_, key, cell.get_name(), value);
     }
   };
@@ -57,21 +56,10 @@ void CellCache::prepare_overwrite(const Record& record, const Cell& cell) {
   }
 }
 
-void CellCache::set_store_prefix(std::string_view key) {
-  store_key_.clear();
-  append_record_prefix(store_key_, generation_prefix_, key);
-  store_prefix_size_ = store_key_.size();
-}
-
 void CellCache::append_pair(ByteBuffer& pairs, std::string_view key, std::string_view name,
                             std::string_view value) {
   ++account_.written_cell_count;
-  store_key_.resize(store_prefix_size_);
-  store_key_ += name;
-  encode_fields(pairs, StorePair{store_key_, value});
-  if (name == deadline_cell_name) {
-    encode_fields(pairs, StorePair{(generation_prefix_ + expiry_section).append(key), value});
-  }
+  append_cell_pairs(pairs, generation_prefix_, key, name, value);
 }
 
 bool CellCache::write_back_records(ByteBuffer& pairs, std::size_t max_record_count) {
@@ -144,7 +132,6 @@ void CellCache::write_back_slots(WriteBackSlice& slice) {
     selected_slot_deletions_.back().take_slots(
         [&](std::string_view key, std::string_view field, std::uint32_t slot) {
           if (name.empty()) {
-            set_store_prefix(key);
             record = table_.find_record(key, hash_bytes(key));
           }
           append_pair(slice.pairs, key, make_element_cell_name(name, field, slot), {});
@@ -163,7 +150,6 @@ void CellCache::write_back_slots(WriteBackSlice& slice) {
 void CellCache::write_back_cells(WriteBackSlice& slice) {
   Record& record = *write_back_cursor_.record;
   record.store_batch = account_.open_store_batch;
-  set_store_prefix(record.get_key());
   bool has_written_large_value = false;
   const auto write_back_cell = [&](Cell& cell) {
     --slice.remaining_visit_count;

@@ -2,6 +2,11 @@
 
 #include <absl/strings/str_replace.h>
 
+#include <algorithm>
+
+#include "store/cell_names.h"
+#include "wire/codec.h"
+
 namespace tandemkv {
 namespace {
 
@@ -73,6 +78,31 @@ void append_record_prefix(std::string& output, std::string_view generation_prefi
   }
   output += key;
   output += key_terminator;
+}
+
+void append_cell_pairs(ByteBuffer& pairs, std::string_view generation_prefix, std::string_view key,
+                       std::string_view name, std::string_view value) {
+  if (key.find('\0') != std::string_view::npos) [[unlikely]] {
+    std::string store_key;
+    append_record_prefix(store_key, generation_prefix, key);
+    encode_fields(pairs, StorePair{store_key += name, value});
+  } else {
+    // The same bytes, without a temporary key.
+    const std::size_t key_size =
+        record_key_offset + key.size() + key_terminator.size() + name.size();
+    char* cursor = pairs.reserve_tail(key_size + value.size() + 2 * max_varint_bytes);
+    cursor = std::copy_n(generation_prefix.data(), generation_prefix_bytes,
+                         write_varint(cursor, key_size));
+    *cursor++ = cell_section;
+    cursor = std::copy(key.begin(), key.end(), cursor);
+    cursor = std::copy(key_terminator.begin(), key_terminator.end(), cursor);
+    cursor = write_varint(std::copy(name.begin(), name.end(), cursor), value.size());
+    pairs.set_size(std::copy(value.begin(), value.end(), cursor) - pairs.get_data());
+  }
+  if (name == deadline_cell_name) {
+    encode_fields(pairs,
+                  StorePair{(std::string(generation_prefix) + expiry_section).append(key), value});
+  }
 }
 
 std::size_t get_record_prefix_size(std::string_view store_key) {

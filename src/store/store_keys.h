@@ -54,7 +54,10 @@ std::string get_generation_prefix(ShardId shard, std::uint32_t generation);
 // Appends the part of a cell's store key that precedes the cell name.
 void append_record_prefix(std::string& output, std::string_view generation_prefix,
                           std::string_view key);
-// Returns the size of that part of store_key, or 0 if it is not the key of a cell.
+// Appends the encoded StorePair of a cell, and for a deadline also that of the expiry index.
+void append_cell_pairs(ByteBuffer& pairs, std::string_view generation_prefix, std::string_view key,
+                       std::string_view name, std::string_view value);
+// Returns the size of the record prefix of store_key, or 0 if it is not the key of a cell.
 std::size_t get_record_prefix_size(std::string_view store_key);
 // Precondition: get_record_prefix_size(store_key) > 0.
 std::string get_record_key(std::string_view store_key);

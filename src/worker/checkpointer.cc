@@ -103,6 +103,9 @@ bool Checkpointer::run_slice(std::size_t record_count) {
       continue_freeze(freezes_.begin(), record_count);
     }
   }
+  if (environment_.checkpoint_signals.take_submission_request() && !pairs_.is_empty()) {
+    submit_cells();
+  }
   if (phase_ == Phase::AwaitingWal && wal_.get_durable_batch() >= last_wal_batch_) {
     commit_checkpoint();
   }
@@ -135,7 +138,7 @@ void Checkpointer::capture_replica(Replica& replica) {
   if (state.get_applied_index() != state.get_checkpoint_index() || is_storing_all_metadata_) {
     captures_.push_back({&replica, state.get_metadata()});
   }
-  state.get_cache().begin_write_back();
+  state.get_cells().begin_write_back();
 }
 
 void Checkpointer::write_cells(std::size_t record_count) {
@@ -162,7 +165,7 @@ void Checkpointer::write_cells(std::size_t record_count) {
 // Returns true when no selected record of replica is left.
 bool Checkpointer::write_back_records(Replica& replica, std::size_t record_count) {
   const std::size_t offset = pairs_.get_size();
-  const bool is_complete = replica.get_state().get_cache().write_back_records(pairs_, record_count);
+  const bool is_complete = replica.get_state().get_cells().write_back_records(pairs_, record_count);
   if (ShardLeader* leader = replica.get_leader()) {
     leader->get_snapshot_transfers().handle_written_cells(pairs_.get_view().substr(offset));
   }
@@ -184,12 +187,12 @@ void Checkpointer::freeze_replica(Replica& replica, std::function<void()> callba
   while (find_freeze() != freezes_.end()) {
     continue_freeze(find_freeze(), SIZE_MAX);
   }
-  replica.get_state().get_cache().begin_freeze();
+  replica.get_state().get_cells().begin_freeze();
   freezes_.push_back({&replica, std::move(callback)});
 }
 
 void Checkpointer::continue_freeze(std::vector<Freeze>::iterator freeze, std::size_t record_count) {
-  if (!freeze->replica->get_state().get_cache().is_freezing()) {
+  if (!freeze->replica->get_state().get_cells().is_freezing()) {
     freezes_.erase(freeze);
   } else if (write_back_records(*freeze->replica, record_count)) {
     submit_cells();

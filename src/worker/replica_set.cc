@@ -49,7 +49,7 @@ void ReplicaSet::follow_placement() {
 void ReplicaSet::apply_placement(Replica& replica) {
   const ShardId shard = replica.get_shard();
   Raft& raft = replica.get_raft();
-  raft.get_state().set_placement(map_.placement[to_integer(shard)]);
+  replica.set_placement(map_.placement[to_integer(shard)]);
   bool is_removed =
       !raft.get_state().is_placed(environment_.node_id) && map_.find_move(shard) == nullptr;
   // After a power loss, the map that added a replica of the metadata shard may exist only in that

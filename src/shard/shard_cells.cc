@@ -1,0 +1,131 @@
+#include "shard/shard_cells.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/instrumentation.h"
+#include "store/store_keys.h"
+
+namespace tandemkv {
+
+ShardCells::ShardCells(const ShardEnvironment& environment, ShardId shard)
+    : environment_(environment),
+      shard_(shard),
+      cache_(std::make_unique<CellCache>(environment.store, environment.cache_account,
+                                         get_generation_prefix(shard, 0), true)),
+      queue_(8 * environment.settings.slice_cell_count),
+      buffer_(environment.cache_account) {}
+
+void ShardCells::replace_cache(std::string generation_prefix) {
+  cache_ = std::make_unique<CellCache>(environment_.store, environment_.cache_account,
+                                       std::move(generation_prefix), false);
+  is_cache_outdated_ = false;
+}
+
+void ShardCells::reset_cells(std::uint32_t generation) {
+  queue_.discard_entries();
+  buffer_.discard_effects();
+  buffer_store_batch_ = 0;
+  is_freezing_ = false;
+  replace_cache(get_generation_prefix(shard_, generation));
+}
+
+void ShardCells::add_effects(LogIndex index, std::string_view effects,
+                             std::unique_ptr<ByteBuffer> storage) {
+  cached_effect_bytes_ += effects.size();
+  if (!is_likely_leader_) {
+    // A recovery would defer them all, also those that the cache has taken.
+    environment_.cache_account.replay_bytes +=
+        static_cast<std::int64_t>(std::exchange(cached_effect_bytes_, 0));
+  }
+  if (is_deferring()) {
+    COVER_BRANCH("A1_effects_deferred");
+    buffer_.append_effects(effects);
+  } else {
+    queue_.add_entry(index, effects, *cache_, std::move(storage));
+  }
+}
+
+// Cells take more memory than their effects, so they wait for the checkpoint of a full cache.
+bool ShardCells::can_apply_buffer() const {
+  return needs_cache() && !buffer_.is_empty() && !buffer_.has_selection() &&
+         environment_.cache_account.dirty_bytes <= environment_.memory_budget.get_cache_limit();
+}
+
+std::size_t ShardCells::apply_slice(std::size_t max_work) {
+  std::size_t work = queue_.apply_slice(*cache_, max_work);
+  if (queue_.is_empty() && work < max_work && can_apply_buffer()) {
+    COVER_BRANCH("A3_buffer_applied");
+    work += buffer_.apply_slice(*cache_, environment_.scratch.prefetcher, max_work - work);
+  }
+  if (!queue_.is_empty() || can_apply_buffer()) {
+    environment_.slice_scheduler.schedule_shard(shard_);
+  }
+  return work;
+}
+
+bool ShardCells::is_ready_to_lead() const {
+  return needs_cache() && buffer_.is_empty() &&
+         buffer_store_batch_ <= environment_.cache_account.durable_store_batch;
+}
+
+bool ShardCells::prepare_to_lead() {
+  is_candidate_ = true;
+  candidacy_end_time_ = environment_.clock.get_time() + environment_.settings.get_idle_interval();
+  if (!buffer_.is_empty()) {
+    apply_slice(environment_.slice_scheduler.get_slice_work());
+  }
+  if (buffer_store_batch_ == environment_.cache_account.open_store_batch) {
+    environment_.checkpoint_signals.request_batch_submission();
+  }
+  return is_ready_to_lead();
+}
+
+void ShardCells::run_timers(bool is_following) {
+  if (is_candidate_ && is_following && environment_.clock.get_time() >= candidacy_end_time_) {
+    is_candidate_ = false;
+  }
+  if (can_apply_buffer()) {
+    environment_.slice_scheduler.schedule_shard(shard_);
+  }
+}
+
+void ShardCells::select_buffer() {
+  buffer_.select_effects();
+  is_cache_outdated_ = buffer_.has_selection();
+}
+
+void ShardCells::begin_write_back() {
+  cached_effect_bytes_ = 0;
+  cache_->begin_write_back();
+  select_buffer();
+}
+
+void ShardCells::begin_freeze() {
+  is_freezing_ = true;
+  cache_->begin_freeze();
+  select_buffer();
+}
+
+// While effects are selected, nothing writes to the cache.
+bool ShardCells::write_back_records(ByteBuffer& pairs, std::size_t max_record_count) {
+  // Copying an effect takes a fraction of the time of finding the dirty cells of a record.
+  constexpr std::size_t pairs_per_record = 4;
+  if (!cache_->write_back_records(pairs, max_record_count)) {
+    return false;
+  }
+  if (is_cache_outdated_) {
+    replace_cache(cache_->get_generation_prefix());
+  }
+  if (buffer_.has_selection()) {
+    COVER_BRANCH("A2_buffer_written_back");
+    buffer_.write_back_slice(
+        cache_->get_generation_prefix(), pairs,
+        pairs_per_record * std::min(max_record_count, environment_.settings.slice_cell_count));
+    buffer_store_batch_ = environment_.cache_account.open_store_batch;
+  }
+  is_freezing_ &= buffer_.has_selection();
+  return !buffer_.has_selection();
+}
+
+}  // namespace tandemkv
