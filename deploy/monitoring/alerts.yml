@@ -118,7 +118,7 @@ groups:
           runbook: "Check the bandwidth from this node to its peers, and for other traffic on its links."
       - alert: TandemKVDataDamaged
         expr: >-
-          tandemkv_damaged_replicas + tandemkv_conflicting_shards + tandemkv_store_needs_rewrite > 0
+          tandemkv_damaged_replicas + tandemkv_conflicting_shards > 0
         for: 15m
         labels: {severity: critical}
         annotations:

@@ -5,14 +5,16 @@
 
 #include "store/store_batch.h"
 #include "store/store_keys.h"
+#include "store/table_format.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
 namespace {
 
 struct SimulatedSnapshot final : StoreSnapshot {
-  explicit SimulatedSnapshot(const DiskImage& disk)
-      : frozen{.store = disk.store, .damaged_keys = disk.damaged_keys} {}
+  SimulatedSnapshot(const DiskImage& disk, const KeyRange& range)
+      : frozen{.store = {disk.store.lower_bound(range.begin), disk.store.lower_bound(range.end)},
+               .damaged_keys = disk.damaged_keys} {}
 
   DiskImage frozen;
 };
@@ -39,14 +41,11 @@ Result<ScanResult> read_range(const DiskImage& disk, const KeyRange& range, std:
 
 KeyRange get_key_range(std::string_view key) { return {std::string(key), std::string(key) + '\0'}; }
 
-void apply_batch(SimulatedMachine& machine, const StoreBatch& batch) {
-  DiskImage& disk = machine.durable;
-  const bool is_compacted = machine.draw_below(100) < machine.compaction_percent;
+void apply_batch(DiskImage& disk, const StoreBatch& batch) {
   for (const KeyRange& range : batch.deleted_ranges) {
-    // Otherwise the range stays readable.
-    if (is_compacted) {
-      disk.store.erase(disk.store.lower_bound(range.begin), disk.store.lower_bound(range.end));
-    }
+    disk.store.erase(disk.store.lower_bound(range.begin), disk.store.lower_bound(range.end));
+    disk.damaged_keys.erase(disk.damaged_keys.lower_bound(range.begin),
+                            disk.damaged_keys.lower_bound(range.end));
   }
   for (const auto& [key, value] : sort_pairs(batch.pairs.get_view())) {
     if (value.empty()) {
@@ -79,7 +78,7 @@ std::uint32_t find_highest_generation(const DiskImage& disk) {
 
 SimulatedStore::SimulatedStore(std::shared_ptr<SimulatedMachine> machine)
     : RecordStore(find_highest_generation(machine->durable)), machine_(std::move(machine)) {
-  // The real store restores these from the copies of its table files' tails.
+  // The real store reads these from their second copy.
   std::erase_if(machine_->durable.damaged_keys,
                 [](const std::string& key) { return key.starts_with(metadata_prefix); });
 }
@@ -141,50 +140,28 @@ void SimulatedStore::scan_range(KeyRange range, std::size_t max_bytes,
       std::move(callback));
 }
 
-void SimulatedStore::rewrite_contents(LiveKeys live_keys, std::function<void(bool)> callback) {
-  std::vector<KeyRange> ranges = std::move(live_keys.ranges);
-  std::ranges::transform(live_keys.keys, std::back_inserter(ranges), get_key_range);
-  add_ordered_operation([this, ranges = std::move(ranges), callback = std::move(callback)] {
-    machine_->schedule_write_completion(DiskOperation::StoreWrite,
-                                        guard_lifetime([this, ranges, callback] {
-                                          needs_rewrite_ = !replace_contents(ranges);
-                                          finish_ordered_operation();
-                                          callback(!needs_rewrite_);
-                                        }));
-  });
-}
-
-bool SimulatedStore::replace_contents(const std::vector<KeyRange>& live_ranges) {
-  DiskImage& disk = machine_->durable;
-  StoreContents copy;
-  for (const KeyRange& range : live_ranges) {
-    if (const Status status = read_range(disk, range, SIZE_MAX).get_status(); !status.is_ok()) {
-      report_read(range.begin, status);
-      return false;
-    }
-    copy.insert(disk.store.lower_bound(range.begin), disk.store.lower_bound(range.end));
-  }
-  disk.store = std::move(copy);
-  disk.damaged_keys.clear();
-  return true;
-}
-
 void SimulatedStore::write_batch(StoreBatch batch, std::function<void()> callback) {
   add_ordered_operation([this, batch = std::make_shared<StoreBatch>(std::move(batch)),
                          callback = std::move(callback)] {
     SimulatedMachine& machine = *machine_;
     machine.interrupt_store_write = [&machine, batch] {
       if (machine.draw_below(2) == 0) {
-        apply_batch(machine, *batch);
+        apply_batch(machine.durable, *batch);
       }
     };
     machine.schedule_write_completion(
         DiskOperation::StoreWrite, guard_lifetime([this, batch, callback] {
           machine_->interrupt_store_write = nullptr;
-          apply_batch(*machine_, *batch);
-          // Some batches start a compaction.
-          needs_rewrite_ |= !machine_->durable.damaged_keys.empty() &&
-                            machine_->draw_below(100) < machine_->compaction_percent;
+          apply_batch(machine_->durable, *batch);
+          // Some batches start a merge, which reads what no request does.
+          if (const auto& keys = machine_->durable.damaged_keys;
+              !keys.empty() && machine_->draw_below(100) < machine_->compaction_percent) {
+            const std::string group(get_key_group(*std::next(
+                keys.begin(), static_cast<std::ptrdiff_t>(machine_->draw_below(keys.size())))));
+            if (unmergeable_groups_.insert(group).second) {
+              report_read(group, {ErrorCode::IoError, "checksum mismatch"});
+            }
+          }
           machine_->schedule_completion(DiskOperation::StoreWrite, guard_lifetime([this, callback] {
                                           finish_ordered_operation();
                                           callback();
@@ -193,12 +170,12 @@ void SimulatedStore::write_batch(StoreBatch batch, std::function<void()> callbac
   });
 }
 
-void SimulatedStore::open_snapshot(SnapshotCallback callback) {
-  add_ordered_operation([this, callback = std::move(callback)] {
+void SimulatedStore::open_snapshot(KeyRange range, SnapshotCallback callback) {
+  add_ordered_operation([this, range = std::move(range), callback = std::move(callback)] {
     machine_->schedule_completion(
-        DiskOperation::StoreWrite, guard_lifetime([this, callback] {
+        DiskOperation::StoreWrite, guard_lifetime([this, range, callback] {
           finish_ordered_operation();
-          callback(std::make_shared<SimulatedSnapshot>(machine_->durable));
+          callback(std::make_shared<SimulatedSnapshot>(machine_->durable, range));
         }));
   });
 }

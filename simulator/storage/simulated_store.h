@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "simulator/storage/simulated_machine.h"
 #include "store/record_store.h"
@@ -22,16 +23,12 @@ class SimulatedStore final : public RecordStore {
   void scan_range(KeyRange range, std::size_t max_bytes,
                   std::shared_ptr<const StoreSnapshot> snapshot, ScanCallback callback) override;
   void write_batch(StoreBatch batch, std::function<void()> callback) override;
-  void open_snapshot(SnapshotCallback callback) override;
-  [[nodiscard]] bool needs_rewrite() const override { return needs_rewrite_; }
-  void rewrite_contents(LiveKeys live_keys, std::function<void(bool)> callback) override;
+  void open_snapshot(KeyRange range, SnapshotCallback callback) override;
 
  private:
   // Runs read_keys now or just before callback.
   template <typename Value>
   void schedule_read(std::string key, auto read_keys, std::function<void(Result<Value>)> callback);
-  // Returns false, with no effect, if one of live_ranges is damaged.
-  bool replace_contents(const std::vector<KeyRange>& live_ranges);
   // Wraps function so that it does nothing after this store is destroyed.
   std::function<void()> guard_lifetime(std::function<void()> function);
   // Queues the start of a write or snapshot, which must end with finish_ordered_operation.
@@ -40,7 +37,7 @@ class SimulatedStore final : public RecordStore {
 
   const std::shared_ptr<SimulatedMachine> machine_;
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
-  bool needs_rewrite_ = false;
+  std::set<std::string> unmergeable_groups_;
   std::deque<std::function<void()>> ordered_operations_;  // The first is in progress.
 };
 

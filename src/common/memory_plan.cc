@@ -14,6 +14,9 @@
 namespace tandemkv {
 namespace {
 
+// The readahead of each table that a merge reads, and its output.
+constexpr std::size_t merge_buffer_bytes = 5 * mebibyte;
+
 struct MemoryPart {
   std::string_view name;
   std::size_t byte_count = 0;
@@ -28,8 +31,7 @@ std::vector<MemoryPart> list_memory_parts(const Settings& settings) {
           {"3 * checkpoint_batch_bytes", 3 * settings.checkpoint_batch_bytes},
           {"clients and their requests",
            2 * (plan.input_bytes + plan.client_bytes) + plan.lock_bytes + plan.witness_bytes},
-          {"the record store", plan.block_cache_bytes + plan.max_loaded_bytes +
-                                   plan.max_run_count * plan.compaction_readahead_bytes},
+          {"the record store", plan.index_cache_bytes + plan.max_loaded_bytes + merge_buffer_bytes},
           {"code, stacks, links and the allocator", 64 * mebibyte + settings.memory_bytes / 16}};
 }
 
@@ -80,11 +82,8 @@ MemoryPlan::MemoryPlan(const Settings& settings)
       // A lock holds a request and its effects, and one transaction must always fit.
       lock_bytes(std::max(settings.memory_bytes / 128, 2 * max_request_bytes)),
       witness_bytes(settings.memory_bytes / 256),
-      block_cache_bytes(settings.memory_bytes / 32),
-      max_loaded_bytes(settings.memory_bytes / 256),
-      // A small cache misses often, and each miss reads every run that has cells of its record.
-      max_run_count(std::max<std::size_t>(settings.memory_bytes / (40 * mebibyte), 16)),
-      compaction_readahead_bytes(std::min(settings.memory_bytes / 4096, mebibyte)) {}
+      index_cache_bytes(settings.memory_bytes / 32),
+      max_loaded_bytes(settings.memory_bytes / 256) {}
 
 Status check_memory_plan(const Settings& settings) {
   if (sum_memory_parts(settings) <= settings.memory_bytes) {

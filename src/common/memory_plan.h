@@ -23,11 +23,9 @@ struct MemoryPlan {
   std::size_t lock_bytes;
   std::size_t witness_bytes;
 
-  // See RocksdbStoreOptions.
-  std::size_t block_cache_bytes;
+  // See TableStoreOptions.
+  std::size_t index_cache_bytes;
   std::size_t max_loaded_bytes;
-  std::size_t max_run_count;
-  std::size_t compaction_readahead_bytes;
 };
 
 // Fails, with the size of each part, if the limits total more than settings.memory_bytes.

@@ -11,6 +11,7 @@
 #include "common/files.h"
 #include "common/keys.h"
 #include "runtime/file_operations.h"
+#include "store/posix/store_opening.h"
 
 namespace tandemkv {
 namespace {
@@ -55,9 +56,7 @@ Status check_data_directory(const std::filesystem::path& data_directory) {
   const std::filesystem::path wal = data_directory / "wal";
   const std::filesystem::path store = data_directory / "store";
   const bool has_wal = has_file_with_extension(wal, ".wal");
-  std::error_code error;
-  const bool has_store = exists(store / "CURRENT", error) || error;
-  if (has_wal ? has_store : !has_file_with_extension(store, ".sst")) {
+  if (has_wal ? has_store(store) : !has_stored_keys(store)) {
     return {};
   }
   return make_error(ErrorCode::IoError,

@@ -132,8 +132,6 @@ void add_damage_metrics(MetricList& list, const Node& node) {
   list.add_gauge("scrub_timestamp_seconds",
                  "Unix time since which every replica has been scrubbed, or 0",
                  scrub_time_ms.value_or(0) / 1000);
-  list.add_gauge("store_needs_rewrite", "1 while damage stops compactions",
-                 node.get_store().needs_rewrite());
 }
 
 void add_memory_metrics(MetricList& list, const Node& node) {

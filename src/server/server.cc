@@ -23,7 +23,7 @@
 #include "server/http_endpoint.h"
 #include "server/metrics.h"
 #include "server/version.h"
-#include "store/posix/rocksdb_store.h"
+#include "store/posix/table_store.h"
 #include "wal/posix/posix_wal.h"
 
 namespace tandemkv {
@@ -69,17 +69,13 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
     return wal.get_status();
   }
   const MemoryPlan plan(config.settings);
-  auto store = open_rocksdb_store(
-      {.directory = options.data_directory / "store",
-       .can_set_aside_corrupt_store = config.replica_count > 1,
-       .last_shard = config.get_metadata_shard(),
-       .shard_count = std::size_t{config.shard_count} * config.replica_count / config.nodes.size(),
-       .max_run_count = plan.max_run_count,
-       .block_cache_bytes = plan.block_cache_bytes,
-       .compaction_readahead_bytes = plan.compaction_readahead_bytes,
-       .max_loaded_bytes = plan.max_loaded_bytes,
-       .disk_space = disk_space.get()},
-      loop);
+  auto store = open_table_store({.directory = options.data_directory / "store",
+                                 .can_set_aside_corrupt_store = config.replica_count > 1,
+                                 .last_shard = config.get_metadata_shard(),
+                                 .index_cache_bytes = plan.index_cache_bytes,
+                                 .max_loaded_bytes = plan.max_loaded_bytes,
+                                 .disk_space = disk_space.get()},
+                                loop);
   if (!store.is_ok()) {
     return store.get_status();
   }

@@ -34,8 +34,7 @@ struct KeyRange {
 };
 
 struct StoreBatch {
-  // Whole generations that are never read again, except through an earlier StoreSnapshot. This only
-  // frees their space: until then a read may still return their keys.
+  // Whole generations that are never read again, except through an earlier StoreSnapshot.
   std::vector<KeyRange> deleted_ranges;
   ByteBuffer pairs;  // Encoded StorePairs in any order. The last one of a key wins.
 };
@@ -46,19 +45,13 @@ struct ScanResult {
   std::string next_key;
 };
 
-// What a rewrite keeps, besides all that is written after its start.
-struct LiveKeys {
-  std::vector<KeyRange> ranges;  // Each is one generation. They are copied in this order.
-  std::vector<std::string> keys;
-};
-
 // A frozen state of the store, released with the last reference.
 class StoreSnapshot {
  public:
   virtual ~StoreSnapshot() = default;
 };
 
-// The durable ordered map under the cell cache, implemented by RocksDB and by the simulator.
+// The durable ordered map under the cell cache, implemented by files and by the simulator.
 // Calls and callbacks are on the event-loop thread; a callback never runs inside the call. A read
 // sees every write whose callback has run, and may see later ones. A read that meets damage returns
 // an error and no part of its result. After a failed write no further callback runs and the process
@@ -90,14 +83,8 @@ class RecordStore {
                           std::shared_ptr<const StoreSnapshot> snapshot, ScanCallback callback) = 0;
   // Batches become durable, and call back, in the order of the calls. A batch is atomic.
   virtual void write_batch(StoreBatch batch, std::function<void()> callback) = 0;
-  // Freezes the state after all earlier batches and before all later ones.
-  virtual void open_snapshot(SnapshotCallback callback) = 0;
-
-  // True if damage, also in deleted data, has stopped the reclaiming of space.
-  [[nodiscard]] virtual bool needs_rewrite() const = 0;
-  // Replaces the store's files with a copy of live_keys, while reads and writes continue. If one of
-  // them is unreadable, it changes nothing and passes false. Precondition: none is in progress.
-  virtual void rewrite_contents(LiveKeys live_keys, std::function<void(bool)> callback) = 0;
+  // Freezes range after all earlier batches and before all later ones.
+  virtual void open_snapshot(KeyRange range, SnapshotCallback callback) = 0;
 
   // Returns a generation above previous_generation that is unused in every shard.
   std::uint32_t allocate_generation(std::uint32_t previous_generation);
@@ -105,7 +92,8 @@ class RecordStore {
   // Returns an id of each load that the disk is serving. Later loads wait for one of them.
   [[nodiscard]] std::vector<std::uint64_t> list_running_loads() const;
 
-  // Gets the first key of each background read that fails, before that read's callback.
+  // Gets the first key of each background read that fails, before that read's callback, and a key
+  // of the generation or the metadata in which the store itself finds damage.
   std::function<void(std::string_view key, const Status& error)> damage_handler;
 
  protected:

@@ -9,8 +9,7 @@
 
 namespace tandemkv {
 
-// D1: confines each failed read of the store to what it was for. It also has the store rewritten
-// if damage has stopped its compactions, which succeeds once the damaged replicas are rebuilt.
+// D1: confines each failed read of the store to what it was for.
 class DamageHandler {
  public:
   DamageHandler(const ShardEnvironment& environment, ReplicaSet& replicas,
@@ -18,22 +17,16 @@ class DamageHandler {
 
   // The replica's leader then rebuilds it (D2). Precondition: is_damaged(condition).
   void mark_replica(Replica& replica, CellCondition condition, std::string_view cause);
-  void run_timers(const DiskBudget& disk);
   // Returns true once after a key of the node was unreadable. The caller then stores its map again.
   bool take_node_key_damage() { return std::exchange(has_node_key_damage_, false); }
 
  private:
   void handle_failed_read(std::string_view key, const Status& error);
-  [[nodiscard]] LiveKeys list_live_keys() const;
 
   const ShardEnvironment& environment_;
   ReplicaSet& replicas_;
   Checkpointer& checkpointer_;
   bool has_node_key_damage_ = false;
-  bool is_rewriting_ = false;
-  std::uint64_t repair_count_ = 0;  // Of installed snapshots at the last attempt.
-  Duration retry_delay_{};
-  Instant retry_time_;
 };
 
 }  // namespace tandemkv

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "store/store_keys.h"
+
 namespace tandemkv {
 
 void ShardFreezer::handle_marker(ShardId shard, std::string_view label) {
@@ -24,10 +26,11 @@ void ShardFreezer::handle_marker(ShardId shard, std::string_view label) {
     frozen.snapshot = std::move(snapshot);
     handler(std::move(frozen));
   };
-  checkpointer_.freeze_replica(replica,
-                               [this, handle_snapshot = std::move(handle_snapshot)]() mutable {
-                                 store_.open_snapshot(std::move(handle_snapshot));
-                               });
+  checkpointer_.freeze_replica(
+      replica, [this, range = get_prefix_range(state.get_cache().get_generation_prefix()),
+                handle_snapshot = std::move(handle_snapshot)]() mutable {
+        store_.open_snapshot(std::move(range), std::move(handle_snapshot));
+      });
 }
 
 }  // namespace tandemkv

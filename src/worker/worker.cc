@@ -209,7 +209,6 @@ void Worker::start_tick() {
   replicas_.trim_logs();
   disk_limiter_.run_timers();
   wal_catch_up_.start_tick();
-  damage_handler_.run_timers(disk_limiter_.get_budget());
   scrub_coordinator_.run_timers();
   commit_notices_.send_to_idle_connections(std::bind_front(&Worker::send_commit_notice, this));
 }

@@ -1,14 +1,13 @@
 // Damage to the record stores of real node processes.
 
 #include <fmt/format.h>
-#include <rocksdb/db.h>
 
 #include <random>
 
 #include "cluster/initial_map.h"
 #include "common/files.h"
 #include "common/keys.h"
-#include "store/posix/rocksdb_database.h"
+#include "store/posix/store_opening.h"
 #include "store/store_keys.h"
 #include "tests/operations/operations_support.h"
 #include "tests/support/file_damage.h"
@@ -26,9 +25,9 @@ constexpr int field_count = 40;
 std::string get_key(int record) { return fmt::format("player:{}", record); }
 
 // Incompressible, so that a table file contains it literally.
-std::string get_value(int record, int field) {
+std::string get_value(int record, int field, std::size_t byte_count = 1000) {
   std::mt19937 random(record * field_count + field);
-  std::string value(1000, '\0');
+  std::string value(byte_count, '\0');
   std::ranges::generate(value, [&] { return static_cast<char>(random()); });
   return value;
 }
@@ -69,7 +68,9 @@ class DamageTest : public testing::Test {
   void damage_record(NodeId node, int record) const {
     for (const auto& entry : fs::directory_iterator(get_store(node))) {
       const std::size_t offset =
-          read_file(entry.path(), 64 * mebibyte)->find(get_value(record, field_count / 2));
+          entry.is_directory()
+              ? std::string::npos
+              : read_file(entry.path(), 64 * mebibyte)->find(get_value(record, field_count / 2));
       if (offset != std::string::npos) {
         return flip_bit(entry.path(), offset);
       }
@@ -82,7 +83,9 @@ class DamageTest : public testing::Test {
     std::string key;
     append_record_prefix(key, get_generation_prefix(get_shard(record), 0), get_key(record));
     key += "f0";
-    open_database({get_store(node)})->family->write_batch({}, std::array{StorePair{key, ""}});
+    StoreBatch batch;
+    encode_fields(batch.pairs, StorePair{key, ""});
+    ASSERT_TRUE((*open_store_files({get_store(node)}))->writer.write_batch(batch));
   }
 
   // Returns the errors. Every reply without one must be right.
@@ -135,23 +138,15 @@ class DamageTest : public testing::Test {
   int backup_count_ = 0;
 };
 
-TEST_F(DamageTest, FlippedBitInSecondFileOfLeadersSortedRunIsNeitherAnsweredNorSpread) {
+TEST_F(DamageTest, FlippedBitInMiddleOfLeadersTableIsNeitherAnsweredNorSpread) {
   create_cluster({.shard_count = 1});
   const NodeId leader = get_preferred_leader(0);
-  rocksdb::ColumnFamilyMetaData metadata;
-  {
-    const std::shared_ptr<ColumnFamily> family = open_database({get_store(leader)})->family;
-    rocksdb::DB& database = *family->get_database()->handle;
-    ASSERT_TRUE(database.SetOptions({{"target_file_size_base", "1000000"}}).ok());
-    ASSERT_TRUE(database.CompactRange({}, nullptr, nullptr).ok());
-    database.GetColumnFamilyMetaData(&metadata);
-  }
-  flip_bit(get_store(leader) / metadata.levels.back().files.at(1).relative_filename, 500);
+  damage_record(leader, record_count / 2);
   cluster_->start_all_nodes();
   ASSERT_TRUE(wait_until([&] { return get_status(*cluster_).shards[0].leader == leader; }));
 
   EXPECT_THAT(read_all_records(), testing::IsEmpty());
-  EXPECT_THAT(read_log(leader), HasSubstr("is damaged: Corruption: block checksum mismatch"));
+  EXPECT_THAT(read_log(leader), HasSubstr("is damaged: block checksum mismatch"));
   expect_complete_cluster();
   expect_complete_backup();
 }
@@ -203,11 +198,12 @@ TEST_F(DamageTest, CompactionFindsDamageAndResumesAfterRebuild) {
 
   EXPECT_TRUE(wait_until([&] {
     EXPECT_TRUE(
-        session.execute_request(Request().set_field("z", "f", std::string(500000, 'x'))).is_ok());
+        session.execute_request(Request().set_field("z", "f", get_value(record_count, 0, 500000)))
+            .is_ok());
     for (const char* command : {"prepare_snapshots", "release_snapshots"}) {  // A checkpoint.
       EXPECT_TRUE(admin.execute_call({follower, command, {{"label", "test"}}}).is_ok());
     }
-    return read_log(follower).find("has rewritten its record store") != std::string::npos;
+    return read_log(follower).find("is damaged: block checksum mismatch") != std::string::npos;
   }));
   expect_complete_cluster();
   cluster_->kill_all_nodes();
@@ -257,7 +253,7 @@ TEST_F(DamageTest, OnlyReplicaServesItsReadableRecordsAndIsNotErased) {
   }
   // As if the error had been transient.
   for (const auto& entry : fs::directory_iterator(copy)) {
-    if (entry.path().extension() == ".sst") {
+    if (entry.path().extension() == ".table") {
       fs::copy(entry.path(), get_store(NodeId{1}), fs::copy_options::overwrite_existing);
     }
   }

@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "store/posix/rocksdb_store.h"
+#include "store/posix/table_store.h"
 #include "store/store_keys.h"
 #include "tests/operations/operations_support.h"
 
@@ -114,7 +114,7 @@ TEST(StatusTest, FindsReplicaWhoseStateDiffers) {
   {
     EventLoop loop;
     const auto store =
-        open_rocksdb_store({cluster.get_node_directory(NodeId{3}) / "data/store"}, loop);
+        open_table_store({cluster.get_node_directory(NodeId{3}) / "data/store"}, loop);
     std::string key;
     append_record_prefix(key, get_generation_prefix(ShardId{0}, 0), "extra");
     StoreBatch batch;

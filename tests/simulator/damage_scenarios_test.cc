@@ -136,7 +136,7 @@ TEST_F(DamageScenario, RebuildKeepsEveryAcknowledgedEntry) {
   EXPECT_GE(followers[0]->get_raft_state(first_shard).get_log().get_last_index(), last_index);
 }
 
-TEST_F(DamageScenario, RewriteOfStoreKeepsPartlyReceivedSnapshot) {
+TEST_F(DamageScenario, DamageInUnusedGenerationKeepsPartlyReceivedSnapshot) {
   options_.settings.checkpoint_batch_bytes = 1;
   start_with_cold_record();
   SimulatedNode& follower = *get_followers().front();
@@ -151,11 +151,11 @@ TEST_F(DamageScenario, RewriteOfStoreKeepsPartlyReceivedSnapshot) {
              [&] { return !follower.get_storage().list_keys(shard_prefix).empty(); });
   follower.get_storage().damage_key(get_generation_prefix(first_shard, 1));  // An unused one.
   complete_checkpoint(follower);
-  wait_until("the store is rewritten", [&] { return !follower.get_storage().has_damaged_key(""); });
   get_network().remove_filter(filter);
 
   wait_for_condition(follower, CellCondition::Unconfirmed);
   EXPECT_THAT(get_owner_key(follower), HasSubstr("owner"));
+  wait_until("the damage is deleted", [&] { return !follower.get_storage().has_damaged_key(""); });
 }
 
 TEST_F(DamageScenario, KeepsAllCopiesIfEveryReplicaIsDamaged) {

@@ -2,12 +2,13 @@
 
 #include <map>
 
+#include "store/posix/store_opening.h"
 #include "tests/storage/store_support.h"
 
 namespace tandemkv {
 namespace {
 
-class CompactionTest : public testing::Test, protected RocksdbStoreDriver {
+class CompactionTest : public testing::Test, protected TableStoreDriver {
  protected:
   static constexpr std::size_t value_bytes = 16 * kibibyte;
   static constexpr std::size_t key_count = 6144;
@@ -34,16 +35,6 @@ class CompactionTest : public testing::Test, protected RocksdbStoreDriver {
     }
   }
 
-  [[nodiscard]] std::uint64_t count_table_bytes() const {
-    std::uint64_t byte_count = 0;
-    for (const auto& entry : std::filesystem::directory_iterator(options.directory)) {
-      std::error_code error;
-      const std::uint64_t size = entry.file_size(error);
-      byte_count += !error && entry.path().extension() == ".sst" ? size : 0;
-    }
-    return byte_count;
-  }
-
   void expect_model() {
     EXPECT_TRUE(scan_pairs(get_all_keys(), mebibyte) == Pairs(model_.begin(), model_.end()));
   }
@@ -56,7 +47,7 @@ TEST_F(CompactionTest, ReclaimsOverwritesDeletionsAndRangesWithoutFurtherWrites)
   write_all_keys();
   write_all_keys();
   reopen_store();
-  wait_until([&] { return count_table_bytes() < data_bytes * 7 / 4; });
+  wait_until([&] { return count_store_bytes() < data_bytes * 3 / 2; });
   expect_model();
 
   Pairs deletions;
@@ -64,12 +55,13 @@ TEST_F(CompactionTest, ReclaimsOverwritesDeletionsAndRangesWithoutFurtherWrites)
     model_.erase(deletions.emplace_back(get_key(index), "").first);
   }
   write_pairs(deletions);
-  wait_until([&] { return count_table_bytes() < data_bytes * 6 / 10; });
+  wait_until([&] { return count_store_bytes() < data_bytes * 6 / 10; });
   expect_model();
 
   model_.erase(model_.lower_bound(get_range(1).begin), model_.lower_bound(get_range(2).end));
+  const std::uint64_t old_bytes = count_store_bytes();
   write_pairs({}, {get_range(1), get_range(2)});
-  wait_until([&] { return count_table_bytes() < data_bytes * 26 / 100; });
+  wait_until([&] { return count_store_bytes() <= old_bytes - data_bytes / 4; });
   wait_until([&] { return scan_pairs(get_range(2), mebibyte).empty(); });
   expect_model();
 }
@@ -77,7 +69,7 @@ TEST_F(CompactionTest, ReclaimsOverwritesDeletionsAndRangesWithoutFurtherWrites)
 TEST_F(CompactionTest, ReclaimsDeletionsOnceSnapshotIsReleased) {
   write_all_keys();
   std::shared_ptr<const StoreSnapshot> snapshot;
-  store->open_snapshot([&](auto opened) { snapshot = std::move(opened); });
+  store->open_snapshot(get_all_keys(), [&](auto opened) { snapshot = std::move(opened); });
   Pairs deletions;
   for (const auto& [key, value] : model_) {
     deletions.emplace_back(key, "");
@@ -86,7 +78,93 @@ TEST_F(CompactionTest, ReclaimsDeletionsOnceSnapshotIsReleased) {
   EXPECT_TRUE(scan_pairs(get_all_keys(), mebibyte, snapshot) ==
               Pairs(model_.begin(), model_.end()));
   snapshot.reset();
-  wait_until([&] { return count_table_bytes() < data_bytes / 10; });
+  wait_until([&] { return count_store_bytes() < data_bytes / 10; });
+}
+
+TEST_F(CompactionTest, SnapshotKeepsOnlyItsRange) {
+  write_all_keys();
+  std::shared_ptr<const StoreSnapshot> snapshot;
+  store->open_snapshot(get_range(1), [&](auto opened) { snapshot = std::move(opened); });
+  const Pairs expected_pairs = scan_pairs(get_range(1), mebibyte);
+  write_pairs({}, {get_range(0), get_range(1), get_range(2), get_range(3)});
+  wait_until([&] { return count_store_bytes() < data_bytes * 27 / 100; });
+  EXPECT_TRUE(scan_pairs(get_range(1), mebibyte, snapshot) == expected_pairs);
+}
+
+TEST_F(CompactionTest, MergesBoundTableCountAndLeaveLargeValuesInPlace) {
+  Pairs saves;
+  for (std::size_t index = 0; index < 64; ++index) {
+    saves.emplace_back(get_key(4 * index) + "save", make_random_bytes(random_, value_bytes));
+  }
+  write_pairs(saves);
+  model_.insert(saves.begin(), saves.end());
+  const std::vector<std::filesystem::path> first_tables = list_files(".table");
+  const std::vector<std::filesystem::path> value_files = list_files(".values");
+  ASSERT_EQ(value_files.size(), 1);
+
+  for (int batch = 0; batch < 100; ++batch) {
+    Pairs pairs;
+    for (std::size_t index = 0; index < 64; ++index) {
+      const std::string key = get_key(4 * index) + "position";
+      pairs.emplace_back(key, model_[key] = make_random_bytes(random_, 100));
+    }
+    write_pairs(pairs);
+    EXPECT_LE(list_files(".table").size(), max_table_count + 1);  // One is a merge's output.
+  }
+  EXPECT_FALSE(exists(first_tables.at(0)));
+  EXPECT_EQ(list_files(".values"), value_files);
+  expect_model();
+}
+
+TEST_F(CompactionTest, CollectsLargeValuesOfSmallBatchesAndCompressesThem) {
+  for (std::size_t index = 0; index < 100; ++index) {
+    const std::string key = get_key(4 * index);
+    write_pairs({{key, model_[key] = std::string(2 * value_bytes, static_cast<char>(index))}});
+  }
+  wait_until([&] { return count_store_bytes() < 100 * value_bytes / 2; });
+  EXPECT_LT(list_files(".values").size(), 25);
+  expect_model();
+}
+
+// One shard outgrows a partition, so its records and value files are shared by several.
+TEST_F(CompactionTest, MatchesModelWhilePartitionsSplitAndVanish) {
+  const auto draw_prefix = [&] { return make_record_prefix(std::to_string(random_() % 300)); };
+  for (int step = 0; step < 120 && !HasFailure(); ++step) {
+    SCOPED_TRACE("step=" + std::to_string(step));
+    Pairs pairs(1500);
+    for (auto& [key, value] : pairs) {
+      key = draw_prefix() + std::to_string(random_() % 300);
+      const std::size_t max_bytes = random_() % 50 == 0 ? 40 * kibibyte : 400;
+      value.assign(random_() % 10 == 0 ? 0 : random_() % max_bytes, static_cast<char>(step));
+      std::generate_n(value.begin(), value.size() / 5 * 4, std::ref(random_));
+    }
+    if (step % 50 == 49) {
+      for (const auto& [key, value] : scan_pairs(
+               {get_range(0).begin, make_record_prefix(step < 50 ? "11" : "25")}, mebibyte)) {
+        pairs.emplace_back(key, "");
+      }
+    }
+    for (const auto& [key, value] : pairs) {
+      if (model_[key] = value; value.empty()) {
+        model_.erase(key);
+      }
+    }
+    write_pairs(pairs);
+    if (step % 17 == 0) {
+      reopen_store();
+    }
+    for (int load = 0; load < 20; ++load) {
+      const KeyRange range = get_prefix_range(draw_prefix());
+      const Result<ScanResult> result = try_load(range.begin);
+      EXPECT_TRUE(
+          decode_pairs(*result) ==
+          Pairs(model_.lower_bound(range.begin),
+                model_.lower_bound(result->next_key.empty() ? range.end : result->next_key)));
+    }
+  }
+  expect_model();
+  store.reset();
+  EXPECT_GT((*open_store_files(options))->catalog.get_partitions()->size(), 1);
 }
 
 }  // namespace

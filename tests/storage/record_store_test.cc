@@ -1,4 +1,4 @@
-// The contract of RecordStore, checked on RocksDB and on the simulated store.
+// The contract of RecordStore, checked on the table store and on the simulated store.
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -50,7 +50,7 @@ class RecordStoreTest : public testing::Test {
   Driver driver;
 };
 
-using Drivers = testing::Types<SimulatedStoreDriver, RocksdbStoreDriver>;
+using Drivers = testing::Types<SimulatedStoreDriver, TableStoreDriver>;
 TYPED_TEST_SUITE(RecordStoreTest, Drivers);
 
 TYPED_TEST(RecordStoreTest, MatchesReferenceModelAcrossRestarts) {
@@ -112,7 +112,7 @@ TYPED_TEST(RecordStoreTest, SnapshotLiesBetweenEarlierAndLaterBatches) {
   std::shared_ptr<const StoreSnapshot> snapshot;
   driver.store->write_batch(make_batch({{"a", "1"}, {"b", "1"}}),
                             [&] { events.emplace_back("earlier"); });
-  driver.store->open_snapshot([&](auto opened_snapshot) {
+  driver.store->open_snapshot(get_all_keys(), [&](auto opened_snapshot) {
     snapshot = std::move(opened_snapshot);
     events.emplace_back("snapshot");
   });

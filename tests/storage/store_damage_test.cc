@@ -1,15 +1,12 @@
-// Damage to the table files of the RocksDB record store.
+// Damage to the table files and value files of the record store.
 
-#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <rocksdb/version.h>
 
 #include <map>
 #include <set>
 
-#include "store/posix/rocksdb_database.h"
-#include "store/posix/table_layout.h"
+#include "common/files.h"
 #include "tests/storage/store_support.h"
 #include "tests/support/file_damage.h"
 
@@ -27,31 +24,20 @@ KeyRange get_range(std::uint32_t shard, std::uint32_t generation = 1) {
   return get_prefix_range(get_generation_prefix(ShardId{shard}, generation));
 }
 
-// One sorted run of several files with records that span them, and a newer file above it.
-class StoreDamageTest : public testing::Test, protected RocksdbStoreDriver {
+// Each shard has two tables and a value file, of which every byte but the padding is live.
+class StoreDamageTest : public testing::Test, protected TableStoreDriver {
  protected:
   StoreDamageTest() {
     options.last_shard = ShardId{shard_count - 1};
-    options.max_loaded_bytes = 64 * kibibyte;
     options.can_set_aside_corrupt_store = false;
     reopen_store();
     write_fields(20);
-    write_fields(20);
-    store.reset();
-    {
-      const std::shared_ptr<ColumnFamily> family = open_database(options)->family;
-      rocksdb::DB& database = *family->get_database()->handle;
-      EXPECT_TRUE(database.SetOptions({{"target_file_size_base", "100000"}}).ok());
-      EXPECT_TRUE(database.CompactRange({}, nullptr, nullptr).ok());
-      rocksdb::TablePropertiesCollection tables;
-      EXPECT_TRUE(database.GetPropertiesOfAllTables(&tables).ok());
-      for (const auto& [path, table] : tables) {
-        tail_offsets_[path] = get_tail_offset(*table);
-      }
+    Pairs saves;
+    for (int index = 0; index < record_count * int{shard_count}; ++index) {
+      saves.emplace_back(get_record_prefix(index / record_count, index % record_count) + "save",
+                         make_random_bytes(random_, 20 * kibibyte));
     }
-    EXPECT_GE(tail_offsets_.size(), 4);
-    reopen_store();
-    write_fields(1);
+    write_to_model(saves);
     store.reset();
   }
 
@@ -76,9 +62,6 @@ class StoreDamageTest : public testing::Test, protected RocksdbStoreDriver {
 
   [[nodiscard]] std::string get_record_prefix(std::uint32_t shard, int record) const {
     return make_record_prefix(std::to_string(record), ShardId{shard}, generations_[shard]);
-  }
-  [[nodiscard]] fs::path get_second_table() const {
-    return std::next(tail_offsets_.begin())->first;
   }
 
   // Returns false if the read failed. A result must be exactly the model's.
@@ -113,49 +96,30 @@ class StoreDamageTest : public testing::Test, protected RocksdbStoreDriver {
     return failed_shards;
   }
 
-  void start_rewrite() {
-    LiveKeys live{.keys = list_metadata_keys(options.last_shard)};
-    for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
-      live.ranges.push_back(get_range(shard, generations_[shard]));
+  // Returns the offsets of some bytes of path, and all of those near the root of its index.
+  static std::vector<std::uint64_t> list_offsets(const fs::path& path) {
+    const std::size_t size = read_file(path, mebibyte)->find_last_not_of('\0') + 1;
+    std::vector<std::uint64_t> offsets;
+    for (std::size_t offset = 0; offset < size; offset += offset + 8200 < size ? 7919 : 1) {
+      if (offset + 8200 < size || (size - offset < 700 && offset % 11 == 0)) {
+        offsets.push_back(offset);
+      }
     }
-    is_rewritten_.reset();
-    store->rewrite_contents(live, [this](bool is_rewritten) { is_rewritten_ = is_rewritten; });
-  }
-  bool rewrite_during_writes() {
-    start_rewrite();
-    while (!is_rewritten_) {
-      write_fields(1);
-    }
-    return *is_rewritten_;
+    return offsets;
   }
 
   std::mt19937_64 random_;
   std::map<std::string, std::string> model_;
   std::array<std::uint32_t, shard_count> generations_ = {1, 1, 1};
-  std::map<fs::path, std::uint64_t> tail_offsets_;  // Of the sorted run's files.
-  std::optional<bool> is_rewritten_;
 };
 
-// Shows that the fixture reaches the defect that read_range avoids.
-TEST_F(StoreDamageTest, DefaultIteratorOfOldRocksdbDropsErrorInSecondFile) {
-  flip_bit(get_second_table(), 500);
-  const std::shared_ptr<ColumnFamily> family = open_database(options)->family;
-  const std::unique_ptr<rocksdb::Iterator> iterator(
-      family->get_database()->handle->NewIterator(make_scan_options(0)));
-  for (iterator->SeekToFirst(); iterator->Valid();) {
-    iterator->Next();
-  }
-  EXPECT_EQ(iterator->status().ok(), ROCKSDB_MAJOR == 7);
-  EXPECT_FALSE(family->read_range(make_scan_options(0), get_all_keys(), SIZE_MAX).is_ok());
-}
-
-TEST_F(StoreDamageTest, FlippedBitInAnyDataBlockFailsReadsOfExactlyOneShard) {
-  // A range deletion makes a default iterator seek again, which also discards its error.
-  reopen_store();
-  write_pairs({}, {get_range(0, 0), get_range(1, 0), get_range(2, 0)});
-  store.reset();
-  for (const auto& [path, tail_offset] : tail_offsets_) {
-    for (std::uint64_t offset = 0; offset < tail_offset; offset += 7919) {
+TEST_F(StoreDamageTest, FlippedBitInAnyBlockFailsReadsOfExactlyOneShard) {
+  std::vector<fs::path> paths = list_files(".table");
+  paths.erase(paths.begin() + shard_count);  // The metadata.
+  ASSERT_EQ(list_files(".values").size(), shard_count);
+  paths.push_back(list_files(".values")[1]);
+  for (const fs::path& path : paths) {
+    for (const std::uint64_t offset : list_offsets(path)) {
       SCOPED_TRACE(path.native() + " offset=" + std::to_string(offset));
       flip_bit(path, offset);
       reopen_store();
@@ -166,110 +130,76 @@ TEST_F(StoreDamageTest, FlippedBitInAnyDataBlockFailsReadsOfExactlyOneShard) {
   }
 }
 
-TEST_F(StoreDamageTest, FlippedBitInAnyTailNeitherPreventsOpeningNorChangesResult) {
-  for (const auto& [path, tail_offset] :
-       {*std::next(tail_offsets_.begin()), *tail_offsets_.rbegin()}) {
-    const fs::path original = directory.get_path() / "original";
-    copy_file(path, original, fs::copy_options::overwrite_existing);
-    const std::uint64_t size = file_size(path);
-    constexpr std::uint64_t footer_bytes = 53;  // No checksum covers them.
-    for (auto offset = tail_offset; offset < size;
-         offset += offset + footer_bytes < size ? 37 : 3) {
+TEST_F(StoreDamageTest, FlippedBitInOneCopyOfMetadataChangesNoResult) {
+  for (const fs::path& path : {list_files(".table").at(shard_count), list_files(".copy").at(0)}) {
+    for (const std::uint64_t offset : list_offsets(path)) {
       SCOPED_TRACE(path.native() + " offset=" + std::to_string(offset));
       flip_bit(path, offset);
-      ASSERT_NO_THROW(reopen_store());
-      ASSERT_LT(find_damaged_shards().size(), shard_count);
+      reopen_store();
+      ASSERT_THAT(find_damaged_shards(), IsEmpty());
       store.reset();
-      copy_file(original, path, fs::copy_options::overwrite_existing);
+      flip_bit(path, offset);
     }
   }
 }
 
-TEST_F(StoreDamageTest, MissingTableFileCostsOnlyItsShard) {
-  remove(tail_offsets_.begin()->first);
+TEST_F(StoreDamageTest, MissingTruncatedOrExchangedFileCostsOnlyItsShard) {
+  remove(list_files(".table").at(0));
   reopen_store();
   EXPECT_THAT(find_damaged_shards(), ElementsAre(0));
+  resize_file(list_files(".values").at(1), 50000);
+  EXPECT_THAT(find_damaged_shards(), ElementsAre(0, 1));
+  copy_file(list_files(".values").at(0), list_files(".values").at(2),
+            fs::copy_options::overwrite_existing);
+  EXPECT_THAT(find_damaged_shards(), ElementsAre(0, 1, 2));
 }
 
 TEST_F(StoreDamageTest, ReadErrorCountsAsDamage) {
+  const fs::path table = list_files(".table").at(0);
   reopen_store();
-  // Replaces the table file's descriptor with one on which every read fails.
-  const FileDescriptor failing_file(open(directory.get_path().c_str(), O_RDONLY | O_CLOEXEC));
-  for (const auto& entry : fs::directory_iterator("/proc/self/fd")) {
-    if (std::error_code error; equivalent(entry.path(), tail_offsets_.begin()->first, error)) {
-      ASSERT_GE(dup2(failing_file.get_number(), std::stoi(entry.path().filename())), 0);
-    }
-  }
-  EXPECT_THAT(find_damaged_shards(), ElementsAre(0));
-  wait_until([&] {
-    write_fields(20);
-    return store->needs_rewrite();
-  });
+  remove(table);
+  create_directory(table);  // It opens, and every read fails.
   EXPECT_THAT(find_damaged_shards(), ElementsAre(0));
 }
 
-TEST_F(StoreDamageTest, CompactionDropsNothingAndRewriteRemovesDamageOnceItIsDeleted) {
-  const fs::path table = get_second_table();
+TEST_F(StoreDamageTest, MergeReportsDamageDropsNothingAndContinuesWithNewerTables) {
+  const fs::path table = list_files(".table").at(0);
   flip_bit(table, 500);
   reopen_store();
-  for (int batch = 0; batch < 80; ++batch) {  // Beyond the number of runs that stops writes.
-    write_fields(2);
+  std::vector<std::string> reported_keys;
+  store->damage_handler = [&](std::string_view key, const Status& /*error*/) {
+    reported_keys.emplace_back(key);
+  };
+  for (int batch = 0; batch < 80; ++batch) {
+    write_fields(20);
   }
-  wait_until([&] { return store->needs_rewrite(); });
-  EXPECT_FALSE(rewrite_during_writes());
+  EXPECT_THAT(reported_keys, ElementsAre(get_range(0).begin));
+  EXPECT_LT(list_files(".table").size(), 80);
   ASSERT_THAT(find_damaged_shards(), ElementsAre(0));
-  EXPECT_TRUE(store->needs_rewrite());
 
-  std::shared_ptr<const StoreSnapshot> snapshot;
-  store->open_snapshot([&](auto opened) { snapshot = std::move(opened); });
-  const Pairs frozen_pairs = scan_pairs(get_range(1), mebibyte);
+  flip_bit(table, 500);  // As if the error had been transient.
+  EXPECT_THAT(find_damaged_shards(), IsEmpty());
+  flip_bit(table, 500);
   generations_[0] = store->allocate_generation(1);
   write_pairs({}, {get_range(0)});
-  EXPECT_TRUE(rewrite_during_writes());
-  EXPECT_THAT(find_damaged_shards(), IsEmpty());
-  EXPECT_TRUE(scan_pairs(get_range(1), mebibyte, snapshot) == frozen_pairs);
-
-  snapshot.reset();
-  wait_until([&] {
-    write_fields(1);
-    return !exists(table);
-  });
+  wait_until([&] { return !exists(table); });
   reopen_store();
   EXPECT_THAT(find_damaged_shards(), IsEmpty());
 }
 
-TEST_F(StoreDamageTest, RewriteThatIsInterruptedAtAnyStepLosesNothing) {
+TEST_F(StoreDamageTest, CollectionOfValueFileDoesNotHideItsDamage) {
+  const fs::path values = list_files(".values").at(0);
+  flip_bit(values, 0);
   reopen_store();
-  int completed_count = 0;
-  for (int batch_count = 0; completed_count < 2; ++batch_count) {
-    start_rewrite();
-    for (int batch = 0; batch < batch_count; ++batch) {
-      write_fields(1);
-    }
-    completed_count += is_rewritten_.value_or(false) ? 1 : 0;
-    reopen_store();
-    ASSERT_THAT(find_damaged_shards(), IsEmpty());
+  bool is_reported = false;
+  store->damage_handler = [&](std::string_view, const Status&) { is_reported = true; };
+  Pairs deletions;
+  for (int record = 1; record < record_count; ++record) {
+    model_.erase(deletions.emplace_back(get_record_prefix(0, record) + "save", "").first);
   }
-}
-
-TEST(StoreUpgradeTest, AppliesRangeDeletionsOfFormat2) {
-  RocksdbStoreDriver driver;
-  {
-    rocksdb::Options options;
-    options.create_if_missing = true;
-    rocksdb::DB* handle = nullptr;
-    ASSERT_TRUE(rocksdb::DB::Open(options, driver.options.directory, &handle).ok());
-    const std::unique_ptr<rocksdb::DB> database(handle);
-    // An interrupted snapshot, and then a complete one in the same generation.
-    ASSERT_TRUE(
-        database->Put({}, make_record_prefix("deleted"), "1").ok() && database->Flush({}).ok() &&
-        database
-            ->DeleteRange({}, database->DefaultColumnFamily(), get_range(0).begin, get_range(0).end)
-            .ok() &&
-        database->Put({}, make_record_prefix("kept"), "2").ok() && database->Flush({}).ok());
-  }
-  driver.reopen_store();
-  EXPECT_EQ(driver.scan_pairs(get_range(0), 1), (Pairs{{make_record_prefix("kept"), "2"}}));
+  write_pairs(deletions);
+  wait_until([&] { return is_reported; });
+  EXPECT_THAT(find_damaged_shards(), ElementsAre(0));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <chrono>
 #include <memory>
 #include <optional>
@@ -11,7 +12,7 @@
 #include <vector>
 
 #include "runtime/event_loop.h"
-#include "store/posix/rocksdb_store.h"
+#include "store/posix/table_store.h"
 #include "store/store_keys.h"
 #include "tests/storage/storage_support.h"
 #include "tests/support/temporary_directory.h"
@@ -108,11 +109,11 @@ class StoreDriver {
   virtual void run_events() = 0;
 };
 
-class RocksdbStoreDriver : public StoreDriver {
+class TableStoreDriver : public StoreDriver {
  public:
-  ~RocksdbStoreDriver() override { store.reset(); }
+  ~TableStoreDriver() override { store.reset(); }
 
-  Result<std::unique_ptr<RecordStore>> open_store() { return open_rocksdb_store(options, loop_); }
+  Result<std::unique_ptr<RecordStore>> open_store() { return open_table_store(options, loop_); }
 
   void reopen_store() override {
     store.reset();
@@ -123,8 +124,30 @@ class RocksdbStoreDriver : public StoreDriver {
     store = std::move(*result);
   }
 
+  // In the order of their creation.
+  [[nodiscard]] std::vector<std::filesystem::path> list_files(std::string_view extension) const {
+    std::vector<std::filesystem::path> paths;
+    for (const auto& entry : std::filesystem::directory_iterator(options.directory)) {
+      if (entry.path().extension() == extension) {
+        paths.push_back(entry.path());
+      }
+    }
+    std::ranges::sort(paths);
+    return paths;
+  }
+
+  [[nodiscard]] std::uint64_t count_store_bytes() const {
+    std::uint64_t byte_count = 0;
+    for (const auto& entry : std::filesystem::directory_iterator(options.directory)) {
+      std::error_code error;  // The store may have deleted it.
+      const std::uint64_t size = entry.file_size(error);
+      byte_count += error ? 0 : size;
+    }
+    return byte_count;
+  }
+
   const TemporaryDirectory directory;
-  RocksdbStoreOptions options = {directory.get_path() / "store", true};
+  TableStoreOptions options = {directory.get_path() / "store", true};
 
  private:
   void run_events() override { loop_.run_iteration(std::chrono::milliseconds(100)); }

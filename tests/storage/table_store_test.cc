@@ -3,10 +3,11 @@
 
 #include <fstream>
 
-#include "store/posix/rocksdb_database.h"
-#include "store/posix/table_layout.h"
+#include "common/files.h"
+#include "common/keys.h"
 #include "tests/storage/exit_support.h"
 #include "tests/storage/store_support.h"
+#include "tests/support/file_damage.h"
 
 namespace tandemkv {
 namespace {
@@ -15,12 +16,12 @@ namespace fs = std::filesystem;
 using testing::ExitedWithCode;
 using testing::HasSubstr;
 
-// The parent of a death test opens no store before it forks, since RocksDB's threads never end.
-class RocksdbStoreDeathTest : public testing::Test, protected RocksdbStoreDriver {
+class TableStoreDeathTest : public testing::Test, protected TableStoreDriver {
  protected:
   void create_store() {
     reopen_store();
     write_pairs({{prefix_, make_random_bytes(random_, 100 * kibibyte)}});
+    write_pairs({{std::string(node_metadata_key), "metadata"}});
   }
 
   [[nodiscard]] fs::path find_file(std::string_view name_part) const {
@@ -51,7 +52,7 @@ class RocksdbStoreDeathTest : public testing::Test, protected RocksdbStoreDriver
       EXPECT_TRUE(store->has_lost_contents());
       EXPECT_EQ(store->read_value(prefix_), std::nullopt);
     }
-    EXPECT_TRUE(exists(get_set_aside_path() / "IDENTITY"));
+    EXPECT_TRUE(exists(get_set_aside_path() / "CURRENT"));
     write_pairs({{"key", "value"}});
     EXPECT_FALSE(store->has_lost_contents());
     reopen_store();
@@ -62,37 +63,89 @@ class RocksdbStoreDeathTest : public testing::Test, protected RocksdbStoreDriver
   const std::string prefix_ = make_record_prefix("player");
 };
 
-class RocksdbStoreTest : public RocksdbStoreDeathTest {
+class TableStoreTest : public TableStoreDeathTest {
  protected:
-  RocksdbStoreTest() {
+  TableStoreTest() {
     create_store();
     store.reset();
   }
 };
 
-TEST_F(RocksdbStoreTest, SetsAsideStoreWithCorruptManifest) {
-  overwrite_bytes("MANIFEST", 10);
+TEST_F(TableStoreTest, SetsAsideStoreWhoseCatalogsAreBothDamaged) {
+  overwrite_bytes("catalog.0", 10);
+  flip_bit(find_file("catalog.1"), file_size(find_file("catalog.1")) - 1);
   expect_store_is_set_aside();
 }
 
-TEST_F(RocksdbStoreTest, SetsAsideStoreWithTruncatedTableAndNoCopyOfItsTail) {
-  remove(find_file(".tail"));
-  resize_file(find_file(".sst"), 1000);
+TEST_F(TableStoreTest, SetsAsideStoreWithoutCatalog) {
+  remove(find_file("catalog.0"));
+  remove(find_file("catalog.1"));
   expect_store_is_set_aside();
 }
 
-class MissingStoreFileTest : public RocksdbStoreTest,
-                             public testing::WithParamInterface<const char*> {};
-
-TEST_P(MissingStoreFileTest, SetsAsideStore) {
-  remove(find_file(".tail"));
-  remove(find_file(GetParam()));
+TEST_F(TableStoreTest, SetsAsideStoreWithoutBothCopiesOfMetadata) {
+  remove(find_file(".copy"));
+  resize_file(list_files(".table").back(), 10);
   expect_store_is_set_aside();
 }
 
-INSTANTIATE_TEST_SUITE_P(, MissingStoreFileTest, testing::Values(".sst", "MANIFEST", "CURRENT"));
+TEST_F(TableStoreTest, DamageOrTruncationOfOneCatalogLosesNothing) {
+  const fs::path original = directory.get_path() / "original";
+  copy(options.directory, original);
+  for (const char* name : {"catalog.0", "catalog.1"}) {
+    for (std::uint64_t offset = 0; offset < file_size(original / name); offset += 13) {
+      SCOPED_TRACE(std::string(name) + " offset=" + std::to_string(offset));
+      copy(original, options.directory,
+           fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+      if (offset % 2 == 0) {
+        resize_file(options.directory / name, offset);
+      } else {
+        flip_bit(options.directory / name, offset);
+      }
+      reopen_store();
+      ASSERT_EQ(store->read_value(node_metadata_key), "metadata");
+      ASSERT_EQ(load_pairs(prefix_).size(), 1);
+      store.reset();
+    }
+  }
+}
 
-TEST_F(RocksdbStoreDeathTest, FullDiskStopsProcessAndKeepsStore) {
+TEST_F(TableStoreTest, BatchWithTornCatalogEditIsAbsentAndLeavesNoFile) {
+  const std::uint64_t old_size = file_size(find_file("catalog.0"));
+  const std::string old_catalog = *read_file(find_file("catalog.1"), mebibyte);
+  const std::vector<fs::path> old_tables = list_files(".table");
+  reopen_store();
+  write_pairs({{prefix_, "new"}, {std::string(node_metadata_key), "new"}});
+  store.reset();
+  ASSERT_GT(file_size(find_file("catalog.0")), old_size);
+  resize_file(find_file("catalog.0"), file_size(find_file("catalog.0")) - 1);
+  std::ofstream(find_file("catalog.1")) << old_catalog;
+
+  reopen_store();
+  EXPECT_EQ(store->read_value(node_metadata_key), "metadata");
+  EXPECT_EQ(store->read_value(prefix_)->size(), 100 * kibibyte);
+  EXPECT_EQ(list_files(".table"), old_tables);
+}
+
+TEST_F(TableStoreTest, RefusesLaterFormatVersionWithoutSettingItAside) {
+  const std::string payload = encode_to_string(2U);
+  ByteBuffer record;
+  Encoder(record).visit_fixed(hash_bytes(payload));
+  encode_fields(record, payload);
+  std::ofstream(find_file("catalog.0")) << record.get_view();
+  EXPECT_THAT(open_store().get_status().message, HasSubstr("has format version 2"));
+  EXPECT_FALSE(exists(get_set_aside_path()));
+}
+
+TEST_F(TableStoreTest, CatalogDoesNotGrowWithBatchCount) {
+  reopen_store();
+  for (int batch = 0; batch < 500; ++batch) {
+    write_pairs({{prefix_ + std::to_string(batch % 20), make_random_bytes(random_, 4000)}});
+  }
+  EXPECT_LT(file_size(find_file("catalog.0")), 300 * kibibyte);
+}
+
+TEST_F(TableStoreDeathTest, FullDiskStopsProcessAndKeepsStore) {
   EXPECT_EXIT(
       {
         log_to_standard_error();
@@ -108,56 +161,49 @@ TEST_F(RocksdbStoreDeathTest, FullDiskStopsProcessAndKeepsStore) {
   EXPECT_EQ(store->read_value("key"), "value");
 }
 
-TEST_F(RocksdbStoreTest, LockedStoreIsNeverSetAside) {
+TEST_F(TableStoreTest, LockedStoreIsNeverSetAside) {
   reopen_store();
-  overwrite_bytes("MANIFEST", 10);
+  overwrite_bytes("catalog.0", 10);
+  overwrite_bytes("catalog.1", 10);
   EXPECT_THAT(open_store().get_status().message, HasSubstr("in use by another process"));
   EXPECT_FALSE(exists(get_set_aside_path()));
 }
 
-TEST_F(RocksdbStoreTest, UnreadableFileIsNotCorruption) {
+TEST_F(TableStoreTest, UnreadableFileIsNotCorruption) {
   // A link to itself fails like a file without permissions, and does so for root too.
-  const fs::path table = find_file(".sst");
+  const fs::path table = list_files(".table").front();
   remove(table);
   create_symlink(table, table);
   EXPECT_THAT(open_store().get_status().message, HasSubstr("cannot open the record store"));
   EXPECT_FALSE(exists(get_set_aside_path()));
 }
 
-TEST_F(RocksdbStoreTest, LaterBatchesReclaimSpaceOfDeletedRange) {
+TEST_F(TableStoreTest, ReclaimsSpaceOfDeletedRange) {
   reopen_store();
-  const fs::path table = find_file(".sst");
-  write_pairs({}, {get_prefix_range(prefix_)});
-  for (int batch = 0; batch < 16; ++batch) {  // The sorted-run limit of one shard.
-    write_pairs({{"key", make_random_bytes(random_, 10 * kibibyte)}});
-  }
+  const fs::path table = list_files(".table").front();
+  write_pairs({}, {get_prefix_range(get_generation_prefix({}, 1))});
   wait_until([&] { return !exists(table); });
   EXPECT_TRUE(load_pairs(prefix_).empty());
 }
 
-TEST_F(RocksdbStoreTest, KeyRangeFilterSkipsOnlyTablesWithoutKeyInRange) {
+TEST_F(TableStoreTest, LoadReadsNoDataBlockOfMostTablesWithoutItsRecord) {
   reopen_store();
-  write_pairs({{"k", "1"}, {"m", ""}});
-  write_pairs({}, {{"n", "q"}});
-  store.reset();
-  const Result<OpenedDatabase> database = open_database(options);
-  rocksdb::TablePropertiesCollection tables;
-  ASSERT_TRUE(database->family->get_database()->handle->GetPropertiesOfAllTables(&tables).ok());
-  const auto count_tables = [&](const KeyRange& range) {
-    return std::count_if(tables.begin(), tables.end(),
-                         [&](const auto& table) { return may_overlap(*table.second, range); });
-  };
-
-  EXPECT_EQ(count_tables(get_all_keys()), 2);
-  EXPECT_EQ(count_tables({"a", "k"}), 0);
-  EXPECT_EQ(count_tables({"a", "k0"}), 1);
-  EXPECT_EQ(count_tables({"l", "m"}), 0);
-  EXPECT_EQ(count_tables({"m", "n"}), 1);  // The last key of that table is a deletion.
-  EXPECT_EQ(count_tables({"m0", "q"}), 0);
+  Pairs pairs;
+  for (int index = 0; index < 200; ++index) {
+    pairs.emplace_back(make_record_prefix(std::to_string(2 * index), ShardId{1}), "value");
+  }
+  write_pairs(pairs);
+  flip_bit(list_files(".table").back(), 0);  // In the only data block.
+  int failure_count = 0;
+  for (int index = 0; index < 200; ++index) {
+    failure_count +=
+        try_load(make_record_prefix(std::to_string(2 * index + 1), ShardId{1})).is_ok() ? 0 : 1;
+  }
+  EXPECT_LT(failure_count, 10);
+  EXPECT_FALSE(try_load(pairs.front().first).is_ok());
 }
 
-// Each batch holds one shard, so a read skips most tables, before and after compactions.
-TEST_F(RocksdbStoreTest, KeyRangeFilterHidesNoWriteAndNoDeletion) {
+TEST_F(TableStoreTest, FiltersHideNoWriteAndNoDeletion) {
   reopen_store();
   std::map<std::string, std::string> model;
   const auto expect_range = [&](const Pairs& pairs, const KeyRange& range) {

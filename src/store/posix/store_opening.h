@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "store/posix/opened_store.h"
+#include "store/posix/store_options.h"
+
+namespace tandemkv {
+
+// Creates, upgrades or sets aside the store as needed, and removes what a crash has left. Blocks.
+Result<std::unique_ptr<OpenedStore>> open_store_files(const TableStoreOptions& options);
+
+// True if directory has a store of any format, even an empty one. Also true if it cannot tell.
+bool has_store(const std::filesystem::path& directory);
+bool has_stored_keys(const std::filesystem::path& directory);
+
+}  // namespace tandemkv
