@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs peak.toml alone and then beside tandemkv-extreme, and compares the causal p99.
 
-Exits 1 if that grows by more than 2x or if a node starts an election.
+Exits 1 if that grows by more than 2x, if a node starts an election, or if its resident memory
+exceeds memory_bytes.
 """
 
 import argparse
@@ -20,7 +21,9 @@ def main() -> int:
     parser.add_argument("--seconds", type=int, default=60, help="beside the extreme requests")
     parser.add_argument("--case", action="append", default=[], help="default: all, in turn")
     parser.add_argument("--pause-ms", type=int, default=0, help="before each extreme request")
+    parser.add_argument("--memory-mebibytes", type=int, default=4096, help="of each node")
     options = parser.parse_args()
+    options.cluster_set.append(f"settings.memory_bytes={options.memory_mebibytes}MiB")
     baseline_seconds = options.seconds / 4
     generators: list[subprocess.Popen[bytes]] = []
     with harness.start_cluster(options) as cluster:
@@ -46,6 +49,7 @@ def main() -> int:
                 {"extreme": start_generator})
             has_generator_failed = generators[0].poll() is not None
             election_count = sum_terms() - term_sums[0]
+            peak_mebibytes = cluster.get_peak_mebibytes()
         finally:
             for generator in generators:
                 generator.kill()
@@ -56,9 +60,11 @@ def main() -> int:
           f" {during_us / before_us:.2f}x (limit {MAX_RATIO}x)")
     print(f"elections {election_count} (limit 0); failed operations of other players"
           f" {report['failed_operation_count']}")
+    print(f"peak resident memory {peak_mebibytes} MiB (limit {options.memory_mebibytes} MiB)")
     if has_generator_failed:
         raise RuntimeError("tandemkv-extreme failed")
-    return int(during_us > MAX_RATIO * before_us or election_count > 0)
+    return int(during_us > MAX_RATIO * before_us or election_count > 0
+               or peak_mebibytes > options.memory_mebibytes)
 
 
 if __name__ == "__main__":

@@ -112,6 +112,12 @@ def run_benchmark(command: Sequence[object], actions: PhaseActions | None = None
     return report
 
 
+def get_peak_mebibytes(process_id: int) -> int:
+    """Returns the highest resident memory of the process since its start."""
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) // 1024
+
+
 def format_summary(report: Report) -> str:
     return (
         f"offered {report['offered_ops_per_second']:9.0f}/s"
@@ -166,6 +172,11 @@ class LocalCluster:
             int(path.read_text().split()[0]) for node_id in range(1, self.options.nodes + 1)
             for path in Path(f"/proc/{self.get_process_id(node_id)}").glob("task/*/schedstat")
         ) / 1e9
+
+    def get_peak_mebibytes(self) -> int:
+        """Returns the highest resident memory of any running node."""
+        return max(get_peak_mebibytes(self.get_process_id(node_id))
+                   for node_id in range(1, self.options.nodes + 1))
 
     def send_signal(self, node_id: int, signal_number: int) -> None:
         os.kill(self.get_process_id(node_id), signal_number)

@@ -41,11 +41,6 @@ class Run:
         return __import__("tandemkv")
 
 
-def get_peak_mebibytes(process_id: int) -> int:
-    status = Path(f"/proc/{process_id}/status").read_text()
-    return int(status.split("VmHWM:")[1].split()[0]) // 1024
-
-
 def run_threads(thread_count: int, function: Callable[[int], object]) -> None:
     with ThreadPoolExecutor(thread_count) as executor:
         list(executor.map(function, range(thread_count)))
@@ -134,7 +129,7 @@ def start_gateway(run: Run) -> Iterator[Callable[[], socket.socket]]:
             raise RuntimeError(f"the gateway did not start: {line}")
         address = ("127.0.0.1", int(match[1]))
         yield lambda: stack.enter_context(socket.create_connection(address, TIMEOUT_SECONDS))
-        run.gateway_peak_mebibytes = get_peak_mebibytes(process.pid)
+        run.gateway_peak_mebibytes = harness.get_peak_mebibytes(process.pid)
 
 
 def set_large_value(connection: socket.socket, key: bytes) -> None:
@@ -191,8 +186,7 @@ def measure_load(options: argparse.Namespace, name: str) -> bool:
         start_time, start_terms = time.monotonic(), sum_terms()
         LOADS[name](run)
         election_count = sum_terms() - start_terms
-        peak_mebibytes = max(get_peak_mebibytes(cluster.get_process_id(node_id))
-                             for node_id in range(1, options.nodes + 1))
+        peak_mebibytes = cluster.get_peak_mebibytes()
         print(f"{name:22} node {peak_mebibytes:4} MiB  gateway {run.gateway_peak_mebibytes:4} MiB"
               f"  (limit {options.memory_mebibytes} MiB)  elections {election_count} (limit 0)"
               f"  {time.monotonic() - start_time:.0f} s", flush=True)
