@@ -1,5 +1,7 @@
 #include "net/tcp_connection.h"
 
+#include <sys/epoll.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <utility>
@@ -43,6 +45,22 @@ std::string TcpConnection::describe_remote() const {
 bool TcpConnection::is_output_delivered() const {
   return phase == Phase::Failed ? was_output_delivered
                                 : get_queued_bytes() == 0 && is_output_acknowledged(socket);
+}
+
+std::uint32_t TcpConnection::get_awaited_events() const {
+  const bool is_paused_by_handler = is_paused && handler != nullptr && phase == Phase::Open;
+  return (is_readable() ? std::uint32_t{EPOLLIN} : 0) |
+         (is_paused_by_handler ? std::uint32_t{EPOLLRDHUP} : 0) |
+         (has_wire_output() ? std::uint32_t{EPOLLOUT} : 0);
+}
+
+void TcpConnection::copy_input(std::string_view bytes, BufferPool& pool) {
+  input = {};
+  // A recycled buffer may be of any size, which a connection's account could not afford.
+  if (!account && message_bytes > max_copied_input_bytes) {
+    pool.provide_capacity(input);
+  }
+  input.append_bytes(bytes);
 }
 
 Status TcpConnection::read_socket(std::size_t read_bytes, ByteBuffer& plaintext,

@@ -39,6 +39,9 @@ struct ConnectionAccount {
 struct TcpConnection {
   enum class Phase : std::uint8_t { Connecting, Handshaking, Open, Failed };
 
+  // Longer unconsumed input is extended in its own buffer, not copied into the shared one.
+  static constexpr std::size_t max_copied_input_bytes = 16 * kibibyte;
+
   [[nodiscard]] std::size_t get_queued_bytes() const {
     return output.get_size() + wire_output.get_size() - sent_bytes + spill_file.get_unsent_bytes();
   }
@@ -62,9 +65,13 @@ struct TcpConnection {
   // See Transport::describe_remote.
   [[nodiscard]] std::string describe_remote() const;
   [[nodiscard]] bool is_output_delivered() const;
+  // The epoll events for the present state.
+  [[nodiscard]] std::uint32_t get_awaited_events() const;
 
   // Appends the plaintext of one recv call to plaintext. TLS uses scratch and may add wire_output.
   Status read_socket(std::size_t read_bytes, ByteBuffer& plaintext, ByteBuffer& scratch);
+  // Replaces input with a copy of bytes, which must not be a view into it.
+  void copy_input(std::string_view bytes, BufferPool& pool);
   // Per iteration, so that a large reply does not hold a server's loop while the kernel copies it.
   // A client has no limit, since it may run one iteration per frame of its game.
   [[nodiscard]] std::size_t get_send_limit() const {

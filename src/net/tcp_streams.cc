@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "net/buffer_pool.h"
+#include "net/connection_table.h"
 #include "net/inbound_memory.h"
 #include "net/listener.h"
 #include "net/resolver.h"
@@ -18,8 +19,6 @@
 namespace tandemkv {
 namespace {
 
-// Longer unconsumed input is extended in its own buffer, not copied into the shared one.
-constexpr std::size_t max_copied_input_bytes = 16 * kibibyte;
 // Covers the name lookup and the TCP and TLS handshakes.
 constexpr Duration setup_timeout = std::chrono::seconds(10);
 // The state of a connection, with its allowance of input; and an OpenSSL session with one record.
@@ -44,14 +43,14 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
                      (security_.credentials ? tls_session_bytes : 0),
                  get_descriptor_limit()) {
     if (security_.credentials) {
-      rotation_ = std::make_unique<TlsRotation>(*security_.credentials, slots_);
+      rotation_ = std::make_unique<TlsRotation>(*security_.credentials, table_.get_slots());
     }
     loop_.add_io_hook(*this);
   }
 
   ~Implementation() override {
     loop_.remove_io_hook(*this);
-    for (const auto& connection : slots_) {
+    for (const auto& connection : table_.get_slots()) {
       close_socket(*connection);
     }
   }
@@ -118,13 +117,9 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     failures_.emplace_back(connection.id, std::move(reason));
   }
 
-  // Returns null if the connection is closed or has failed.
+  [[nodiscard]] Connection* find_slot(ConnectionId id) const { return table_.find_slot(id); }
   [[nodiscard]] Connection* find_connection(ConnectionId id) const {
-    Connection* connection = find_slot(id);
-    return connection != nullptr && connection->phase != Phase::Failed &&
-                   connection->handler != nullptr
-               ? connection
-               : nullptr;
+    return table_.find_connection(id);
   }
 
   ByteBuffer& get_output(Connection& connection) {
@@ -151,34 +146,19 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
 
   void record_output(Connection& connection) {
     memory_.record_output(connection);
-    memory_.spill_output(slots_, buffer_pool_, loop_.get_time());
+    memory_.spill_output(table_.get_slots(), buffer_pool_, loop_.get_time());
   }
 
   [[nodiscard]] ConnectionLimiter& get_limiter() { return limiter_; }
 
   [[nodiscard]] bool has_tls() const { return rotation_ != nullptr; }
 
-  [[nodiscard]] Connection* find_slot(ConnectionId id) const {
-    const std::size_t index = get_slot_index(id);
-    return id != ConnectionId::None && index < slots_.size() && slots_[index]->id == id
-               ? slots_[index].get()
-               : nullptr;
-  }
-
  private:
   Connection& allocate_connection(StreamHandler& handler) {
-    if (free_ids_.empty()) {
-      free_ids_.push_back(ConnectionId{slots_.size()});
-      slots_.push_back(std::make_unique<Connection>());
-    }
-    // The upper half of an id counts the uses of its slot.
-    const ConnectionId id{to_integer(free_ids_.back()) + (std::uint64_t{1} << 32)};
-    free_ids_.pop_back();
-    Connection& connection = *slots_[get_slot_index(id)];
-    connection.id = id;
+    Connection& connection = table_.allocate_slot();
     connection.handler = &handler;
     loop_.update_time();  // The caller may be outside an iteration.
-    setup_deadlines_.emplace_back(id, loop_.get_time() + setup_timeout);
+    setup_deadlines_.emplace_back(connection.id, loop_.get_time() + setup_timeout);
     return connection;
   }
 
@@ -197,8 +177,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
 
   void free_connection(Connection& connection) {
     close_socket(connection);
-    free_ids_.push_back(connection.id);
-    connection = {};
+    table_.free_slot(connection);
   }
 
   void close_socket(Connection& connection) {
@@ -225,12 +204,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
 
   // This and watch_events return false if they failed the connection.
   bool attach_socket(Connection& connection, FileDescriptor socket, std::uint32_t events) {
-    const std::size_t descriptor = socket.get_number();
-    if (descriptor >= connections_by_descriptor_.size()) {
-      connections_by_descriptor_.resize(descriptor + 1);
-    }
-    connections_by_descriptor_[descriptor] = &connection;
-    connection.socket = std::move(socket);
+    table_.attach_socket(connection, std::move(socket));
     return watch_events(connection, events);
   }
 
@@ -264,7 +238,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   }
 
   void handle_events(int descriptor, std::uint32_t events) override {
-    Connection& connection = *connections_by_descriptor_[descriptor];
+    Connection& connection = table_.get_by_descriptor(descriptor);
     if (connection.phase == Phase::Connecting) {
       if (const int error_number = take_socket_error(connection.socket)) {
         fail_connection(connection, make_socket_error("cannot connect", error_number));
@@ -299,8 +273,8 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       return;
     }
     ByteBuffer large_input;
-    const bool is_large =
-        std::max(connection.input.get_size(), connection.message_bytes) > max_copied_input_bytes;
+    const bool is_large = std::max(connection.input.get_size(), connection.message_bytes) >
+                          Connection::max_copied_input_bytes;
     ByteBuffer& input = is_large ? large_input : shared_input_;
     if (is_large) {
       // One allocation, with room for the last read. Doubling would exceed the reservation.
@@ -344,12 +318,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     if (consumed_bytes == 0 && &input != &shared_input_) {
       connection.input = std::move(input);
     } else {
-      connection.input = {};
-      // A recycled buffer may be of any size, which a connection's account could not afford.
-      if (!connection.account && connection.message_bytes > max_copied_input_bytes) {
-        buffer_pool_.provide_capacity(connection.input);
-      }
-      connection.input.append_bytes(input.get_view().substr(consumed_bytes));
+      connection.copy_input(input.get_view().substr(consumed_bytes), buffer_pool_);
     }
     InboundMemory::record_input(connection, consumed_bytes);
     if (!connection.input.is_empty() && !connection.is_readable()) {
@@ -373,7 +342,8 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       read_priority_connections();
     }
     expire_setups();
-    for (const ConnectionId id : memory_.find_stalled_connections(slots_, loop_.get_time())) {
+    for (const ConnectionId id :
+         memory_.find_stalled_connections(table_.get_slots(), loop_.get_time())) {
       fail_connection(*find_slot(id),
                       {ErrorCode::Overloaded, "it stalled while memory was scarce"});
     }
@@ -458,15 +428,10 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
         continue;
       }
       record_output(*connection);
-      const bool is_readable = connection->is_readable();
-      if (is_readable && connection->has_deferred_input) {
+      if (connection->has_deferred_input && connection->is_readable()) {
         resumed_connections_.push_back(id);
       }
-      const bool is_paused_by_handler = connection->is_paused && connection->handler != nullptr &&
-                                        connection->phase == Phase::Open;
-      watch_events(*connection, (is_readable ? std::uint32_t{EPOLLIN} : 0) |
-                                    (is_paused_by_handler ? std::uint32_t{EPOLLRDHUP} : 0) |
-                                    (connection->has_wire_output() ? std::uint32_t{EPOLLOUT} : 0));
+      watch_events(*connection, connection->get_awaited_events());
     }
     dirty_connections_.clear();
     // Last in the iteration, so that it sees all memory that has been released.
@@ -484,10 +449,8 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   BufferPool buffer_pool_;
   ByteBuffer shared_input_;       // The plaintext of the connection that is being read.
   ByteBuffer shared_wire_input_;  // Its TLS records.
-  std::vector<std::unique_ptr<Connection>> slots_;
+  ConnectionTable table_;
   std::unique_ptr<TlsRotation> rotation_;  // Null without TLS.
-  std::vector<ConnectionId> free_ids_;     // The last id of each free slot.
-  std::vector<Connection*> connections_by_descriptor_;
   std::vector<ConnectionId> dirty_connections_;
   std::vector<ConnectionId> resumed_connections_;
   std::vector<ConnectionId> priority_connections_;
