@@ -13,13 +13,15 @@ constexpr std::size_t max_usual_completion_count = 1024;
 AdmissionControl::AdmissionControl(const Settings& settings, const Clock& clock,
                                    const Transport& transport, MemoryBudget& budget,
                                    const CacheAccount& cache,
-                                   const CheckpointSignals& checkpoint_signals)
+                                   const CheckpointSignals& checkpoint_signals,
+                                   const GroupCommit& group_commit)
     : settings_(settings),
       clock_(clock),
       transport_(transport),
       budget_(budget),
       cache_(cache),
       checkpoint_signals_(checkpoint_signals),
+      group_commit_(group_commit),
       new_output_(budget.reserve_bytes(MemoryPool::Output, 0)) {}
 
 Verdict AdmissionControl::check_backlog(AdmissionClass admission_class, std::size_t entry_count,
@@ -36,6 +38,19 @@ Verdict AdmissionControl::check_backlog(AdmissionClass admission_class, std::siz
                   !checkpoint_signals_.is_cache_exhausted())
              ? Verdict()
              : RefusalReason::Backlog;
+}
+
+bool AdmissionControl::has_large_write_capacity() const {
+  const std::size_t byte_count =
+      std::max(budget_.get_used_bytes(MemoryPool::PendingEntries), group_commit_.get_open_bytes());
+  return byte_count <= settings_.max_pending_bytes / 8;
+}
+
+// A quorum can commit without this node, so the leaders' limits do not bound its open WAL batch.
+bool AdmissionControl::has_follower_capacity(std::size_t entry_bytes) const {
+  return !checkpoint_signals_.is_cache_exhausted() &&
+         group_commit_.get_open_bytes() <=
+             settings_.max_pending_bytes / (entry_bytes > max_usual_request_bytes ? 2 : 1);
 }
 
 Verdict AdmissionControl::check_wait_queue(std::size_t waiter_count,

@@ -6,6 +6,7 @@
 #include "runtime/memory_budget.h"
 #include "shard/control_state.h"
 #include "shard/shard_services.h"
+#include "wal/group_commit.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
@@ -16,18 +17,23 @@ enum class AdmissionClass : std::uint8_t { Causal = 8, Strong = 10, Control = 12
 // Empty if a request may take a resource.
 using Verdict = std::optional<RefusalReason>;
 
-// B1, B2: decides for all leaders of a worker whether a request may take a resource. Each check
+// B1, B2: decides for all shards of a worker whether a request may take a resource. Each check
 // precedes the request's first effect. RequestGate::admit_attempt sends the refusals.
 class AdmissionControl {
  public:
   AdmissionControl(const Settings& settings, const Clock& clock, const Transport& transport,
                    MemoryBudget& budget, const CacheAccount& cache,
-                   const CheckpointSignals& checkpoint_signals);
+                   const CheckpointSignals& checkpoint_signals, const GroupCommit& group_commit);
 
   // The counts and sizes are those of the request's shard. max_disk_bytes bounds the pending
   // entries of the node, so that they fit the shard's disks (W5).
   [[nodiscard]] Verdict check_backlog(AdmissionClass admission_class, std::size_t entry_count,
                                       std::size_t entry_bytes, std::size_t max_disk_bytes) const;
+  // For a write above max_usual_request_bytes. Every follower copies it to its link, log, WAL and
+  // cache, and a node follows several leaders, so each leader may have few of them in progress.
+  [[nodiscard]] bool has_large_write_capacity() const;
+  // False if a follower must ignore entries of this total size. The leader then sends them again.
+  [[nodiscard]] bool has_follower_capacity(std::size_t entry_bytes) const;
   [[nodiscard]] Verdict check_wait_queue(std::size_t waiter_count, std::size_t request_bytes) const;
   [[nodiscard]] Verdict check_reply_queue(std::size_t reply_count, std::size_t result_bytes) const;
   [[nodiscard]] Verdict check_load(const ClientRequest& request) const;
@@ -52,6 +58,7 @@ class AdmissionControl {
   const MemoryBudget& budget_;
   const CacheAccount& cache_;
   const CheckpointSignals& checkpoint_signals_;
+  const GroupCommit& group_commit_;
   Reservation new_output_;
 };
 

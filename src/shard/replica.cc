@@ -82,8 +82,8 @@ void Replica::erase_state() {
 }
 
 void Replica::handle_message(NodeId sender, const Append& message) {
-  handle_events(
-      raft_.handle_message(sender, message, !environment_.checkpoint_signals.is_cache_exhausted()));
+  handle_events(raft_.handle_message(
+      sender, message, environment_.admission.has_follower_capacity(message.run.entries.size())));
 }
 
 void Replica::handle_message(NodeId sender, const SnapshotChunk& message) {

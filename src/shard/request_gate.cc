@@ -90,15 +90,18 @@ bool RequestGate::reserve_entry(Attempt& attempt, AdmissionClass admission_class
     await_admission(attempt);
     return false;
   }
-  if (has_backlog_capacity(admission_class)) {
+  const bool is_large = attempt.encoded_request.size() > max_usual_request_bytes;
+  if (has_backlog_capacity(admission_class) &&
+      (!is_large || environment_.admission.has_large_write_capacity())) {
     return true;
   }
   COVER_BRANCH("B1_backlog_full");
   leader_.expedite_commit(raft_.get_log().get_last_index());
-  if (queues_.backlog_queue.size() >= max_backlog_waiter_count) {
+  std::deque<WaiterId>& queue = is_large ? queues_.large_write_queue : queues_.backlog_queue;
+  if (queue.size() >= max_backlog_waiter_count) {
     refuse_attempt(attempt, RefusalReason::Backlog);
   } else if (const Waiter* waiter = suspend_attempt(attempt)) {
-    queues_.backlog_queue.push_back(waiter->id);
+    queue.push_back(waiter->id);
   }
   return false;
 }

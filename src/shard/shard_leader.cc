@@ -75,6 +75,11 @@ void ShardLeader::run_ready_waiters() {
         gate_.has_backlog_capacity(AdmissionClass::Causal)) {
       waiter = queues_.pop_waiter(queues_.backlog_queue);
     }
+    if (waiter == nullptr && !queues_.large_write_queue.empty() &&
+        gate_.has_backlog_capacity(AdmissionClass::Causal) &&
+        environment_.admission.has_large_write_capacity()) {
+      waiter = queues_.pop_waiter(queues_.large_write_queue);
+    }
     if (waiter == nullptr) {
       return;
     }

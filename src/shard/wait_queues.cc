@@ -82,13 +82,15 @@ void WaitQueues::expire_waiters(const std::function<void(const Waiter&)>& handle
       erase_waiter(waiter->first);
     }
   }
-  const std::size_t id_count = admission_queue.size() + backlog_queue.size() + commit_queue.size() +
-                               lock_queue.size() + time_queue.size();
+  const std::size_t id_count = admission_queue.size() + backlog_queue.size() +
+                               large_write_queue.size() + commit_queue.size() + lock_queue.size() +
+                               time_queue.size();
   if (id_count > 2 * waiters_.size()) {
     const auto is_gone = [&](WaiterId id) { return !waiters_.contains(id); };
     const auto is_item_gone = [&](const auto& item) { return is_gone(item.second); };
     std::erase_if(admission_queue, is_gone);
     std::erase_if(backlog_queue, is_gone);
+    std::erase_if(large_write_queue, is_gone);
     absl::erase_if(commit_queue, is_item_gone);
     absl::erase_if(time_queue, is_item_gone);
     std::erase_if(lock_queue, is_item_gone);

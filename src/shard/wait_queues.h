@@ -72,8 +72,9 @@ class WaitQueues {
   void expire_waiters(const std::function<void(const Waiter&)>& handle_timeout);
 
   std::deque<WaiterId> ready_queue;
-  std::vector<WaiterId> admission_queue;  // For the first view, an epoch or the end of a pause.
-  std::deque<WaiterId> backlog_queue;     // B1.
+  std::vector<WaiterId> admission_queue;   // For the first view, an epoch or the end of a pause.
+  std::deque<WaiterId> backlog_queue;      // B1.
+  std::deque<WaiterId> large_write_queue;  // B1. Smaller writes pass these.
   absl::btree_multimap<LogIndex, WaiterId> commit_queue;
   std::multimap<TransactionId, WaiterId> lock_queue;  // T3.
   // X3: by the deadline that is within the time bounds, or 0 to wait for precise bounds.

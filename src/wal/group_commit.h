@@ -31,6 +31,7 @@ class GroupCommit {
   [[nodiscard]] bool is_writing() const { return wal_.get_open_batch() - 1 > released_batch_; }
   // The batch that holds the records appended last, unless a write has started since.
   [[nodiscard]] BatchNumber get_open_batch() const { return wal_.get_open_batch(); }
+  [[nodiscard]] std::size_t get_open_bytes() const { return wal_.get_open_buffer().get_size(); }
   [[nodiscard]] bool is_durable(BatchNumber batch) const { return batch <= released_batch_; }
   // Starts to write the open batch, unless it is empty or a write is in progress.
   void start_write();

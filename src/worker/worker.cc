@@ -22,7 +22,7 @@ Worker::Worker(const WorkerEnvironment& environment)
                    environment.cluster_clock),
       commit_notices_(config_.settings, environment.clock),
       admission_(config_.settings, environment.clock, environment.transport, memory_budget_,
-                 cache_account_, checkpoint_signals_),
+                 cache_account_, checkpoint_signals_, environment.group_commit),
       waiter_scheduler_(config_),
       slice_scheduler_(config_),
       snapshot_limiter_(config_.settings, environment.clock),

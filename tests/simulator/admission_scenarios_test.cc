@@ -158,6 +158,46 @@ TEST_F(AdmissionScenario, LargeWaitingRequestsLeaveTheQueueToSmallOnes) {
   EXPECT_TRUE(wait_for_reply(small_reply).is_ok());
 }
 
+TEST_F(AdmissionScenario, LargeWritesTakeTurnsWhileSmallOnesPass) {
+  options_.settings.max_pending_bytes = 4 * max_usual_request_bytes;
+  start_cluster();
+  const std::string value(max_usual_request_bytes, 'x');
+  const TestSession session = open_session();
+  const FilterId filter = drop_appends();
+  ASSERT_TRUE(execute_request(session, make_set(Causal, "a", value)).is_ok());
+  const PendingReply large_reply =
+      submit_request(open_sibling(session), make_set(Causal, "b", value));
+  run_for(50ms);
+
+  EXPECT_TRUE(execute_request(open_sibling(session), make_set(Causal, "c", "1")).is_ok());
+  EXPECT_EQ(execute_request(open_sibling(session), make_get(Causal, "b")).results.at(0).value,
+            std::nullopt);
+  get_network().remove_filter(filter);
+  EXPECT_TRUE(wait_for_reply(large_reply).is_ok());
+}
+
+TEST_F(AdmissionScenario, FollowerWithSlowWalBuffersFewEntriesAndCatchesUp) {
+  options_.settings.max_pending_bytes = 4 * max_usual_request_bytes;
+  options_.settings.follower_window_bytes = 64 * mebibyte;
+  start_cluster();
+  const SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& follower = *get_followers().front();
+  const auto get_last_index = [](const SimulatedNode& node) {
+    return node.get_raft_state(first_shard).get_log().get_last_index();
+  };
+  const LogIndex start_index = get_last_index(leader);
+  follower.get_storage().set_extra_latency(DiskOperation::WalWrite, 5s);
+  for (int count = 0; count < 20; ++count) {
+    write_value("save", std::string(max_usual_request_bytes, 'x'));
+  }
+
+  // One entry is being written, and two fill half of max_pending_bytes.
+  EXPECT_LE(get_last_index(follower), start_index + 3);
+  follower.get_storage().set_extra_latency(DiskOperation::WalWrite, {});
+  wait_until("the follower has caught up",
+             [&] { return get_last_index(follower) == get_last_index(leader); });
+}
+
 TEST_F(AdmissionScenario, TakesTheSlowPathWhileWitnessRecordsFillTheirPool) {
   start_cluster();
   set_pool_limit(MemoryPool::WitnessRecords, 0);
