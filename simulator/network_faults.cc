@@ -144,7 +144,7 @@ void NetworkFaults::filter_message_type(Duration duration) {
   using enum MessageType;
   using enum RequestKind;
   const MessageType type = random_.draw_item(
-      {Append, Append, AppendReply, AppendReply, VoteRequest, VoteReply, SnapshotChunk,
+      {Append, Append, AppendReply, StreamReply, StreamReply, VoteRequest, VoteReply, SnapshotChunk,
        SnapshotReply, ShardSignal, StaleRecord, ScrubRequest, ScrubReply, Heartbeat,
        MessageType::ClientRequest, MessageType::ClientRequest, MessageType::ClientRequest,
        MessageType::ClientRequest});

@@ -84,6 +84,12 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
 }
 
 void NodeLinks::send_request(NodeLink& link, const ClientRequest& request) {
+  if (const Instant now = context_.get_time(); context_.closed_loop_detector.is_closed_loop(now) &&
+                                               now >= link.next_closed_loop_notice_time &&
+                                               !context_.is_in_node) {
+    link.next_closed_loop_notice_time = now + ClosedLoopNotice::repeat_interval;
+    transport_.send_message(link.connection, ClosedLoopNotice{});
+  }
   transport_.send_message(link.connection, request);
   if (has_reply(request.kind)) {
     expect_answer(link);

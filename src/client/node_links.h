@@ -39,6 +39,7 @@ struct NodeLink {
   // Like unanswered_time, but it lasts over failed connections that follow each other.
   Instant silence_time = Instant::max();
   Duration silence_timeout{};
+  Instant next_closed_loop_notice_time;
   QueuedTimer silence_timer;
   InputQueueGauge input_queue;
 

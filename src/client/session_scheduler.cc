@@ -120,7 +120,7 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
   Task& task = task_pool_.acquire_slot([this](Task& slot, std::size_t /*index*/) {
     slot.timer.callback = [this, &slot] { advance_task(slot); };
   });
-  ++unanswered_count_;
+  context_.closed_loop_detector.record_submission(++unanswered_count_, context_.get_time());
   task.session = &get_session(session);
   task.number = number;
   task.callback = callback ? std::move(callback) : [](const Reply& /*reply*/) {};
@@ -437,7 +437,7 @@ void SessionScheduler::answer_caller(Task& task, Reply reply) {
     wake_first_task(session);
   }
   release_if_idle(session);
-  --unanswered_count_;
+  context_.closed_loop_detector.record_answer(--unanswered_count_, context_.get_time());
   record_reply(task, reply);
   std::exchange(task.callback, nullptr)(std::move(reply));
 }

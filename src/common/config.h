@@ -74,6 +74,7 @@ struct Settings {
 
   // Event loop.
   Duration slow_request_threshold = std::chrono::milliseconds(50);  // 0: none is logged.
+  Duration pacing_interval = std::chrono::microseconds(200);
   Duration poll_duration = std::chrono::microseconds(50);
   std::size_t slice_cell_count = 1024;  // Scales all slices of large work. Only tests change it.
 

@@ -123,6 +123,9 @@ void visit_settings_keys(auto& settings, auto&& visit) {
   visit("slow_request_threshold", settings.slow_request_threshold,
         "Time after which a node or gateway logs a request with its keys. 0: never.",
         duration_or_zero_range);
+  visit("pacing_interval", settings.pacing_interval,
+        "Time for which a busy node lets independent requests accumulate. 0: none.",
+        ValueRange{0, 10000});
   visit("poll_duration", settings.poll_duration,
         "Longest time that a busy node polls for input before it sleeps. 0: never polls.",
         ValueRange{0, 1000000});

@@ -63,6 +63,10 @@ void TcpTransport::handle_open(ConnectionId connection) {
 }
 
 std::size_t TcpTransport::handle_input(ConnectionId connection, std::string_view input) {
+  if (const Framing& framing = framings_[get_slot_index(connection)];
+      framing.max_payload_bytes >= max_node_frame_bytes) {
+    framing.handler->preview_frames(input);
+  }
   std::string_view rest = input;
   do {
     // The handler may change the limit or reallocate framings_.

@@ -30,6 +30,8 @@ class TransportHandler {
   virtual ~TransportHandler() = default;
   // An outbound connection is established, or an inbound one is accepted and authenticated.
   virtual void handle_open(ConnectionId connection) = 0;
+  // Shows the input of a link between nodes before its frames are handled.
+  virtual void preview_frames(std::string_view /*frames*/) {}
   // payload is valid during the call.
   virtual void handle_frame(ConnectionId connection, std::string_view payload) = 0;
   // The last call for a connection that failed or that the other side closed. If handle_open was

@@ -194,6 +194,10 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
     links_.handle_client_report(report.node);
     return true;
   }
+  if (type == ClosedLoopNotice::type) {
+    worker_.handle_closed_loop_notice();
+    return true;
+  }
   if (type == PingReply::type && state.is_admitted) {
     reachability_.record_answer();
     return true;

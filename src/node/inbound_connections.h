@@ -42,6 +42,7 @@ class InboundConnections final : public TransportHandler {
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
 
   void handle_open(ConnectionId connection) override;
+  void preview_frames(std::string_view frames) override { worker_.prefetch_peer_frames(frames); }
   void handle_frame(ConnectionId connection, std::string_view payload) override;
   void handle_close(ConnectionId connection, const Status& reason) override;
 

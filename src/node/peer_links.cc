@@ -9,6 +9,7 @@
 
 #include "cluster/cluster_creation.h"
 #include "common/instrumentation.h"
+#include "common/keys.h"
 #include "node/node_identity.h"
 
 namespace tandemkv {
@@ -27,7 +28,7 @@ std::uint32_t to_saturated_milliseconds(Duration duration) {
 
 PeerLinks::PeerLinks(NodeId node_id, const ClusterConfig& config, const ClusterMap& map,
                      const Clock& clock, Transport& transport, GroupCommit& group_commit,
-                     AddressBook& addresses, ClusterClock& cluster_clock,
+                     AddressBook& addresses, ClusterClock& cluster_clock, std::uint64_t random_seed,
                      std::function<void(NodeId)> handle_change,
                      std::function<void(NodeId, ShardId)> resume_link)
     : PeerChannel(transport, group_commit),
@@ -39,11 +40,12 @@ PeerLinks::PeerLinks(NodeId node_id, const ClusterConfig& config, const ClusterM
       cluster_clock_(cluster_clock),
       map_(map),
       placement_hash_(hash_placement(map.placement)),
+      stream_bits_(hash_bytes(encode_to_string(random_seed))),
       handle_change_(std::move(handle_change)),
       resume_link_(std::move(resume_link)) {}
 
 PeerLinks::Link& PeerLinks::get_link(NodeId node) {
-  const auto [item, is_new] = links_.try_emplace(node, settings_, clock_, transport_);
+  const auto [item, is_new] = links_.try_emplace(node, settings_, clock_, transport_, stream_bits_);
   if (is_new) {
     item->second.state.change_time = clock_.get_time();
     item->second.needed_time = clock_.get_time();
@@ -154,6 +156,7 @@ void PeerLinks::update_liveness(NodeId node, Link& link) {
     }
     link.is_peer_at_fault =
         !is_alive && was_established && !link.state.is_stopping && is_recent(link.needed_time);
+    link.stream.discard_replies();
     link.window.reset_connection(link.state.connection,
                                  std::min(link.min_round_trip, settings_.failure_timeout));
     ++change_count_;

@@ -32,7 +32,8 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   // map refers to the node's current cluster map, which is still the initial one.
   PeerLinks(NodeId node_id, const ClusterConfig& config, const ClusterMap& map, const Clock& clock,
             Transport& transport, GroupCommit& group_commit, AddressBook& addresses,
-            ClusterClock& cluster_clock, std::function<void(NodeId)> handle_change,
+            ClusterClock& cluster_clock, std::uint64_t random_seed,
+            std::function<void(NodeId)> handle_change,
             std::function<void(NodeId, ShardId)> resume_link);
 
   // Keeps the link to node open for a while.
@@ -82,12 +83,13 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
 
  private:
   struct Link {
-    Link(const Settings& settings, const Clock& clock, Transport& transport)
-        : window(settings, clock, transport), probation(settings) {}
+    Link(const Settings& settings, const Clock& clock, Transport& transport,
+         std::uint64_t random_bits)
+        : window(settings, clock, transport), stream(random_bits), probation(settings) {}
     Link(const Link&) = delete;
     Link& operator=(const Link&) = delete;
 
-    PeerState state{.window = &window};
+    PeerState state{.window = &window, .stream = &stream};
     ConnectionId inbound = ConnectionId::None;
     bool is_heard_by_peer = false;
     bool has_confirmed_hearing = false;  // The last heartbeat said that this node hears the peer.
@@ -100,6 +102,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     Instant needed_time;     // By this node.
     Instant requested_time;  // By the peer.
     SendWindow window;
+    AppendStream stream;
     FrameAssembler assembler;
     std::size_t partial_frame_bytes = 0;        // At the last tick.
     HealthReport health;                        // Of the last heartbeat.
@@ -130,6 +133,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   ClusterClock& cluster_clock_;
   const ClusterMap& map_;
   const std::uint64_t placement_hash_;
+  const std::uint64_t stream_bits_;
   const std::function<void(NodeId)> handle_change_;
   const std::function<void(NodeId, ShardId)> resume_link_;
   std::map<NodeId, Link> links_;

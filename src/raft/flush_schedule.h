@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "common/config.h"
 #include "common/shard_queue.h"
@@ -22,24 +23,27 @@ class FlushSchedule {
   // For the next group commit.
   void schedule_urgent_flush(ShardId shard) { add_shard(urgent_shards_, shard); }
 
-  // Calls flush_shard(shard) for each flush that is due, and returns the time of the next one.
-  // Urgent flushes follow the rhythm of the group commit: at once on an idle node, and on a busy
-  // one once per WAL write, which batches the packets to the followers as well.
-  Instant run_due_flushes(bool is_wal_writing, const auto& flush_shard) {
-    const auto flush_shards = [&](ShardQueue& shards) {
-      for (std::size_t count = shards.get_size(); count > 0; --count) {
-        flush_shard(shards.pop_shard());
+  [[nodiscard]] Instant get_window_end() const { return window_end_; }
+  [[nodiscard]] bool has_urgent_flush() const { return urgent_shards_.get_size() > 0; }
+
+  // Replaces the contents of shards by those whose flush is due. Urgent flushes follow the rhythm
+  // of the group commit: at once on an idle node, and on a busy one once per WAL write, which
+  // batches the packets to the followers as well.
+  void take_due_shards(bool is_wal_ready, std::vector<ShardId>& shards) {
+    shards.clear();
+    const auto take_shards = [&](ShardQueue& queue) {
+      while (queue.get_size() > 0) {
+        shards.push_back(queue.pop_shard());
       }
     };
     const bool is_window_over = clock_.get_time() >= window_end_;
     if (is_window_over) {
       window_end_ = Instant::max();
-      flush_shards(batched_shards_);
+      take_shards(batched_shards_);
     }
-    if (is_window_over || !is_wal_writing) {
-      flush_shards(urgent_shards_);
+    if (is_window_over || is_wal_ready) {
+      take_shards(urgent_shards_);
     }
-    return window_end_;
   }
 
  private:

@@ -23,6 +23,7 @@ bool FollowerLink::is_responsive() const {
 
 void FollowerLink::send_header(Append& header, bool needs_reply) {
   header.needs_reply = needs_reply;
+  header.sequence = 0;
   const PeerState& peer = environment_->peers.get_peer(node);
   // A header that overtakes the last run must not name it, or the mismatch would repeat the run.
   const bool overtakes_run = !is_probing_ && peer.window->has_unsent_frames(header.shard);
@@ -67,6 +68,10 @@ void FollowerLink::send_run(const PeerState& peer, Append& header, const EntryRu
   if (!peer.window->has_unsent_frames(header.shard)) {
     previous_run_end_ = next_index_ - 1;
   }
+  // An Append that waits in the window would arrive after later sequences.
+  header.sequence = peer.window->can_send_whole(header.shard, run.entries.size())
+                        ? peer.stream->add_append(header, last_index)
+                        : 0;
   peer.window->send_message(header.shard, header, run.entries.size());
   next_index_ = last_index + 1;
   sent_commit_index_ = std::min(header.commit_index, last_index);

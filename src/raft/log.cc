@@ -1,6 +1,7 @@
 #include "raft/log.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "common/check.h"
@@ -10,6 +11,8 @@ namespace tandemkv {
 namespace {
 
 constexpr std::size_t chunk_bytes = 16 * 1024;
+// The ring of offsets is about half full.
+constexpr std::size_t slot_bytes = 2 * sizeof(std::uint64_t);
 
 }  // namespace
 
@@ -45,9 +48,9 @@ std::string_view Log::get_entry(LogIndex index) const {
   CHECK_INVARIANT(index > base_index_ && index <= last_index_,
                   "index={} is outside base_index={} to last_index={}", index, base_index_,
                   last_index_);
-  const Slot& slot = get_slot(index);
   std::string_view entry;
-  Decoder({slot.data, slot.end_offset - get_end_offset(index - 1)})(entry);
+  LogIndex run_end = 0;
+  Decoder(get_run(index, index, run_end).entries)(entry);
   return entry;
 }
 
@@ -56,15 +59,17 @@ EntryRun Log::get_run(LogIndex index, LogIndex max_index, LogIndex& run_end) con
   if (term != last_term_start_.term) {
     max_index = std::min(max_index, get_last_index_of(term));
   }
-  if (index < last_chunk_index_) {
-    const auto next = std::partition_point(chunks_.begin(), chunks_.end(), [&](const Chunk& chunk) {
-      return chunk.first_index <= index;
-    });
+  const std::uint64_t offset = get_end_offset(index - 1);
+  const char* data = nullptr;
+  if (index >= last_chunk_index_) {
+    data = free_bytes_.data() - (end_offset_ - offset);
+  } else {
+    const auto next = std::ranges::upper_bound(chunks_, index, {}, &Chunk::first_index);
+    data = std::prev(next)->bytes.get() + (offset - std::prev(next)->start_offset);
     max_index = next == chunks_.end() ? max_index : std::min(max_index, next->first_index - 1);
   }
   run_end = max_index;
-  return {
-      get_position(index - 1), term, {get_slot(index).data, get_byte_count(index - 1, run_end)}};
+  return {get_position(index - 1), term, {data, get_end_offset(max_index) - offset}};
 }
 
 LogIndex Log::find_last_index(LogIndex index, std::size_t max_bytes) const {
@@ -72,8 +77,18 @@ LogIndex Log::find_last_index(LogIndex index, std::size_t max_bytes) const {
   if (end_offset_ <= max_offset) {
     return last_index_;
   }
-  const auto end = std::ranges::upper_bound(slots_, max_offset, {}, &Slot::end_offset);
-  return std::max(index, base_index_ + static_cast<LogIndex>(end - slots_.begin()));
+  for (LogIndex step = std::bit_floor(last_index_ - index); step > 0; step /= 2) {
+    index += index + step < last_index_ && get_end_offset(index + step) <= max_offset ? step : 0;
+  }
+  return index;
+}
+
+void Log::resize_slots(std::size_t slot_count) {
+  std::vector<std::uint64_t> end_offsets(slot_count);
+  for (LogIndex index = base_index_ + 1; index <= last_index_; ++index) {
+    end_offsets[index & (slot_count - 1)] = end_offsets_[get_slot(index)];
+  }
+  end_offsets_ = std::move(end_offsets);
 }
 
 std::size_t Log::get_byte_count(LogIndex after_index, LogIndex last_index) const {
@@ -84,7 +99,8 @@ char* Log::allocate_bytes(std::size_t size) {
   if (free_bytes_.size() < size) {
     const std::size_t capacity = std::max(size, chunk_bytes);
     last_chunk_index_ = last_index_ + 1;
-    chunks_.push_back({std::make_unique_for_overwrite<char[]>(capacity), last_chunk_index_});
+    chunks_.push_back(
+        {std::make_unique_for_overwrite<char[]>(capacity), last_chunk_index_, end_offset_});
     free_bytes_ = {chunks_.back().bytes.get(), capacity};
   }
   return std::exchange(free_bytes_, free_bytes_.subspan(size)).data();
@@ -100,10 +116,12 @@ std::string_view Log::append_entry(Term term, std::string_view entry) {
   char* const data = allocate_bytes(size);
   char* const payload = write_varint(data, entry.size());
   std::copy(entry.begin(), entry.end(), payload);
+  if (last_index_ - base_index_ == end_offsets_.size()) {
+    resize_slots(2 * end_offsets_.size());
+  }
   end_offset_ += size;
-  slots_.push_back({data, end_offset_});
-  ++last_index_;
-  node_byte_count_ += size + sizeof(Slot);
+  end_offsets_[get_slot(++last_index_)] = end_offset_;
+  node_byte_count_ += size + slot_bytes;
   return {payload, entry.size()};
 }
 
@@ -113,9 +131,9 @@ void Log::truncate_after(LogIndex index) {
   }
   // Later entries start a new chunk, which keeps the entries within a chunk contiguous.
   free_bytes_ = {};
-  node_byte_count_ -= get_byte_count(index, last_index_) + (last_index_ - index) * sizeof(Slot);
+  last_chunk_index_ = index + 1;
+  node_byte_count_ -= get_byte_count(index, last_index_) + (last_index_ - index) * slot_bytes;
   end_offset_ = get_end_offset(index);
-  slots_.resize(index - base_index_);
   last_index_ = index;
   term_starts_ = get_term_starts(index);
   last_term_start_ = term_starts_.empty() ? Position{} : term_starts_.back();
@@ -126,16 +144,17 @@ void Log::trim_through(LogIndex index) {
     return;
   }
   const std::uint64_t end_offset = get_end_offset(index);
-  node_byte_count_ -= end_offset - base_offset_ + (index - base_index_) * sizeof(Slot);
-  for (; base_index_ < index; ++base_index_) {
-    slots_.pop_front();
-  }
+  node_byte_count_ -= end_offset - base_offset_ + (index - base_index_) * slot_bytes;
+  base_index_ = index;
   base_offset_ = end_offset;
   while (chunks_.size() > 1 && chunks_[1].first_index <= index + 1) {
     chunks_.pop_front();
   }
-  if (slots_.empty() && free_bytes_.empty()) {
+  if (index == last_index_ && free_bytes_.empty()) {
     chunks_.clear();
+  }
+  if (end_offsets_.size() > 4 * std::max<std::size_t>(last_index_ - index, min_slot_count)) {
+    resize_slots(end_offsets_.size() / 2);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -8,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "common/types.h"
 #include "raft/messages.h"
 
@@ -47,6 +49,11 @@ class Log {
   // The size of the retained entries after after_index up to last_index.
   [[nodiscard]] std::size_t get_byte_count(LogIndex after_index, LogIndex last_index) const;
 
+  // Prefetches what the next append writes.
+  void prefetch_tail() const {
+    prefetch_bytes(free_bytes_.data(), std::min<std::size_t>(free_bytes_.size(), 256));
+    prefetch_line(&end_offsets_[get_slot(last_index_)]);
+  }
   // Returns the stored copy.
   std::string_view append_entry(Term term, std::string_view entry);
   void truncate_after(LogIndex index);
@@ -54,24 +61,24 @@ class Log {
   void reset_log(LogIndex base_index, std::vector<Position> term_starts);
 
  private:
-  struct Slot {
-    const char* data = nullptr;  // The size prefix.
-    std::uint64_t end_offset = 0;
-  };
+  static constexpr std::size_t min_slot_count = 64;
+
   struct Chunk {
     std::unique_ptr<char[]> bytes;
     LogIndex first_index = 0;
+    std::uint64_t start_offset = 0;
   };
 
-  [[nodiscard]] const Slot& get_slot(LogIndex index) const {
-    return slots_[index - base_index_ - 1];
+  [[nodiscard]] std::size_t get_slot(LogIndex index) const {
+    return index & (end_offsets_.size() - 1);
   }
   [[nodiscard]] std::uint64_t get_end_offset(LogIndex index) const {
     if (index == last_index_) {
       return end_offset_;
     }
-    return index <= base_index_ ? base_offset_ : get_slot(index).end_offset;
+    return index <= base_index_ ? base_offset_ : end_offsets_[get_slot(index)];
   }
+  void resize_slots(std::size_t slot_count);
   char* allocate_bytes(std::size_t size);
 
   std::size_t& node_byte_count_;
@@ -80,10 +87,11 @@ class Log {
   Position last_term_start_;  // A copy of term_starts_.back(), which saves a cache miss.
   std::uint64_t base_offset_ = 0;
   std::uint64_t end_offset_ = 0;
-  // The free part and the first index of the last chunk, so that an append reads neither deque.
+  // Copies from the last chunk, so that its use does not read the deque.
   std::span<char> free_bytes_;
   LogIndex last_chunk_index_ = 0;
-  std::deque<Slot> slots_;
+  // A ring with one slot per retained entry. Its size is a power of two.
+  std::vector<std::uint64_t> end_offsets_ = std::vector<std::uint64_t>(min_slot_count);
   std::deque<Chunk> chunks_;
   std::vector<Position> term_starts_;
 };

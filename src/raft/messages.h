@@ -35,11 +35,12 @@ struct Append {
   LogIndex replicated_index = 0;  // Every member holds the log up to here.
   LogIndex view_index = 0;        // Of the last view entry in the leader's log.
   bool needs_reply = true;
+  std::uint64_t sequence = 0;  // B7: unless it is 0, a StreamReply may stand for the reply.
   EntryRun run;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.epoch, self.commit_index, self.replicated_index,
-          self.view_index, self.needs_reply, self.run);
+          self.view_index, self.needs_reply, self.sequence, self.run);
   }
 };
 
@@ -56,10 +57,30 @@ struct AppendReply {
   LogIndex view_index = 0;      // The Append's, which shows that this reply follows that view.
   CellCondition condition = CellCondition::Intact;  // Of a follower.
 
+  bool operator==(const AppendReply&) const = default;
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.epoch, self.trust, self.index, self.mismatch_index,
           self.view_index, self.condition);
   }
+};
+
+// The reply of a verified, intact follower whose log matches append up to last_index.
+inline AppendReply make_plain_reply(const Append& append, LogIndex last_index) {
+  return {.shard = append.shard,
+          .term = append.term,
+          .epoch = append.epoch,
+          .trust = Trust::Verified,
+          .index = last_index,
+          .view_index = append.view_index};
+}
+
+// B7: stands for the plain replies to the Appends with consecutive sequences, of any shards.
+struct StreamReply {
+  static constexpr MessageType type = MessageType::StreamReply;
+  std::uint64_t first_sequence = 0;
+  std::uint32_t count = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.first_sequence, self.count); }
 };
 
 struct VoteRequest {

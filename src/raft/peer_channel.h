@@ -1,9 +1,12 @@
 #pragma once
 
+#include <utility>
+
 #include "common/disk_budget.h"
 #include "common/fitness.h"
 #include "common/types.h"
 #include "net/transport.h"
+#include "raft/append_stream.h"
 #include "raft/send_window.h"
 #include "wal/group_commit.h"
 
@@ -15,9 +18,10 @@ struct PeerState {
   bool is_alive = false;                         // Frames pass in both directions.
   bool is_stopping = false;
   Fitness fitness = Fitness::Fit;
-  SendWindow* window = nullptr;  // For entries and snapshot chunks. Null for this node itself.
-  Instant change_time;           // When is_alive last changed, or the link was first needed.
-  Duration timeout_extension{};  // Added to the timeouts for silence while the link is congested.
+  SendWindow* window = nullptr;    // For entries and snapshot chunks. Null for this node itself.
+  AppendStream* stream = nullptr;  // Likewise.
+  Instant change_time;             // When is_alive last changed, or the link was first needed.
+  Duration timeout_extension{};    // Added to the timeouts for silence while the link is congested.
   DiskState disk;
 };
 
@@ -47,12 +51,30 @@ class PeerChannel {
     group_commit_.send_after_sync(get_peer(node).connection, message);
   }
 
+  // B7: adds the plain reply to the Append with sequence to a StreamReply.
+  void confirm_append(NodeId node, std::uint64_t sequence) {
+    if (node != stream_node_ || sequence != stream_reply_.first_sequence + stream_reply_.count) {
+      send_stream_reply();
+      stream_node_ = node;
+      stream_reply_ = {sequence};
+    }
+    ++stream_reply_.count;
+  }
+  // Call in each iteration, before a WAL write starts.
+  void send_stream_reply() {
+    if (stream_node_ != NodeId::None) {
+      send_after_sync(std::exchange(stream_node_, NodeId::None), stream_reply_);
+    }
+  }
+
  protected:
   Transport& transport_;
   PeerState own_state_{.connection = GroupCommit::own_connection, .is_alive = true};
 
  private:
   GroupCommit& group_commit_;
+  NodeId stream_node_ = NodeId::None;  // The receiver of stream_reply_, unless that has been sent.
+  StreamReply stream_reply_;
 };
 
 }  // namespace tandemkv

@@ -106,7 +106,9 @@ RaftEvents Raft::handle_message(NodeId sender, const Append& message, bool has_c
     reply.index = find_retry_index(reply.mismatch_index);
   }
   reply.trust = state_.get_trust();
-  if (message.needs_reply || reply.mismatch_index != 0) {
+  if (message.sequence != 0 && reply == make_plain_reply(message, reply.index)) {
+    environment_.peers.confirm_append(sender, message.sequence);
+  } else if (message.needs_reply || reply.mismatch_index != 0) {
     environment_.peers.send_after_sync(sender, reply);
   }
   return events;

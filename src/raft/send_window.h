@@ -30,6 +30,10 @@ class SendWindow {
   [[nodiscard]] std::size_t request_bytes(ShardId shard) {
     return turns_.empty() && get_free_bytes() > 0 ? get_free_bytes() : request_turn(shard);
   }
+  // True if send_message would neither queue nor fragment a message.
+  [[nodiscard]] bool can_send_whole(ShardId shard, std::size_t byte_count) {
+    return request_bytes(shard) > 0 && fits_whole(byte_count);
+  }
   // byte_count is the size of the message's contents. If it exceeds request_bytes, the message is
   // sent in fragments, and after 0 it is queued for the shard's turn.
   void send_message(ShardId shard, const auto& message, std::size_t byte_count) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <system_error>
+#include <thread>
 #include <utility>
 
 #include "common/check.h"
@@ -65,6 +66,7 @@ void EventLoop::run_iteration(Duration timeout) {
   const bool is_notified = state_.exchange(State::Awake) == State::Notified;
   const Instant wait_start = time_;
   update_time();
+  iteration_start_ = time_;
   // Work that is already due says nothing about how soon input arrives.
   if (deadline > wait_start || event_count > 0) {
     polling_policy_.record_wait(time_ - wait_start);
@@ -140,7 +142,15 @@ void EventLoop::remove_io_hook(IoHook& hook) { std::erase(io_hooks_, &hook); }
 
 int EventLoop::wait_for_events(Instant deadline) {
   Instant now = time_;
-  const Instant poll_deadline = std::min(deadline, now + polling_policy_.choose_poll_duration(now));
+  if (const Instant pause_end = std::min(deadline, iteration_start_ + iteration_interval_);
+      now < pause_end && !is_backlogged_) {
+    std::this_thread::sleep_for(pause_end - now);
+    now = read_monotonic_time();
+  }
+  const Instant poll_deadline =
+      iteration_interval_ > Duration::zero()
+          ? now
+          : std::min(deadline, now + polling_policy_.choose_poll_duration(now));
   while (now < poll_deadline) {
     const int event_count = collect_events(Duration::zero());
     if (event_count > 0 || state_.load() == State::Notified) {

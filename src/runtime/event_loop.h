@@ -56,6 +56,10 @@ class EventLoop final : public Clock {
   // Not callable from a hook.
   void add_work_hook(std::function<Instant()> hook);
 
+  // Events wait until interval after the start of the previous iteration, or until a hook is due.
+  // Meanwhile the loop does not poll, and senders need not wake it.
+  void set_iteration_interval(Duration interval) { iteration_interval_ = interval; }
+
   // Waits at most timeout. The first iteration, and the one after wake_up, do not wait.
   void run_iteration(Duration timeout = Duration::max());
   // Runs iterations until request_stop.
@@ -99,6 +103,8 @@ class EventLoop final : public Clock {
   Instant last_clock_reading_;
   Duration clock_correction_{};  // The sum of the backward steps of the monotonic clock.
   Instant hook_deadline_;
+  Instant iteration_start_;
+  Duration iteration_interval_{};
   std::array<epoll_event, 256> events_;
   std::span<const epoll_event> unhandled_events_;  // A part of events_.
   bool is_backlogged_ = false;

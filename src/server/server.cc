@@ -200,6 +200,7 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
     const Instant admin_time = admin.run_pending_work();
     const Instant node_time = (*node)->run_pending_work();
     monitor.record_iteration();
+    loop.set_iteration_interval((*node)->get_worker().get_pacing().get_iteration_interval());
     return std::min(admin_time, node_time);
   });
   HttpEndpoint endpoint(loop);

@@ -20,6 +20,19 @@ void Replica::set_placement(std::vector<NodeId> placement) {
   cells_.set_likely_leader(get_raft_state().is_likely_leader());
 }
 
+void Replica::prefetch_state(int depth) const {
+  const RaftLeader* const raft_leader = depth == 0 ? nullptr : raft_.get_leader();
+  if (depth == 0) {
+    prefetch_object(this);
+  } else if (depth == 1) {
+    prefetch_object(raft_leader);
+    get_raft_state().get_log().prefetch_tail();
+  } else if (raft_leader != nullptr) {
+    const std::span<const FollowerLink> links = raft_leader->get_progress().get_links();
+    prefetch_bytes(links.data(), links.size_bytes());
+  }
+}
+
 void Replica::handle_events(RaftEvents events) {
   const RaftState& raft = raft_.get_state();
   if (events.has_lost_leadership) {

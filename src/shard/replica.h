@@ -36,6 +36,10 @@ class Replica {
   void set_placement(std::vector<NodeId> placement);
   void send_shard_info(ConnectionId connection) const;
 
+  // Prefetches the objects that are depth pointers away, after those of lower depths.
+  static constexpr int max_prefetch_depth = 2;
+  void prefetch_state(int depth) const;
+
   [[nodiscard]] ShardId get_shard() const { return raft_.get_state().get_shard(); }
   [[nodiscard]] Term get_term() const { return raft_.get_state().get_term(); }
   [[nodiscard]] Raft& get_raft() { return raft_; }

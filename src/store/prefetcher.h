@@ -10,15 +10,6 @@
 
 namespace tandemkv {
 
-inline void prefetch_bytes(const void* data, std::size_t byte_count) {
-  constexpr std::size_t line_bytes = 64;
-  const auto* const bytes = static_cast<const char*>(data);
-  for (std::size_t offset = 0; offset < byte_count; offset += line_bytes) {
-    prefetch_line(bytes + offset);
-  }
-  prefetch_line(bytes + byte_count - 1);
-}
-
 // Prefetches the start of a cell's name and value.
 inline void prefetch_cell(const Cell& cell) {
   constexpr std::size_t max_bytes = 256;

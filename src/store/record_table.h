@@ -6,16 +6,10 @@
 #include <string_view>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "store/record.h"
 
 namespace tandemkv {
-
-// GCC treats a function that only prefetches as free of effects, and drops the calls to it. The
-// empty asm statement prevents that.
-inline void prefetch_line(const void* address) {
-  __builtin_prefetch(address);
-  asm volatile("");
-}
 
 // Owns records, by key. Linear probing with the hash beside the pointer lets a prefetch reach a
 // record through one cache line, where a Swiss table needs two dependent ones.

@@ -36,6 +36,7 @@ enum class MessageType : std::uint8_t {
   UnreachableNode = 10,
   Ping = 11,
   PingReply = 12,
+  ClosedLoopNotice = 13,
   // Between nodes; see node/heartbeat.h, raft/messages.h and shard/messages.h.
   Heartbeat = 32,
   Append = 33,
@@ -52,6 +53,7 @@ enum class MessageType : std::uint8_t {
   WindowProbe = 43,
   WindowReply = 44,
   FrameFragment = 45,
+  StreamReply = 46,  // See raft/messages.h.
   // See worker/scrub_messages.h.
   ScrubRequest = 48,
   ScrubReply = 49,
@@ -126,6 +128,11 @@ struct EmptyMessage {
 // H4: a node may send a Ping at any time after a ShardLookup, and the client answers at once.
 using Ping = EmptyMessage<MessageType::Ping>;
 using PingReply = EmptyMessage<MessageType::PingReply>;
+
+// The client's program waits for replies before it submits more, so the node must not delay any.
+struct ClosedLoopNotice : EmptyMessage<MessageType::ClosedLoopNotice> {
+  static constexpr Duration repeat_interval = std::chrono::milliseconds(100);
+};
 
 struct NodeAddress {
   NodeId node = NodeId::None;

@@ -38,6 +38,16 @@ Replica& ReplicaSet::open_replica(ShardId shard) {
   return *replica;
 }
 
+void ReplicaSet::prefetch_replicas(std::span<const ShardId> shards) const {
+  for (int depth = 0; depth <= Replica::max_prefetch_depth; ++depth) {
+    for (const ShardId shard : shards) {
+      if (const Replica* replica = find_replica(shard)) {
+        replica->prefetch_state(depth);
+      }
+    }
+  }
+}
+
 void ReplicaSet::follow_placement() {
   for (std::uint32_t shard = 0; shard < by_shard_.size(); ++shard) {
     if (by_shard_[shard] || absl::c_linear_search(map_.placement[shard], environment_.node_id)) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "cluster/cluster_map.h"
@@ -24,6 +25,9 @@ class ReplicaSet {
   }
   // Creates an empty replica if there is none. Precondition: the shard exists.
   Replica& open_replica(ShardId shard);
+
+  // A node has too many replicas for the CPU cache. This overlaps the misses for all of shards.
+  void prefetch_replicas(std::span<const ShardId> shards) const;
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // Call after the map has changed.

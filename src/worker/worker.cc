@@ -18,6 +18,7 @@ Worker::Worker(const WorkerEnvironment& environment)
       cache_account_{.large_value_bytes = config_.settings.large_value_bytes,
                      .slice_cell_count = config_.settings.slice_cell_count},
       flush_schedule_(config_, environment.clock),
+      pacing_(config_.settings),
       info_sender_(environment.transport, config_, environment.map, environment.addresses,
                    environment.cluster_clock),
       commit_notices_(config_.settings, environment.clock),
@@ -148,7 +149,36 @@ bool Worker::deliver_message(NodeId sender, std::string_view payload) {
   return true;
 }
 
+void Worker::prefetch_peer_frames(std::string_view frames) {
+  constexpr std::size_t max_shard_count = 128;  // More would evict each other.
+  shards_.clear();
+  for (std::optional<std::string_view> payload;
+       shards_.size() < max_shard_count && (payload = take_frame(frames));) {
+    if (get_frame_type<MessageType>(*payload) == Append::type) {
+      Decoder(payload->substr(1))(shards_.emplace_back());
+    }
+  }
+  replicas_.prefetch_replicas(shards_);
+}
+
+void Worker::handle_stream_reply(NodeId sender, const StreamReply& stream_reply) {
+  environment_.peers.get_peer(sender).stream->take_replies(stream_reply, confirmed_replies_);
+  shards_.clear();
+  for (const AppendReply& reply : confirmed_replies_) {
+    shards_.push_back(reply.shard);
+  }
+  replicas_.prefetch_replicas(shards_);
+  for (const AppendReply& reply : confirmed_replies_) {
+    replicas_.find_replica(reply.shard)->handle_message(sender, reply);
+  }
+}
+
 bool Worker::handle_peer_frame(NodeId sender, std::string_view payload) {
+  if (StreamReply reply;
+      get_frame_type<MessageType>(payload) == StreamReply::type && decode_frame(payload, reply)) {
+    handle_stream_reply(sender, reply);
+    return true;
+  }
   const auto deliver_one_of = [&]<typename... Messages>() {
     return (deliver_message<Messages>(sender, payload) || ...);
   };
@@ -205,6 +235,7 @@ void Worker::run_requests() {
 }
 
 void Worker::start_tick() {
+  pacing_.measure_load(counters_.keyed_requests, environment_.clock.get_time());
   replicas_.start_timers();
   replicas_.trim_logs();
   disk_limiter_.run_timers();
@@ -217,14 +248,35 @@ Instant Worker::run_replicas() {
   const bool has_more_timers = replicas_.run_timers();
   const Instant scrub_time = scrub_worker_.run_pending_work();
   const Instant catch_up_time = wal_catch_up_.run_pending_work();
-  const Instant flush_time =
-      flush_schedule_.run_due_flushes(environment_.group_commit.is_writing(), [&](ShardId shard) {
-        if (RaftLeader* leader = replicas_.find_replica(shard)->get_raft_leader()) {
-          leader->flush_log();
-        }
-      });
+  flush_schedule_.take_due_shards(is_wal_ready(), shards_);
+  replicas_.prefetch_replicas(shards_);
+  for (const ShardId shard : shards_) {
+    if (RaftLeader* leader = replicas_.find_replica(shard)->get_raft_leader()) {
+      leader->flush_log();
+    }
+  }
   return has_more_timers ? environment_.clock.get_time()
-                         : std::min({scrub_time, catch_up_time, flush_time});
+                         : std::min({scrub_time, catch_up_time, flush_schedule_.get_window_end()});
+}
+
+bool Worker::is_wal_ready() const {
+  return !environment_.group_commit.is_writing() &&
+         environment_.clock.get_time() >= pacing_.get_next_wal_write_time();
+}
+
+Instant Worker::start_wal_write() {
+  GroupCommit& group_commit = environment_.group_commit;
+  environment_.peers.send_stream_reply();
+  const bool has_records = !wal_.get_open_buffer().is_empty();
+  if (group_commit.is_writing() || !(has_records || flush_schedule_.has_urgent_flush())) {
+    return Instant::max();
+  }
+  if (has_records && is_wal_ready()) {
+    pacing_.record_wal_write(environment_.clock.get_time());
+    group_commit.start_write();
+    return Instant::max();
+  }
+  return is_wal_ready() ? Instant::max() : pacing_.get_next_wal_write_time();
 }
 
 Instant Worker::run_storage_work() {
@@ -235,12 +287,12 @@ Instant Worker::run_storage_work() {
   bool has_more_work = checkpointer_.run_slice(record_count);
   has_more_work |= replicas_.evict_records(4 * record_count);
   has_more_work |= cache_account_.free_discarded_records();
-  environment_.group_commit.start_write();
+  const Instant write_time = start_wal_write();
   admission_.finish_iteration();
   return has_more_work || waiter_scheduler_.has_scheduled_shard() ||
                  environment_.group_commit.has_releasable_messages()
              ? now
-             : std::max(now, slice_scheduler_.get_next_slice_time());
+             : std::max(now, std::min(write_time, slice_scheduler_.get_next_slice_time()));
 }
 
 bool Worker::is_busy() const {

@@ -3,6 +3,7 @@
 #include "worker/checkpointer.h"
 #include "worker/damage_handler.h"
 #include "worker/disk_limiter.h"
+#include "worker/load_pacing.h"
 #include "worker/replica_set.h"
 #include "worker/request_batch.h"
 #include "worker/scrub_coordinator.h"
@@ -51,6 +52,8 @@ class Worker {
   // These two return false if the input is malformed.
   bool add_request(ConnectionId connection, Rights rights, std::string_view encoded_request);
   bool handle_peer_frame(NodeId sender, std::string_view payload);
+  // Prepares for the handling of frames, which may be malformed. It changes no state.
+  void prefetch_peer_frames(std::string_view frames);
   // The link to node came up or went down.
   void handle_peer_change(NodeId node);
   // B5: it is the turn of shard in the window of the link to node.
@@ -58,6 +61,9 @@ class Worker {
   // Call after ClusterClock::update_bounds, while samples are requested.
   void handle_time_change();
   void propose_epoch(Epoch epoch);
+  void handle_closed_loop_notice() {
+    pacing_.handle_closed_loop_notice(environment_.clock.get_time());
+  }
 
   // One loop iteration calls these in order, and start_tick only if a tick is due.
   // Runs the requests that have arrived or may resume, and sends what has become durable.
@@ -75,6 +81,7 @@ class Worker {
   void request_checkpoint() { checkpoint_signals_.request_checkpoint(); }
   [[nodiscard]] ReplicaSet& get_replica_set() { return replicas_; }
   [[nodiscard]] const ReplicaSet& get_replica_set() const { return replicas_; }
+  [[nodiscard]] const LoadPacing& get_pacing() const { return pacing_; }
   [[nodiscard]] ShardFreezer& get_freezer() { return freezer_; }
   [[nodiscard]] DamageHandler& get_damage_handler() { return damage_handler_; }
   [[nodiscard]] DiskLimiter& get_disk_limiter() { return disk_limiter_; }
@@ -91,6 +98,10 @@ class Worker {
  private:
   template <typename Message>
   bool deliver_message(NodeId sender, std::string_view payload);
+  void handle_stream_reply(NodeId sender, const StreamReply& stream_reply);
+  [[nodiscard]] bool is_wal_ready() const;
+  // Returns the time at which a delayed write is due.
+  Instant start_wal_write();
   // See CommitNotices::Sender.
   bool send_commit_notice(ConnectionId connection, const CommitNotice& write);
 
@@ -100,6 +111,7 @@ class Worker {
   MemoryBudget& memory_budget_;
   CacheAccount cache_account_;
   FlushSchedule flush_schedule_;
+  LoadPacing pacing_;
   Pacer transfer_pacer_;
   Pacer expiry_scan_pacer_;
   ShardInfoSender info_sender_;
@@ -122,6 +134,9 @@ class Worker {
   DamageHandler damage_handler_;
   ScrubWorker scrub_worker_;
   ScrubCoordinator scrub_coordinator_;
+  // These two keep their capacity between calls.
+  std::vector<ShardId> shards_;
+  std::vector<AppendReply> confirmed_replies_;
   Instant previous_storage_time_;
 };
 

@@ -40,9 +40,9 @@ void check_message(std::string_view payload) {
 void check_payload(std::string_view payload) {
   check_message<Hello, Refusal, ShardLookup, ShardInfo, ClientRequest, ClientReply, CommitNotice,
                 AdminRequest, AdminReply, UnreachableNode, WindowProbe, FrameFragment, Heartbeat,
-                Append, AppendReply, VoteRequest, VoteReply, SnapshotChunk, SnapshotReply,
-                ShardSignal, StaleRecord, StoredIndexes, SettingsNotice, ScrubRequest, ScrubReply,
-                IdentityLookup>(payload);
+                Append, AppendReply, StreamReply, VoteRequest, VoteReply, SnapshotChunk,
+                SnapshotReply, ShardSignal, StaleRecord, StoredIndexes, SettingsNotice,
+                ScrubRequest, ScrubReply, IdentityLookup>(payload);
 }
 
 void check_operations(std::string_view input) {

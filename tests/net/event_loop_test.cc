@@ -13,6 +13,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
+TEST(EventLoopTest, SpacesIterationsUnlessAHookIsDue) {
+  EventLoop loop;
+  loop.run_iteration();
+  const Instant start_time = loop.get_time();
+  loop.set_iteration_interval(30ms);
+  loop.wake_up();
+  loop.run_iteration();
+  EXPECT_GE(loop.get_time() - start_time, 30ms);
+  // The test would time out if this iteration waited.
+  loop.set_iteration_interval(1h);
+  loop.add_work_hook([&] { return loop.get_time(); });
+  loop.run_iteration();
+}
+
 TEST(EventLoopTest, SleepsUntilTheTimeThatAHookReturns) {
   EventLoop loop;
   const Instant deadline = loop.get_time() + 30ms;

@@ -40,6 +40,7 @@ struct ManualWal final : Wal {
   [[nodiscard]] std::uint64_t get_live_bytes() const override { return 0; }
   [[nodiscard]] const WalBoundary& get_durable_end() const override { return end; }
   [[nodiscard]] std::uint64_t count_bytes_from(WalPosition) const override { return 0; }
+  void limit_spare_bytes(std::uint64_t) override {}
   void retain_segments(WalPosition) override {}
   void read_slice(const WalBoundary&, std::size_t, std::function<void(const WalSlice&)>) override {}
 
@@ -73,7 +74,8 @@ struct FixedPeers final : PeerChannel {
         states[node] = {.connection = connection,
                         .boot_id = BootId{to_integer(node)},
                         .is_alive = true,
-                        .window = &windows.back()};
+                        .window = &windows.back(),
+                        .stream = &streams.emplace_back(0)};
       }
     }
   }
@@ -83,10 +85,11 @@ struct FixedPeers final : PeerChannel {
   void announce_epoch(Epoch) override {}
 
   std::deque<SendWindow> windows;
+  std::deque<AppendStream> streams;
   std::map<NodeId, PeerState> states;
 };
 
-struct GroupMember final : VoteRecordSource {
+struct GroupMember final : VoteRecordSource, CandidateState {
   GroupMember(NodeId node, const Clock& clock)
       : peers(node, config.settings, clock, transport, group_commit),
         flush_schedule(config, clock),
@@ -98,6 +101,8 @@ struct GroupMember final : VoteRecordSource {
     return {};
   }
 
+  bool prepare_to_lead() override { return true; }
+
   void handle_events(RaftEvents events) {
     if (events.has_won_election) {
       raft.get_leader()->start_term(Epoch::None);
@@ -105,6 +110,14 @@ struct GroupMember final : VoteRecordSource {
     }
   }
   void handle_frame(NodeId sender, std::string_view payload) {
+    if (get_frame_type<MessageType>(payload) == StreamReply::type) {
+      std::vector<AppendReply> replies;
+      peers.get_peer(sender).stream->take_replies(decode_trusted<StreamReply>(payload.substr(1)),
+                                                  replies);
+      for (const AppendReply& reply : replies) {
+        handle_events(raft.handle_message(sender, reply));
+      }
+    }
     const auto try_message = [&](auto message) {
       if (get_frame_type<MessageType>(payload) == message.type) {
         ASSERT_TRUE(decode_frame(payload, message));
@@ -120,6 +133,7 @@ struct GroupMember final : VoteRecordSource {
     if (RaftLeader* leader = raft.get_leader()) {
       leader->flush_log();
     }
+    peers.send_stream_reply();
     group_commit.start_write();
     wal.durable_batch = is_disk_stalled ? wal.durable_batch : wal.open_batch - 1;
     group_commit.release_messages(
@@ -145,7 +159,7 @@ struct GroupMember final : VoteRecordSource {
   RaftCounters counters;
   const RaftEnvironment environment;
   std::size_t log_bytes = 0;
-  Raft raft{environment, ShardId{}, voters, *this, log_bytes};
+  Raft raft{environment, ShardId{}, voters, *this, *this, log_bytes};
   bool is_disk_stalled = false;
   bool is_isolated = false;
 };
