@@ -48,11 +48,15 @@ program would print it. A client with siblings still only warns: its wait would 
 | Ten rounds in which two of five nodes return on copies of any age or empty, after writes and a `config set` that only they and one dead node had | No answer until that node returned, and then the last value and the stored setting |
 | A backup under 8 keyed payers with a node down, by an operator whose clock is off by 25 h or 400 days, restored into 3 shards | All 9,009 payments, repeated there, had their first result and one effect |
 | redis-py 4.3, set to retry as version 6 does, under 13 faults of the gateway, a proxy and the nodes | No second effect and no stale read in 8,296 iterations. Its pipelines report the failure instead of resending |
+| An ioredis game loop and a redis-py pool under 10 to 14 faults each, also between two gateways and with leases | No second effect beyond the one below, and with ioredis no effect of a command that got `TRYAGAIN` or `ABORTED` |
+| `peak.toml` with 2 million sessions and 16 shards, at 50,000 operations/s for 30 s, with a leader killed | The full audit of 2,042,215 records. 32 causal writes were lost and reported |
 | Version 0.1.0 writes 1,500 records and keys to 1, 3 and 5 nodes, rebuilds a node, and is stopped, killed or rebooted | The upgraded cluster, and a restore into 7 shards, return the same records and deadline, and refuse repeats of the keys |
 
 ## What remains
 
 - A Redis resend runs again in the cases that [gateway.md](../docs/gateway.md#limits) lists. In the first, the gateway receives the same bytes
-  as from a pool that opens a connection for a new `INCR`, so refusing one refuses the other.
+  as from a pool that opens a connection for a new `INCR`, so refusing one refuses the other. A run met it: a proxy dropped the reply to the first write of five
+  new redis-py connections and closed them normally, and all five ran twice. Suspecting every close that comes 100 ms after the reply was
+  considered and not built: it refuses ordinary scripts, and misses a proxy that closes at once.
 - A leader answers from data that vanished below the checksums until a scrub finds that. Preventing it would take a second replica for every cold read.
 - Old or foreign disks that reach no node of the right cluster cannot be told from it.
