@@ -16,6 +16,10 @@ namespace {
 
 constexpr std::size_t max_slice_bytes = 256 * 1024;
 constexpr std::ptrdiff_t visits_per_pair = 3;  // The cost of encoding one, in visits of a cell.
+// The slots of a list are scattered over its record, so each lookup misses the CPU's caches. A
+// slice grows with the previous iteration, so one that cost more than its budget would sustain long
+// ones.
+constexpr std::ptrdiff_t visits_per_slot = 192;
 
 }  // namespace
 
@@ -141,7 +145,7 @@ void CellCache::write_back_slots(WriteBackSlice& slice) {
             cell.set_value({});
             cell.is_dirty = false;
           }
-          slice.remaining_visit_count -= 4 * visits_per_pair;
+          slice.remaining_visit_count -= visits_per_slot;
           return slice.has_budget();
         });
   }

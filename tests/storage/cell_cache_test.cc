@@ -261,6 +261,15 @@ TEST_F(CellCacheTest, WritesBackTruncatesEvictsAndFreesLargeRecordInSlices) {
   EXPECT_GT(slice_count, 50);
 }
 
+TEST_F(CellCacheTest, LargestSliceWritesBackFewDeletedSlots) {
+  cache_->delete_slots(get_record(), "list", {0, 65536});
+  cache_->begin_write_back();
+
+  EXPECT_FALSE(cache_->write_back_records(batch_.pairs, 512));
+  EXPECT_GT(account_.written_cell_count, 0);
+  EXPECT_LE(account_.written_cell_count, 512);
+}
+
 TEST_F(CellCacheTest, FreezeWritesValuesOfItsStartAndLaterWriteBackTheRest) {
   std::string element_name;
   make_element_cell_name(element_name, "list", 1);
