@@ -116,7 +116,10 @@ class RoutedNetwork:
         command = f"tc -netns node{node_id} qdisc"
         run_command(f"ip -netns node{node_id} link set uplink gso_max_segs 1")
         if destinations:
-            run_command(f"{command} add dev uplink root handle 2: prio priomap{' 0' * 16}")
+            # It only classifies: a packet without a class bypasses it. Some kernels lack prio.
+            run_command(f"{command} add dev uplink root handle 2: htb")
+            run_command(f"tc -netns node{node_id} class add dev uplink parent 2: classid 2:2"
+                        " htb rate 1gbit quantum 1514")
         for other_id in destinations:
             run_command(f"tc -netns node{node_id} filter add dev uplink parent 2: protocol ip"
                         f" u32 match ip dst 10.0.{other_id}.2/32 flowid 2:2")
