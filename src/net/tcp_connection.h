@@ -72,11 +72,6 @@ struct TcpConnection {
   Status read_socket(std::size_t read_bytes, ByteBuffer& plaintext, ByteBuffer& scratch);
   // Replaces input with a copy of bytes, which must not be a view into it.
   void copy_input(std::string_view bytes, BufferPool& pool);
-  // Per iteration, so that a large reply does not hold a server's loop while the kernel copies it.
-  // A client has no limit, since it may run one iteration per frame of its game.
-  [[nodiscard]] std::size_t get_send_limit() const {
-    return is_inbound ? std::max(max_read_bytes, 256 * kibibyte) : SIZE_MAX;
-  }
   // Sends up to max_bytes, or until the socket buffer is full. An error shuts the socket down, so
   // that it is reported by a later read, after any input that the other side sent before it closed.
   void send_output(BufferPool& pool, std::size_t max_bytes = SIZE_MAX);

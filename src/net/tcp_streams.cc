@@ -12,6 +12,7 @@
 #include "net/inbound_memory.h"
 #include "net/listener.h"
 #include "net/resolver.h"
+#include "net/send_limiter.h"
 #include "net/socket.h"
 #include "net/tcp_connection.h"
 #include "net/tls_rotation.h"
@@ -287,7 +288,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     }
 
     const ConnectionId id = connection.id;
-    const Status status = connection.read_socket(read_bytes, input, shared_wire_input_);
+    const Status status = sends_.read_socket(connection, read_bytes, input, shared_wire_input_);
     if (connection.get_queued_bytes() > 0) {
       mark_dirty(connection);
     }
@@ -422,7 +423,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       if (connection->phase == Phase::Connecting) {
         continue;
       }
-      connection->send_output(buffer_pool_, connection->get_send_limit());
+      connection->send_output(buffer_pool_, sends_.get_limit(*connection));
       if (connection->handler == nullptr && !connection->has_wire_output()) {
         free_connection(*connection);
         continue;
@@ -434,6 +435,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       watch_events(*connection, connection->get_awaited_events());
     }
     dirty_connections_.clear();
+    sends_.end_iteration();
     // Last in the iteration, so that it sees all memory that has been released.
     if (InputScheduler& scheduler = memory_.get_input_scheduler(); scheduler.has_waiters()) {
       scheduler.grant_turns([this](ConnectionId id) { mark_dirty(*find_slot(id)); });
@@ -454,6 +456,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   std::vector<ConnectionId> dirty_connections_;
   std::vector<ConnectionId> resumed_connections_;
   std::vector<ConnectionId> priority_connections_;
+  SendLimiter sends_;
   std::vector<ConnectionId> waiting_handshakes_;  // Inbound, paused, and with input.
   std::vector<std::pair<ConnectionId, Status>> failures_;
   std::deque<std::pair<ConnectionId, Instant>> setup_deadlines_;  // In ascending order.

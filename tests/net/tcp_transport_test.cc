@@ -187,6 +187,32 @@ TEST_P(TcpTransportTest, StopsReadingWhileOutputIsBackedUpAndResumesLater) {
   }));
 }
 
+TEST_P(TcpTransportTest, LimitsOutboundBacklogWhileInboundInputWaits) {
+  TcpStreams node(pair.loop, security);
+  TcpStreams others(pair.loop, security);
+  CountingHandler node_handler;
+  CountingHandler peer_handler;
+  CountingHandler idle_handler;
+  const ConnectionId link = node.open_connection(
+      fmt::format("127.0.0.1:{}", *others.start_listening("127.0.0.1:0", peer_handler)),
+      idle_handler);
+  const ConnectionId client = others.open_connection(
+      fmt::format("127.0.0.1:{}", *node.start_listening("127.0.0.1:0", node_handler)),
+      idle_handler);
+  others.get_output(client)->append_bytes("x");
+  node.get_output(link)->append_bytes("x");
+  ASSERT_TRUE(run_until(
+      pair.loop, [&] { return node_handler.received_bytes + peer_handler.received_bytes == 2; }));
+  node.set_read_limit(node_handler.last_connection, 4 * kibibyte);
+  others.get_output(client)->append_bytes(std::string(4 * mebibyte, 'x'));
+  ASSERT_TRUE(run_until(pair.loop, [&] { return node_handler.received_bytes > 1; }));
+
+  node.get_output(link)->append_bytes(std::string(32 * mebibyte, 'x'));
+  ASSERT_TRUE(run_until(pair.loop, [&] { return node_handler.received_bytes > 64 * kibibyte; }));
+  EXPECT_LT(peer_handler.received_bytes, mebibyte);
+  EXPECT_TRUE(run_until(pair.loop, [&] { return peer_handler.received_bytes > 32 * mebibyte; }));
+}
+
 TEST_P(TcpTransportTest, SendsLargeReplyInSlices) {
   TcpStreams streams(pair.loop, security);
   CountingHandler writer;
