@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <cstring>
 #include <numeric>
@@ -11,6 +12,7 @@
 #include <tuple>
 
 #include "common/check.h"
+#include "common/keys.h"
 #include "store/table_format.h"
 #include "wire/codec.h"
 
@@ -21,26 +23,60 @@ constexpr std::size_t digit_bytes = sizeof(std::uint64_t);
 
 constexpr std::size_t min_radix_sort_count = 128;
 
+// Decodes pairs that another core wrote long ago. Each one's position depends on the one before, so
+// without prefetching each costs a whole memory access.
+class PairReader {
+ public:
+  explicit PairReader(std::string_view encoded_pairs)
+      : input_(encoded_pairs), decoder_(encoded_pairs) {}
+
+  [[nodiscard]] bool is_at_end() const { return decoder_.is_at_end(); }
+  [[nodiscard]] std::size_t get_offset() const {
+    return input_.size() - decoder_.get_remainder().size();
+  }
+  StorePair read_pair() {
+    constexpr std::size_t distance_bytes = 4096;
+    const std::size_t offset = get_offset();
+    const std::size_t end = std::min(offset + distance_bytes, input_.size());
+    for (prefetched_end_ = std::max(prefetched_end_, offset); prefetched_end_ < end;
+         prefetched_end_ += 64) {
+      __builtin_prefetch(input_.data() + prefetched_end_);
+    }
+    StorePair pair;
+    decoder_(pair.key, pair.value);
+    CHECK_INVARIANT(decoder_.is_ok(), "the pair at offset {} of a store batch is malformed",
+                    offset);
+    return pair;
+  }
+
+ private:
+  const std::string_view input_;
+  Decoder decoder_;
+  std::size_t prefetched_end_ = 0;
+};
+
 // Consecutive encoded pairs of one group.
 struct GroupRun {
   std::string_view group;
-  std::string_view encoded_pairs;
+  std::size_t begin = 0;
+  std::size_t end = 0;
+  std::size_t pair_count = 0;
 };
 
 std::vector<GroupRun> list_group_runs(std::string_view encoded_pairs) {
   std::vector<GroupRun> runs;
-  for (Decoder decoder(encoded_pairs); !decoder.is_at_end();) {
-    const char* const start = decoder.get_remainder().data();
-    __builtin_prefetch(start + 1024);
-    StorePair pair;
-    decoder(pair);
-    CHECK_INVARIANT(decoder.is_ok(), "the pair at offset {} of a store batch is malformed",
-                    start - encoded_pairs.data());
-    if (const std::string_view group = get_key_group(pair.key);
-        runs.empty() || runs.back().group != group) {
-      runs.push_back({group, {start, start}});
+  for (PairReader reader(encoded_pairs); !reader.is_at_end();) {
+    const std::size_t offset = reader.get_offset();
+    const std::string_view key = reader.read_pair().key;
+    const bool has_same_prefix =
+        !runs.empty() && runs.back().group.size() == generation_prefix_bytes &&
+        key.size() >= generation_prefix_bytes &&
+        std::memcmp(key.data(), runs.back().group.data(), generation_prefix_bytes) == 0;
+    if (!has_same_prefix && (runs.empty() || runs.back().group != get_key_group(key))) {
+      runs.push_back({get_key_group(key), offset});
     }
-    runs.back().encoded_pairs = {runs.back().encoded_pairs.data(), decoder.get_remainder().data()};
+    runs.back().end = reader.get_offset();
+    ++runs.back().pair_count;
   }
   std::ranges::stable_sort(runs, {}, &GroupRun::group);
   return runs;
@@ -53,25 +89,48 @@ void BatchSorter::visit_groups(std::string_view encoded_pairs,
   const std::vector<GroupRun> runs = list_group_runs(encoded_pairs);
   for (auto run = runs.begin(); run != runs.end();) {
     const std::string_view group = run->group;
+    const auto end =
+        std::find_if(run, runs.end(), [&](auto& other) { return other.group != group; });
+    std::size_t pair_count = 0;
+    std::for_each(run, end, [&](const GroupRun& other) { pair_count += other.pair_count; });
     pairs_.clear();
-    for (; run != runs.end() && run->group == group; ++run) {
-      for (Decoder decoder(run->encoded_pairs); !decoder.is_at_end();) {
-        __builtin_prefetch(decoder.get_remainder().data() + 1024);
-        decoder(pairs_.emplace_back());
+    slots_.assign(std::bit_ceil(pair_count + pair_count / 2 + 1), {});
+    shared_bytes_ = SIZE_MAX;
+    for (; run != end; ++run) {
+      for (PairReader reader(encoded_pairs.substr(run->begin, run->end - run->begin));
+           !reader.is_at_end();) {
+        add_pair(reader.read_pair());
       }
     }
-    sort_group(group.size());
+    sort_group();
     visit_group(sorted_pairs_);
   }
 }
 
-void BatchSorter::sort_group(std::size_t shared_bytes) {
+// A replica that defers its effects has one pair for each write, so about half are overwritten.
+void BatchSorter::add_pair(const StorePair& pair) {
+  const std::uint64_t hash = hash_bytes(pair.key);
+  const auto tag = static_cast<std::uint32_t>(hash >> 32) | 1;
+  const std::size_t mask = slots_.size() - 1;
+  std::size_t index = hash & mask;
+  for (; slots_[index].tag != 0; index = (index + 1) & mask) {
+    if (slots_[index].tag == tag && pairs_[slots_[index].pair_index].key == pair.key) {
+      pairs_[slots_[index].pair_index] = pair;
+      return;
+    }
+  }
+  slots_[index] = {tag, static_cast<std::uint32_t>(pairs_.size())};
+  pairs_.push_back(pair);
+  shared_bytes_ = count_shared_bytes(pairs_.front().key.substr(0, shared_bytes_), pair.key);
+}
+
+void BatchSorter::sort_group() {
   items_.resize(pairs_.size());
   for (std::uint32_t index = 0; index < items_.size(); ++index) {
     items_[index].pair_index = index;
   }
   sorted_pairs_.clear();
-  for (ranges_ = {{items_, shared_bytes}}; !ranges_.empty();) {
+  for (ranges_ = {{items_, shared_bytes_}}; !ranges_.empty();) {
     const Range range = ranges_.back();
     ranges_.pop_back();
     if (range.items.size() == 1) {
@@ -102,18 +161,15 @@ void BatchSorter::split_range(Range range) {
            range.items[begin - 1].digit_size == last.digit_size) {
       --begin;
     }
-    const std::span<Item> items = range.items.subspan(begin, end - begin);
-    const bool are_keys_equal = last.digit_size < digit_bytes;
-    ranges_.push_back({are_keys_equal ? items.last(1) : items, range.depth + digit_bytes});
+    ranges_.push_back({range.items.subspan(begin, end - begin), range.depth + digit_bytes});
     end = begin;
   }
 }
 
-// Stable. Comparisons of random keys mispredict, so a large range is sorted by its varying bytes.
+// Comparisons of random keys mispredict, so a large range is sorted by its varying bytes.
 void BatchSorter::sort_items(std::span<Item> items) {
   const auto is_less = [](const Item& left, const Item& right) {
-    return std::tie(left.digit, left.digit_size, left.pair_index) <
-           std::tie(right.digit, right.digit_size, right.pair_index);
+    return std::tie(left.digit, left.digit_size) < std::tie(right.digit, right.digit_size);
   };
   if (std::is_sorted(items.begin(), items.end(), is_less)) {
     return;

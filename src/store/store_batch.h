@@ -26,18 +26,27 @@ class BatchSorter {
     std::uint32_t digit_size = 0;  // The number of those bytes that are not padding.
     std::uint32_t pair_index = 0;
   };
-  // Items whose keys are equal in their first depth bytes. Equal keys are in the batch's order.
+  // Items whose keys are equal in their first depth bytes.
   struct Range {
     std::span<Item> items;
     std::size_t depth = 0;
   };
 
-  void sort_group(std::size_t shared_bytes);
+  // Of a hash table of the keys in pairs_.
+  struct Slot {
+    std::uint32_t tag = 0;  // 0 if it is empty.
+    std::uint32_t pair_index = 0;
+  };
+
+  void add_pair(const StorePair& pair);
+  void sort_group();
   // Sorts range by one digit, and adds the runs of equal digits to ranges_, the lowest last.
   void split_range(Range range);
   void sort_items(std::span<Item> items);
 
-  std::vector<StorePair> pairs_;
+  std::vector<StorePair> pairs_;  // Their keys are distinct.
+  std::size_t shared_bytes_ = 0;  // The common prefix of those.
+  std::vector<Slot> slots_;
   std::vector<StorePair> sorted_pairs_;
   std::vector<Item> items_;
   std::vector<Item> spare_items_;

@@ -2,7 +2,10 @@
 
 // What the record store keeps about its files. See docs/disk-format.md.
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -22,6 +25,23 @@ using FileNumber = std::uint64_t;
 inline std::string_view get_key_group(std::string_view key) {
   return key.starts_with(metadata_prefix) ? metadata_prefix
                                           : key.substr(0, generation_prefix_bytes);
+}
+
+// Returns the size of the common prefix.
+inline std::size_t count_shared_bytes(std::string_view left, std::string_view right) {
+  const std::size_t size = std::min(left.size(), right.size());
+  std::size_t index = 0;
+  for (std::uint64_t left_word = 0, right_word = 0; index + 8 <= size; index += 8) {
+    std::memcpy(&left_word, left.data() + index, 8);
+    std::memcpy(&right_word, right.data() + index, 8);
+    if (left_word != right_word) {
+      return index + std::countr_zero(left_word ^ right_word) / 8;
+    }
+  }
+  while (index < size && left[index] == right[index]) {
+    ++index;
+  }
+  return index;
 }
 
 // The checksum is kept by whatever refers to a block, so it also detects a misplaced or old block.

@@ -6,12 +6,14 @@
 #include <utility>
 
 #include "common/keys.h"
+#include "store/prefetcher.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
 namespace {
 
 constexpr std::size_t merge_readahead_bytes = 256 * kibibyte;
+constexpr std::size_t prefetch_distance = 8;
 
 // Removes the samples whose keys pairs overwrite or delete.
 void update_samples(Partition& partition, std::span<const StorePair> pairs) {
@@ -77,8 +79,11 @@ void StoreWriter::add_table(Partition& partition, std::span<const StorePair> pai
   }
   table_writer_.start_table({.is_metadata = partition.is_metadata(),
                              .has_value_file = large_bytes >= min_value_file_bytes});
-  for (const StorePair& pair : pairs) {
-    if (!pair.value.empty() || !partition.tables.empty()) {
+  for (std::size_t index = 0; index < pairs.size(); ++index) {
+    const StorePair& later_pair = pairs[std::min(index + prefetch_distance, pairs.size() - 1)];
+    prefetch_bytes(later_pair.key.data(),
+                   later_pair.key.size() + std::min<std::size_t>(later_pair.value.size(), 512) + 2);
+    if (const StorePair& pair = pairs[index]; !pair.value.empty() || !partition.tables.empty()) {
       table_writer_.add_value(pair.key, pair.value);
     }
   }

@@ -3,9 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <bit>
 #include <cerrno>
-#include <cstring>
 #include <utility>
 
 #include "common/keys.h"
@@ -19,22 +17,6 @@ constexpr std::size_t data_block_bytes = 8 * kibibyte;
 constexpr std::size_t blocks_per_index_block = 64;
 constexpr std::size_t max_sample_count = 96;
 constexpr std::uint64_t first_sample_stride = 61;  // A prime, to fall unevenly on equal entries.
-
-std::size_t count_shared_bytes(std::string_view left, std::string_view right) {
-  const std::size_t size = std::min(left.size(), right.size());
-  std::size_t index = 0;
-  for (std::uint64_t left_word = 0, right_word = 0; index + 8 <= size; index += 8) {
-    std::memcpy(&left_word, left.data() + index, 8);
-    std::memcpy(&right_word, right.data() + index, 8);
-    if (left_word != right_word) {
-      return index + std::countr_zero(left_word ^ right_word) / 8;
-    }
-  }
-  while (index < size && left[index] == right[index]) {
-    ++index;
-  }
-  return index;
-}
 
 }  // namespace
 
