@@ -96,6 +96,9 @@ too, so that an unrelated change, which shifts every seed, does not make the che
   only saves elections that are likely to fail.
 - `S1_ignore_term` was harmless at the witness alone, because the client also ignores an acceptance
   from another term. The mutation now breaks both checks.
+- `F2_store_watermark` became harmless when replay began to follow the order of the ids: a watermark
+  passes only ids that were replayed before it. The mutation now reverses that order too. Either
+  change alone passes the scenario.
 - `F2_ignore_stamp` looked harmless: a witness drops older records before it accepts a newer one.
   That was wrong. The commit of a view is not durable, so a restarted witness recovers both.
 - `R3_watermark_passes_unresolved` loses no data. It turns a knowable outcome into `indeterminate`,

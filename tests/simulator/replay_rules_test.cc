@@ -86,7 +86,7 @@ TEST_F(ReplayRuleScenario, ReplaysRecordAfterLaterRecordOfSameClient) {
   get_network().remove_filter(filter);
   ASSERT_TRUE(execute_request(session, make_set(Strong, "second", "2")).used_fast_path);
   wait_for_witness_records({followers[3]}, 1);
-  // The second record, whose watermark passes the first, reaches the threshold one vote earlier.
+  // The second record's watermark passes the first, which must be replayed all the same.
   fail_over_to(*followers[3], {});
 
   EXPECT_EQ(read_value("first"), "1");
