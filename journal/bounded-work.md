@@ -50,7 +50,7 @@ refused with `input_queue` for 2 s, about 40 s into the extreme requests, during
 
 A write-back slice grows with the previous iteration, which includes the previous slice. It was charged 12 visits for a deleted list
 slot, whose lookups miss the CPU's caches, and such slices could sustain long iterations. They are now charged 192. That was not the
-cause, or not the only one: the next run had 10,000 refusals. Untested suspects are the eviction of large records, which frees 256 cells
+cause, or not the only one: the next two runs had 10,000 and 16,000 refusals. Untested suspects are the eviction of large records, which frees 256 cells
 for each counted visit, and the write-back of their cells. Both slices grow in the same way.
 
 ## What remains
