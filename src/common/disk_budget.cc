@@ -28,7 +28,10 @@ std::uint64_t DiskBudget::get_spare_bytes() const {
 
 DiskCondition DiskBudget::get_condition() const {
   if (get_spare_bytes() == 0) {
-    return 3 * other_bytes > own_bytes + free_bytes ? DiskCondition::Occupied : DiskCondition::Full;
+    // is_exhausted outlasts the removal of the other files, and must not then stop the shards.
+    const bool has_free_units = free_bytes > full_unit_count * get_unit_bytes();
+    return has_free_units || 3 * other_bytes > own_bytes + free_bytes ? DiskCondition::Occupied
+                                                                      : DiskCondition::Full;
   }
   return free_bytes < low_unit_count * get_unit_bytes() ? DiskCondition::Low : DiskCondition::Ample;
 }

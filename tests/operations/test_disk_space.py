@@ -9,6 +9,8 @@ import random
 import shutil
 import signal
 import subprocess
+import threading
+from collections.abc import Iterator
 
 import pytest
 import redis
@@ -79,6 +81,24 @@ def run_small_cluster(directory, disk_sizes):
         finally:
             cluster.signal_nodes(signal.SIGKILL)
             print(read_logs(cluster))
+
+
+@contextlib.contextmanager
+def keep_disks_full(cluster: SmallDiskCluster) -> Iterator[None]:
+    stop_event = threading.Event()
+
+    def fill_disks() -> None:
+        while not stop_event.wait(0.01):
+            for node_id in (1, 2, 3):
+                cluster.fill_disk(node_id)
+
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        filler = pool.submit(fill_disks)
+        try:
+            yield
+        finally:
+            stop_event.set()
+            filler.result()
 
 
 def make_value(key):
@@ -179,8 +199,10 @@ def test_nodes_start_and_delete_after_another_program_fills_all_disks(tmp_path):
             for node_id in (1, 2, 3):
                 cluster.fill_disk(node_id)
             cluster.start_nodes()
-        check_records(cluster, keys)
-        assert write_records(cluster, "second", 1) == []
+        # The nodes free their WALs after the start, and would rightly use that space again.
+        with keep_disks_full(cluster):
+            check_records(cluster, keys)
+            assert write_records(cluster, "second", 1) == []
 
         delete_records(cluster, keys[500:])
         wait_until(lambda: cluster.get_status()["is_healthy"])

@@ -67,6 +67,11 @@ TEST_F(DiskSpaceScenario, ContinuesWithoutLeaderWhoseDiskOtherFilesFill) {
   EXPECT_EQ(node.get_raft_state(first_shard).get_log().get_last_index(), last_index);
 }
 
+TEST_F(DiskSpaceScenario, RefusesNothingJustAfterOtherFilesAreRemoved) {
+  set_disk(*get_followers().front(), {.free_bytes = 1000 * mebibyte, .is_exhausted = true});
+  EXPECT_EQ(get_error(make_set(Causal, "owner", "second")), "");
+}
+
 TEST_F(DiskSpaceScenario, CommitsDeletionsWithOccupiedDiskAfterAnotherFailure) {
   const auto followers = get_followers();
   set_disk(*followers[0], occupied_disk);
