@@ -17,7 +17,7 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 - [request-counters](request-counters.md): Limits on the epochs and ids in a request
 - [cluster-time](cluster-time.md): Deadlines that no single clock can move
 - [old-disks](old-disks.md): A quorum that tolerates any minority of old disks
-- [recovery-after-power-loss](recovery-after-power-loss.md): Shards that need a snapshot before they can serve
+- [recovery-after-power-loss](recovery-after-power-loss.md): Snapshots, catch-up from the WAL and replay after a power loss
 
 ## Storage and memory
 
@@ -25,6 +25,7 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 - [record-store](record-store.md): The CPU cost of writing checkpoints to RocksDB
 - [fuzzy-checkpoints](fuzzy-checkpoints.md): Checkpoints and snapshots that do not stop the event loop
 - [disk-stalls](disk-stalls.md): Stalls of the WAL and of cold loads during compaction
+- [disk-space](disk-space.md): A full disk, and interrupted commands
 - [damage](damage.md): Detecting and repairing damaged disks
 - [memory-budget](memory-budget.md): Bounding a node's memory, with an active set larger than the cache
 - [large-read-memory](large-read-memory.md): The memory and latency of large cold reads
@@ -38,6 +39,8 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 - [fan-in](fan-in.md): The cost of fan-in, and connection storms
 - [core-pinning](core-pinning.md): Pinning event loops to cores
 - [overload](overload.md): Behavior beyond capacity
+- [link-window](link-window.md): Replication over a slow link
+- [fitness-to-lead](fitness-to-lead.md): Nodes that send heartbeats and do not serve
 - [rebuild-latency](rebuild-latency.md): Other sessions' latency while a node returns
 - [tls](tls.md): TLS: authentication and the cost per frame
 - [certificate-rotation](certificate-rotation.md): Replacing certificates without a restart

@@ -6,16 +6,16 @@ The leader reaches its peers through a relay in this process, which needs no pri
 
 import argparse
 import contextlib
+import resource
 import socket
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import harness
 import measure_all
 from harness import LocalCluster, Report
-
-TARGET_PENDING_COUNT = 100_000
 
 
 class Bottleneck:
@@ -62,8 +62,11 @@ class Bottleneck:
 
 
 def route_through_bottleneck(cluster: LocalCluster, bottleneck: Bottleneck,
-                             stack: contextlib.ExitStack) -> None:
-    """Restarts the cluster, and gives the leader of shard 0 relayed addresses of its peers."""
+                             stack: contextlib.ExitStack) -> int:
+    """Restarts the cluster, and gives the leader of shard 0 relayed addresses of its peers.
+
+    Returns the process id of that leader.
+    """
     options = cluster.options
     leader_id = cluster.find_leader(0)
     cluster.run_tandemkv("cluster", "stop", "--data-directory", cluster.directory)
@@ -84,34 +87,27 @@ def route_through_bottleneck(cluster: LocalCluster, bottleneck: Bottleneck,
     cluster.start_nodes()
     cluster.run_tandemkv("shard", "transfer", 0, leader_id, "--config", cluster.get_config_path())
     time.sleep(7)  # Other leaderships return to their preferred nodes after leader_return_delay.
+    return process.pid
 
 
-def print_figures(report: Report, election_count: int) -> None:
+def read_resident_bytes(process_id: int) -> int:
+    return int(Path(f"/proc/{process_id}/statm").read_text().split()[1]) * resource.getpagesize()
+
+
+def print_figures(report: Report, election_count: int, growth_bytes: int) -> None:
     start_seconds = measure_all.get_phase_end(report, "before", "readers")
     end_seconds = measure_all.get_phase_end(report, "limited", "readers")
-    samples = [sample for sample in report["resources"]
-               if start_seconds <= sample["time_seconds"] <= end_seconds]
-
-    def format_growth(last_sample: Report) -> str:
-        growth_bytes = (last_sample["max_node_resident_bytes"]
-                        - samples[0]["max_node_resident_bytes"])
-        return (f"{growth_bytes / measure_all.MEBIBYTE:.0f} MiB at"
-                f" {last_sample['max_node_pending_entry_count']} pending entries")
-
-    target_sample = next((sample for sample in samples
-                          if sample["max_node_pending_entry_count"] >= TARGET_PENDING_COUNT),
-                         samples[-1])
     before, limited = (report["phases"][name] for name in ("before", "limited"))
     before_us, limited_us = (phase["readers"]["causal"]["p99_us"] for phase in (before, limited))
     recovery = measure_all.format_latency_recovery(
         report, end_seconds, measure_all.get_buckets(report, 0, start_seconds))
-    print(f"elections: {election_count} (limit 0)\n"
+    print(f"pending entries: {report['peak_max_node_pending_entry_count']} (at least 100000)\n"
+          f"elections: {election_count} (limit 0)\n"
           f"failed independent reads: {limited['readers']['causal']['failed_count']} (limit 0)\n"
           f"failed independent writes: {limited['writers']['causal']['failed_count']} (limit 0)\n"
           f"p99 of those reads: {before_us} us before, {limited_us} us meanwhile:"
           f" {limited_us / before_us:.2f}x (limit 1.5x)\n"
-          f"growth of the largest node: {format_growth(target_sample)}"
-          f" (limit 128 MiB at {TARGET_PENDING_COUNT}); {format_growth(samples[-1])}\n"
+          f"growth of the leader's memory: {growth_bytes >> 20} MiB (limit 128 MiB)\n"
           f"latency of all sessions: {recovery} (limit 2 s)")
 
 
@@ -123,15 +119,20 @@ def main() -> int:
     bottleneck = Bottleneck(options.megabits_per_second * 1e6 / 8)
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(harness.start_cluster(options))
-        route_through_bottleneck(cluster, bottleneck, stack)
+        process_id = route_through_bottleneck(cluster, bottleneck, stack)
+        resident_bytes: list[int] = []
+
+        def set_limited(is_limited: bool) -> None:
+            resident_bytes.append(read_resident_bytes(process_id))
+            bottleneck.is_limited = is_limited
+
         first_term_sum = sum(shard["term"] for shard in cluster.get_shard_statuses())
         report = harness.run_benchmark(
             [*cluster.get_benchmark_command(), "--workload",
              harness.WORKLOAD_DIRECTORY / "limited_links.toml", *benchmark_arguments],
-            {"limited": lambda: setattr(bottleneck, "is_limited", True),
-             "recovery": lambda: setattr(bottleneck, "is_limited", False)})
+            {"limited": lambda: set_limited(True), "recovery": lambda: set_limited(False)})
         term_sum = sum(shard["term"] for shard in cluster.get_shard_statuses())
-    print_figures(report, term_sum - first_term_sum)
+    print_figures(report, term_sum - first_term_sum, resident_bytes[1] - resident_bytes[0])
     return 0
 
 

@@ -1,0 +1,37 @@
+# A full disk
+
+## Problem
+
+With equal disks at about half full, a full compaction hit ENOSPC on every node. Each exited, and did so again at every restart, so nobody could delete anything.
+
+## Decision
+
+Three things had to hold, and a threshold alone gives none of them:
+
+| Need | Mechanism |
+|---|---|
+| Reclaiming space must take little space | Merges proceed in key order, and each step deletes its inputs |
+| A follower cannot refuse a committed entry | Its heartbeats carry its state, and leaders refuse additions for it, at 4 of 32 units: one for a compaction, one for the WAL, two for the reserve |
+| Another program can fill the disk at any time | A reserve file, released in steps of 256 KiB, so that such a program gets little of it |
+
+A disk that the cluster's own data has filled stops the growth of its shards, since the other replicas will follow. One that other files have
+filled is one machine's fault, and only its replicas pause. Refusing in both cases would let one log file stop every shard of a node.
+
+At first, removing the other program's file made every shard of that node refuse writes for a second: 2,171 failures in the scenario `full_disk`, and
+none now. The memory of an ENOSPC had outlasted the file, so the node blamed its own data.
+
+On disks of 192 MiB, `test_disk_space.py` stores more than three quarters of that before the refusals last, restarts all nodes, deletes half, and fills them again.
+
+## Steps of a merge
+
+The planner of that time was for RocksDB. A model with 40,000 keys and 256,000 writes gave:
+
+| A merge of batches may include older runs up to | Largest step, keys | Written per write | Most files |
+|---|---|---|---|
+| 4 times their size | 10,071 | 3.3 | 414 |
+| 3 times (kept) | 7,913 | 3.1 | 484 |
+
+## Interrupted commands
+
+`scan | head -1` left a snapshot on every node for a minute, and after 17 of them `backup` failed with a wrong reason. A snapshot now belongs to the
+connection that last used it, which also covers SIGKILL, where a signal handler in the command would not.
