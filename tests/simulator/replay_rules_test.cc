@@ -98,6 +98,9 @@ TEST_F(ReplayRuleScenario, RejectsRecordAtUnverifiedWitness) {
   write_value("other", "second");
   const auto followers = get_followers();
   const TestSession late_session = open_session();
+  // Replay follows the order of the ids, so this client needs the older one.
+  ASSERT_TRUE(execute_request(late_session, make_set(Strong, "other", "third")).is_ok());
+  run_for(100ms);
   const auto image = followers[0]->get_storage().copy_disk();
   filter_requests(FilterAction::Drop, RequestKind::Witness, followers[3]);
   ASSERT_TRUE(complete_unlogged_write(make_claim("completed")).is_ok());
