@@ -1,0 +1,50 @@
+"""Reads the kernel's counters of threads, disks and the network."""
+
+import os
+from collections import defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+
+Counters = defaultdict[str, float]
+
+SECTOR_BYTES = 512
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+
+
+def subtract_counters(end: Counters, start: Counters) -> Counters:
+    return defaultdict(float, {name: value - start[name] for name, value in end.items()})
+
+
+def read_thread_counters(process_ids: Iterable[int]) -> Counters:
+    """Returns cpu/NAME and wait/NAME in seconds, and the written bytes/NAME, by thread name.
+
+    The main thread is called loop. wait is the time for which a runnable thread had no core.
+    """
+    counters: Counters = defaultdict(float)
+    for process_id in process_ids:
+        for thread in Path(f"/proc/{process_id}/task").iterdir():
+            try:
+                name = (thread / "comm").read_text().rstrip("0123456789\n")
+                run_ns, wait_ns, _ = (thread / "schedstat").read_text().split()
+                io = dict(line.split(": ") for line in (thread / "io").read_text().splitlines())
+            except (FileNotFoundError, ProcessLookupError):
+                continue  # The thread has exited.
+            name = "loop" if thread.name == str(process_id) else name
+            counters[f"cpu/{name}"] += int(run_ns) / 1e9
+            counters[f"wait/{name}"] += int(wait_ns) / 1e9
+            counters[f"bytes/{name}"] += int(io["wchar"])
+    return counters
+
+
+def read_machine_counters(directory: Path) -> Counters:
+    """Returns steal_seconds, packets, and disk_bytes for the device of directory, if it has one."""
+    counters: Counters = defaultdict(float)
+    counters["steal_seconds"] = int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_SECOND
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
+                     if line.startswith("Tcp:"))
+    counters["packets"] = int(values[names.index("OutSegs")])
+    device = directory.stat().st_dev
+    statistics = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    if statistics.exists():
+        counters["disk_bytes"] = int(statistics.read_text().split()[6]) * SECTOR_BYTES
+    return counters
