@@ -140,6 +140,11 @@ void disable_send_timeout(const FileDescriptor& socket) {
   ::setsockopt(socket.get_number(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof timeout_ms);
 }
 
+void delay_acknowledgements(const FileDescriptor& socket) {
+  const int is_quick = 0;
+  ::setsockopt(socket.get_number(), IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof is_quick);
+}
+
 bool is_output_acknowledged(const FileDescriptor& socket) {
   int unacknowledged_bytes = 0;
   tcp_info info{};

@@ -4,6 +4,7 @@
 
 #include <sys/socket.h>
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -35,6 +36,9 @@ std::string get_remote_host(const FileDescriptor& socket);
 // Keeps the connection for as long as the other side's kernel responds, even if its process does
 // not read.
 void disable_send_timeout(const FileDescriptor& socket);
+// Makes the kernel hold ACKs for the next send, until it has once held one for delayed_ack_timeout.
+void delay_acknowledgements(const FileDescriptor& socket);
+inline constexpr std::chrono::milliseconds delayed_ack_timeout(40);
 // Whether the other side has acknowledged every byte written to socket, and has sent no reset.
 bool is_output_acknowledged(const FileDescriptor& socket);
 // Returns and clears the pending errno value of socket, or 0.

@@ -423,6 +423,13 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       if (connection->phase == Phase::Connecting) {
         continue;
       }
+      // After a pause the kernel would answer each reply with an ACK of its own
+      // (journal/fan-in.md).
+      if (const Instant now = loop_.get_time();
+          !connection->is_inbound && !connection->output.is_empty() &&
+          now - std::exchange(connection->send_time, now) >= delayed_ack_timeout) {
+        delay_acknowledgements(connection->socket);
+      }
       connection->send_output(buffer_pool_, sends_.get_limit(*connection));
       if (connection->handler == nullptr && !connection->has_wire_output()) {
         free_connection(*connection);

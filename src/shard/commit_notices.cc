@@ -4,6 +4,20 @@
 #include <utility>
 
 namespace tandemkv {
+namespace {
+
+// With this many connections waiting, packets of their own are a large part of the node's work, so
+// notices wait longer for a reply to accompany. The client asks for them after a second.
+constexpr std::size_t min_fan_in_connection_count = 256;
+constexpr Duration fan_in_delay = std::chrono::milliseconds(900);
+
+}  // namespace
+
+Duration CommitNotices::get_push_delay() const {
+  return push_queue_.size() < min_fan_in_connection_count
+             ? settings_.commit_notice_delay
+             : std::max(settings_.commit_notice_delay, fan_in_delay);
+}
 
 void CommitNotices::remove_connection(ConnectionId connection) {
   recent_list_ = {};
@@ -29,8 +43,8 @@ void CommitNotices::add_write(ConnectionId connection, ShardId shard, Position p
   if (list->writes.empty()) {
     const Instant now = clock_.get_time();
     list->piggyback_time = now + 2 * settings_.batch_window;
-    if (std::exchange(list->push_time, now + settings_.commit_notice_delay) == Instant::max()) {
-      push_queue_.emplace_back(list->push_time, connection);
+    if (std::exchange(list->push_time, now + get_push_delay()) == Instant::max()) {
+      push_queue_.emplace(list->push_time, connection);
     }
   }
   const auto write = std::ranges::lower_bound(list->writes, shard, {}, &CommitNotice::shard);
@@ -55,22 +69,21 @@ void CommitNotices::send_with_reply(ConnectionId connection, Sender sender) {
 
 void CommitNotices::send_to_idle_connections(Sender sender) {
   const Instant now = clock_.get_time();
-  for (std::size_t count = push_queue_.size(); count > 0 && push_queue_.front().first <= now;
-       --count) {
-    const ConnectionId connection = push_queue_.front().second;
-    push_queue_.pop_front();
+  while (!push_queue_.empty() && push_queue_.top().first <= now) {
+    const ConnectionId connection = push_queue_.top().second;
+    push_queue_.pop();
     NoticeList* const list = find_list(connection);
     if (list == nullptr) {
       continue;
     }
     if (list->push_time <= now) {
       send_notices(connection, *list, sender);
-      list->push_time = now + settings_.commit_notice_delay;
+      list->push_time = now + get_push_delay();
     }
     if (list->writes.empty()) {
       list->push_time = Instant::max();
     } else {
-      push_queue_.emplace_back(list->push_time, connection);
+      push_queue_.emplace(list->push_time, connection);
     }
   }
 }

@@ -3,7 +3,8 @@
 #include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <deque>
+#include <functional>
+#include <queue>
 #include <vector>
 
 #include "common/config.h"
@@ -38,6 +39,9 @@ class CommitNotices {
     Instant push_time = Instant::max();
   };
 
+  using Push = std::pair<Instant, ConnectionId>;
+
+  [[nodiscard]] Duration get_push_delay() const;
   NoticeList* find_list(ConnectionId connection);
   void send_notices(ConnectionId connection, NoticeList& list, Sender sender);
 
@@ -45,7 +49,7 @@ class CommitNotices {
   const Clock& clock_;
   absl::node_hash_map<ConnectionId, NoticeList> lists_;
   std::pair<ConnectionId, NoticeList*> recent_list_{};
-  std::deque<std::pair<Instant, ConnectionId>> push_queue_;
+  std::priority_queue<Push, std::vector<Push>, std::greater<>> push_queue_;
 };
 
 }  // namespace tandemkv
