@@ -2,7 +2,7 @@
 
 import struct
 from collections.abc import Iterable, Mapping, Sequence
-from ctypes import c_uint64, string_at
+from ctypes import c_char, c_uint64
 from dataclasses import dataclass
 from types import MappingProxyType
 from typing import Any
@@ -12,6 +12,8 @@ from .errors import ERROR_CLASSES, ConditionFailedError, RolledBackError, Tandem
 
 # Shared, since every container that a reply allocates adds work for the garbage collector.
 _NO_FIELDS: Mapping[bytes, bytes] = MappingProxyType({})
+# Returns the memory at an address, without a copy. A slice of it is faster than ctypes.string_at.
+_view_memory: Any = (c_char * (2**31 - 1)).from_address
 
 
 @dataclass(slots=True)
@@ -55,24 +57,25 @@ def get_token(reply: Reply) -> str:
 
 
 def _read_array(layout: struct.Struct, address: int, count: int) -> Iterable[tuple[Any, ...]]:
-    return layout.iter_unpack(string_at(address, count * layout.size)) if count else ()
+    return layout.iter_unpack(_view_memory(address)[:count * layout.size]) if count else ()
 
 
 def _read_elements(address: int, count: int) -> list[bytes]:
-    return [string_at(*element) for element in _read_array(_native.BYTES_LAYOUT, address, count)]
+    return [_view_memory(data)[:size]
+            for data, size in _read_array(_native.BYTES_LAYOUT, address, count)]
 
 
 def _read_fields(address: int, count: int) -> dict[bytes, bytes | list[bytes]]:
     return {
-        string_at(name, name_size):
-            string_at(value, value_size) if value else _read_elements(elements, element_count)
+        _view_memory(name)[:name_size]:
+            _view_memory(value)[:value_size] if value else _read_elements(elements, element_count)
         for name, name_size, value, value_size, elements, element_count
         in _read_array(_native.FIELD_LAYOUT, address, count)}
 
 
 def _read_results(address: int, count: int) -> list[OperationResult]:
     return [
-        OperationResult(string_at(value, value_size) if value else None,
+        OperationResult(_view_memory(value)[:value_size] if value else None,
                         _read_elements(elements, element_count) if element_count else (),
                         _read_fields(fields, field_count) if field_count else _NO_FIELDS,
                         is_skipped)
@@ -86,13 +89,13 @@ def consume_event(address: int) -> Event:
         (kind, code, used_fast_path, is_repeat, session_id, request_number, user_data, message,
          message_size, results, result_count, failed_operation_index, lost_address, lost_count,
          interrupted_by
-         ) = _native.EVENT_LAYOUT.unpack(string_at(address, _native.EVENT_LAYOUT.size))
+         ) = _native.EVENT_LAYOUT.unpack_from(_view_memory(address))
         lost_writes = (c_uint64 * lost_count).from_address(lost_address)[:] if lost_count else ()
         if code == 0:
             reply = Reply(request_number, _read_results(results, result_count), used_fast_path,
                           is_repeat)
             return Event(kind, session_id, user_data, lost_writes, reply)
-        error = ERROR_CLASSES[code](string_at(message, message_size).decode(errors="replace"))
+        error = ERROR_CLASSES[code](_view_memory(message)[:message_size].decode(errors="replace"))
         error.request_number = request_number
         error.is_repeat = is_repeat
         error.interrupted_by = interrupted_by

@@ -91,8 +91,8 @@ class Request:
                 f"consistency={consistency!r}; expected 'causal' or 'strong'")
         self._operations: list[Any] = []  # Tuples with the fields of NativeOperation.
         self._is_causal = consistency == "causal"
-        self._timeout_ms = convert_timeout("timeout", timeout)
-        self._decider = encode_bytes("decider", decider)
+        self._timeout_ms = 0 if timeout is None else convert_timeout("timeout", timeout)
+        self._decider = decider if type(decider) is bytes else encode_bytes("decider", decider)
         self._idempotency_key: tuple[bytes, int, int] | None = None  # As NativeIdempotencyKey.
 
     def set_idempotency_key(self, key: Name, time_to_live: float | None = None) -> Self:
@@ -108,13 +108,18 @@ class Request:
     def add_operation(self, kind: OperationKind, key: Name, field: Name = b"", value: Value = b"",
                       integer: int = 0, skip_count: int = 0) -> Self:
         """Add any operation. A false condition with skip_count skips that many operations."""
-        key = encode_bytes("key", key)
-        field = encode_bytes("field", field)
-        value = encode_bytes("value", value)
-        self._operations.append((
-            check_range("kind", kind, 0, 255), key, len(key), field, len(field), value, len(value),
-            check_range("integer", integer, -2**63),
-            check_range("skip_count", skip_count, 0, 2**32 - 1)))
+        # The usual arguments are handled without a call, which would cost more than they do.
+        key = key.encode() if type(key) is str else encode_bytes("key", key)
+        field = field.encode() if type(field) is str else encode_bytes("field", field)
+        value = value if type(value) is bytes else encode_bytes("value", value)
+        if type(kind) is not OperationKind:
+            check_range("kind", kind, 0, 255)
+        if type(integer) is not int or integer:
+            integer = check_range("integer", integer, -2**63)
+        if type(skip_count) is not int or skip_count:
+            skip_count = check_range("skip_count", skip_count, 0, 2**32 - 1)
+        self._operations.append(
+            (kind, key, len(key), field, len(field), value, len(value), integer, skip_count))
         return self
 
     def require_exists(self, key: Name, field: Name) -> Self:

@@ -123,7 +123,7 @@ const char* tandemkv_get_last_error_message() { return last_error.message.c_str(
 
 TandemkvClient* tandemkv_open_client(const char* config_path, const TandemkvOptions* options) {
   auto events = std::make_shared<EventQueue>();
-  if (events->get_descriptor() < 0) {
+  if (!events->has_descriptor()) {
     return record_error(
         make_error(ErrorCode::IoError, "cannot create an eventfd: {}", std::strerror(errno)));
   }
@@ -160,7 +160,7 @@ TandemkvEvent* tandemkv_take_matching_event(TandemkvClient* client, uint64_t use
 }
 
 int tandemkv_get_event_descriptor(const TandemkvClient* client) {
-  return client->events->get_descriptor();
+  return client->events->activate_descriptor();
 }
 
 void tandemkv_free_event(TandemkvEvent* event) { delete static_cast<OwnedEvent*>(event); }

@@ -58,11 +58,19 @@ const TandemkvBytes* OwnedEvent::view_elements(const std::vector<std::string>& e
 
 EventQueue::EventQueue() : descriptor_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
 
+int EventQueue::activate_descriptor() {
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(is_descriptor_active_, true) && !events_.empty()) {
+    ::eventfd_write(descriptor_.get_number(), 1);
+  }
+  return descriptor_.get_number();
+}
+
 void EventQueue::add_event(std::unique_ptr<OwnedEvent> event) {
   const std::lock_guard lock(mutex_);
   events_.push_back(std::move(event));
-  if (events_.size() == 1) {
-    ::eventfd_write(get_descriptor(), 1);
+  if (is_descriptor_active_ && events_.size() == 1) {
+    ::eventfd_write(descriptor_.get_number(), 1);
   }
   for (Waiter* waiter : waiters_) {
     if (waiter->matches_event(*events_.back())) {
@@ -93,8 +101,8 @@ std::unique_ptr<OwnedEvent> EventQueue::take_event(std::optional<std::uint64_t> 
   }
   std::unique_ptr<OwnedEvent> event = std::move(*match);
   events_.erase(match);
-  if (eventfd_t count = 0; events_.empty()) {
-    ::eventfd_read(get_descriptor(), &count);
+  if (eventfd_t count = 0; is_descriptor_active_ && events_.empty()) {
+    ::eventfd_read(descriptor_.get_number(), &count);
   }
   return event;
 }

@@ -39,8 +39,9 @@ class EventQueue {
  public:
   EventQueue();
 
-  // Negative if the descriptor could not be created.
-  [[nodiscard]] int get_descriptor() const { return descriptor_.get_number(); }
+  [[nodiscard]] bool has_descriptor() const { return descriptor_.is_open(); }
+  // Returns the descriptor. Only from then on do events cost the system calls that update it.
+  int activate_descriptor();
   void add_event(std::unique_ptr<OwnedEvent> event);
   // See tandemkv_take_event. Without user_data, every event matches.
   std::unique_ptr<OwnedEvent> take_event(std::optional<std::uint64_t> user_data,
@@ -59,7 +60,9 @@ class EventQueue {
     }
   };
 
-  FileDescriptor descriptor_;  // An eventfd whose counter is 0 exactly while events_ is empty.
+  // An eventfd. If is_descriptor_active_, its counter is 0 exactly while events_ is empty.
+  FileDescriptor descriptor_;
+  bool is_descriptor_active_ = false;
   std::mutex mutex_;
   std::vector<Waiter*> waiters_;
   std::deque<std::unique_ptr<OwnedEvent>> events_;
