@@ -172,6 +172,9 @@ void LoadGenerator::submit_step(ActionState& action, double time) {
   }
   Request request = builder_.build_request(bound, action.scheduled_time + workload_.warmup_seconds,
                                            model_.get_last_version(bound.session_index));
+  if (bound.step->is_write) {
+    model_.prefetch_effects(bound.session_index);
+  }
   if (bound.step->operations.empty()) {
     backend_->submit_flush(bound.session_index, callback);
   } else {

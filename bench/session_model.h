@@ -28,6 +28,11 @@ class SessionModel {
     __builtin_prefetch(&sessions_[session_index]);
     __builtin_prefetch(owned_versions_.data() + session_index * workload_.owned_field_count);
   }
+  // Call it at the submission, so that the reply finds the effects in the cache.
+  void prefetch_effects(std::size_t session_index) const {
+    const std::vector<UnconfirmedEffect>& effects = sessions_[session_index].unconfirmed_effects;
+    __builtin_prefetch(effects.data() + effects.size(), 1);
+  }
   // May set bound.item_field for the action's next step.
   void handle_reply(BoundStep& bound, const Reply& reply);
   void handle_resolution(std::size_t session_index, const Reply& reply);
