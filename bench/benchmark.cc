@@ -46,6 +46,7 @@ class Worker {
                  options.seed,
                  !options.skips_witnesses,
                  std::chrono::microseconds(options.spin_us),
+                 std::chrono::microseconds(options.batch_interval_us),
                  std::chrono::seconds(options.recovery_timeout_seconds)},
         thread_count_(options.thread_count.value_or(choose_thread_count())) {}
 

@@ -21,6 +21,7 @@ struct BenchmarkOptions {
   std::optional<std::uint64_t> thread_count;
   std::optional<unsigned> first_core;
   std::int64_t spin_us = 100;
+  std::int64_t batch_interval_us = ClientOptions().batch_interval.count();
   bool skips_witnesses = false;
   bool measures_idle_round_trip = false;
   std::int64_t recovery_timeout_seconds = 60;

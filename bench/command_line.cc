@@ -40,6 +40,10 @@ void add_load_options(CLI::App& app, BenchmarkOptions& options) {
   app.add_option("--spin-us", options.spin_us, "Polls without sleeping this long before an arrival")
       ->check(CLI::Range(0, 1'000'000'000))
       ->capture_default_str();
+  app.add_option("--batch-interval-us", options.batch_interval_us,
+                 "A busy client sends at most this often")
+      ->check(CLI::Range(0, 1000))
+      ->capture_default_str();
   app.add_flag("--no-witnesses", options.skips_witnesses, "Strong writes wait for their commit");
   app.add_flag("--idle-round-trip", options.measures_idle_round_trip,
                "Measures the round trip of a causal read before the run");

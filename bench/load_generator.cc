@@ -29,7 +29,8 @@ LoadGenerator::LoadGenerator(const RunContext& context, Partition partition)
       recorder_(workload_, context.key_space.get_shard_count(), result_) {
   result_.client_count = std::max<std::uint64_t>(partition.count_owned(workload_.client_count), 1);
   ClientOptions options{.default_timeout = workload_.timeout,
-                        .use_witnesses = context.use_witnesses};
+                        .use_witnesses = context.use_witnesses,
+                        .batch_interval = context.batch_interval};
   options.on_lost_writes = [this](SessionId session, const std::vector<RequestNumber>& numbers) {
     result_.lost_causal_write_count += numbers.size();
     model_.handle_lost_writes(session, numbers);

@@ -29,6 +29,7 @@ struct RunContext {
   bool use_witnesses = true;
   // The generator polls without sleeping when the next arrival is at most this far away.
   std::chrono::microseconds spin_duration{0};
+  std::chrono::microseconds batch_interval = ClientOptions().batch_interval;
   // Limits the wait for the cluster in the load, after the last arrival, and in the audit.
   std::chrono::seconds recovery_timeout{60};
 };

@@ -46,6 +46,9 @@ struct ClientOptions {
   // Gets one line about a slow request, a certificate that expires soon, or a reload of the
   // credentials. It is a callback like the others. If empty, the lines go to standard error.
   std::function<void(std::string_view)> on_warning;
+  // A busy client sends new requests at most this often, so that they share packets. A client that
+  // pauses, or waits for replies before it submits more, sends at once. 0: never wait.
+  std::chrono::microseconds batch_interval{100};
   // For an operator's tools: nodes accept the connections even while clients are at their limit.
   // With TLS, that needs operator credentials.
   bool uses_reserved_connections = false;

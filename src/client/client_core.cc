@@ -25,7 +25,7 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
         router(context, links, *this, placement),
         ids(context, router),
         caller(context, links, router, ids),
-        scheduler(context, router, caller, ids) {
+        scheduler(context, links, router, caller, ids) {
     context.has_strong_only_fields = !config.strong_only_fields.empty();
     context.metrics.slow_requests = SlowRequestLog(context.options.slow_request_threshold,
                                                    get_warning_handler(context.options));
@@ -165,6 +165,10 @@ void ClientCore::add_metrics(MetricList& list) const {
   implementation_->context.metrics.add_metrics(list);
   list.add_gauge("client_pending_requests", "Submitted and not answered",
                  implementation_->scheduler.get_unanswered_count());
+}
+
+Duration ClientCore::get_batch_interval() const {
+  return implementation_->scheduler.get_batch_interval();
 }
 
 Instant ClientCore::run_pending_work() {

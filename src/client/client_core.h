@@ -67,6 +67,8 @@ class ClientCore {
   void set_node_address(NodeId node, const std::string& address);
   void add_metrics(MetricList& list) const;
 
+  // ClientOptions::batch_interval while the client is busy, and otherwise zero.
+  [[nodiscard]] Duration get_batch_interval() const;
   // Call after each batch of events and submissions. Returns the latest time for the next call:
   // the current time if work remains, and Instant::max() if the client is idle.
   Instant run_pending_work();

@@ -66,6 +66,7 @@ class NodeLinks final : private TransportHandler {
 
   // The reference stays valid. address may be empty, and becomes the alternate if one is known.
   NodeLink& add_node(NodeId node, const std::string& address);
+  [[nodiscard]] std::size_t get_connection_count() const { return links_by_connection_.size(); }
   // Precondition: a node was added.
   NodeLink& pick_random_link();
 

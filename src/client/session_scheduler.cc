@@ -9,11 +9,13 @@
 
 namespace tandemkv {
 
-SessionScheduler::SessionScheduler(ClientContext& context, const ShardRouter& router,
-                                   ShardCaller& caller, RequestIds& ids)
+SessionScheduler::SessionScheduler(ClientContext& context, const NodeLinks& links,
+                                   const ShardRouter& router, ShardCaller& caller, RequestIds& ids)
     : context_(context),
+      links_(links),
       router_(router),
       caller_(caller),
+      batcher_(context.options.batch_interval),
       planner_(context),
       tracker_(context, router, caller, *this),
       coordinator_(context, caller, ids) {}
@@ -141,9 +143,22 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
   return task;
 }
 
+bool SessionScheduler::permits_batching() const {
+  return !context_.is_in_node && !context_.closed_loop_detector.is_closed_loop(context_.get_time());
+}
+
+Duration SessionScheduler::get_batch_interval() const {
+  return permits_batching() ? batcher_.get_active_interval(context_.get_time()) : Duration::zero();
+}
+
 void SessionScheduler::enqueue_task(Task& task) {
-  if (task.session->tasks.empty() || task.reply.status.code == ErrorCode::Overloaded ||
-      context_.is_closed) {
+  const Instant now = context_.get_time();
+  const Instant start_time =
+      permits_batching() ? batcher_.schedule_submission(now, links_.get_connection_count()) : now;
+  if (task.session->tasks.empty() && start_time > now && !context_.is_closed) {
+    context_.timers.schedule_exactly(task.timer, start_time);
+  } else if (task.session->tasks.empty() || task.reply.status.code == ErrorCode::Overloaded ||
+             context_.is_closed) {
     context_.timers.schedule_now(task.timer);
   } else {
     context_.timers.schedule_at(task.timer, task.deadline);
@@ -202,7 +217,7 @@ Status SessionScheduler::check_cluster(const Task& task) {
 
 void SessionScheduler::wait_for_cluster_id(Task& task) {
   task.call_count = 1;
-  caller_.wait_for_leader(task.plan.shard, task.deadline, [this, &task](const CallResult& result) {
+  caller_.await_leader(task.plan.shard, task.deadline, [this, &task](const CallResult& result) {
     task.call_count = 0;
     task.reply.status = result.status;
     advance_task(task);

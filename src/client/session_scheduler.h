@@ -8,6 +8,7 @@
 #include "client/interruption.h"
 #include "client/request_plan.h"
 #include "client/slot_pool.h"
+#include "client/submission_batcher.h"
 #include "client/transaction_coordinator.h"
 #include "client/write_tracker.h"
 
@@ -18,8 +19,8 @@ namespace tandemkv {
 // unreported loss or an undelivered interruption, so idle sessions cost no memory.
 class SessionScheduler final : private WriteListener {
  public:
-  SessionScheduler(ClientContext& context, const ShardRouter& router, ShardCaller& caller,
-                   RequestIds& ids);
+  SessionScheduler(ClientContext& context, const NodeLinks& links, const ShardRouter& router,
+                   ShardCaller& caller, RequestIds& ids);
 
   WriteTracker& get_write_tracker() { return tracker_; }
 
@@ -39,6 +40,7 @@ class SessionScheduler final : private WriteListener {
   void wake_waiting_tasks();
   [[nodiscard]] bool has_unanswered_request() const { return unanswered_count_ != 0; }
   [[nodiscard]] std::size_t get_unanswered_count() const { return unanswered_count_; }
+  [[nodiscard]] Duration get_batch_interval() const;
 
  private:
   struct SessionState;
@@ -81,6 +83,7 @@ class SessionScheduler final : private WriteListener {
 
   Task& create_task(SessionId session, RequestNumber number, ReplyCallback callback,
                     Delivery delivery, std::chrono::milliseconds timeout);
+  [[nodiscard]] bool permits_batching() const;
   void enqueue_task(Task& task);
   void advance_task(Task& task);
   [[nodiscard]] static bool needs_resolution(const Task& task);
@@ -107,8 +110,10 @@ class SessionScheduler final : private WriteListener {
   void handle_lost_writes(SessionId id, const std::vector<RequestNumber>& numbers) override;
 
   ClientContext& context_;
+  const NodeLinks& links_;
   const ShardRouter& router_;
   ShardCaller& caller_;
+  SubmissionBatcher batcher_;
   RequestPlanner planner_;
   WriteTracker tracker_;
   TransactionCoordinator coordinator_;

@@ -99,10 +99,6 @@ void ShardCaller::dispatch_call(Call& call) {
     finish_call(call, {});
     return;
   }
-  if (call.request.kind == RequestKind::Probe) [[unlikely]] {  // From wait_for_leader.
-    finish_call(call, {});
-    return;
-  }
   // A request that would mostly wait in the node's socket takes capacity and then times out.
   const Instant now = context_.get_time();
   if (call.stamp.sequence == 0 && !call.has_caller_id && !is_control(call.request.kind) &&

@@ -34,10 +34,6 @@ class ShardCaller {
   // that has none. Releases the id of a write or a prepare. request.operations must stay valid
   // until the first result. callback may be empty, and never runs inside this function.
   void start_call(ClientRequest request, Instant deadline, CallCallback callback);
-  // Sends only lookups. Precondition: shard has no ready leader.
-  void wait_for_leader(ShardId shard, Instant deadline, CallCallback callback) {
-    start_call({.kind = RequestKind::Probe, .shard = shard}, deadline, std::move(callback));
-  }
   // Like start_call, but sends nothing, and succeeds once the shard has a reachable leader.
   // Precondition: it has none yet.
   void await_leader(ShardId shard, Instant deadline, CallCallback callback);

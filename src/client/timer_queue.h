@@ -41,8 +41,12 @@ class TimerQueue {
 
   // Replaces an earlier schedule. The timer runs at time, rounded up to the resolution.
   void schedule_at(QueuedTimer& timer, Instant time) {
+    schedule_exactly(timer, std::chrono::ceil<Resolution>(time));
+  }
+
+  // Like schedule_at, but without rounding. Each distinct time needs a bucket.
+  void schedule_exactly(QueuedTimer& timer, Instant time) {
     timer.unlink();
-    time = std::chrono::ceil<Resolution>(time);
     buckets_[time].push_back(timer);
     advance_next_time(time);
   }

@@ -14,6 +14,9 @@
 namespace tandemkv {
 namespace {
 
+// No timeout is shorter.
+constexpr std::chrono::microseconds max_batch_interval(1000);
+
 // Calls submit with a callback, and returns the reply that the callback receives.
 Reply wait_for_callback(ClientRuntime& runtime, const auto& submit) {
   if (ClientRuntime::is_in_callback()) {
@@ -64,6 +67,10 @@ Status validate_options(const ClientOptions& options) {
   if (options.default_timeout.count() <= 0 || options.default_timeout > max_request_timeout) {
     return make_error(ErrorCode::InvalidArgument, "default_timeout is {} ms; expected 1 to {}",
                       options.default_timeout.count(), max_request_timeout.count());
+  }
+  if (options.batch_interval.count() < 0 || options.batch_interval > max_batch_interval) {
+    return make_error(ErrorCode::InvalidArgument, "batch_interval is {} us; expected 0 to {}",
+                      options.batch_interval.count(), max_batch_interval.count());
   }
   if (options.max_pending_request_count == 0) {
     return {ErrorCode::InvalidArgument, "max_pending_request_count is 0; expected at least 1"};

@@ -52,6 +52,11 @@ ClientRuntime::ClientRuntime(std::shared_ptr<ClientHost> host, ClientOptions opt
     }
   });
   if (has_io_thread_) {
+    // Submissions and replies then wake the thread at most once per interval.
+    host_->loop.add_work_hook([this] {
+      host_->loop.set_iteration_interval(core_->get_batch_interval());
+      return Instant::max();
+    });
     io_thread_ = std::thread([this] {
       running_host = host_.get();
       host_->loop.run_until_stopped();
@@ -66,7 +71,7 @@ void ClientRuntime::schedule_core(Instant time) {
   if (time <= host_->loop.get_time()) {
     host_->core_timers.schedule_now(core_timer_);
   } else if (time != Instant::max()) {
-    host_->core_timers.schedule_at(core_timer_, time);
+    host_->core_timers.schedule_exactly(core_timer_, time);
   }
 }
 
