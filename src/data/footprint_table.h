@@ -1,65 +1,87 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/algorithm/container.h>
 #include <absl/container/inlined_vector.h>
 
-#include <algorithm>
 #include <cstdint>
-#include <map>
 #include <utility>
 #include <vector>
 
 #include "common/keys.h"
 #include "data/footprint.h"
+#include "data/hash_index.h"
 
 namespace tandemkv {
 
 // Items with footprints, indexed by key: the locks of a shard, and the records of a witness.
 // Item has `std::string_view get_operations() const`, which returns a valid encoded list.
+// A change invalidates all pointers to items and ids.
 template <typename Id, typename Item>
 class FootprintTable {
  public:
   struct IndexedItem : Item {
-    absl::InlinedVector<std::uint64_t, 2> key_hashes;
+    absl::InlinedVector<HashIndex::Hash, 4> hashes;  // Of the id, and then of each distinct key.
     mutable std::uint64_t last_visit = 0;  // The last call of visit_conflicts that tested it.
   };
-  using Items = std::map<Id, IndexedItem>;
+  using Items = std::vector<std::pair<Id, IndexedItem>>;
 
+  // In an order that depends on the history of the table.
   [[nodiscard]] const Items& get_items() const { return items_; }
+  // Sorted by id.
+  [[nodiscard]] std::vector<std::pair<Id, const Item*>> list_items() const {
+    std::vector<std::pair<Id, const Item*>> items;
+    items.reserve(items_.size());
+    for (const auto& [id, item] : items_) {
+      items.emplace_back(id, &item);
+    }
+    absl::c_sort(items);
+    return items;
+  }
   [[nodiscard]] bool is_empty() const { return items_.empty(); }
 
+  void prefetch_index() const { index_.prefetch_slots(); }
+  void prefetch_tail() const {
+    prefetch_bytes(items_.data() + items_.size(), sizeof(typename Items::value_type));
+  }
+
   [[nodiscard]] const Item* find_item(const Id& id) const {
-    const auto item = items_.find(id);
-    return item == items_.end() ? nullptr : &item->second;
+    const std::uint32_t index = find_index(id);
+    return index == items_.size() ? nullptr : &items_[index].second;
   }
 
   // Replaces any item with this id.
   void insert_item(const Id& id, Item item) {
     erase_item(id);
-    IndexedItem& indexed = items_.emplace(id, IndexedItem{std::move(item)}).first->second;
-    visit_key_hashes(decode_footprint(indexed), [&](std::uint64_t hash) {
-      auto& ids = ids_by_key_[hash];
-      if (ids.empty() || ids.back() != id) {
-        ids.push_back(id);
-        indexed.key_hashes.push_back(hash);
-      }
-    });
+    IndexedItem& indexed = items_.emplace_back(id, IndexedItem{std::move(item)}).second;
+    auto& hashes = indexed.hashes;
+    hashes.push_back(hash_id(id));
+    visit_key_hashes(decode_footprint(indexed), [&](Hash hash) { hashes.push_back(hash); });
+    std::sort(hashes.begin() + 1, hashes.end());
+    hashes.erase(std::unique(hashes.begin() + 1, hashes.end()), hashes.end());
+    for (const Hash hash : hashes) {
+      index_.insert_pair(hash, static_cast<std::uint32_t>(items_.size() - 1));
+    }
   }
 
   void erase_item(Id id) {
-    const auto item = items_.find(id);
-    if (item == items_.end()) {
+    const std::uint32_t index = find_index(id);
+    if (index == items_.size()) {
       return;
     }
-    for (const std::uint64_t hash : item->second.key_hashes) {
-      const auto ids = ids_by_key_.find(hash);
-      if (ids->second.size() == 1) {
-        ids_by_key_.erase(ids);
-      } else {
-        ids->second.erase(std::find(ids->second.begin(), ids->second.end(), id));
+    for (const Hash hash : items_[index].second.hashes) {
+      index_.erase_pair(hash, index);
+    }
+    if (const auto last_index = static_cast<std::uint32_t>(items_.size() - 1);
+        index != last_index) {
+      items_[index] = std::move(items_.back());
+      for (const Hash hash : items_[index].second.hashes) {
+        index_.replace_value(hash, last_index, index);
       }
     }
-    items_.erase(item);
+    items_.pop_back();
+    if (items_.capacity() > 4 * items_.size() + 32) {
+      items_.shrink_to_fit();
+    }
   }
 
   // Calls visit_item(id, item), once each, for the items that conflict with operations,
@@ -70,15 +92,14 @@ class FootprintTable {
       return;
     }
     ++visit_count_;
-    visit_key_hashes(operations, [&](std::uint64_t hash) {
-      const auto ids = ids_by_key_.find(hash);
-      for (std::size_t index = 0;
-           is_visiting && ids != ids_by_key_.end() && index < ids->second.size(); ++index) {
-        const IndexedItem& item = items_.at(ids->second[index]);
-        is_visiting = std::exchange(item.last_visit, visit_count_) == visit_count_ ||
-                      !has_conflict(operations, decode_footprint(item)) ||
-                      visit_item(ids->second[index], item);
-      }
+    visit_key_hashes(operations, [&](Hash hash) {
+      index_.visit_values(hash, [&](std::uint32_t index) {
+        const auto& [id, item] = items_[index];
+        is_visiting = is_visiting &&
+                      (std::exchange(item.last_visit, visit_count_) == visit_count_ ||
+                       !has_conflict(operations, decode_footprint(item)) || visit_item(id, item));
+        return is_visiting;
+      });
     });
   }
 
@@ -92,13 +113,38 @@ class FootprintTable {
     return conflict;
   }
 
-  // Returns the number of items whose footprint has a cell of the record.
+  // Returns the number of items whose footprint has a cell of the record, or of one with its hash.
   [[nodiscard]] std::size_t count_items(std::string_view key) const {
-    const auto ids = ids_by_key_.find(hash_bytes(key));
-    return ids == ids_by_key_.end() ? 0 : ids->second.size();
+    std::size_t count = 0;
+    index_.visit_values(hash_key(key), [&](std::uint32_t /*index*/) { return ++count > 0; });
+    return count;
   }
 
  private:
+  using Hash = HashIndex::Hash;
+  static constexpr Hash id_flag = Hash{1} << 31;
+
+  static Hash hash_key(std::string_view key) { return hash_bytes(key) & ~id_flag; }
+  static Hash hash_id(const TransactionId& id) {
+    return hash_id(id.request) ^ to_integer(id.decider);
+  }
+  static Hash hash_id(const RequestId& id) {
+    constexpr std::uint64_t multiplier = 0x9E3779B97F4A7C15;
+    const std::uint64_t client_hash =
+        (id.client.creation_time_us ^ id.client.random_bits) * multiplier;
+    return static_cast<Hash>((client_hash + id.sequence) * multiplier >> 32) | id_flag;
+  }
+
+  // Returns the number of items if none has id.
+  [[nodiscard]] std::uint32_t find_index(const Id& id) const {
+    auto found_index = static_cast<std::uint32_t>(items_.size());
+    index_.visit_values(hash_id(id), [&](std::uint32_t index) {
+      found_index = items_[index].first == id ? index : found_index;
+      return found_index != index;
+    });
+    return found_index;
+  }
+
   // The result is valid until the next call on this thread.
   static Operations decode_footprint(const Item& item) {
     thread_local std::vector<Operation> operations;
@@ -111,14 +157,14 @@ class FootprintTable {
     for (const Operation& operation : operations) {
       if (operation.key != previous_key) {
         previous_key = operation.key;
-        visit_hash(hash_bytes(operation.key));
+        visit_hash(hash_key(operation.key));
       }
     }
   }
 
   Items items_;
+  HashIndex index_;
   mutable std::uint64_t visit_count_ = 0;
-  absl::flat_hash_map<std::uint64_t, absl::InlinedVector<Id, 1>> ids_by_key_;
 };
 
 }  // namespace tandemkv

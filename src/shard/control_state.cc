@@ -1,6 +1,7 @@
 #include "shard/control_state.h"
 
 #include <algorithm>
+#include <span>
 
 #include "common/instrumentation.h"
 #include "wire/messages.h"
@@ -213,6 +214,16 @@ bool ControlState::has_idle_client(LogIndex index) const {
                      [&](const auto& client) { return client.second.last_index <= index; });
 }
 
+void ControlState::prefetch_completions(const ClientId& id) const {
+  constexpr std::size_t max_head_count = 6;
+  if (const auto item = clients_.find(id); item != clients_.end()) {
+    const ClientState& client = item->second;
+    const std::span live = std::span(client.completions).subspan(client.first_live);
+    prefetch_bytes(live.data(), std::min(live.size(), max_head_count) * sizeof(Completion));
+    prefetch_bytes(live.data() + live.size() - (live.empty() ? 0 : 1), 2 * sizeof(Completion));
+  }
+}
+
 RequestLookup ControlState::find_request(const RequestId& id) const {
   RequestState state = RequestState::BelowWatermark;
   const auto found = clients_.find(id.client);
@@ -254,8 +265,8 @@ std::string ControlState::encode_state() const {
   for (const auto& [id, kept] : kept_results_) {
     encode_fields(buffer, id, kept);
   }
-  for (const auto& [transaction, lock] : locks_.get_items()) {
-    encode_fields(buffer, transaction, lock);
+  for (const auto& [transaction, lock] : locks_.list_items()) {
+    encode_fields(buffer, transaction, *lock);
   }
   return std::string(buffer.get_view());
 }

@@ -69,10 +69,12 @@ class ControlState {
   void apply_entry(const Entry& entry, LogIndex index,
                    std::vector<LogIndex>* freed_results = nullptr);
 
+  // A lookup is a chain of misses. These two start them, in this order.
   void prefetch_client(const ClientId& id) const {
     clients_.prefetch(id);
     asm volatile("");  // As in prefetch_line.
   }
+  void prefetch_completions(const ClientId& id) const;
   [[nodiscard]] RequestLookup find_request(const RequestId& id) const;
   // True if some client has no entry after index.
   [[nodiscard]] bool has_idle_client(LogIndex index) const;

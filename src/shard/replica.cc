@@ -33,6 +33,36 @@ void Replica::prefetch_state(int depth) const {
   }
 }
 
+void Replica::prefetch_request(const ClientRequest& request, int depth) const {
+  const bool is_write = request.id.sequence != 0;
+  if (depth == 0) {
+    prefetch_object(this);
+  } else if (depth == 1) {
+    prefetch_object(raft_.get_leader());
+    witness_.get_records().prefetch_index();
+    if (request.view.is_set()) {
+      witness_.get_records().prefetch_tail();
+      prefetch_line(get_raft_state().get_last_view().members.data());
+      state_.get_committed().prefetch_client(request.id.client);
+    }
+    if (leader_) {
+      leader_->prefetch_members();
+      state_.get_committed().get_locks().prefetch_index();
+    }
+  } else if (is_write && depth == 2 && leader_) {
+    leader_->get_latest().prefetch_client(request.id.client);
+    leader_->get_latest().get_locks().prefetch_index();
+    get_raft_state().get_log().prefetch_tail();
+  } else if (is_write && depth == 3) {
+    if (leader_) {
+      leader_->get_latest().prefetch_completions(request.id.client);
+    }
+    if (request.view.is_set()) {
+      state_.get_committed().prefetch_completions(request.id.client);
+    }
+  }
+}
+
 void Replica::handle_events(RaftEvents events) {
   const RaftState& raft = raft_.get_state();
   if (events.has_lost_leadership) {

@@ -39,6 +39,9 @@ class Replica {
   // Prefetches the objects that are depth pointers away, after those of lower depths.
   static constexpr int max_prefetch_depth = 2;
   void prefetch_state(int depth) const;
+  // Likewise, for the handling of a request with operations.
+  static constexpr int max_request_prefetch_depth = 3;
+  void prefetch_request(const ClientRequest& request, int depth) const;
 
   [[nodiscard]] ShardId get_shard() const { return raft_.get_state().get_shard(); }
   [[nodiscard]] Term get_term() const { return raft_.get_state().get_term(); }

@@ -21,6 +21,14 @@ class ShardLeader {
                       std::string_view encoded_request, Operations operations);
   void cancel_stale_record(const RequestId& id) { rules_.cancel_stale_record(id); }
 
+  // Prefetches the members that most requests use.
+  void prefetch_members() const {
+    prefetch_bytes(this, sizeof(Executor));
+    prefetch_line(&queues_.ready_queue);
+    prefetch_bytes(&sliced_requests_, sizeof(SlicedRequests) + sizeof(ReplyQueue) +
+                                          sizeof(RequestGate) + sizeof(RequestRules));
+  }
+
   // Call after the committed entries have been applied.
   void handle_commit();
   // Call after ClusterClock::update_bounds, while samples are requested.

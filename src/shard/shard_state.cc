@@ -32,6 +32,7 @@ std::span<const Entry> ShardState::decode_entries() {
   std::vector<Entry>& entries = environment_.scratch.entries;
   Prefetcher& prefetcher = environment_.scratch.prefetcher;
   entries.clear();
+  witness_.get_records().prefetch_index();
   for (Decoder decoder(run);
        !decoder.is_at_end() && !prefetcher.is_full() && entries.size() < Prefetcher::capacity;) {
     std::string_view bytes;
@@ -45,6 +46,9 @@ std::span<const Entry> ShardState::decode_entries() {
         prefetcher.add_target(get_cache().get_table(), effect.key, effect.cell_name);
       });
     }
+  }
+  for (const Entry& entry : entries) {
+    committed_.prefetch_completions(entry.id.client);
   }
   prefetcher.prefetch_targets();
   return entries;

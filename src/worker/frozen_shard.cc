@@ -10,8 +10,8 @@ namespace tandemkv {
 
 TransactionsReply FrozenShard::get_transactions() const {
   TransactionsReply reply;
-  for (const auto& [transaction, lock] : control_state.get_locks().get_items()) {
-    reply.prepared_parts.push_back({transaction, lock.prepared_effects});
+  for (const auto& [transaction, lock] : control_state.get_locks().list_items()) {
+    reply.prepared_parts.push_back({transaction, lock->prepared_effects});
   }
   for (const auto& [id, result] : control_state.get_kept_results()) {
     reply.committed.push_back({shard, id});

@@ -88,6 +88,11 @@ bool ReplicaSet::run_timers() {
   for (std::size_t count = 0; count < replicas_per_call && timer_count_ > 0; ++count) {
     --timer_count_;
     timer_cursor_ = (timer_cursor_ + 1) % replicas_.size();
+    for (int depth = 0; depth <= Replica::max_prefetch_depth; ++depth) {
+      const std::size_t distance =
+          2 * (Replica::max_prefetch_depth + 1 - static_cast<std::size_t>(depth));
+      replicas_[(timer_cursor_ + distance) % replicas_.size()]->prefetch_state(depth);
+    }
     replicas_[timer_cursor_]->run_timers();
     replicas_[timer_cursor_]->get_state().get_cache().truncate_new_values();
   }

@@ -46,35 +46,39 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
       has_mutation(item.operations)) {
     item.status = {ErrorCode::Unauthorized, "reader credentials do not permit a write"};
   }
-  add_prefetch_targets(item);
-  if (++request_count_ == requests_.size() || !is_copied || prefetcher_.is_full()) {
+  operation_count_ += item.operations.size();
+  if (++request_count_ == requests_.size() || !is_copied ||
+      operation_count_ >= Prefetcher::capacity) {
     run_requests();
   }
   return true;
 }
 
-void RequestBatch::add_prefetch_targets(const DecodedRequest& item) {
-  Replica* const replica = replicas_.find_replica(item.request.shard);
-  if (!item.status.is_ok() || !has_operations(item.request.kind) || replica == nullptr) {
-    return;
+// Each pass reads only what the one before has prefetched, so the misses of all requests overlap.
+void RequestBatch::prefetch_state(std::span<const DecodedRequest> items) {
+  for (int depth = 0; depth <= Replica::max_request_prefetch_depth; ++depth) {
+    for (const DecodedRequest& item : items) {
+      const Replica* const replica = replicas_.find_replica(item.request.shard);
+      if (replica == nullptr || !item.status.is_ok() || !has_operations(item.request.kind)) {
+        continue;
+      }
+      replica->prefetch_request(item.request, depth);
+      if (depth == 1 && replica->get_leader() != nullptr) {
+        for (const Operation& operation : item.operations) {
+          prefetcher_.add_target(replica->get_state().get_cache().get_table(), operation.key,
+                                 make_field_cell_name(cell_name_, operation.field));
+        }
+      }
+    }
   }
-  const ShardLeader* const leader = replica->get_leader();
-  if (item.request.id.sequence != 0) {
-    (leader != nullptr ? leader->get_latest() : replica->get_state().get_committed())
-        .prefetch_client(item.request.id.client);
-  }
-  if (leader == nullptr) {
-    return;
-  }
-  for (const Operation& operation : item.operations) {
-    prefetcher_.add_target(replica->get_state().get_cache().get_table(), operation.key,
-                           make_field_cell_name(cell_name_, operation.field));
-  }
+  prefetcher_.prefetch_targets();
 }
 
 void RequestBatch::run_requests() {
-  prefetcher_.prefetch_targets();
-  for (DecodedRequest& item : std::span(requests_.data(), std::exchange(request_count_, 0))) {
+  const std::span items(requests_.data(), std::exchange(request_count_, 0));
+  operation_count_ = 0;
+  prefetch_state(items);
+  for (const DecodedRequest& item : items) {
     run_request(item);
   }
   bytes_.clear_contents();

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <functional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,7 +35,7 @@ class RequestBatch {
   void run_requests();
 
  private:
-  void add_prefetch_targets(const DecodedRequest& item);
+  void prefetch_state(std::span<const DecodedRequest> items);
   void run_request(const DecodedRequest& item);
   void sample_key(const DecodedRequest& item);
 
@@ -43,6 +44,7 @@ class RequestBatch {
   const ReplicaSet& replicas_;
   std::array<DecodedRequest, Prefetcher::capacity> requests_;
   std::size_t request_count_ = 0;
+  std::size_t operation_count_ = 0;
   ByteBuffer bytes_;  // Never grows, so views into it stay valid.
   Prefetcher prefetcher_;
   std::string cell_name_;
