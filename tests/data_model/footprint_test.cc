@@ -59,12 +59,13 @@ TEST(FootprintTest, TestsAnItemOnceHoweverManyKeysItShares) {
     }
   };
   const Request request = Request().set_field("first", "", "").set_field("second", "", "");
-  FootprintTable<int, Item> table;
-  table.insert_item(1, {request});
+  FootprintTable<RequestId, Item> table;
+  table.insert_item({}, {request});
   int visit_count = 0;
   for (const int expected_count : {1, 2}) {
-    table.visit_conflicts(request.get_operations(),
-                          [&](int /*id*/, const Item& /*item*/) { return ++visit_count > 0; });
+    table.visit_conflicts(
+        request.get_operations(),
+        [&](const RequestId& /*id*/, const Item& /*item*/) { return ++visit_count > 0; });
     EXPECT_EQ(visit_count, expected_count);
   }
 }

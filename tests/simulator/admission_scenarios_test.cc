@@ -31,11 +31,13 @@ class AdmissionScenario : public ScenarioTest {
     EXPECT_GT(count_refusals(reason), 0);
   }
 
+  // Of the leader only: a client that hears no replica assumes an outage, and repeats its requests.
   FilterId stall_replies(const TestSession& session) {
-    return filter_messages<ClientReply>(FilterAction::Stall,
-                                        [session](const Envelope& envelope, const auto&) {
-                                          return envelope.destination == &session.get_host();
-                                        });
+    return filter_messages<ClientReply>(
+        FilterAction::Stall,
+        [session, leader = &wait_for_leader().get_host()](const Envelope& envelope, const auto&) {
+          return envelope.source == leader && envelope.destination == &session.get_host();
+        });
   }
 
   static TestSession open_sibling(const TestSession& session) {
@@ -73,8 +75,14 @@ TEST_F(AdmissionScenario, KeepsOutputMemoryForResultsOfUsualSizeOnOtherConnectio
         RefusalReason::Output);
     get_network().remove_filter(filter);
     EXPECT_TRUE(wait_for_reply(small_reply).is_ok());
-    EXPECT_TRUE(wait_for_reply(replies.front()).is_ok());
-    expect_refusal(wait_for_reply(replies.back()), RefusalReason::Output);
+    int refused_count = 0;
+    for (const PendingReply& pending_reply : replies) {
+      if (const Reply reply = wait_for_reply(pending_reply); !reply.is_ok()) {
+        expect_refusal(reply, RefusalReason::Output);
+        ++refused_count;
+      }
+    }
+    EXPECT_EQ(refused_count, 11);
     run_for(100ms);
     EXPECT_TRUE(execute_request(session, make_get(consistency, "huge")).is_ok());
     run_for(100ms);
