@@ -177,6 +177,7 @@ void Election::start_pre_vote() {
 bool Election::start_election() {
   if (!candidate_.prepare_to_lead()) {
     COVER_BRANCH("A3_election_postponed");
+    campaign_time_ = environment_.clock.get_time();  // The attempt has not failed, so no backoff.
     return false;
   }
   ++environment_.counters.elections;

@@ -209,11 +209,12 @@ std::uint64_t RaftState::get_leader_priority(NodeId node) const {
   return get_last_view().has_voter(node) ? get_voter_priority(node) : UINT64_MAX;
 }
 
-bool RaftState::is_likely_leader() const {
+std::size_t RaftState::count_preceding_leaders() const {
   const auto precedes_own_node = [&](NodeId node) {
     return get_voter_priority(node) < get_voter_priority(environment_.node_id);
   };
-  return is_placed(environment_.node_id) && absl::c_count_if(placement_, precedes_own_node) < 2;
+  return is_placed(environment_.node_id) ? absl::c_count_if(placement_, precedes_own_node)
+                                         : SIZE_MAX;
 }
 
 std::uint64_t RaftState::get_voter_priority(NodeId node) const {

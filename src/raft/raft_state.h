@@ -91,8 +91,9 @@ class RaftState {
   // Spreads the shards of a failed node over the others: in each shard the lowest priority goes
   // first. The preferred leader has priority 0, and a node that is no voter goes last.
   [[nodiscard]] std::uint64_t get_leader_priority(NodeId node) const;
-  // A1: the placement makes this node the preferred leader or the first to succeed it.
-  [[nodiscard]] bool is_likely_leader() const;
+  // The number of nodes in the placement with a lower leader priority, or SIZE_MAX if it lacks this
+  // node.
+  [[nodiscard]] std::size_t count_preceding_leaders() const;
   // H5: the order in which members take over. The lowest goes first.
   [[nodiscard]] std::pair<int, std::uint64_t> get_succession_order(NodeId node) const {
     return {get_fitness_rank(environment_.peers.get_peer(node).fitness), get_leader_priority(node)};

@@ -17,7 +17,10 @@ Replica::Replica(const ShardEnvironment& environment, ShardId shard,
 
 void Replica::set_placement(std::vector<NodeId> placement) {
   raft_.get_state().set_placement(std::move(placement));
-  cells_.set_likely_leader(get_raft_state().is_likely_leader());
+  const std::size_t preceding_count = get_raft_state().count_preceding_leaders();
+  cells_.set_rank(preceding_count == 0   ? LeaderRank::Preferred
+                  : preceding_count == 1 ? LeaderRank::Successor
+                                         : LeaderRank::Other);
 }
 
 void Replica::prefetch_state(int depth) const {
@@ -80,11 +83,7 @@ void Replica::handle_events(RaftEvents events) {
         std::make_unique<ShardLeader>(environment_, raft, *raft_.get_leader(), state_, witness_);
     leader_->set_hash_conflict(integrity_.get_hash_conflict());
   }
-  // A follower waits for a full batch, except that a view drops witness records.
-  if (events.has_committed &&
-      (leader_ ||
-       raft.get_commit_index() >= state_.get_applied_index() + ShardState::apply_batch_size ||
-       raft.get_committed_view().position.index > state_.get_applied_index())) {
+  if (events.has_committed && (leader_ || has_full_batch())) {
     apply_entries();
   }
   if (events.can_admit_more) {
@@ -95,7 +94,17 @@ void Replica::handle_events(RaftEvents events) {
   }
 }
 
+// A view drops witness records, so it does not wait. The byte limit bounds the copy of A1.
+bool Replica::has_full_batch() const {
+  constexpr std::size_t max_batch_bytes = 64 * kibibyte;
+  const RaftState& raft = raft_.get_state();
+  return raft.get_commit_index() >= state_.get_applied_index() + ShardState::apply_batch_size ||
+         received_bytes_ >= max_batch_bytes ||
+         raft.get_committed_view().position.index > state_.get_applied_index();
+}
+
 void Replica::apply_entries() {
+  received_bytes_ = 0;
   state_.apply_entries();
   if (leader_) {
     leader_->handle_commit();
@@ -104,7 +113,11 @@ void Replica::apply_entries() {
 }
 
 std::size_t Replica::run_slice(std::size_t max_work) {
+  const bool was_deferring = cells_.is_deferring();
   const std::size_t work = state_.apply_effect_slice(max_work);
+  if (was_deferring && cells_.is_ready_to_lead()) {
+    handle_events(raft_.run_timers());  // A3: a postponed election need not wait for the tick.
+  }
   return work + (leader_ ? leader_->run_slice(max_work - std::min(work, max_work)) : 0);
 }
 
@@ -125,6 +138,7 @@ void Replica::erase_state() {
 }
 
 void Replica::handle_message(NodeId sender, const Append& message) {
+  received_bytes_ += message.run.entries.size();
   handle_events(raft_.handle_message(
       sender, message, environment_.admission.has_follower_capacity(message.run.entries.size())));
 }

@@ -60,6 +60,7 @@ class Replica {
 
  private:
   void handle_events(RaftEvents events);
+  [[nodiscard]] bool has_full_batch() const;
   void apply_entries();
   // Frees the applied entries that every member has, if there are at least min_entry_count.
   void trim_log(LogIndex min_entry_count);
@@ -74,6 +75,7 @@ class Replica {
   ShardState state_;
   CellIntegrity integrity_;
   std::unique_ptr<ShardLeader> leader_;
+  std::size_t received_bytes_ = 0;  // Of entries, since apply_entries last ran.
   std::unique_ptr<SnapshotReceiver> snapshot_receiver_;
   LogIndex previous_tick_commit_index_ = 0;
   Instant next_report_time_;

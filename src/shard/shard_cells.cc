@@ -33,7 +33,7 @@ void ShardCells::reset_cells(std::uint32_t generation) {
 void ShardCells::add_effects(LogIndex index, std::string_view effects,
                              std::unique_ptr<ByteBuffer> storage) {
   cached_effect_bytes_ += effects.size();
-  if (!is_likely_leader_) {
+  if (rank_ != LeaderRank::Preferred) {
     // A recovery would defer them all, also those that the cache has taken.
     environment_.cache_account.replay_bytes +=
         static_cast<std::int64_t>(std::exchange(cached_effect_bytes_, 0));
@@ -82,6 +82,7 @@ bool ShardCells::prepare_to_lead() {
 }
 
 void ShardCells::run_timers(bool is_following) {
+  has_followed_ |= is_following;
   if (is_candidate_ && is_following && environment_.clock.get_time() >= candidacy_end_time_) {
     is_candidate_ = false;
   }

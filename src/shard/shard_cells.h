@@ -10,6 +10,9 @@
 
 namespace tandemkv {
 
+// A1: the position of a replica in the order of leaders that the placement gives.
+enum class LeaderRank : std::uint8_t { Preferred, Successor, Other };
+
 // The cells of one replica that the store lacks, and their way into it (A1 to A3).
 //
 // From the oldest value of a cell to the newest, they are in the store, the cache, the queue and
@@ -22,7 +25,7 @@ class ShardCells final : public CandidateState {
   [[nodiscard]] CellCache& get_cache() const { return *cache_; }
   // True if add_effects leaves the cache alone.
   [[nodiscard]] bool is_deferring() const { return !needs_cache() || !buffer_.is_empty(); }
-  void set_likely_leader(bool is_likely_leader) { is_likely_leader_ = is_likely_leader; }
+  void set_rank(LeaderRank rank) { rank_ = rank; }
   // Discards all cells, and continues with those of another generation of the store.
   void reset_cells(std::uint32_t generation);
 
@@ -48,7 +51,10 @@ class ShardCells final : public CandidateState {
   bool write_back_records(ByteBuffer& pairs, std::size_t max_record_count);
 
  private:
-  [[nodiscard]] bool needs_cache() const { return is_likely_leader_ || is_candidate_; }
+  [[nodiscard]] bool needs_cache() const {
+    return rank_ == LeaderRank::Preferred || (rank_ == LeaderRank::Successor && has_followed_) ||
+           is_candidate_;
+  }
   [[nodiscard]] bool can_apply_buffer() const;
   void replace_cache(std::string generation_prefix);
   void select_buffer();
@@ -63,7 +69,8 @@ class ShardCells final : public CandidateState {
   // The last batch with effects of the buffer. Until it is durable, a load could miss them.
   StoreBatchNumber buffer_store_batch_ = 0;
   Instant candidacy_end_time_;
-  bool is_likely_leader_ = false;
+  LeaderRank rank_ = LeaderRank::Other;
+  bool has_followed_ = false;       // Until then a successor defers, which shortens a restart.
   bool is_candidate_ = false;       // Since prepare_to_lead, and while the replica leads.
   bool is_cache_outdated_ = false;  // The selected effects will reach the store without it.
   bool is_freezing_ = false;

@@ -26,7 +26,7 @@ class DeferralScenario : public ScenarioTest {
   SimulatedNode& find_deferring_node() {
     const std::vector<SimulatedNode*> followers = get_followers();
     return **std::ranges::find_if(followers, [](const SimulatedNode* node) {
-      return !node->get_raft_state(first_shard).is_likely_leader();
+      return node->get_raft_state(first_shard).count_preceding_leaders() > 1;
     });
   }
 
@@ -97,6 +97,74 @@ TEST_F(DeferralScenario, OnlyLeaderAndItsSuccessorCacheCells) {
   EXPECT_EQ(read_value("owner"), "player");
   EXPECT_EQ(&wait_for_leader(), caching_followers.front());
   EXPECT_EQ(get_account(wait_for_leader()).load_count, 0);
+}
+
+TEST_F(DeferralScenario, RestartedSuccessorDefersUntilItFollows) {
+  start_cluster();
+  write_value("owner", "player");
+  write_value("later", "value");  // Its WAL record has the commit index of the first.
+  const std::vector<SimulatedNode*> followers = get_followers();
+  SimulatedNode& successor = **std::ranges::find_if(
+      followers, [&](const SimulatedNode* node) { return has_cached_record(*node); });
+  successor.stop_process(Failure::ProcessCrash);
+  successor.start_process();
+  EXPECT_GT(get_account(successor).dirty_bytes, 0);
+  EXPECT_FALSE(has_cached_record(successor));
+
+  wait_until("the successor has applied its buffer", [&] { return has_cached_record(successor); });
+}
+
+TEST_F(DeferralScenario, FollowerCopiesFewLargeEntriesAtOnce) {
+  start_cluster();
+  const SimulatedNode& node = find_deferring_node();
+  const TestSession session = open_session();
+  PendingReply reply;
+  for (int count = 0; count < 200; ++count) {
+    reply = submit_request(session, make_set(Strong, "save", std::string(20 * kibibyte, 'x')));
+  }
+  LogIndex max_unapplied_count = 0;
+  wait_until("the last write has completed", [&] {
+    max_unapplied_count =
+        std::max(max_unapplied_count, node.get_raft_state(first_shard).get_commit_index() -
+                                          node.get_state(first_shard).get_applied_index());
+    return reply->has_value();
+  });
+  EXPECT_LE(max_unapplied_count, 8);
+}
+
+TEST_F(DeferralScenario, WaitingCandidateDoesNotBackOff) {
+  start_cluster();
+  SimulatedNode& node = find_deferring_node();
+  write_value("owner", "player");
+  node.get_storage().set_extra_latency(DiskOperation::StoreWrite, 10s);
+  node.request_checkpoint();
+  wait_until("the buffer is empty", [&] { return get_account(node).dirty_bytes == 0; });
+  restrict_elections(&node);
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+  run_for(3s);
+  const auto pre_vote_count =
+      count_messages<VoteReply>([&](const Envelope& envelope, const VoteReply& reply) {
+        return reply.shard == first_shard && envelope.destination == &node.get_host();
+      });
+
+  run_for(1s);
+  EXPECT_FALSE(node.is_leader(first_shard));
+  EXPECT_GE(*pre_vote_count, 3 * 9) << "three voters, and an idle node's tick of 100 ms";
+  node.get_storage().clear_extra_latencies();
+}
+
+TEST_F(DeferralScenario, CandidateCampaignsAsSoonAsItsBufferIsEmpty) {
+  options_.settings.slice_cell_count = 32;
+  start_cluster();
+  SimulatedNode& node = find_deferring_node();
+  write_small_records(1000);
+  restrict_elections(&node);
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+
+  wait_until("the buffer is empty",
+             [&] { return node.get_state(first_shard).get_cells().is_ready_to_lead(); });
+  wait_until(
+      "the node leads", [&] { return node.is_leader(first_shard); }, 5ms);
 }
 
 TEST_F(DeferralScenario, CandidateAppliesBufferInSlices) {
