@@ -27,6 +27,9 @@ struct CacheAccount {
   std::size_t large_value_bytes = SIZE_MAX;
   // Of one load. A slice of a write-back visits a multiple of it.
   std::size_t slice_cell_count = CellList::max_chunk_cell_count;
+  // A larger record keeps only its dirty cells after a write-back. It could otherwise outgrow the
+  // cache, since a record that is written all the time is never evicted.
+  std::size_t max_record_bytes = SIZE_MAX;
   std::size_t total_bytes = 0;
   std::size_t dirty_bytes = 0;  // Of dirty records, which cannot be evicted.
   // The memory that replaying the WAL from the last checkpoint would take, approximately.
@@ -103,6 +106,8 @@ class CellCache {
   bool evict_records(std::size_t max_record_count);
   // Truncates the large values that were loaded or written back and have been read at most once.
   void truncate_new_values();
+  // Erases a slice of the clean cells of a record above max_record_bytes. Returns true if it did.
+  bool shrink_large_records();
   [[nodiscard]] bool is_nearly_all_dirty() const { return dirty_bytes_ >= total_bytes_ / 8 * 7; }
 
   [[nodiscard]] const std::string& get_generation_prefix() const { return generation_prefix_; }
@@ -150,6 +155,7 @@ class CellCache {
                    std::string_view value);
   void write_back_slots(WriteBackSlice& slice);
   void write_back_cells(WriteBackSlice& slice);
+  void erase_clean_cells(RecordCursor& cursor);
   void erase_tail(Record& record);
   void erase_record(Record& record);
 
@@ -166,8 +172,9 @@ class CellCache {
   std::deque<Record*> loaded_records_;
   std::deque<Record*> written_records_;
   std::deque<RecordCursor> unfinished_truncations_;
-  std::size_t selected_count_ = 0;  // A prefix of dirty_records_.
-  RecordCursor write_back_cursor_;  // Its record has left dirty_records_, or is null.
+  std::deque<RecordCursor> large_records_;  // Each at most once. See max_record_bytes.
+  std::size_t selected_count_ = 0;          // A prefix of dirty_records_.
+  RecordCursor write_back_cursor_;          // Its record has left dirty_records_, or is null.
   SlotDeletions slot_deletions_;
   std::vector<SlotDeletions> selected_slot_deletions_;
   // While freezing, a dirty cell with this parity was written after begin_freeze.

@@ -181,9 +181,47 @@ void CellCache::write_back_cells(WriteBackSlice& slice) {
     queue_truncation(record, written_records_);
   }
   if (write_back_cursor_.next_name.empty()) {
-    --record.pin_count;
     write_back_cursor_.record = nullptr;
+    if (record.memory_bytes > account_.max_record_bytes &&
+        std::ranges::find(large_records_, &record, &RecordCursor::record) == large_records_.end())
+        [[unlikely]] {
+      large_records_.push_back({&record});  // It takes over the pin.
+    } else {
+      --record.pin_count;
+    }
   }
+}
+
+bool CellCache::shrink_large_records() {
+  const auto cursor = std::ranges::find_if(large_records_, [&](const RecordCursor& item) {
+    return item.record->pin_count == 1 && is_stored(*item.record);
+  });
+  if (cursor == large_records_.end()) {
+    return false;
+  }
+  erase_clean_cells(*cursor);
+  if (cursor->next_name.empty()) {
+    --cursor->record->pin_count;
+    large_records_.erase(cursor);
+  }
+  return true;
+}
+
+// The record then is like a follower's: it has no loaded range, and a load completes its cells.
+void CellCache::erase_clean_cells(RecordCursor& cursor) {
+  COVER_BRANCH("cache_large_record_shrunk");
+  Record& record = *cursor.record;
+  record.is_complete = false;
+  loaded_names_.erase(&record);
+  is_fully_cached_ = false;
+  std::size_t visit_count = 0;
+  cursor.next_name = record.cells.update_cells(
+      cursor.next_name, [&] { return ++visit_count <= 8 * account_.slice_cell_count; },
+      [&](const Cell& cell) {
+        const bool is_needed = cell.is_dirty || cell.newest_version >= first_live_version;
+        change_memory_bytes(record, is_needed ? 0 : cell.get_memory_bytes(), 0);
+        return is_needed;
+      });
 }
 
 }  // namespace tandemkv

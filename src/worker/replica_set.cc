@@ -95,6 +95,7 @@ bool ReplicaSet::run_timers() {
     }
     replicas_[timer_cursor_]->run_timers();
     replicas_[timer_cursor_]->get_state().get_cache().truncate_new_values();
+    replicas_[timer_cursor_]->get_state().get_cache().shrink_large_records();
   }
   return timer_count_ > 0;
 }
@@ -143,6 +144,9 @@ bool ReplicaSet::evict_records(std::size_t record_count) {
     }
     const Replica& replica = *replicas_[eviction_cursor_];
     CellCache& cache = replica.get_state().get_cache();
+    if (cache.shrink_large_records()) {
+      return true;
+    }
     if (replica.get_leader() != nullptr) {
       has_progress |= are_leaders_spared_ || cache.evict_records(records_per_visit);
     } else if (!cache.is_nearly_all_dirty() && cache.evict_records(records_per_visit)) {

@@ -90,6 +90,32 @@ TEST_F(CellCacheTest, TruncatesOnlyLargeBytesFieldsAndReloadsThem) {
   EXPECT_EQ(account_.total_bytes, full_bytes);
 }
 
+TEST_F(CellCacheTest, RecordThatIsAlwaysDirtyLosesItsStoredCellsOnceItIsLarge) {
+  account_.max_record_bytes = 2 * large_value.size();
+  write_cell("e1", large_value);
+  write_back_and_truncate();
+  EXPECT_FALSE(cache_->shrink_large_records());
+
+  write_cell("e2", large_value);
+  start_write_back();
+  write_cell("e3", "new");
+  EXPECT_FALSE(cache_->shrink_large_records());
+  finish_write_back();
+  RecordPins pins;
+  pins.pin_record(get_record());
+  EXPECT_FALSE(cache_->shrink_large_records());
+  pins.release_records();
+  EXPECT_TRUE(cache_->shrink_large_records());
+
+  EXPECT_LT(account_.dirty_bytes, large_value.size());
+  EXPECT_EQ(account_.total_bytes, account_.dirty_bytes);
+  EXPECT_FALSE(cache_->is_loaded(get_record(), "e1"));
+  load_record();
+  EXPECT_EQ(read_cell("e1"), large_value);
+  EXPECT_EQ(read_cell("e2"), large_value);
+  EXPECT_EQ(read_cell("e3"), "new");
+}
+
 TEST_F(CellCacheTest, KeepsValueUntilStoreHasIt) {
   write_cell("fsave", large_value);
   advance_clock_hand();
