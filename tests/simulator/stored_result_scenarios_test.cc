@@ -134,6 +134,22 @@ TEST_F(StoredResultScenario, AnswersRetryFromTheStoreAfterAllNodesRestart) {
   }
 }
 
+// T4: the participant learns the decision without the client, and the decider discards its copy.
+TEST_F(StoredResultScenario, KeepsResultForTheClientAfterParticipantsHaveFinished) {
+  const FilterId filter = filter_messages<ClientReply>(
+      FilterAction::Drop,
+      [](const Envelope&, const auto& reply) { return reply.result.size() > large_value.size(); });
+  const PendingReply reply = submit_request(
+      open_session(false), make_login(Strong).get_field(get_key(second_shard), "coins"));
+  run_for(8s);
+  wait_for_leader().stop_process(Failure::ProcessCrash);  // The client then repeats its request.
+  get_network().remove_filter(filter);
+
+  const Reply result = wait_for_reply(reply);
+  ASSERT_TRUE(result.is_ok()) << result.status.message;
+  EXPECT_EQ(result.results.at(1).value, large_value);
+}
+
 TEST_F(StoredResultScenario, RefusesRequestsThatNameAResultRecord) {
   const Request request = Request(Strong).delete_record(make_result_key(1));
   EXPECT_EQ(execute_request(open_session(), request).status.code, ErrorCode::InvalidArgument);
