@@ -77,3 +77,29 @@ positions out of order now go to a B-tree, so that the usual append stays one ve
 - Choosing the receiver by its measured load. The hash needs no message, and second transfers fill an idle link.
 - Continuing a transfer under another leader, whose store has another checkpoint.
 - Serving with three unverified replicas. That gives up V2's tolerance of an old disk; `shard vouch` leaves the choice to the operator.
+
+# Catch-up from the WAL
+
+The transfers above moved whole shards to replace seconds of entries, which were still in the WAL. Nodes now retain it for absent members, and
+a leader sends from it (protocol.md, W1 and W2). Service no longer waits for the stale replicas either (V2). `power_loss.py` then sent no snapshot, and still measured 12.6 s.
+
+My first guess was the elections. They took 0.1 to 0.5 s: the rest was the replay of 1.15 GB of WAL on each current node, at 100 MB/s. The same directories, on 8 cores with one disk:
+
+| Change, each on top of the last | Until every shard serves, s |
+|---|---|
+| None | 12.6, 12.6 |
+| Three of five replicas defer their effects | 9.6, 13.4, 15.3, 16.3 |
+| Replay applies 128 entries at a time instead of each WAL record's few, so that prefetching works | 7.6, 8.8, 9.2, 9.4 |
+| The heap reserve follows the replay | 5.1, 5.1, 7.0, 7.1 |
+| Control: `dd` reads the three WALs | 2.4 |
+
+The spread is the hypervisor's. After an idle minute it has taken the guest's free pages, and first touches were then 38 of the 61% of busy samples.
+The control shows that no replay reaches 3 s with a WAL of that size, so `checkpoint_wal_bytes` decides. With the table store, in alternating runs:
+
+| `checkpoint_wal_bytes` | Until every shard serves, s | Until all replicas have caught up, s |
+|---|---|---|
+| 1 GiB, the default | 5.7, 5.7, 5.5 | 10.6, 10.2, 9.7 |
+| 256 MiB | 1.7, 2.1, 3.4 | 6.3, 6.6, 9.5 |
+| 128 MiB, one run of an earlier build | 1.0 | 6.5 |
+
+The cost of smaller checkpoints to the main job was not measured, so the default stayed.
