@@ -122,7 +122,8 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
   Task& task = task_pool_.acquire_slot([this](Task& slot, std::size_t /*index*/) {
     slot.timer.callback = [this, &slot] { advance_task(slot); };
   });
-  context_.closed_loop_detector.record_submission(++unanswered_count_, context_.get_time());
+  context_.closed_loop_detector.record_submission(session, ++unanswered_count_,
+                                                  context_.get_time());
   task.session = &get_session(session);
   task.number = number;
   task.callback = callback ? std::move(callback) : [](const Reply& /*reply*/) {};
@@ -451,8 +452,8 @@ void SessionScheduler::answer_caller(Task& task, Reply reply) {
   if (is_first) {
     wake_first_task(session);
   }
+  context_.closed_loop_detector.record_answer(session.id, --unanswered_count_, context_.get_time());
   release_if_idle(session);
-  context_.closed_loop_detector.record_answer(--unanswered_count_, context_.get_time());
   record_reply(task, reply);
   std::exchange(task.callback, nullptr)(std::move(reply));
 }

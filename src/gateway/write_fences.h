@@ -14,9 +14,9 @@ inline constexpr std::chrono::milliseconds fence_time_to_live = std::chrono::hou
 // A lease uses this many fields of a record in turn. A write to a field whose last write has not
 // committed would lose the fast path.
 inline constexpr std::size_t inline_slot_count = 4;
-// Per gateway. Each lease costs 20 header updates per second, which is no fewer than a connection
-// has writes once this many are busy.
-inline constexpr std::size_t max_lease_count = 512;
+// Per gateway. With more busy connections CPU time is the limit, not the round trip, and a shared
+// update of their headers takes less of it.
+inline constexpr std::size_t max_lease_count = 128;
 static_assert(max_lease_count * inline_slot_count < max_operation_count,
               "one request must delete the fields of all leases");
 

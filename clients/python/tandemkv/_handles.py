@@ -9,8 +9,8 @@ from .errors import ERROR_CLASSES, InvalidArgumentError, RolledBackError, Tandem
 from .reply import Event, Reply
 from .request import Request, check_range, convert_timeout
 
-# Calls a submitting function of the C API with a session's address and user_data.
-SubmitFunction = Callable[[int, int], object]
+# A request, or a submitting function of the C API that takes a session's address and user_data.
+Call = Request | Callable[[int, int], object]
 
 _process_id = os.getpid()
 
@@ -30,9 +30,12 @@ def _encode_text(name: str, text: str | os.PathLike[str]) -> bytes:
     return encoded_text
 
 
-def bind_request(request: Request) -> SubmitFunction:
-    return lambda session, user_data: _native.submit_request(
-        session, request._make_native_request(), request._make_native_idempotency_key(), user_data)
+def submit_call(session_address: int, call: Call, user_data: int) -> None:
+    if isinstance(call, Request):
+        _native.submit_request(session_address, call._make_native_request(),
+                               call._make_native_idempotency_key(), user_data)
+    else:
+        call(session_address, user_data)
 
 
 def _free_address(free: Callable[[int], None], address: int, process_id: int) -> None:

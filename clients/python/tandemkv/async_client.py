@@ -3,15 +3,13 @@
 import asyncio
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
-from typing import Any, Self, TypeVar
+from typing import Any, Self
 
 from . import _native
-from ._handles import ClientHandle, SessionHandle, SubmitFunction, bind_request
+from ._handles import Call, ClientHandle, SessionHandle, submit_call
 from .errors import OverloadedError, RolledBackError, TandemKVError, UnavailableError
 from .reply import Event, Reply, consume_event, get_token
 from .request import Request
-
-_Result = TypeVar("_Result")
 
 
 @dataclass(frozen=True, eq=False)
@@ -42,7 +40,7 @@ class AsyncSession(SessionHandle):
 
     def execute_request(self, request: Request) -> Coroutine[Any, Any, Reply]:
         """Run request after the session's earlier ones."""
-        return self._run_call(bind_request(request), lambda reply: reply, self._last_interruption)
+        return self._run_call(request, None, self._last_interruption)
 
     def flush_writes(self) -> Coroutine[Any, Any, None]:
         """Wait until all earlier writes of the session are committed."""
@@ -52,30 +50,31 @@ class AsyncSession(SessionHandle):
         """Flush, and return a token with which another client continues this session."""
         return self._run_call(_native.submit_export, get_token, self._last_interruption)
 
-    async def _run_call(self, submit: SubmitFunction, convert_reply: Callable[[Reply], _Result],
-                        known_interruption: _Interruption | None) -> _Result:
+    # One coroutine without closures, since each object of a pending call adds work for the garbage
+    # collector.
+    async def _run_call(self, call: Call, convert_reply: Callable[[Reply], Any] | None,
+                        known_interruption: _Interruption | None) -> Any:
         # A task starts an iteration after create_task, but the application decided on it earlier.
-        if (interruption := self._last_interruption) and interruption is not known_interruption:
-            # An empty request has no effect, and takes the call's number and turn.
-            event = await self._wait_for_reply(bind_request(Request()))
-            raise interruption.make_follower_error(event.outcome.request_number)
-        event = await self._wait_for_reply(submit)
-        try:
-            return convert_reply(self._deliver_reply(event))
-        except TandemKVError as error:
-            if error.interrupted_by == error.request_number:
-                self._last_interruption = _Interruption(error.request_number, type(error))
-            raise
-
-    async def _wait_for_reply(self, submit: SubmitFunction) -> Event:
+        missed_interruption = (
+            None if self._last_interruption is known_interruption else self._last_interruption)
         future = self._client._create_future(self)
-        submit(self._get_address(), id(future))
+        # An empty request has no effect, and takes the call's number and turn.
+        submit_call(self._get_address(), Request() if missed_interruption else call, id(future))
         try:
-            return await future
+            event = await future
         except asyncio.CancelledError:
             if future.done() and not future.cancelled():
                 self._discard_reply(future.result())
             raise
+        if missed_interruption:
+            raise missed_interruption.make_follower_error(event.outcome.request_number)
+        try:
+            reply = self._deliver_reply(event)
+        except TandemKVError as error:
+            if error.interrupted_by == error.request_number:
+                self._last_interruption = _Interruption(error.request_number, type(error))
+            raise
+        return convert_reply(reply) if convert_reply else reply
 
 
 class AsyncClient(ClientHandle):

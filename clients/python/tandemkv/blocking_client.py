@@ -7,7 +7,7 @@ import threading
 from typing import Self
 
 from . import _native
-from ._handles import ClientHandle, SessionHandle, SubmitFunction, bind_request
+from ._handles import Call, ClientHandle, SessionHandle, submit_call
 from .reply import Event, Reply, consume_event, get_token
 from .request import Request
 
@@ -31,7 +31,7 @@ class Session(SessionHandle):
 
     def execute_request(self, request: Request) -> Reply:
         """Run request after the session's earlier ones."""
-        return self._run_call(bind_request(request))
+        return self._run_call(request)
 
     def flush_writes(self) -> None:
         """Wait until all earlier writes of the session are committed."""
@@ -41,12 +41,12 @@ class Session(SessionHandle):
         """Flush, and return a token with which another client continues this session."""
         return get_token(self._run_call(_native.submit_export))
 
-    def _run_call(self, submit: SubmitFunction) -> Reply:
+    def _run_call(self, call: Call) -> Reply:
         call_id = next(_call_ids)
         address = self._get_address()
         event = None
         try:
-            submit(address, call_id)
+            submit_call(address, call, call_id)
             while event is None:
                 event = self._client._wait_for_event(call_id)
         except BaseException:
