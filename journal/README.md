@@ -28,6 +28,7 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 - [disk-space](disk-space.md): A full disk, and interrupted commands
 - [damage](damage.md): Detecting and repairing damaged disks
 - [memory-budget](memory-budget.md): Bounding a node's memory, with an active set larger than the cache
+- [memory-limit](memory-limit.md): One budget for connections, clients and requests in transit
 - [large-read-memory](large-read-memory.md): The memory and latency of large cold reads
 - [large-records](large-records.md): Records of millions of fields
 - [memory-latency](memory-latency.md): Cache misses and page faults
