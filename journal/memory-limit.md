@@ -27,7 +27,7 @@ memory is not included. Each cell is one run of `measure_memory.py`.
 | 300 clients read 8 MiB | 738 | 445 |
 | 100 gateway connections write 8 MiB | 690 | 249 |
 | 300 clients write and read 1 MiB | 405 | 269 |
-| 20,000 clients write to 64 keys and close | 49 | |
+| 20,000 clients write to 64 keys and close | 49 | 56 |
 | 100 gateway connections do not read (the gateway) | 160 | 160 |
 
 The pools alone thus passed their tests, and left the first load as bad as before. A list of the live allocations at the peak showed why:
