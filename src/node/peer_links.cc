@@ -172,6 +172,7 @@ ConnectionId PeerLinks::accept_connection(ConnectionId connection, const Hello& 
   link.inbound = connection;
   link.min_round_trip = Duration::max();
   link.state.boot_id = hello.boot_id;
+  link.state.feature_level = hello.feature_level;
   link.requested_time = clock_.get_time();
   if (link.state.connection == ConnectionId::None) {
     connect_link(hello.sender, link);

@@ -9,12 +9,14 @@
 #include "raft/append_stream.h"
 #include "raft/send_window.h"
 #include "wal/group_commit.h"
+#include "wire/feature_level.h"
 
 namespace tandemkv {
 
 struct PeerState {
   ConnectionId connection = ConnectionId::None;  // For sending.
   BootId boot_id = BootId::None;                 // Of the last Hello.
+  std::uint32_t feature_level = 0;               // Likewise.
   bool is_alive = false;                         // Frames pass in both directions.
   bool is_stopping = false;
   Fitness fitness = Fitness::Fit;
@@ -69,7 +71,9 @@ class PeerChannel {
 
  protected:
   Transport& transport_;
-  PeerState own_state_{.connection = GroupCommit::own_connection, .is_alive = true};
+  PeerState own_state_{.connection = GroupCommit::own_connection,
+                       .feature_level = get_feature_level(),
+                       .is_alive = true};
 
  private:
   GroupCommit& group_commit_;

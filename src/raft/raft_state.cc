@@ -221,6 +221,14 @@ std::uint64_t RaftState::get_voter_priority(NodeId node) const {
   return placement_.front() == node ? 0 : hash_bytes(encode_to_string(get_shard(), node)) | 1;
 }
 
+std::uint32_t RaftState::get_common_feature_level() const {
+  std::uint32_t level = get_feature_level();
+  for (const Member& member : get_last_view().members) {
+    level = std::min(level, environment_.peers.get_peer(member.node).feature_level);
+  }
+  return level;
+}
+
 bool RaftState::is_fitter(NodeId node) const {
   const PeerState& peer = environment_.peers.get_peer(node);
   return peer.is_alive && !peer.is_stopping &&

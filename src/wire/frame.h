@@ -59,9 +59,11 @@ Type get_frame_type(std::string_view payload) {
   return payload.empty() ? Type{} : static_cast<Type>(payload[0]);
 }
 
-// Precondition: payload is not empty.
+// Ignores the fields that a later release has added at the end. Precondition: payload is not empty.
 [[nodiscard]] bool decode_frame(std::string_view payload, auto& message) {
-  return decode_fields(payload.substr(1), message);
+  Decoder decoder(payload.substr(1));
+  decoder(message);
+  return decoder.is_ok();
 }
 
 }  // namespace tandemkv

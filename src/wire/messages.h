@@ -11,6 +11,7 @@
 #include "common/quorum.h"
 #include "common/types.h"
 #include "tandemkv/status.h"
+#include "wire/feature_level.h"
 #include "wire/refusal_reason.h"
 
 namespace tandemkv {
@@ -79,11 +80,12 @@ struct Hello {
   std::string_view sender_address;
 
   bool uses_reserve = false;  // ClientOptions::uses_reserved_connections.
+  std::uint32_t feature_level = get_feature_level();
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.cluster_name, self.shard_count, self.target, self.cluster_id,
           self.accepts_legacy_target, self.sender, self.boot_id, self.placement_hash,
-          self.sender_address, self.uses_reserve);
+          self.sender_address, self.uses_reserve, self.feature_level);
   }
 };
 

@@ -33,10 +33,13 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
   }
   item.request = {};
   const ClientRequest& request = item.request;
-  if (!decode_fields(item.encoded_request, item.request) ||
-      request.shard > config_.get_metadata_shard()) {
+  Decoder decoder(item.encoded_request);
+  decoder(item.request);
+  if (!decoder.is_ok() || request.shard > config_.get_metadata_shard()) {
     return false;
   }
+  // A later release may have added fields.
+  item.encoded_request.remove_suffix(decoder.get_remainder().size());
   bytes_.set_size(bytes_.get_size() + (is_copied ? encoded_request.size() : 0));
   item.status =
       request.shard != config_.get_metadata_shard() || rights.is_operator || rights.is_peer

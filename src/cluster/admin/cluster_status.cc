@@ -192,6 +192,7 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
     }
     item.version = report->process.version;
     item.certificate_expiry_time = report->process.certificate_expiry_time;
+    item.feature_level = report->process.feature_level;
     item.certificate_warning = report->process.certificate_warning;
     status.legacy_nodes.insert(report->legacy_nodes.begin(), report->legacy_nodes.end());
     item.replica_count = report->replica_count;

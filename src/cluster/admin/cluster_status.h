@@ -27,6 +27,7 @@ struct NodeStatus {
   std::string version;
   std::int64_t certificate_expiry_time = 0;
   std::string certificate_warning;
+  std::uint32_t feature_level = 0;
   std::string disk_problem;   // Empty while space is ample.
   std::string clock_problem;  // Empty if its clock agrees with the cluster time.
   std::string fitness;
@@ -73,9 +74,9 @@ struct ClusterStatus {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, id, address, zone, version, certificate_expiry_time,
-                                   certificate_warning, is_up, error, replica_count, leader_count,
-                                   request_count, old_disk_evidence, clock_problem, fitness,
-                                   fitness_problem, disk_problem)
+                                   certificate_warning, feature_level, is_up, error, replica_count,
+                                   leader_count, request_count, old_disk_evidence, clock_problem,
+                                   fitness, fitness_problem, disk_problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, shard, is_available, leader, term, voters,
                                    commit_index, pending_entry_count, max_follower_lag,
                                    waiting_request_count, scrub_time_ms, problem, vouchable_nodes)

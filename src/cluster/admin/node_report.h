@@ -12,6 +12,7 @@
 #include "common/cell_condition.h"
 #include "common/quorum.h"
 #include "common/types.h"
+#include "wire/feature_level.h"
 
 namespace tandemkv {
 
@@ -62,10 +63,11 @@ inline void keep_hottest_keys(std::vector<HotKey>& keys, std::size_t max_count) 
 
 struct ProcessReport {
   std::string version;
-  std::int64_t certificate_expiry_time = 0;  // Unix time in seconds. 0 without TLS.
+  std::uint32_t feature_level = get_feature_level();  // That all of its shards may use.
+  std::int64_t certificate_expiry_time = 0;           // Unix time in seconds. 0 without TLS.
   std::string certificate_warning;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessReport, version, certificate_expiry_time,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessReport, version, feature_level, certificate_expiry_time,
                                    certificate_warning)
 
 // The counts leave out the metadata shard.

@@ -104,6 +104,8 @@ NodeReport build_node_report(const Node& node, bool is_summary) {
     if (replica->get_raft_state().is_inactive()) {
       continue;
     }
+    report.process.feature_level = std::min(report.process.feature_level,
+                                            replica->get_raft_state().get_common_feature_level());
     if (!is_summary) {
       report.replicas.push_back(build_replica_report(node, *replica));
     }

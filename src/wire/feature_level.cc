@@ -1,0 +1,7 @@
+#include "wire/feature_level.h"
+
+namespace tandemkv {
+
+std::uint32_t get_feature_level() { return 1; }
+
+}  // namespace tandemkv
