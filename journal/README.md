@@ -5,6 +5,7 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 
 ## Protocol
 
+- [core-layout](core-layout.md): Separating Raft from the shard and the node
 - [core-structure](core-structure.md): The structure of the replication core
 - [batching-and-polling](batching-and-polling.md): The batch window, polling, and what flushes at once
 - [witness-sync](witness-sync.md): One sync or two for a witness record and its entry
@@ -35,6 +36,9 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 
 ## Network and load
 
+- [lean-leader](lean-leader.md): Flat tables, prefetching and profile-guided optimization
+- [pacing](pacing.md): Spacing iterations and WAL writes, and detecting closed loops
+- [pair-replication](pair-replication.md): One reply for the Appends of all shards on a link
 - [event-loop-and-sockets](event-loop-and-sockets.md): The event loop and the socket layer
 - [tcp-or-udp](tcp-or-udp.md): TCP or UDP for thousands of clients
 - [fan-in](fan-in.md): The cost of fan-in, and connection storms

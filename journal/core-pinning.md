@@ -34,3 +34,17 @@ option. It is not a default, since two processes that pin to one core halve each
 
 Threads inherit their creator's affinity, and RocksDB and the worker pools start threads late. Setting the
 process's default thread attributes covers all of them in one place.
+
+## Pinning by default
+
+With all threads of five nodes confined to 12 cores, at 300,000 operations/s for 15 s, one run each:
+
+| Placement | Causal p99 / strong p99, ms |
+|---|---|
+| The scheduler's | 62 / 76 |
+| Loops only kept off the last core | 12.5 / 27 |
+| Background threads at `SCHED_IDLE` | Requests failed |
+| Each loop on its own core, other threads on the rest (chosen) | 1.04 / 7.3 |
+
+So pinning became the default after all. The objection above, that two processes choose one core, is met by claims that all nodes of a machine
+see, and by moving a loop that waits for its core. On 8 cores the automatic choice gave 1.4 / 15.9 ms.
