@@ -43,7 +43,8 @@ std::string extend_frames(int descriptor, std::string_view bytes) {
 }  // namespace
 }  // namespace tandemkv
 
-// NOLINTBEGIN(*-reserved-identifier,readability-identifier-naming): the linker's --wrap names these.
+// The linker's --wrap names these.
+// NOLINTBEGIN(*-reserved-identifier,readability-identifier-naming)
 extern "C" ssize_t __real_send(int descriptor, const void* data, std::size_t size, int flags);
 
 extern "C" ssize_t __wrap_send(int descriptor, const void* data, std::size_t size, int flags) {
