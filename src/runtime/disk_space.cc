@@ -23,13 +23,15 @@ constexpr std::uint64_t release_step_bytes = 256 * kibibyte;
 // Measurements are frequent enough for a disk that fills at this rate.
 constexpr std::uint64_t max_written_bytes_per_ms = 8 * mebibyte;
 
-std::uint64_t count_file_bytes(const fs::path& directory) {
+// Adds the number of files to file_count.
+std::uint64_t count_file_bytes(const fs::path& directory, std::int64_t& file_count) {
   std::uint64_t byte_count = 0;
   std::error_code error;
   for (fs::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
     if (struct stat file = {}; ::stat(entry->path().c_str(), &file) == 0) {
       byte_count += file.st_size;
+      ++file_count;
     }
   }
   return byte_count;
@@ -81,15 +83,17 @@ DiskBudget DiskSpace::measure_budget() {
   const std::uint64_t available_bytes =
       std::min<std::uint64_t>(space.available, DiskBudget().free_bytes);
   DiskBudget budget{.free_bytes = available_bytes + reserve_bytes_};
-  // Counting takes a system call per file.
+  // Counting takes a system call per file, so a store of many files is counted less often.
+  const std::uint64_t changed_bytes = std::max(budget.free_bytes, counted_free_bytes_) -
+                                      std::min(budget.free_bytes, counted_free_bytes_);
   if (const auto now = std::chrono::steady_clock::now();
-      now - count_time_ > 10s || std::max(budget.free_bytes, counted_free_bytes_) -
-                                         std::min(budget.free_bytes, counted_free_bytes_) >
-                                     own_bytes_ / 64) {
+      now - count_time_ > 10s ||
+      (changed_bytes > own_bytes_ / 64 && now - count_time_ >= file_count_ / 1000 * 500ms)) {
+    file_count_ = 0;
     count_time_ = now;
     counted_free_bytes_ = budget.free_bytes;
-    wal_bytes_ = count_file_bytes(wal_directory_);
-    own_bytes_ = wal_bytes_ + count_file_bytes(store_directory_);
+    wal_bytes_ = count_file_bytes(wal_directory_, file_count_);
+    own_bytes_ = wal_bytes_ + count_file_bytes(store_directory_, file_count_);
   }
   const std::uint64_t used_bytes = space.capacity - space.free;
   budget.own_bytes = own_bytes_;

@@ -45,6 +45,7 @@ class DiskSpace {
   std::uint64_t target_reserve_bytes_ = 0;
   std::uint64_t own_bytes_ = 0;
   std::uint64_t wal_bytes_ = 0;
+  std::int64_t file_count_ = 0;
   std::uint64_t counted_free_bytes_ = 0;  // When own_bytes_ was counted.
   std::chrono::steady_clock::time_point count_time_;
   std::chrono::steady_clock::time_point exhaustion_time_;  // The latest.
