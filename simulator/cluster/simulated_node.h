@@ -70,6 +70,7 @@ class SimulatedNode {
   [[nodiscard]] const RaftState& get_raft_state(ShardId shard) const;
   // Precondition, also for the two above: the node runs a replica of shard.
   [[nodiscard]] const Replica& get_replica(ShardId shard) const;
+  [[nodiscard]] std::uint64_t get_live_wal_bytes() const { return wal_->get_live_bytes(); }
   [[nodiscard]] std::uint64_t get_sync_count() const { return wal_->get_durable_batch(); }
 
  private:

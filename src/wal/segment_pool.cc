@@ -62,8 +62,9 @@ void SegmentPool::release_before(WalPosition start) {
   CHECK_INVARIANT(start <= end_, "released segment {} offset {} is past segment {} offset {}",
                   start.segment, start.offset, end_.segment, end_.offset);
   if (start > start_) {
-    cycle_bytes_ = count_bytes(start_, start);
-    live_bytes_ -= cycle_bytes_;
+    const std::uint64_t byte_count = count_bytes(start_, start);
+    cycle_bytes_ = byte_count + (std::exchange(is_new_cycle_, false) ? 0 : cycle_bytes_);
+    live_bytes_ -= byte_count;
     start_ = start;
   }
   is_recycling_due_ = true;

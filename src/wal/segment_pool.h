@@ -28,6 +28,8 @@ class SegmentPool {
 
   // Moves the end of the live range forward to end, across byte_count bytes.
   void extend_live_range(WalPosition end, std::uint64_t byte_count);
+  // The releases from now on belong to another checkpoint.
+  void start_cycle() { is_new_cycle_ = true; }
   // Moves the start of the live range forward.
   void release_before(WalPosition start);
   // Keeps the released segments from first_segment on.
@@ -57,7 +59,8 @@ class SegmentPool {
   std::uint64_t live_bytes_ = 0;
   std::uint64_t spare_bytes_ = 0;
   std::uint64_t max_spare_bytes_ = UINT64_MAX;
-  std::uint64_t cycle_bytes_ = 0;  // Freed by the last release.
+  std::uint64_t cycle_bytes_ = 0;  // Freed by the last checkpoint that has freed any.
+  bool is_new_cycle_ = true;
   bool is_recycling_due_ = false;
   bool is_job_running_ = false;
 };

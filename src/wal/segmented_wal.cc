@@ -116,6 +116,7 @@ void SegmentedWal::start_write() {
 
 std::string SegmentedWal::start_checkpoint() {
   CHECK_INVARIANT(!is_writing(), "batch {} is being written", open_batch_ - 1);
+  pool_.start_cycle();
   return encode_cursor(end_);
 }
 

@@ -43,10 +43,11 @@ class Wal {
   virtual ~Wal() = default;
 
   // Call once, first. Passes the payload of every frame from cursor on to handle_frame, up to the
-  // end or the first damage, and makes those frames durable. cursor is empty or from
-  // start_checkpoint. After Empty or Damaged, new batches are reachable only from a new cursor,
-  // and recovery from the given cursor keeps giving the same condition until release_segments.
-  // Fails, and writes nothing, if cursor or a fragment has another format version.
+  // end or the first damage, and makes those frames durable. cursor is empty, from
+  // start_checkpoint, or a durable end that a batch follows. After Empty or Damaged, new batches
+  // are reachable only from a new cursor, and recovery from the given cursor keeps giving the same
+  // condition until release_segments. Fails, and writes nothing, if cursor or a fragment has
+  // another format version.
   virtual Result<WalRecovery> recover_frames(
       std::string_view cursor, BootId fresh_boot_id,
       const std::function<void(std::string_view)>& handle_frame) = 0;

@@ -121,13 +121,18 @@ void Checkpointer::start_checkpoint() {
   start_time_ = environment_.clock.get_time();
   start_wal_bytes_ = wal_.get_live_bytes();
   start_replay_bytes_ = environment_.cache_account.replay_bytes;
-  metadata_.wal_cursor = wal_.start_checkpoint();
+  start_cursor_ = wal_.start_checkpoint();
   history_.add_index_entry();
   // The cursor becomes valid with the open batch, which is written only if it is not empty.
   environment_.group_commit.append_record(WalCheckpoint{});
   last_wal_batch_ = wal_.get_open_batch();
   // A replica that is created later has all of its records after the cursor.
   remaining_replicas_.assign(replicas_.get_replicas().rbegin(), replicas_.get_replicas().rend());
+  previous_wal_starts_ = std::exchange(wal_starts_, {});
+  // One that was created during the previous checkpoint may have records anywhere in it.
+  if (previous_wal_starts_.size() != remaining_replicas_.size()) {
+    previous_wal_starts_.clear();
+  }
 }
 
 void Checkpointer::capture_replica(Replica& replica) {
@@ -135,9 +140,11 @@ void Checkpointer::capture_replica(Replica& replica) {
   state.finish_effects();
   state.rewrite_live_wal_records();
   last_wal_batch_ = wal_.get_open_batch();
-  if (state.get_applied_index() != state.get_checkpoint_index() || is_storing_all_metadata_) {
-    captures_.push_back({&replica, state.get_metadata()});
-  }
+  const bool is_stored = state.get_applied_index() == state.get_checkpoint_index();
+  captures_.push_back(
+      {&replica,
+       is_stored && !is_storing_all_metadata_ ? std::nullopt : std::optional(state.get_metadata()),
+       wal_.get_durable_end(), last_wal_batch_});
   state.get_cells().begin_write_back();
 }
 
@@ -174,11 +181,55 @@ bool Checkpointer::write_back_records(Replica& replica, std::size_t record_count
 
 void Checkpointer::submit_cells() {
   COVER_BRANCH("checkpoint_cells_submitted");
-  environment_.store.write_batch({.pairs = std::move(pairs_)},
-                                 [&account = environment_.cache_account,
-                                  batch = environment_.cache_account.open_store_batch++] {
-                                   account.durable_store_batch = batch;
+  StoreBatch batch{.pairs = std::move(pairs_)};
+  const std::size_t old_count = wal_starts_.size();
+  std::function<void()> record_captures = commit_captures(batch);
+  const std::size_t count = wal_starts_.size();
+  std::string cursor;
+  if (count > old_count && count < previous_wal_starts_.size()) {
+    COVER_BRANCH("V6_cursor_advanced_early");
+    cursor = encode_cursor(previous_wal_starts_[count]);
+    add_node_metadata(batch, cursor);
+  }
+  environment_.store.write_batch(std::move(batch),
+                                 [this, record_captures = std::move(record_captures), cursor,
+                                  number = environment_.cache_account.open_store_batch++] {
+                                   environment_.cache_account.durable_store_batch = number;
+                                   record_captures();
+                                   if (!cursor.empty()) {
+                                     const std::uint64_t old_bytes = wal_.get_live_bytes();
+                                     wal_.release_segments(cursor);
+                                     start_wal_bytes_ -= old_bytes - wal_.get_live_bytes();
+                                   }
                                  });
+}
+
+std::function<void()> Checkpointer::commit_captures(StoreBatch& batch) {
+  std::vector<std::pair<Replica*, LogIndex>> indexes;
+  for (; !captures_.empty() && captures_.front().replica != current_replica_ &&
+         captures_.front().wal_batch <= wal_.get_durable_batch();
+       captures_.pop_front()) {
+    const auto& [replica, metadata, wal_start, wal_batch] = captures_.front();
+    wal_starts_.push_back(wal_start);
+    // A snapshot that was installed meanwhile has stored newer metadata.
+    if (metadata && !replica->get_raft_state().is_frozen() &&
+        replica->get_state().get_generation() == metadata->generation) {
+      encode_fields(batch.pairs, StorePair{get_shard_metadata_key(replica->get_shard()),
+                                           encode_to_string(*metadata)});
+      indexes.emplace_back(replica, metadata->position.index);
+    }
+  }
+  return [indexes = std::move(indexes)] {
+    for (const auto& [replica, index] : indexes) {
+      replica->get_state().record_checkpoint(index);
+    }
+  };
+}
+
+void Checkpointer::add_node_metadata(StoreBatch& batch, std::string wal_cursor) {
+  metadata_.wal_index = history_.get_index_before(decode_cursor(wal_cursor).position);
+  metadata_.wal_cursor = std::move(wal_cursor);
+  encode_fields(batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata_)});
 }
 
 void Checkpointer::freeze_replica(Replica& replica, std::function<void()> callback) {
@@ -216,38 +267,30 @@ void Checkpointer::reserve_batch() {
 void Checkpointer::commit_checkpoint() {
   COVER_BRANCH("checkpoint_commit_submitted");
   phase_ = Phase::Committing;
-  // A snapshot that was installed meanwhile has stored newer metadata.
-  std::erase_if(captures_, [](const Capture& capture) {
-    return capture.replica->get_raft_state().is_frozen() ||
-           capture.replica->get_state().get_generation() != capture.metadata.generation;
-  });
   StoreBatch batch;
-  for (Capture& capture : captures_) {
-    encode_fields(batch.pairs, StorePair{get_shard_metadata_key(capture.replica->get_shard()),
-                                         encode_to_string(capture.metadata)});
-  }
+  std::function<void()> record_captures = commit_captures(batch);
+  CHECK_INVARIANT(captures_.empty(), "{} captures remain at last_wal_batch={}", captures_.size(),
+                  last_wal_batch_);
   for (Replica* replica : replicas_.get_replicas()) {
     if (replica->get_state().has_stale_generation()) {
       batch.deleted_ranges.push_back(replica->get_state().take_stale_range());
     }
   }
-  metadata_.wal_index = history_.get_index_before(decode_cursor(metadata_.wal_cursor).position);
-  encode_fields(batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata_)});
-  environment_.store.write_batch(std::move(batch), [this] {
-    COVER_BRANCH("checkpoint_committed");
-    for (const Capture& capture : std::exchange(captures_, {})) {
-      capture.replica->get_state().record_checkpoint(capture.metadata.position.index);
-    }
-    wal_.release_segments(metadata_.wal_cursor);
-    environment_.cache_account.replay_bytes -= start_replay_bytes_;
-    ++environment_.counters.checkpoints;
-    phase_ = Phase::Idle;
-    // Whoever still needs one asks again.
-    environment_.checkpoint_signals.take_request();
-    is_requested_ = is_urgent_ = false;
-    end_time_ = environment_.clock.get_time();
-    wal_byte_limit_ = environment_.settings.checkpoint_wal_bytes;
-  });
+  add_node_metadata(batch, start_cursor_);
+  environment_.store.write_batch(std::move(batch),
+                                 [this, record_captures = std::move(record_captures)] {
+                                   COVER_BRANCH("checkpoint_committed");
+                                   record_captures();
+                                   wal_.release_segments(start_cursor_);
+                                   environment_.cache_account.replay_bytes -= start_replay_bytes_;
+                                   ++environment_.counters.checkpoints;
+                                   phase_ = Phase::Idle;
+                                   // Whoever still needs one asks again.
+                                   environment_.checkpoint_signals.take_request();
+                                   is_requested_ = is_urgent_ = false;
+                                   end_time_ = environment_.clock.get_time();
+                                   wal_byte_limit_ = environment_.settings.checkpoint_wal_bytes;
+                                 });
 }
 
 }  // namespace tandemkv

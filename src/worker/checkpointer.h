@@ -2,7 +2,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,13 +19,17 @@ namespace tandemkv {
 //
 // A checkpoint notes a WAL cursor. For each shard in turn it captures the metadata, repeats in the
 // WAL what that does not cover, and writes back the cells that are dirty at that time, with the
-// values that they have when it reaches them. One last batch stores the metadata and the cursor.
+// values that they have when it reaches them. The metadata follows in a later or the same batch,
+// and the last one stores the cursor.
+//
+// Meanwhile the stored cursor advances to where the previous checkpoint captured the shards that
+// remain. So recovery reads about one checkpoint's WAL instead of two, and applies half of that.
 class Checkpointer {
  public:
   Checkpointer(const ShardEnvironment& environment, Wal& wal, WalHistory& history,
                ReplicaSet& replicas);
 
-  // Each checkpoint stores it, with its own WAL cursor.
+  // It is stored with each new WAL cursor.
   void set_metadata(NodeMetadata metadata) { metadata_ = std::move(metadata); }
   // Call before GroupCommit::start_write. Handles up to record_count records. Returns true if it
   // can go on without an event.
@@ -40,7 +46,9 @@ class Checkpointer {
   enum class Phase : std::uint8_t { Idle, WritingCells, AwaitingWal, Committing };
   struct Capture {
     Replica* replica = nullptr;
-    ShardMetadata metadata;
+    std::optional<ShardMetadata> metadata;  // Absent if the store has it already.
+    WalBoundary wal_start;                  // Precedes the records that the capture has repeated.
+    BatchNumber wal_batch = 0;              // Holds them.
   };
   struct Freeze {
     Replica* replica = nullptr;
@@ -57,6 +65,10 @@ class Checkpointer {
   bool write_back_records(Replica& replica, std::size_t record_count);
   void reserve_batch();
   void submit_cells();
+  // Adds the metadata of the captures whose cells and WAL records are complete. Returns what to do
+  // once batch is durable.
+  std::function<void()> commit_captures(StoreBatch& batch);
+  void add_node_metadata(StoreBatch& batch, std::string wal_cursor);
   void commit_checkpoint();
 
   const ShardEnvironment& environment_;
@@ -72,13 +84,18 @@ class Checkpointer {
   std::vector<Freeze> freezes_;  // A checkpoint pauses until none is left.
   Instant start_time_;
   Instant end_time_;
-  std::uint64_t start_wal_bytes_ = 0;
+  std::uint64_t start_wal_bytes_ = 0;  // The live WAL before start_cursor_.
   std::int64_t start_replay_bytes_ = 0;
   std::size_t wal_byte_limit_ = 0;
   std::size_t max_wal_bytes_ = SIZE_MAX;
   std::vector<Replica*> remaining_replicas_;
   Replica* current_replica_ = nullptr;
-  std::vector<Capture> captures_;
+  std::deque<Capture> captures_;  // Not yet committed.
+  std::string start_cursor_;
+  // The wal_start of each committed capture, and of the previous checkpoint's. The second is empty
+  // unless that had the same replicas.
+  std::vector<WalBoundary> wal_starts_;
+  std::vector<WalBoundary> previous_wal_starts_;
   BatchNumber last_wal_batch_ = 0;  // Holds the last record that the checkpoint repeated.
   ByteBuffer pairs_;                // The open store batch.
 };

@@ -31,7 +31,7 @@ struct WalIndexEntry {
   static void visit_fields(auto& self, auto& visit) { visit(self.boundary, self.log_ends); }
 };
 
-// The value of node_metadata_key. Writing it completes a checkpoint.
+// The value of node_metadata_key.
 struct NodeMetadata {
   std::uint32_t version = data_format_version;
   std::string cluster_name;

@@ -92,6 +92,43 @@ TEST_F(DiskScenario, ConvergesAfterPowerLossAtEachStepOfCheckpoint) {
   EXPECT_GT(step, 2);
 }
 
+TEST_F(DiskScenario, PacedCheckpointsKeepAboutOneCycleOfWalAndRecoverFromIt) {
+  constexpr std::size_t cycle_bytes = 2 * mebibyte;
+  options_.replica_count = 1;
+  options_.shard_count = 16;
+  options_.settings.checkpoint_wal_bytes = cycle_bytes;
+  options_.settings.checkpoint_batch_bytes = 1;
+  start_cluster();
+  SimulatedNode& node = wait_for_leader();
+  const TestSession session = open_session();
+  std::vector<std::string> values(options_.shard_count);
+  std::size_t write_count = 0;
+  const auto write_next_shard = [&] {
+    const std::uint32_t shard = write_count++ % options_.shard_count;
+    values[shard] = std::to_string(write_count) + std::string(8 * kibibyte, 'x');
+    ASSERT_TRUE(
+        execute_request(session, make_set(Strong, "value", values[shard], ShardId{shard})).is_ok());
+  };
+  std::uint64_t max_live_bytes = 0;
+  while (node.get_counters().checkpoints < 5) {
+    write_next_shard();
+    // The first paced checkpoint has no predecessor.
+    if (node.get_counters().checkpoints >= 3) {
+      max_live_bytes = std::max(max_live_bytes, node.get_live_wal_bytes());
+    }
+  }
+  EXPECT_LT(max_live_bytes, cycle_bytes / 4 * 5);
+
+  for (std::size_t remaining_count = write_count / 8; remaining_count > 0; --remaining_count) {
+    write_next_shard();  // Up to the middle of a checkpoint.
+  }
+  node.stop_process(Failure::PowerLoss);
+  node.start_process();
+  for (std::uint32_t shard = 0; shard < options_.shard_count; ++shard) {
+    EXPECT_TRUE(read_value("value", ShardId{shard}) == values[shard]) << "shard=" << shard;
+  }
+}
+
 TEST_F(DiskScenario, ElectsNoOutdatedReplicaWithOldDiskAndRemovedReplica) {
   options_.replica_count = 3;
   options_.spare_node_count = 1;
