@@ -172,6 +172,7 @@ Duration ClientCore::get_batch_interval() const {
 }
 
 Instant ClientCore::run_pending_work() {
+  implementation_->scheduler.begin_iteration();
   return implementation_->context.timers.run_due_timers(implementation_->context.get_time());
 }
 

@@ -41,6 +41,8 @@ class SessionScheduler final : private WriteListener {
   [[nodiscard]] bool has_unanswered_request() const { return unanswered_count_ != 0; }
   [[nodiscard]] std::size_t get_unanswered_count() const { return unanswered_count_; }
   [[nodiscard]] Duration get_batch_interval() const;
+  // Call it before the timers run.
+  void begin_iteration() { batcher_.record_iteration(context_.get_time()); }
 
  private:
   struct SessionState;

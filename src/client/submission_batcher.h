@@ -22,7 +22,7 @@ class SubmissionBatcher {
     return is_busy_ && now - submission_time_ <= max_pause ? interval_ : Duration::zero();
   }
 
-  // Records a submission, and returns its start time, which is less than interval after now.
+  // Records a submission, and returns its start time, which is at most interval after now.
   Instant schedule_submission(Instant now, std::size_t connection_count) {
     const bool follows_pause = now - submission_time_ > max_pause;
     if (follows_pause || now - period_start_ >= period) {
@@ -34,16 +34,22 @@ class SubmissionBatcher {
     }
     submission_time_ = now;
     ++submission_count_;
-    if (now > start_time_) {
-      start_time_ = std::max(now, start_time_ + get_active_interval(now));
+    has_waiting_submission_ = true;
+    return std::max(now, start_time_ + get_active_interval(now));
+  }
+
+  // Call it before the timers run. The interval counts from the actual start of the last batch, so
+  // a program that polls less often than that sends everything at each poll.
+  void record_iteration(Instant now) {
+    if (has_waiting_submission_ && now >= start_time_ + get_active_interval(now)) {
+      has_waiting_submission_ = false;
+      start_time_ = now;
     }
-    return start_time_;
   }
 
  private:
   static constexpr Duration period = std::chrono::milliseconds(10);
-  // A program that polls once per frame would send a delayed request a whole frame later. Its
-  // requests share packets anyway.
+  // A program that polls for a part of each frame could send a delayed request a whole frame later.
   static constexpr Duration max_pause = std::chrono::milliseconds(1);
 
   const Duration interval_;
@@ -51,7 +57,8 @@ class SubmissionBatcher {
   Instant period_start_;
   std::int64_t submission_count_ = 0;  // In this period.
   Instant submission_time_;            // Of the last submission.
-  Instant start_time_;                 // Of the last submission.
+  Instant start_time_;                 // Of the last batch.
+  bool has_waiting_submission_ = false;
 };
 
 }  // namespace tandemkv

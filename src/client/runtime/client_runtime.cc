@@ -1,6 +1,7 @@
 #include "client/runtime/client_runtime.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/prctl.h>
 
 #include <future>
 
@@ -58,6 +59,7 @@ ClientRuntime::ClientRuntime(std::shared_ptr<ClientHost> host, ClientOptions opt
       return Instant::max();
     });
     io_thread_ = std::thread([this] {
+      ::prctl(PR_SET_TIMERSLACK, 1);  // The default adds 50 microseconds to each batch_interval.
       running_host = host_.get();
       host_->loop.run_until_stopped();
       close_core();

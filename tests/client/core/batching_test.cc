@@ -1,3 +1,4 @@
+#include "client/submission_batcher.h"
 #include "tests/client/core/scripted_cluster.h"
 
 namespace tandemkv {
@@ -38,8 +39,23 @@ TEST_F(BatchingTest, BusyClientSendsOncePerInterval) {
   submit_reads(2001, 10us);
   const Sends sends = submit_reads(1000, 10us);
   EXPECT_EQ(sends.batch_count, 100);
-  EXPECT_EQ(sends.max_unsent_count, 9);
+  EXPECT_EQ(sends.max_unsent_count, 10);
   EXPECT_EQ(core->get_batch_interval(), options.batch_interval);
+}
+
+TEST(SubmissionBatcherTest, ProgramThatPollsOncePerTickSendsEverythingAtEachPoll) {
+  SubmissionBatcher batcher(100us);
+  Instant now(1s);
+  for (int tick = 0; tick < 50; ++tick, now += 700us) {
+    Instant start_time;
+    for (int count = 0; count < 100; ++count) {
+      now += 3us;
+      start_time = batcher.schedule_submission(now, 5);
+    }
+    ASSERT_EQ(start_time, now);
+    batcher.record_iteration(now);
+  }
+  EXPECT_EQ(batcher.get_active_interval(now), 100us);
 }
 
 TEST_F(BatchingTest, SendsAtOnceAfterAPause) {
