@@ -64,6 +64,7 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 ## Client and gateway
 
 - [client-structure](client-structure.md): The layers of the client
+- [address-discovery](address-discovery.md): Clients that have only addresses
 - [session-interruptions](session-interruptions.md): Requests that are queued behind a lost write
 - [gateway-data-mapping](gateway-data-mapping.md): Redis types on records
 - [gateway-pipelines](gateway-pipelines.md): Merging the commands of a pipeline

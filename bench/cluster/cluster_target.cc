@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/admin/admin_client.h"
-#include "common/config_file.h"
+#include "cluster/discovery/cluster_locator.h"
 
 namespace tandemkv::bench {
 namespace {
@@ -12,10 +12,13 @@ constexpr std::chrono::milliseconds sample_timeout(500);
 
 class ClusterBackend final : public Backend {
  public:
-  ClusterBackend(const std::filesystem::path& config_path, const BackendOptions& options) {
+  ClusterBackend(const std::filesystem::path& config_path,
+                 const std::filesystem::path& credentials_directory,
+                 const BackendOptions& options) {
     for (std::size_t index = 0; index < options.client_count; ++index) {
       ClientOptions client_options = options.client_options;
       client_options.use_io_thread = false;
+      client_options.credentials_directory = credentials_directory;
       client_options.on_lost_writes = translate_ids(index, client_options.on_lost_writes);
       client_options.on_resolved = translate_ids(index, client_options.on_resolved);
       clients_.push_back(get_or_throw(index == 0 ? Client::open_cluster(config_path, client_options)
@@ -73,11 +76,16 @@ class ClusterBackend final : public Backend {
 
 class ClusterTarget final : public Target {
  public:
-  explicit ClusterTarget(const std::filesystem::path& config_path)
-      : config_path_(config_path), config_(get_or_throw(load_config(config_path))) {}
+  ClusterTarget(const std::filesystem::path& config_path,
+                const std::filesystem::path& credentials_directory)
+      : config_path_(config_path),
+        credentials_directory_(credentials_directory),
+        config_(get_or_throw(
+                    locate_cluster(config_path, {.credentials_directory = credentials_directory}))
+                    .config) {}
 
   std::unique_ptr<Backend> open_backend(BackendOptions options) override {
-    return std::make_unique<ClusterBackend>(config_path_, options);
+    return std::make_unique<ClusterBackend>(config_path_, credentials_directory_, options);
   }
 
   [[nodiscard]] std::uint32_t get_shard_count() const override { return config_.shard_count; }
@@ -100,20 +108,22 @@ class ClusterTarget final : public Target {
   // Opened on demand, so that only the first worker needs an operator's credentials.
   AdminClient& get_admin_client() {
     if (!admin_client_) {
-      admin_client_ = get_or_throw(AdminClient::open_cluster(config_));
+      admin_client_ = get_or_throw(AdminClient::open_cluster(config_, credentials_directory_));
     }
     return *admin_client_;
   }
 
   std::filesystem::path config_path_;
+  std::filesystem::path credentials_directory_;
   ClusterConfig config_;
   std::unique_ptr<AdminClient> admin_client_;
 };
 
 }  // namespace
 
-std::unique_ptr<Target> open_cluster_target(const std::filesystem::path& config_path) {
-  return std::make_unique<ClusterTarget>(config_path);
+std::unique_ptr<Target> open_cluster_target(const std::filesystem::path& config_path,
+                                            const std::filesystem::path& credentials_directory) {
+  return std::make_unique<ClusterTarget>(config_path, credentials_directory);
 }
 
 }  // namespace tandemkv::bench

@@ -97,7 +97,9 @@ class Session {
 // The connection of one process to a cluster. It connects to nodes on demand.
 class Client {
  public:
-  static Result<Client> open_cluster(const std::filesystem::path& config_path,
+  // config is a list of node addresses, such as "kv1:7400,kv2:7400", or the path of the cluster's
+  // configuration file. With addresses, the call waits up to default_timeout for a node to answer.
+  static Result<Client> open_cluster(const std::filesystem::path& config,
                                      ClientOptions options = {});
   Client(Client&& other) noexcept;
   Client& operator=(Client&& other) noexcept;

@@ -152,8 +152,10 @@ typedef struct TandemkvEvent {
 uint8_t tandemkv_get_last_error_code(void);
 const char* tandemkv_get_last_error_message(void);
 
-/* options may be NULL. Returns NULL on failure. */
-TandemkvClient* tandemkv_open_client(const char* config_path, const TandemkvOptions* options);
+/* config is a list of node addresses, such as "kv1:7400,kv2:7400", or the path of the cluster's
+ * configuration file. With addresses, the call waits up to the default timeout for a node to
+ * answer. options may be NULL. Returns NULL on failure. */
+TandemkvClient* tandemkv_open_client(const char* config, const TandemkvOptions* options);
 /* Fails unanswered and later requests, and closes the connections. Queued events remain. */
 void tandemkv_close_client(TandemkvClient* client);
 /* Closes client and frees it. Its sessions must still be freed. Accepts NULL. */

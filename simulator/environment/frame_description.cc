@@ -178,6 +178,7 @@ std::string describe_frame(std::string_view payload) {
       return FieldPrinter::describe_message<IdentityLookup>("IdentityLookup", body);
     case MessageType::IdentityReply:
       return FieldPrinter::describe_message<IdentityReply>("IdentityReply", body);
+    case MessageType::ClusterDescription:
     case MessageType::AdminRequest:
     case MessageType::AdminReply:
       break;

@@ -1,7 +1,7 @@
 #include "cli/admin_support.h"
 
+#include "cluster/discovery/cluster_locator.h"
 #include "common/check.h"
-#include "common/config_file.h"
 
 namespace tandemkv {
 
@@ -11,13 +11,15 @@ CLI::App& add_admin_command(CLI::App& parent, const std::string& name,
   CLI::App& command = *parent.add_subcommand(name, description);
   add_connection_options(command, *options);
   set_action(command, [options, action = std::move(action)] {
-    Result<ClusterConfig> config = load_config(options->config_path);
-    if (!config.is_ok()) {
-      return config.get_status();
+    Result<LocatedCluster> cluster = locate_cluster(
+        options->config_path, {.role = Role::Operator,
+                               .credentials_directory = options->credentials_directory,
+                               .load_file = load_config});
+    if (!cluster.is_ok()) {
+      return cluster.get_status();
     }
-    const auto admin =
-        AdminClient::open_cluster(std::move(*config), options->credentials_directory);
-    return admin.is_ok() ? action(**admin, *options) : admin.get_status();
+    AdminClient admin(std::move(cluster->config), std::move(cluster->security));
+    return action(admin, *options);
   });
   return command;
 }

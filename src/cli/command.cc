@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/discovery/cluster_locator.h"
 #include "common/files.h"
 
 namespace tandemkv {
@@ -40,14 +41,24 @@ void set_action(CLI::App& command, std::function<Status()> action) {
 }
 
 void add_connection_options(CLI::App& command, ConnectionOptions& options) {
-  command.add_option("--config", options.config_path, "Cluster configuration file")
-      ->type_name("FILE")
+  command.add_option("--config", options.config_path, "Node addresses, or the configuration file")
+      ->type_name("HOST:PORT,...|FILE")
       ->envname("TANDEMKV_CONFIG")
       ->required();
   command
       .add_option("--credentials", options.credentials_directory,
-                  "Directory with ca.crt, tls.crt and tls.key (default: from the configuration)")
+                  "Directory with ca.crt, tls.crt and tls.key (default: from the file)")
       ->type_name("DIR");
+}
+
+void require_config_file(CLI::App& command) {
+  command.get_option("--config")
+      ->description("Cluster configuration file")
+      ->type_name("FILE")
+      ->check([](const std::string& locator) {
+        return is_address_list(locator) ? "this command needs the configuration file, not addresses"
+                                        : "";
+      });
 }
 
 }  // namespace tandemkv

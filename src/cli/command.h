@@ -31,11 +31,13 @@ void set_action(CLI::App& command, std::function<Status()> action);
 
 // Pass credentials_directory to load_security or to ClientOptions.
 struct ConnectionOptions {
-  std::filesystem::path config_path;
+  std::filesystem::path config_path;  // A locator; see cluster/discovery/cluster_locator.h.
   std::filesystem::path credentials_directory;
 };
 
 // Adds --config (required; or $TANDEMKV_CONFIG) and --credentials.
 void add_connection_options(CLI::App& command, ConnectionOptions& options);
+// Makes --config refuse addresses, for a command that reads what only the file has.
+void require_config_file(CLI::App& command);
 
 }  // namespace tandemkv

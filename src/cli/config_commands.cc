@@ -61,8 +61,9 @@ void add_config_commands(CLI::App& program) {
       [changes](AdminClient& admin, const auto&) { return set_settings(admin, *changes); })
       .add_option("ASSIGNMENT", *changes, "KEY=VALUE, such as failure_timeout=1s")
       ->required();
-  add_admin_command(family, "diff", "Show where the file differs from the stored settings",
-                    [](AdminClient& admin, const auto&) { return compare_settings(admin); });
+  require_config_file(
+      add_admin_command(family, "diff", "Show where the file differs from the stored settings",
+                        [](AdminClient& admin, const auto&) { return compare_settings(admin); }));
 }
 
 const CommandFamily config_family(add_config_commands);

@@ -3,8 +3,7 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "cluster/cluster_map.h"
-#include "cluster/initial_map.h"
+#include "cluster/discovery/cluster_locator.h"
 #include "common/address.h"
 #include "common/config_file.h"
 #include "common/logging.h"
@@ -26,6 +25,7 @@ struct GatewayArguments {
   std::string host = "127.0.0.1";
   std::uint16_t port = 0;
   std::string metrics_address;
+  std::string memory_bytes;
   std::uint32_t timeout_ms = ClientOptions().default_timeout.count();
   gateway::GatewayOptions gateway;
 };
@@ -33,27 +33,38 @@ struct GatewayArguments {
 Status run_gateway(const GatewayArguments& arguments) {
   ignore_nonfatal_signals();
   start_background_logging();
-  const Result<ClusterConfig> config = load_config(arguments.connection.config_path);
-  const Result<Security> security =
-      config.is_ok() ? load_security(*config, Role::Gateway,
-                                     arguments.connection.credentials_directory, log_warning)
-                     : config.get_status();
-  if (!security.is_ok()) {
-    return security.get_status();
+  Result<LocatedCluster> cluster =
+      locate_cluster(arguments.connection.config_path,
+                     {.role = Role::Gateway,
+                      .credentials_directory = arguments.connection.credentials_directory,
+                      .load_file = load_gateway_config,
+                      .timeout = std::chrono::milliseconds(arguments.timeout_ms),
+                      .warning_handler = log_warning});
+  if (!cluster.is_ok()) {
+    return cluster.get_status();
   }
-  EventLoop loop(config->settings.poll_duration);
-  const SignalWatcher signals(loop, security->credentials);
+  ClusterConfig& config = cluster->config;
+  const Security& security = cluster->security;
+  if (!arguments.memory_bytes.empty()) {
+    Status status =
+        apply_config_assignment(config, "settings.memory_bytes=" + arguments.memory_bytes);
+    if (!status.is_ok()) {
+      return status;
+    }
+  }
+  EventLoop loop(config.settings.poll_duration);
+  const SignalWatcher signals(loop, security.credentials);
   MemoryBudget budget;
   budget.set_gateway_limits(
-      std::min(config->settings.memory_bytes,
+      std::min(config.settings.memory_bytes,
                get_usable_bytes(find_cgroup_memory_limit().value_or(SIZE_MAX))));
-  TcpTransport transport(loop, *security);
-  ClientCore client(*config, make_initial_map(*config).placement,
+  TcpTransport transport(loop, security);
+  ClientCore client(config, cluster->make_placement(),
                     {.default_timeout = std::chrono::milliseconds(arguments.timeout_ms),
-                     .slow_request_threshold = config->settings.slow_request_threshold,
+                     .slow_request_threshold = config.settings.slow_request_threshold,
                      .on_warning = log_warning},
                     loop, transport, make_random_seed());
-  gateway::Gateway gateway(*config, arguments.gateway, loop, client, budget, *security);
+  gateway::Gateway gateway(config, arguments.gateway, loop, client, budget, security);
   const Result<std::uint16_t> port =
       gateway.start_listening(format_address(arguments.host, arguments.port));
   if (!port.is_ok()) {
@@ -62,22 +73,22 @@ Status run_gateway(const GatewayArguments& arguments) {
   HttpEndpoint endpoint(loop);
   endpoint.add_page("/health", [&] {
     return signals.get_signal_count() > 0 ? HttpEndpoint::Page{503, "stopping\n"}
-                                          : make_credentials_health_page(*security);
+                                          : make_credentials_health_page(security);
   });
   endpoint.add_page("/metrics", [&] {
     MetricList list;
-    add_process_metrics(list, *security);
+    add_process_metrics(list, security);
     gateway.add_metrics(list);
     return HttpEndpoint::Page{.text = list.get_text()};
   });
   if (!arguments.metrics_address.empty()) {
-    if (Status status = endpoint.start_listening(arguments.metrics_address, *security);
+    if (Status status = endpoint.start_listening(arguments.metrics_address, security);
         !status.is_ok()) {
       return status;
     }
   }
   spdlog::info("gateway listens on {} {} TLS", format_address(arguments.host, *port),
-               security->credentials ? "with" : "without");
+               security.credentials ? "with" : "without");
   while (signals.get_signal_count() == 0) {
     loop.run_iteration();
   }
@@ -102,6 +113,10 @@ void add_gateway_command(CLI::App& program) {
       ->add_option("--metrics-address", arguments->metrics_address,
                    "Serve /metrics and /health over HTTP")
       ->type_name("HOST:PORT");
+  command
+      ->add_option("--memory-bytes", arguments->memory_bytes,
+                   "Limit on resident memory (default: memory_bytes of the file, or 4GiB)")
+      ->type_name("SIZE");
   command->add_option("--timeout-ms", arguments->timeout_ms, "Timeout of each request")
       ->check(CLI::Range(1, 600000))
       ->capture_default_str();

@@ -166,6 +166,7 @@ void add_create_command(CLI::App& family) {
         }
         return outcome.get_status();
       });
+  require_config_file(command);
   command.add_option("--wait-seconds", *timeout_seconds, "Time for the nodes to start and to join")
       ->capture_default_str()
       ->check(CLI::Range(1, 3600));

@@ -76,6 +76,7 @@ void add_metrics_targets_command(CLI::App& program) {
   CLI::App& command = add_admin_command(
       program, "metrics-targets", "List the cluster's nodes as a target file for Prometheus",
       [options](AdminClient& admin, const auto&) { return write_targets(admin, *options); });
+  require_config_file(command);
   command
       .add_option("--gateway", options->gateway_addresses,
                   "The --metrics-address of a gateway (repeatable)")

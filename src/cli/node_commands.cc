@@ -169,6 +169,8 @@ void add_node_commands(CLI::App& program) {
         "--allow-reduced-tolerance", options->allows_reduced_tolerance,
         "Proceed even if one zone or machine gets a majority of a shard");
   }
+  require_config_file(*family.get_subcommand("add"));
+  require_config_file(replace);
   add_command("rebalance", "Even out replicas and leaders", &NodeCommand::rebalance_nodes);
 }
 

@@ -20,6 +20,7 @@ void add_server_command(CLI::App& program) {
   ServerOptions& server = arguments->server;
   CLI::App* command = program.add_subcommand("server", "Run one node");
   add_connection_options(*command, arguments->connection);
+  require_config_file(*command);
   command->add_option("--node-id", server.node_id, "The node's id in the configuration")
       ->type_name("N")
       ->required();

@@ -1,2 +1,3 @@
 tandemkv_add_library(cluster DETERMINISTIC DEPENDS tandemkv_common tandemkv_wire)
+add_subdirectory(discovery)
 add_subdirectory(admin)

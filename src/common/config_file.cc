@@ -258,10 +258,22 @@ void erase_unknown_keys(toml::table& table, const auto& visit_keys) {
   }
 }
 
-void keep_client_keys(toml::table& document) {
+// A node's file must have no unknown key. Others also read the files of later releases.
+enum class Reader { Node, Gateway, Client };
+
+void keep_client_keys(toml::table& document, Reader reader) {
   const ClusterConfig config;
   const NodeConfig node;
+  toml::table gateway_settings;
+  for (const char* name : {"memory_bytes", "poll_duration", "slow_request_threshold"}) {
+    if (const toml::node* value = document["settings"][name].node()) {
+      gateway_settings.insert(name, *value);
+    }
+  }
   erase_unknown_keys(document, [&](const auto& visit) { visit_cluster_keys(config, visit); });
+  if (reader == Reader::Gateway) {
+    document.insert("settings", std::move(gateway_settings));
+  }
   if (document["nodes"].is_array_of_tables()) {
     for (toml::node& table : *document["nodes"].as_array()) {
       erase_unknown_keys(*table.as_table(),
@@ -271,7 +283,7 @@ void keep_client_keys(toml::table& document) {
 }
 
 // Overwrites the fields of config that text mentions.
-Status read_document(std::string_view text, ClusterConfig& config, bool is_for_client = false) {
+Status read_document(std::string_view text, ClusterConfig& config, Reader reader = Reader::Node) {
   toml::table document;
   try {
     document = toml::parse(text);
@@ -279,8 +291,8 @@ Status read_document(std::string_view text, ClusterConfig& config, bool is_for_c
     return make_error(ErrorCode::InvalidArgument, "line {}, column {}: {}",
                       error.source().begin.line, error.source().begin.column, error.description());
   }
-  if (is_for_client) {
-    keep_client_keys(document);
+  if (reader != Reader::Node) {
+    keep_client_keys(document, reader);
   }
   if (const toml::node* settings = document.get("settings")) {
     Status status = !settings->is_table()
@@ -343,9 +355,9 @@ auto make_key_formatter(std::vector<FormattedKey>& keys) {
   };
 }
 
-Result<ClusterConfig> parse_text(std::string_view text, bool is_for_client) {
+Result<ClusterConfig> parse_text(std::string_view text, Reader reader) {
   ClusterConfig config;
-  Status status = read_document(text, config, is_for_client);
+  Status status = read_document(text, config, reader);
   if (status.is_ok()) {
     status = validate_constraints(config);
   }
@@ -355,12 +367,12 @@ Result<ClusterConfig> parse_text(std::string_view text, bool is_for_client) {
   return config;
 }
 
-Result<ClusterConfig> load_file(const std::filesystem::path& path, bool is_for_client) {
+Result<ClusterConfig> load_file(const std::filesystem::path& path, Reader reader) {
   const Result<std::string> text = read_file(path, max_config_bytes);
   if (!text.is_ok()) {
     return Status{ErrorCode::InvalidArgument, text.get_status().message};
   }
-  Result<ClusterConfig> config = parse_text(*text, is_for_client);
+  Result<ClusterConfig> config = parse_text(*text, reader);
   if (!config.is_ok()) {
     return make_error(ErrorCode::InvalidArgument, "{}: {}", path.native(),
                       config.get_status().message);
@@ -375,16 +387,18 @@ Result<ClusterConfig> load_file(const std::filesystem::path& path, bool is_for_c
 }  // namespace
 
 Result<ClusterConfig> load_config(const std::filesystem::path& path) {
-  return load_file(path, /*is_for_client=*/false);
+  return load_file(path, Reader::Node);
 }
 
 Result<ClusterConfig> load_client_config(const std::filesystem::path& path) {
-  return load_file(path, /*is_for_client=*/true);
+  return load_file(path, Reader::Client);
 }
 
-Result<ClusterConfig> parse_config(std::string_view text) {
-  return parse_text(text, /*is_for_client=*/false);
+Result<ClusterConfig> load_gateway_config(const std::filesystem::path& path) {
+  return load_file(path, Reader::Gateway);
 }
+
+Result<ClusterConfig> parse_config(std::string_view text) { return parse_text(text, Reader::Node); }
 
 Status validate_config(const ClusterConfig& config) {
   Status status = parse_config(format_config(config)).get_status();

@@ -17,6 +17,8 @@ Result<ClusterConfig> load_config(const std::filesystem::path& path);
 // For a client, which may be older than the servers that share the file. Ignores the settings, and
 // every key that it does not know.
 Result<ClusterConfig> load_client_config(const std::filesystem::path& path);
+// The same, but reads the settings that a gateway applies to itself.
+Result<ClusterConfig> load_gateway_config(const std::filesystem::path& path);
 Result<ClusterConfig> parse_config(std::string_view text);
 Status validate_config(const ClusterConfig& config);
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "cluster/cluster_description.h"
 #include "common/cluster_id.h"
 #include "common/instrumentation.h"
 #include "common/keys.h"
@@ -63,6 +64,9 @@ Status InboundConnections::check_hello(const Hello& hello, Rights rights) const 
   if (is_link ? !rights.is_peer : rights == no_rights) {
     return make_error(ErrorCode::Unauthorized, "the credentials do not permit this connection");
   }
+  if (!is_link && hello.target == NodeId::None) {
+    return {};
+  }
   if (hello.cluster_name != config_.name || hello.shard_count != config_.shard_count ||
       hello.target != node_id_ || hello.sender == node_id_) {
     return make_error(
@@ -96,16 +100,42 @@ bool InboundConnections::check_cluster_id(ConnectionId connection, const Hello& 
   return false;
 }
 
-bool InboundConnections::admit_client(ConnectionId connection, Connection& state) {
-  std::string_view reason;
+std::string_view InboundConnections::find_refusal_reason(ClusterId client_cluster_id) const {
   if (!has_cluster()) {
-    reason = empty_node_message;
-  } else if (identity_.get_cluster_id() == ClusterId::Legacy &&
-             state.cluster_id != ClusterId::Legacy) {
-    reason = "its upgrade from version 0.1.0 waits for the metadata shard";
-  } else if (state.cluster_id == ClusterId::None && !identity_poll_.may_serve_new_clients()) {
-    reason = "it is starting, or more nodes belong to another cluster than to its own";
-  } else if (!transport_.admit_client(connection)) {
+    return empty_node_message;
+  }
+  if (identity_.get_cluster_id() == ClusterId::Legacy && client_cluster_id != ClusterId::Legacy) {
+    return "its upgrade from version 0.1.0 waits for the metadata shard";
+  }
+  if (client_cluster_id == ClusterId::None && !identity_poll_.may_serve_new_clients()) {
+    return "it is starting, or more nodes belong to another cluster than to its own";
+  }
+  return {};
+}
+
+bool InboundConnections::send_description(ConnectionId connection, Connection& state) {
+  if (std::exchange(state.has_description, true)) {
+    return false;
+  }
+  if (const std::string_view reason = find_refusal_reason(ClusterId::None); !reason.empty()) {
+    transport_.send_message(connection, Refusal{ErrorCode::Unavailable, reason});
+    return false;
+  }
+  ClusterDescription description{config_.name, config_.shard_count, config_.replica_count,
+                                 config_.is_network_trusted, map_};
+  // An operator changes a node's address in the configuration, and the map keeps the first one.
+  for (MapNode& node : description.map.nodes) {
+    if (const NodeConfig* const configured_node = config_.find_node(node.id)) {
+      node.address = configured_node->address;
+    }
+  }
+  transport_.send_message(connection, description);
+  return true;  // Closing the connection here could truncate a large description.
+}
+
+bool InboundConnections::admit_client(ConnectionId connection, Connection& state) {
+  std::string_view reason = find_refusal_reason(state.cluster_id);
+  if (reason.empty() && !transport_.admit_client(connection)) {
     reason = "it has as many clients as its memory_bytes and its limit on open files permit";
     ++worker_.get_counters().refused_connections;
   }
@@ -133,6 +163,9 @@ bool InboundConnections::handle_hello(ConnectionId connection, Connection& state
   if (!status.is_ok()) {
     transport_.send_message(connection, Refusal{status.code, status.message});
     return false;
+  }
+  if (hello.target == NodeId::None) {
+    return send_description(connection, state);
   }
   if (!has_cluster() && hello.sender != NodeId::None) {
     identity_poll_.record_claim(hello.sender, hello.sender_address, hello.cluster_id);

@@ -50,6 +50,7 @@ class InboundConnections final : public TransportHandler {
   struct Connection {
     bool has_hello = false;
     bool has_lookup = false;
+    bool has_description = false;
     bool is_admitted = false;                // May send lookups and requests.
     ClusterId cluster_id = ClusterId::None;  // Of the Hello.
     Rights rights;
@@ -60,9 +61,12 @@ class InboundConnections final : public TransportHandler {
   void drop_connection(ConnectionId connection);
   [[nodiscard]] bool has_cluster() const { return map_.cluster_id != ClusterId::None; }
   [[nodiscard]] Status check_hello(const Hello& hello, Rights rights) const;
+  // Empty if this node serves a client that has the id client_cluster_id.
+  [[nodiscard]] std::string_view find_refusal_reason(ClusterId client_cluster_id) const;
   // These return false if the frame is malformed or not allowed.
   bool handle_hello(ConnectionId connection, Connection& state, std::string_view payload);
   bool check_cluster_id(ConnectionId connection, const Hello& hello);
+  bool send_description(ConnectionId connection, Connection& state);
   bool admit_client(ConnectionId connection, Connection& state);
   bool handle_client_frame(ConnectionId connection, Connection& state, std::string_view payload);
   bool handle_peer_frame(NodeId sender, std::string_view payload);

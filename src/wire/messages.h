@@ -38,6 +38,7 @@ enum class MessageType : std::uint8_t {
   Ping = 11,
   PingReply = 12,
   ClosedLoopNotice = 13,
+  ClusterDescription = 14,  // See cluster/cluster_description.h.
   // Between nodes; see node/heartbeat.h, raft/messages.h and shard/messages.h.
   Heartbeat = 32,
   Append = 33,
@@ -64,7 +65,7 @@ enum class MessageType : std::uint8_t {
 };
 
 // The first frame of the connecting side, which need not wait for an answer. There is none unless
-// it is a Refusal.
+// it is a Refusal, or the ClusterDescription that a Hello without a target requests.
 struct Hello {
   static constexpr MessageType type = MessageType::Hello;
   std::uint32_t version = wire_version;

@@ -115,7 +115,7 @@ def run_redis_load(gateway, credentials, file_lock, stop_event):
     return count
 
 
-def test_replaces_the_authority_under_load_without_a_restart_or_a_failed_request(tmp_path):
+def test_replaces_the_authority_and_a_timeout_under_load_without_a_failed_request(tmp_path):
     with run_cluster("--nodes", "3", "--shards", "6", "--tls",
                      "--set", "settings.leader_return_delay=1h") as cluster:
         addresses = enable_metrics(cluster)
@@ -151,7 +151,11 @@ def test_replaces_the_authority_under_load_without_a_restart_or_a_failed_request
             try:
                 change_files(lambda role: (credentials / role / "ca.crt").write_text(
                     both_authorities))
+                cluster.run_client_command("config", "set", "failure_timeout=3s",
+                                           "heartbeat_interval=500ms")
                 change_files(lambda role: install_certificate(new / role, credentials / role))
+                cluster.run_client_command("config", "set", "failure_timeout=1s",
+                                           "heartbeat_interval=50ms")
                 change_files(lambda role: shutil.copy(new / "ca.crt", credentials / role))
                 time.sleep(ANSWER_TIMEOUT_SECONDS + 1)
             finally:
@@ -159,6 +163,7 @@ def test_replaces_the_authority_under_load_without_a_restart_or_a_failed_request
             round_counts = [load.result() for load in loads]
             print("round_counts", round_counts)
             assert min(round_counts) > 0
+            assert cluster.run_client_command("config", "get", "failure_timeout") == '"1s"\n'
             assert get_values("client_connection_failures_total") == [0, 0]
             assert '"tandemkv peer"' not in "".join(
                 line for line in read_logs(cluster).splitlines() if "refused" in line)

@@ -65,17 +65,21 @@ class NativeHandle:
 class ClientHandle(NativeHandle):
     """Opens a client. Timeouts are in seconds, and None selects the default of the C++ client.
 
+    config_path is the cluster's configuration file, or node addresses, as a list or separated by
+    commas. With addresses, the constructor waits up to default_timeout for a node to answer.
     on_lost_writes(session_id, request_numbers) reports causal writes that a failover lost.
     on_resolved(session_id, outcome) reports the outcome of a request that was indeterminate.
     """
 
-    def __init__(self, config_path: str | os.PathLike[str], *,
+    def __init__(self, config_path: str | os.PathLike[str] | list[str] | tuple[str, ...], *,
                  default_timeout: float | None = None,
                  max_pending_request_count: int | None = None,
                  credentials_directory: str | os.PathLike[str] = "",
                  use_witnesses: bool = True,
                  on_lost_writes: Callable[[int, list[int]], object] | None = None,
                  on_resolved: Callable[[int, Reply | TandemKVError], object] | None = None) -> None:
+        if isinstance(config_path, (list, tuple)):
+            config_path = ",".join(config_path)
         options = _native.NativeOptions(
             convert_timeout("default_timeout", default_timeout),
             0 if max_pending_request_count is None

@@ -121,14 +121,14 @@ uint8_t tandemkv_get_last_error_code() { return static_cast<uint8_t>(last_error.
 
 const char* tandemkv_get_last_error_message() { return last_error.message.c_str(); }
 
-TandemkvClient* tandemkv_open_client(const char* config_path, const TandemkvOptions* options) {
+TandemkvClient* tandemkv_open_client(const char* config, const TandemkvOptions* options) {
   auto events = std::make_shared<EventQueue>();
   if (!events->has_descriptor()) {
     return record_error(
         make_error(ErrorCode::IoError, "cannot create an eventfd: {}", std::strerror(errno)));
   }
   const TandemkvOptions input = options != nullptr ? *options : TandemkvOptions{};
-  Result<Client> client = Client::open_cluster(config_path, convert_options(input, events));
+  Result<Client> client = Client::open_cluster(config, convert_options(input, events));
   if (!client.is_ok()) {
     return record_error(client.get_status());
   }

@@ -1,1 +1,1 @@
-tandemkv_add_library(client_runtime DEPENDS tandemkv_client tandemkv_cluster tandemkv_net)
+tandemkv_add_library(client_runtime DEPENDS tandemkv_client tandemkv_cluster_discovery)

@@ -8,7 +8,6 @@
 #include "client/runtime/client_runtime.h"
 #include "client/session_token.h"
 #include "common/check.h"
-#include "common/config_file.h"
 #include "common/keys.h"
 
 namespace tandemkv {
@@ -143,22 +142,19 @@ Result<std::string> Session::export_token() {
 
 Client::Client(std::shared_ptr<ClientRuntime> runtime) : runtime_(std::move(runtime)) {}
 
-Result<Client> Client::open_cluster(const std::filesystem::path& config_path,
-                                    ClientOptions options) {
+Result<Client> Client::open_cluster(const std::filesystem::path& config, ClientOptions options) {
   if (Status status = validate_options(options); !status.is_ok()) {
     return status;
   }
-  Result<ClusterConfig> config = load_client_config(config_path);
-  if (!config.is_ok()) {
-    return config.get_status();
-  }
-  Result<Security> security = load_security(*config, Role::Client, options.credentials_directory,
-                                            get_warning_handler(options));
-  if (!security.is_ok()) {
-    return security.get_status();
-  }
   try {
-    auto host = std::make_shared<ClientHost>(std::move(*config), std::move(*security));
+    Result<LocatedCluster> cluster =
+        locate_cluster(config, {.credentials_directory = options.credentials_directory,
+                                .timeout = options.default_timeout,
+                                .warning_handler = get_warning_handler(options)});
+    if (!cluster.is_ok()) {
+      return cluster.get_status();
+    }
+    auto host = std::make_shared<ClientHost>(std::move(*cluster));
     return Client(std::make_shared<ClientRuntime>(std::move(host), std::move(options)));
   } catch (const std::system_error& error) {
     return make_error(ErrorCode::IoError, "cannot start the client: {}", error.what());

@@ -5,8 +5,6 @@
 
 #include <future>
 
-#include "cluster/cluster_map.h"
-#include "cluster/initial_map.h"
 #include "common/check.h"
 #include "runtime/random_seed.h"
 
@@ -30,12 +28,12 @@ template <typename Value>
 
 }  // namespace
 
-ClientHost::ClientHost(ClusterConfig cluster_config, Security security)
-    : config(std::move(cluster_config)),
-      placement(make_initial_map(config).placement),
-      credentials(security.credentials),
+ClientHost::ClientHost(LocatedCluster cluster)
+    : config(cluster.config),
+      placement(cluster.make_placement()),
+      credentials(cluster.security.credentials),
       loop(config.settings.poll_duration),
-      transport(loop, std::move(security)) {
+      transport(loop, std::move(cluster.security)) {
   loop.add_work_hook([this] { return core_timers.run_due_timers(loop.get_time()); });
 }
 

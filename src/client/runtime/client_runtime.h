@@ -11,6 +11,7 @@
 
 #include "client/client_core.h"
 #include "client/timer_queue.h"
+#include "cluster/discovery/cluster_locator.h"
 #include "net/tcp_transport.h"
 #include "runtime/event_loop.h"
 
@@ -18,7 +19,7 @@ namespace tandemkv {
 
 // The event loop and the configuration that a client shares with its siblings.
 struct ClientHost {
-  ClientHost(ClusterConfig cluster_config, Security security);
+  explicit ClientHost(LocatedCluster cluster);
 
   const ClusterConfig config;
   const std::vector<std::vector<NodeId>> placement;

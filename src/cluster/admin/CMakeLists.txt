@@ -1,2 +1,2 @@
 tandemkv_add_library(cluster_admin DEPENDS
-  tandemkv_cluster tandemkv_net nlohmann_json::nlohmann_json)
+  tandemkv_cluster_discovery nlohmann_json::nlohmann_json)

@@ -1,0 +1,1 @@
+tandemkv_add_library(cluster_discovery DEPENDS tandemkv_cluster tandemkv_net)

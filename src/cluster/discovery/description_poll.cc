@@ -1,0 +1,175 @@
+#include "cluster/discovery/description_poll.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <utility>
+
+#include "common/check.h"
+#include "common/cluster_id.h"
+#include "net/tcp_transport.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr Duration retry_interval = std::chrono::milliseconds(100);
+// After the first answer, the other addresses get this long to show that it is from another
+// cluster, for example because an address was reassigned.
+constexpr Duration confirmation_timeout = std::chrono::milliseconds(200);
+
+bool is_valid(const ClusterDescription& description) {
+  return description.shard_count > 0 &&
+         description.map.placement.size() == std::size_t{description.shard_count} + 1 &&
+         !description.map.nodes.empty();
+}
+
+class DescriptionPoll final : private TransportHandler {
+ public:
+  DescriptionPoll(const std::vector<std::string>& addresses, const Security& security)
+      : uses_tls_(security.credentials != nullptr), transport_(loop_, security) {
+    for (const std::string& address : addresses) {
+      contacts_.push_back({.address = address});
+    }
+  }
+
+  Result<ClusterDescription> run_poll(Duration timeout) {
+    loop_.run_iteration(Duration::zero());
+    deadline_ = loop_.get_time() + timeout;
+    while (loop_.get_time() < deadline_ && !is_decided()) {
+      connect_due_contacts();
+      loop_.run_iteration(std::min(deadline_ - loop_.get_time(), retry_interval));
+    }
+    return choose_description(timeout);
+  }
+
+ private:
+  struct Contact {
+    std::string address;
+    ConnectionId connection = ConnectionId::None;
+    Instant retry_time;
+    Status error;  // Of the last attempt that has ended. Only Unavailable is retried.
+    std::optional<ClusterDescription> description;
+
+    [[nodiscard]] bool is_finished() const {
+      return description || (!error.is_ok() && error.code != ErrorCode::Unavailable);
+    }
+  };
+
+  // The number of answers from the cluster of contact; 0 if contact has not answered.
+  [[nodiscard]] std::size_t count_agreeing_answers(const Contact& contact) const {
+    return std::ranges::count_if(contacts_, [&](const Contact& other) {
+      return contact.description && other.description &&
+             contact.description->map.cluster_id == other.description->map.cluster_id;
+    });
+  }
+
+  [[nodiscard]] bool is_decided() const {
+    const bool has_answer = std::ranges::any_of(
+        contacts_, [](const Contact& contact) { return contact.description.has_value(); });
+    return std::ranges::all_of(contacts_,
+                               [&](const Contact& contact) {
+                                 return contact.is_finished() ||
+                                        (has_answer && !contact.error.is_ok());
+                               }) ||
+           std::ranges::any_of(contacts_, [&](const Contact& contact) {
+             return 2 * count_agreeing_answers(contact) > contacts_.size();
+           });
+  }
+
+  void connect_due_contacts() {
+    for (Contact& contact : contacts_) {
+      if (contact.connection == ConnectionId::None && !contact.is_finished() &&
+          contact.retry_time <= loop_.get_time()) {
+        contact.connection = transport_.open_connection(contact.address, *this);
+        transport_.send_message(contact.connection, Hello{});
+        loop_.wake_up();
+      }
+    }
+  }
+
+  [[nodiscard]] Result<ClusterDescription> choose_description(Duration timeout) const {
+    const Contact& best = *std::ranges::max_element(contacts_, {}, [&](const Contact& contact) {
+      return std::pair(count_agreeing_answers(contact),
+                       contact.description ? contact.description->map.version : 0);
+    });
+    if (!best.description) {
+      return make_failure(timeout);
+    }
+    const ClusterId cluster_id = best.description->map.cluster_id;
+    for (const Contact& other : contacts_) {
+      if (other.description && other.description->map.cluster_id != cluster_id &&
+          count_agreeing_answers(other) == count_agreeing_answers(best)) {
+        return make_error(ErrorCode::InvalidArgument, "{} belongs to {}, but {} to {}",
+                          best.address, describe_cluster(cluster_id), other.address,
+                          describe_cluster(other.description->map.cluster_id));
+      }
+    }
+    return *best.description;
+  }
+
+  [[nodiscard]] Status make_failure(Duration timeout) const {
+    ErrorCode code = ErrorCode::Unavailable;
+    std::vector<std::string> causes;
+    for (const Contact& contact : contacts_) {
+      code = contact.is_finished() ? contact.error.code : code;
+      causes.push_back(fmt::format("{}: {}", contact.address,
+                                   contact.error.is_ok() ? "no answer" : contact.error.message));
+    }
+    return code == ErrorCode::Unavailable
+               ? make_error(code, "no node answered within {} ms ({})", timeout.count() / 1000,
+                            fmt::join(causes, "; "))
+               : make_error(code, "no node accepts this client ({})", fmt::join(causes, "; "));
+  }
+
+  Contact& end_attempt(ConnectionId connection, Status error) {
+    Contact& contact = *std::ranges::find(contacts_, connection, &Contact::connection);
+    contact.connection = ConnectionId::None;
+    contact.retry_time = loop_.get_time() + retry_interval;
+    contact.error = std::move(error);
+    return contact;
+  }
+
+  void handle_open(ConnectionId connection) override { open_connections_.insert(connection); }
+
+  void handle_frame(ConnectionId connection, std::string_view payload) override {
+    const auto type = get_frame_type<MessageType>(payload);
+    if (ClusterDescription description; type == ClusterDescription::type &&
+                                        decode_frame(payload, description) &&
+                                        is_valid(description)) {
+      end_attempt(connection, {}).description = std::move(description);
+      deadline_ = std::min(deadline_, loop_.get_time() + confirmation_timeout);
+    } else if (Refusal refusal; type == Refusal::type && decode_frame(payload, refusal)) {
+      end_attempt(connection, {refusal.code, std::string(refusal.message)});
+    } else {
+      end_attempt(connection, {ErrorCode::InvalidArgument, "the answer is not that of a node"});
+    }
+    transport_.close_connection(connection);
+  }
+
+  void handle_close(ConnectionId connection, const Status& reason) override {
+    const bool is_unauthorized = reason.code == ErrorCode::Unauthorized;
+    const bool may_lack_tls = open_connections_.erase(connection) > 0 && !uses_tls_;
+    end_attempt(connection,
+                {is_unauthorized ? reason.code : ErrorCode::Unavailable,
+                 reason.message + (may_lack_tls ? ", as if the node required credentials" : "")});
+  }
+
+  const bool uses_tls_;
+  EventLoop loop_;
+  TcpTransport transport_;
+  std::vector<Contact> contacts_;
+  std::set<ConnectionId> open_connections_;
+  Instant deadline_;
+};
+
+}  // namespace
+
+Result<ClusterDescription> fetch_description(const std::vector<std::string>& addresses,
+                                             const Security& security, Duration timeout) {
+  CHECK_INVARIANT(!addresses.empty(), "addresses is empty");
+  return DescriptionPoll(addresses, security).run_poll(timeout);
+}
+
+}  // namespace tandemkv
