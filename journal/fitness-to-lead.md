@@ -10,7 +10,7 @@ majority, sessions queued behind requests that timed out, and the causal p50 of 
 
 A node judges itself, and hands over by the ordinary transfer, which loses no write and costs one election per shard. Stopping its heartbeats would
 have been simpler, but loses the pending causal writes and a vote. The risk of any such rule is a false verdict, so each compares the node with
-others (protocol.md, H1 to H6). The simpler forms are kept as mutations, and fail so in the simulator:
+others (flow-control.md, H1 to H6). The simpler forms are kept as mutations, and fail so in the simulator:
 
 | Simpler rule | Result |
 |---|---|

@@ -81,7 +81,7 @@ positions out of order now go to a B-tree, so that the usual append stays one ve
 # Catch-up from the WAL
 
 The transfers above moved whole shards to replace seconds of entries, which were still in the WAL. Nodes now retain it for absent members, and
-a leader sends from it (protocol.md, W1 and W2). Service no longer waits for the stale replicas either (V2). `power_loss.py` then sent no snapshot, and still measured 12.6 s.
+a leader sends from it (flow-control.md, W1 and W2). Service no longer waits for the stale replicas either (V2). `power_loss.py` then sent no snapshot, and still measured 12.6 s.
 
 My first guess was the elections. They took 0.1 to 0.5 s: the rest was the replay of 1.15 GB of WAL on each current node, at 100 MB/s. The same directories, on 8 cores with one disk:
 

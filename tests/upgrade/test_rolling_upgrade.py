@@ -48,7 +48,8 @@ def wait_for_nodes(cluster, expected_versions, expected_level):
     while True:
         status = json.loads(cluster.run_client_command("status", "--json"))
         actual = [(node["version"], node["feature_level"]) for node in status["nodes"]]
-        if status["is_healthy"] and actual == [(item, expected_level) for item in expected_versions]:
+        expected = [(version, expected_level) for version in expected_versions]
+        if status["is_healthy"] and actual == expected:
             return
         assert time.monotonic() < deadline, status
         time.sleep(0.1)
