@@ -10,15 +10,16 @@ scenarios=$build_directory/test_bin/simulator_test
 seed_count=${SEED_COUNT:-10000}
 job_count=${JOBS:-$(nproc)}
 
-run_scenarios() {
-  # The largest scenario reaches no rule that the others miss.
-  timeout 120 "$scenarios" --gtest_fail_fast --gtest_filter='*Scenario*:-*DropsBacklog*' 2>&1
-}
+run_scenarios() { timeout 300 "$scenarios" --gtest_fail_fast --gtest_filter="$1" 2>&1; }
 
-if ! output=$(run_scenarios); then
+if ! output=$(run_scenarios '*Scenario*'); then
   printf '%s\nThe scenarios fail without any mutation.\n' "$(grep -B 8 FAILED <<<"$output")"
   exit 1
 fi
+
+# The slowest scenarios take most of the time and catch few mutations, so they run last.
+slow_scenarios=$(sed -n 's/^\[ *OK \] \(.*\) (\([0-9]*\) ms)$/\2 \1/p' <<<"$output" |
+  sort --numeric-sort | tail -n 40 | cut -d ' ' -f 2 | paste -s -d :)
 
 mutations=("$@")
 if ((${#mutations[@]} == 0)); then
@@ -31,13 +32,14 @@ done
 # Prints the mutation, and the first scenario that fails with it, if any.
 find_failing_scenario() {
   local output scenario=""
-  if ! output=$(TANDEMKV_MUTATION=$1 run_scenarios); then
+  export TANDEMKV_MUTATION=$1
+  if ! output=$(run_scenarios "*Scenario*-$slow_scenarios" && run_scenarios "$slow_scenarios"); then
     scenario=$(sed -n '/^\[  FAILED/q; s/^\[ RUN *\] //p' <<<"$output" | tail -n 1)
   fi
   echo "$1 $scenario"
 }
 export -f run_scenarios find_failing_scenario
-export scenarios
+export scenarios slow_scenarios
 # shellcheck disable=SC2016
 mapfile -t results < <(printf '%s\n' "${mutations[@]}" |
   xargs --max-args=1 --max-procs="$job_count" bash -c 'find_failing_scenario "$1"' - | sort)
