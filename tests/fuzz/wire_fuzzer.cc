@@ -18,15 +18,18 @@ namespace tandemkv {
 namespace {
 
 // An accepted input re-encodes to bytes that are no longer and that survive another round trip.
+// An input of an earlier format version gains added_fields, the defaults of the fields that it
+// lacks.
 template <typename Value>
-void check_round_trip(std::string_view input) {
+void check_round_trip(std::string_view input, std::string_view added_fields = {}) {
   Value value;
   if (!decode_fields(input, value)) {
     return;
   }
   const std::string encoded = encode_to_string(value);
+  const std::size_t added_bytes = encoded.ends_with(added_fields) ? added_fields.size() : 0;
   Value copy;
-  CHECK_INVARIANT(encoded.size() <= input.size() && decode_fields(encoded, copy) &&
+  CHECK_INVARIANT(encoded.size() <= input.size() + added_bytes && decode_fields(encoded, copy) &&
                       encode_to_string(copy) == encoded,
                   "{} bytes do not survive a round trip", input.size());
 }
@@ -77,7 +80,10 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   check_operations(input);
   check_result(input);
   check_round_trip<Entry>(input);
-  check_round_trip<ClusterMap>(input);
+  const ClusterMap empty_map;
+  check_round_trip<ClusterMap>(input,
+                               encode_to_string(empty_map.cluster_id, empty_map.founding_disks,
+                                                empty_map.legacy_nodes, empty_map.settings));
   check_payload(input);
   while (const std::optional<std::string_view> payload = take_frame(input)) {
     check_payload(*payload);
