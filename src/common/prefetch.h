@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace tandemkv {
 
@@ -11,13 +12,14 @@ inline void prefetch_line(const void* address) {
   asm volatile("");
 }
 
+// The range may be empty or exceed its object, so the addresses are computed as integers.
 inline void prefetch_bytes(const void* data, std::size_t byte_count) {
   constexpr std::size_t line_bytes = 64;
-  const auto* const bytes = static_cast<const char*>(data);
+  const auto address = reinterpret_cast<std::uintptr_t>(data);
   for (std::size_t offset = 0; offset < byte_count; offset += line_bytes) {
-    prefetch_line(bytes + offset);
+    prefetch_line(reinterpret_cast<const void*>(address + offset));
   }
-  prefetch_line(bytes + byte_count - 1);
+  prefetch_line(reinterpret_cast<const void*>(address + byte_count - 1));
 }
 
 // object may be null.
