@@ -11,9 +11,8 @@
 namespace tandemkv {
 namespace {
 
-constexpr std::uint32_t max_fragment_bytes = mebibyte;
 constexpr std::size_t max_retained_buffer_bytes = 8 * mebibyte;
-constexpr std::size_t recovery_readahead_bytes = 8 * mebibyte;
+constexpr std::size_t recovery_readahead_bytes = 4 * mebibyte;
 
 }  // namespace
 
@@ -66,6 +65,7 @@ Result<WalRecovery> SegmentedWal::replay_batches(
   end_ = durable_end_ = decode_cursor(cursor);
   const std::optional<WalMarker> marker = disk_.read_marker();
   WalReader reader(disk_, pool_.get_segments(), end_, recovery_readahead_bytes);
+  reader.enable_prefetching();
   bool has_cursor_batch = false;
   bool contains_marker = false;
   while (std::optional<std::string_view> batch = reader.read_batch()) {

@@ -44,6 +44,12 @@ class WalDisk {
   // Returns false after an error. The address and the size of blocks are aligned.
   [[nodiscard]] virtual bool read_blocks(WalPosition position, std::span<char> blocks) = 0;
 
+  // Starts read_blocks beside the caller, if it can. The returned function waits for the result,
+  // and may be called once. Its destruction waits too.
+  virtual std::function<bool()> start_read(WalPosition position, std::span<char> blocks) {
+    return [this, position, blocks] { return read_blocks(position, blocks); };
+  }
+
   // Durable on return. The address and the size of blocks are aligned.
   virtual void write_blocks(WalPosition position, std::string_view blocks) = 0;
 

@@ -45,6 +45,8 @@ struct WalMarker {
   BootId boot_id = BootId::None;
 };
 
+inline constexpr std::uint32_t max_fragment_bytes = 1 << 20;  // With the header.
+
 // A batch is one or more fragments. Each starts at a block boundary and lies within one segment.
 struct FragmentHeader {
   std::uint16_t magic = 0x4B54;  // "TK"

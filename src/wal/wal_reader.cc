@@ -1,6 +1,7 @@
 #include "wal/wal_reader.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/check.h"
 
@@ -50,6 +51,8 @@ std::optional<std::string_view> WalReader::read_batch() {
 }
 
 bool WalReader::has_later_batch() {
+  is_prefetching_ = false;
+  wait_for_prefetch_ = nullptr;
   const std::uint32_t block_bytes = disk_.get_block_bytes();
   // Spare segments may amount to a whole checkpoint cycle, so only their first two blocks are
   // searched, unless they follow a segment that is in use.
@@ -89,8 +92,14 @@ std::string_view WalReader::read_bytes(const SegmentMap::value_type& segment, st
                                        std::size_t byte_count, std::size_t readahead_bytes) {
   const std::size_t remaining_bytes = segment.second - offset;
   byte_count = std::min(byte_count, remaining_bytes);
-  if (segment.first != loaded_position_.segment || offset < loaded_position_.offset ||
-      offset + byte_count > loaded_position_.offset + loaded_blocks_.size()) {
+  const auto is_loaded = [&] {
+    return segment.first == loaded_position_.segment && offset >= loaded_position_.offset &&
+           offset + byte_count <= loaded_position_.offset + loaded_blocks_.size();
+  };
+  if (wait_for_prefetch_ && !is_loaded()) {
+    take_prefetch({segment.first, offset});
+  }
+  if (!is_loaded()) {
     const std::size_t block_bytes = disk_.get_block_bytes();
     const std::size_t block_count = (std::max(byte_count, readahead_bytes) - 1) / block_bytes + 1;
     const std::span<char> blocks = reserve_blocks(
@@ -105,7 +114,44 @@ std::string_view WalReader::read_bytes(const SegmentMap::value_type& segment, st
     }
     loaded_blocks_ = {blocks.data(), blocks.size()};
   }
+  if (is_prefetching_ && !wait_for_prefetch_) {
+    start_prefetch();
+  }
   return loaded_blocks_.substr(offset - loaded_position_.offset, byte_count);
+}
+
+void WalReader::start_prefetch() {
+  auto segment = segments_.find(loaded_position_.segment);
+  auto offset = static_cast<std::uint32_t>(loaded_position_.offset + loaded_blocks_.size());
+  if (offset >= segment->second) {
+    ++segment;
+    offset = 0;
+  }
+  if (segment != segments_.end() && offset < segment->second) {
+    const std::size_t byte_count =
+        std::min<std::size_t>(readahead_bytes_, segment->second - offset);
+    prefetched_position_ = {segment->first, offset};
+    prefetched_blocks_ =
+        reserve_blocks(prefetch_buffer_, max_fragment_bytes + byte_count, disk_.get_block_bytes())
+            .last(byte_count);
+    wait_for_prefetch_ = disk_.start_read(prefetched_position_, prefetched_blocks_);
+  }
+}
+
+// After a failure, the caller reads again and reports it.
+void WalReader::take_prefetch(WalPosition position) {
+  const bool is_read = std::exchange(wait_for_prefetch_, nullptr)();
+  const std::size_t kept_bytes = prefetched_position_.offset - position.offset;
+  if (!is_read || position.segment != prefetched_position_.segment ||
+      position.offset > prefetched_position_.offset ||
+      kept_bytes > std::min<std::size_t>(loaded_blocks_.size(), max_fragment_bytes)) {
+    return;
+  }
+  char* const start = prefetched_blocks_.data() - kept_bytes;
+  std::copy(loaded_blocks_.end() - kept_bytes, loaded_blocks_.end(), start);
+  loaded_blocks_ = {start, kept_bytes + prefetched_blocks_.size()};
+  loaded_position_ = position;
+  std::swap(read_buffer_, prefetch_buffer_);
 }
 
 }  // namespace tandemkv

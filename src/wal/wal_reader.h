@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "common/byte_buffer.h"
@@ -17,6 +19,8 @@ class WalReader {
             std::size_t readahead_bytes)
       : disk_(disk), segments_(segments), readahead_bytes_(readahead_bytes), end_(start) {}
 
+  // From now on, each read starts the next one, so that the disk and the caller work in parallel.
+  void enable_prefetching() { is_prefetching_ = true; }
   // Returns the next batch, valid until the next call, or nothing if it is not complete and intact.
   std::optional<std::string_view> read_batch();
   // The end of the last batch returned.
@@ -35,6 +39,10 @@ class WalReader {
   // are valid until the next call.
   std::string_view read_bytes(const SegmentMap::value_type& segment, std::uint32_t offset,
                               std::size_t byte_count, std::size_t readahead_bytes);
+  // Starts to read what follows loaded_blocks_.
+  void start_prefetch();
+  // Makes the prefetched blocks the loaded ones, if they continue the bytes from position on.
+  void take_prefetch(WalPosition position);
 
   WalDisk& disk_;
   const SegmentMap& segments_;
@@ -46,6 +54,11 @@ class WalReader {
   ByteBuffer batch_;
   Status status_;
   bool has_truncated_segment_ = false;
+  bool is_prefetching_ = false;
+  ByteBuffer prefetch_buffer_;
+  std::span<char> prefetched_blocks_;  // In prefetch_buffer_, after room for one fragment.
+  WalPosition prefetched_position_;
+  std::function<bool()> wait_for_prefetch_;  // Last, so that the read ends before its buffer.
 };
 
 }  // namespace tandemkv

@@ -47,8 +47,8 @@ class PosixWalTest : public testing::Test {
   }
 
   const TemporaryDirectory directory_;
-  const PosixWalOptions options_ = {directory_.get_path() / "data" / "wal",
-                                    directory_.get_path() / "marker", 4 * mebibyte};
+  PosixWalOptions options_ = {directory_.get_path() / "data" / "wal",
+                              directory_.get_path() / "marker", 4 * mebibyte};
   EventLoop loop_;
   std::unique_ptr<Wal> wal_;
   std::string cursor_;
@@ -132,6 +132,18 @@ TEST_F(PosixWalTest, RecoversLargeBatchFromRecycledSegments) {
   const RecoveredWal recovered = restart_process();
   EXPECT_EQ(recovered.condition, WalCondition::Current);
   EXPECT_TRUE(recovered.payloads == std::vector{payload});
+}
+
+TEST_F(PosixWalTest, RecoversFragmentsThatSpanPrefetchedReads) {
+  options_.segment_bytes = 32 * mebibyte;
+  std::vector<std::string> payloads = restart_process().payloads;
+  std::mt19937_64 random(1);
+  for (int batch = 0; batch < 60; ++batch) {
+    commit_payload(payloads.emplace_back(make_random_bytes(random, random() % (1500 * kibibyte))));
+  }
+  const RecoveredWal recovered = restart_process();
+  EXPECT_EQ(recovered.condition, WalCondition::Current);
+  EXPECT_TRUE(recovered.payloads == payloads);
 }
 
 TEST_F(PosixWalTest, KeepsAcknowledgedBatchesAfterSigkill) {

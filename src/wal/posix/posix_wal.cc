@@ -10,6 +10,7 @@
 #include <atomic>
 #include <cerrno>
 #include <charconv>
+#include <future>
 #include <limits>
 #include <utility>
 
@@ -163,6 +164,12 @@ class PosixWalDisk final : public WalDisk {
       spdlog::warn("{}", make_file_error("cannot read", path).message);
     }
     return byte_count == std::ssize(blocks);
+  }
+
+  std::function<bool()> start_read(WalPosition position, std::span<char> blocks) override {
+    return [result = std::async(WalDisk::start_read(position, blocks)).share()] {
+      return result.get();
+    };
   }
 
   void write_blocks(WalPosition position, std::string_view blocks) override {
