@@ -21,9 +21,13 @@ void* allocate_block(std::size_t size) {
 
 }  // namespace
 
-// NOLINTBEGIN(misc-new-delete-overloads): mimalloc's own operator delete frees these blocks.
 void* operator new(std::size_t size) { return allocate_block(size); }
 void* operator new[](std::size_t size) { return allocate_block(size); }
-// NOLINTEND(misc-new-delete-overloads)
+// A preloaded library may supply another allocator's operator delete, which cannot free these
+// blocks.
+void operator delete(void* block) noexcept { mi_free(block); }
+void operator delete[](void* block) noexcept { mi_free(block); }
+void operator delete(void* block, std::size_t /*size*/) noexcept { mi_free(block); }
+void operator delete[](void* block, std::size_t /*size*/) noexcept { mi_free(block); }
 
 #endif
