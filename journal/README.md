@@ -76,6 +76,8 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 - [benchmark](benchmark.md): The load generator and its audit
 - [single-machine-limits](single-machine-limits.md): The roofline of one machine
 - [multi-machine](multi-machine.md): What separate machines showed
+- [scale-runs](scale-runs.md): Every run on separate machines, by commit
+- [interface-timings](interface-timings.md): Earlier timings of the client interfaces, backups and TLS
 - [special-loads](special-loads.md): The fast path at 2 ms, idle nodes, overload and degraded clusters
 
 ## Testing and reviews

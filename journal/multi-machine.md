@@ -1,6 +1,6 @@
 # What separate machines showed
 
-`docs/scale.md` has the hardware, the method and the results. This entry has the failures and the wrong
+[scale-runs.md](scale-runs.md) has the hardware, the method and the results. This entry has the failures and the wrong
 guesses. The fault runs were made by a model that had not written the replication code, and found no
 violation.
 
