@@ -153,6 +153,9 @@ void SimulatedStore::write_batch(StoreBatch batch, std::function<void()> callbac
         DiskOperation::StoreWrite, guard_lifetime([this, batch, callback] {
           machine_->interrupt_store_write = nullptr;
           apply_batch(machine_->durable, *batch);
+          if (batch->returned_buffer) {
+            *batch->returned_buffer = std::move(batch->pairs);
+          }
           // Some batches start a merge, which reads what no request does.
           if (const auto& keys = machine_->durable.damaged_keys;
               !keys.empty() && machine_->draw_below(100) < machine_->compaction_percent) {

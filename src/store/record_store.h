@@ -37,6 +37,8 @@ struct StoreBatch {
   // Whole generations that are never read again, except through an earlier StoreSnapshot.
   std::vector<KeyRange> deleted_ranges;
   ByteBuffer pairs;  // Encoded StorePairs in any order. The last one of a key wins.
+  // Unless it is null, it receives the buffer of pairs before the callback runs, for reuse.
+  std::shared_ptr<ByteBuffer> returned_buffer;
 };
 
 struct ScanResult {

@@ -12,6 +12,11 @@ namespace {
 
 constexpr std::uint64_t max_unwritten_batches = 2;
 
+// A batch is submitted after the slice that fills it.
+std::size_t get_buffer_capacity(const Settings& settings) {
+  return settings.checkpoint_batch_bytes / 8 * 9;
+}
+
 }  // namespace
 
 Checkpointer::Checkpointer(const ShardEnvironment& environment, Wal& wal, WalHistory& history,
@@ -181,7 +186,8 @@ bool Checkpointer::write_back_records(Replica& replica, std::size_t record_count
 
 void Checkpointer::submit_cells() {
   COVER_BRANCH("checkpoint_cells_submitted");
-  StoreBatch batch{.pairs = std::move(pairs_)};
+  const auto buffer = std::make_shared<ByteBuffer>();
+  StoreBatch batch{.pairs = std::move(pairs_), .returned_buffer = buffer};
   const std::size_t old_count = wal_starts_.size();
   std::function<void()> record_captures = commit_captures(batch);
   const std::size_t count = wal_starts_.size();
@@ -191,17 +197,18 @@ void Checkpointer::submit_cells() {
     cursor = encode_cursor(previous_wal_starts_[count]);
     add_node_metadata(batch, cursor);
   }
-  environment_.store.write_batch(std::move(batch),
-                                 [this, record_captures = std::move(record_captures), cursor,
-                                  number = environment_.cache_account.open_store_batch++] {
-                                   environment_.cache_account.durable_store_batch = number;
-                                   record_captures();
-                                   if (!cursor.empty()) {
-                                     const std::uint64_t old_bytes = wal_.get_live_bytes();
-                                     wal_.release_segments(cursor);
-                                     start_wal_bytes_ -= old_bytes - wal_.get_live_bytes();
-                                   }
-                                 });
+  environment_.store.write_batch(
+      std::move(batch), [this, record_captures = std::move(record_captures), cursor, buffer,
+                         number = environment_.cache_account.open_store_batch++] {
+        environment_.cache_account.durable_store_batch = number;
+        keep_spare_buffer(std::move(*buffer));
+        record_captures();
+        if (!cursor.empty()) {
+          const std::uint64_t old_bytes = wal_.get_live_bytes();
+          wal_.release_segments(cursor);
+          start_wal_bytes_ -= old_bytes - wal_.get_live_bytes();
+        }
+      });
 }
 
 std::function<void()> Checkpointer::commit_captures(StoreBatch& batch) {
@@ -257,10 +264,28 @@ void Checkpointer::continue_freeze(std::vector<Freeze>::iterator freeze, std::si
   }
 }
 
-// Growing by doubling would stall the loop with large copies.
+// Growing by doubling would stall the loop with large copies. The allocator maps each new buffer of
+// this size afresh, so the loop would take a page fault for every 4 KiB.
 void Checkpointer::reserve_batch() {
-  if (pairs_.get_capacity() < environment_.settings.checkpoint_batch_bytes) {
-    pairs_.reserve_tail(environment_.settings.checkpoint_batch_bytes / 8 * 9);
+  if (pairs_.get_capacity() >= environment_.settings.checkpoint_batch_bytes) {
+    return;
+  }
+  ByteBuffer buffer;
+  if (spare_buffers_.empty()) {
+    buffer.reserve_tail(get_buffer_capacity(environment_.settings));
+  } else {
+    buffer = std::move(spare_buffers_.back());
+    spare_buffers_.pop_back();
+  }
+  buffer.append_bytes(pairs_.get_view());
+  pairs_ = std::move(buffer);
+}
+
+void Checkpointer::keep_spare_buffer(ByteBuffer buffer) {
+  if (buffer.get_capacity() == get_buffer_capacity(environment_.settings) &&
+      spare_buffers_.size() < max_unwritten_batches) {
+    buffer.clear_contents();
+    spare_buffers_.push_back(std::move(buffer));
   }
 }
 

@@ -64,6 +64,7 @@ class Checkpointer {
   void capture_replica(Replica& replica);
   bool write_back_records(Replica& replica, std::size_t record_count);
   void reserve_batch();
+  void keep_spare_buffer(ByteBuffer buffer);
   void submit_cells();
   // Adds the metadata of the captures whose cells and WAL records are complete. Returns what to do
   // once batch is durable.
@@ -96,8 +97,9 @@ class Checkpointer {
   // unless that had the same replicas.
   std::vector<WalBoundary> wal_starts_;
   std::vector<WalBoundary> previous_wal_starts_;
-  BatchNumber last_wal_batch_ = 0;  // Holds the last record that the checkpoint repeated.
-  ByteBuffer pairs_;                // The open store batch.
+  BatchNumber last_wal_batch_ = 0;         // Holds the last record that the checkpoint repeated.
+  ByteBuffer pairs_;                       // The open store batch.
+  std::vector<ByteBuffer> spare_buffers_;  // Of earlier batches.
 };
 
 }  // namespace tandemkv

@@ -53,6 +53,23 @@ class RecordStoreTest : public testing::Test {
 using Drivers = testing::Types<SimulatedStoreDriver, TableStoreDriver>;
 TYPED_TEST_SUITE(RecordStoreTest, Drivers);
 
+TYPED_TEST(RecordStoreTest, ReturnsBufferOfWrittenBatch) {
+  const std::string key = get_shard_metadata_key(ShardId{0});
+  StoreBatch batch = make_batch({{key, "value"}}, {});
+  const char* const data = batch.pairs.get_data();
+  const auto buffer = batch.returned_buffer = std::make_shared<ByteBuffer>();
+  const char* returned_data = nullptr;
+  bool is_durable = false;
+  this->driver.store->write_batch(std::move(batch), [&] {
+    returned_data = buffer->get_data();
+    is_durable = true;
+  });
+  this->driver.wait_until([&] { return is_durable; });
+
+  EXPECT_EQ(static_cast<const void*>(returned_data), data);
+  EXPECT_EQ(this->driver.store->read_value(key), "value");
+}
+
 TYPED_TEST(RecordStoreTest, MatchesReferenceModelAcrossRestarts) {
   auto& driver = this->driver;
   std::mt19937_64 random(1);

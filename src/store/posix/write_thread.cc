@@ -73,6 +73,9 @@ bool WriteThread::write_batch(Job& job) {
     return false;
   }
   merge_credit_bytes_ = merged_bytes_per_batch_byte * job.batch.pairs.get_size();
+  if (job.batch.returned_buffer) {
+    *job.batch.returned_buffer = std::move(job.batch.pairs);
+  }
   job.batch = {};
   job.callback();
   const std::lock_guard lock(mutex_);
