@@ -11,7 +11,7 @@ namespace {
 
 struct PeerOptions {
   std::string system_name;
-  std::string address;
+  std::vector<std::string> addresses;
   int durable_replica_count = 0;
   std::vector<int> process_ids;
 };
@@ -24,13 +24,15 @@ class PeerTarget final : public Target {
     // Among many clients, the WAITAOF of one prompts the replicas for all.
     const ValkeyDurability durability{options_.durable_replica_count,
                                       options.client_count < 100 ? 2 : 0};
-    return open_peer_backend(std::move(options), [&](TcpStreams& streams, Consistency consistency) {
-      const bool is_strong = consistency == Consistency::Strong;
-      return options_.system_name == "etcd"
-                 ? connect_to_etcd(streams, options_.address, is_strong)
-                 : connect_to_valkey(streams, options_.address,
-                                     is_strong ? durability : ValkeyDurability{});
-    });
+    return open_peer_backend(
+        std::move(options), options_.addresses,
+        [&](TcpStreams& streams, const std::string& address, Consistency consistency) {
+          const bool is_strong = consistency == Consistency::Strong;
+          return options_.system_name == "etcd"
+                     ? connect_to_etcd(streams, address, is_strong)
+                     : connect_to_valkey(streams, address,
+                                         is_strong ? durability : ValkeyDurability{});
+        });
   }
 
   [[nodiscard]] std::uint32_t get_shard_count() const override { return 1; }
@@ -68,7 +70,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--system", options.system_name)
       ->check(CLI::IsMember({"valkey", "etcd"}))
       ->required();
-  app.add_option("--address", options.address, "HOST:PORT of the primary or leader")->required();
+  app.add_option("--address", options.addresses, "HOST:PORT of the primary or leader of each shard")
+      ->required();
   app.add_option("--durable-replicas", options.durable_replica_count,
                  "Valkey replicas that must sync a strong write. Default: no WAITAOF");
   app.add_option("--server-pid", options.process_ids, "Local processes whose CPU time counts");

@@ -6,16 +6,24 @@
 #include <list>
 #include <vector>
 
+#include "common/keys.h"
+
 namespace tandemkv::bench {
 namespace {
 
 class PeerBackend final : public Backend {
  public:
-  PeerBackend(BackendOptions options, const PeerConnector& connect_peer)
-      : options_(std::move(options)), streams_(loop_), sessions_(options_.session_count) {
+  PeerBackend(BackendOptions options, const std::vector<std::string>& shard_addresses,
+              const PeerConnector& connect_peer)
+      : options_(std::move(options)),
+        shard_count_(static_cast<std::uint32_t>(shard_addresses.size())),
+        streams_(loop_),
+        sessions_(options_.session_count) {
     for (std::size_t index = 0; index < options_.client_count; ++index) {
-      links_.push_back({connect_peer(streams_, Consistency::Causal)});
-      links_.push_back({connect_peer(streams_, Consistency::Strong)});
+      for (const std::string& address : shard_addresses) {
+        links_.push_back({connect_peer(streams_, address, Consistency::Causal)});
+        links_.push_back({connect_peer(streams_, address, Consistency::Strong)});
+      }
     }
     loop_.add_work_hook([this] { return run_pending_work(); });
   }
@@ -75,17 +83,19 @@ class PeerBackend final : public Backend {
     if (operations.empty()) {
       return finish_call(session_index);
     }
-    Link& link = links_[2 * (session_index % options_.client_count) +
-                        to_integer(call.request.get_consistency())];
-    if (!std::exchange(link.has_new_commands, true)) {
-      active_links_.push_back(&link);
-    }
+    const std::size_t first_shard_index = session_index % options_.client_count * shard_count_;
     call.reply.results.resize(operations.size());
     call.unanswered_count = operations.size();
     for (std::size_t index = 0; index < operations.size(); ++index) {
       const Operation& operation = operations[index];
       if (operation.kind != OperationKind::Set && operation.kind != OperationKind::Get) {
         throw std::runtime_error("a peer runs only set and get operations, and no --run-id");
+      }
+      Link& link =
+          links_[2 * (first_shard_index + to_integer(get_key_shard(operation.key, shard_count_))) +
+                 to_integer(call.request.get_consistency())];
+      if (!std::exchange(link.has_new_commands, true)) {
+        active_links_.push_back(&link);
       }
       link.connection->send_command(
           fmt::format("{}:{}", operation.key, operation.field),
@@ -123,9 +133,10 @@ class PeerBackend final : public Backend {
   }
 
   BackendOptions options_;
+  std::uint32_t shard_count_;
   EventLoop loop_;
   TcpStreams streams_;
-  std::vector<Link> links_;  // For each client, the causal one and the strong one.
+  std::vector<Link> links_;  // For each client and shard, the causal one and the strong one.
   std::vector<Link*> active_links_;
   std::vector<SessionState> sessions_;
   std::vector<std::size_t> ready_sessions_;
@@ -134,8 +145,9 @@ class PeerBackend final : public Backend {
 }  // namespace
 
 std::unique_ptr<Backend> open_peer_backend(BackendOptions options,
+                                           const std::vector<std::string>& shard_addresses,
                                            const PeerConnector& connect_peer) {
-  return std::make_unique<PeerBackend>(std::move(options), connect_peer);
+  return std::make_unique<PeerBackend>(std::move(options), shard_addresses, connect_peer);
 }
 
 }  // namespace tandemkv::bench

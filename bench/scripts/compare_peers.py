@@ -1,18 +1,19 @@
 #!/usr/bin/env python3
-"""Compares the operations per server core-second of TandemKV, Valkey and etcd.
+"""Compares TandemKV with Valkey and etcd on the same cores, with five replicas of all data.
 
-Each system has five replicas and runs single_record.toml. For each client shape, a search finds the
-sustained rate at which the system is most efficient. The systems then run alternately at those
-rates. Other options are passed to the benchmark programs.
+For each client shape, a search finds the highest rate of single_record.toml that a system holds
+within the main job's latency limits. The systems then run alternately at those rates, or at
+--rates. Other options are passed to the benchmark programs.
 """
 
 import argparse
 import contextlib
 import json
 import math
-import statistics
+import os
 import sys
 import tempfile
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -20,11 +21,9 @@ import harness
 import peer_servers
 
 # The first rate of each system's search.
-START_RATES = {"tandemkv": 100_000, "valkey-durable": 25_000, "valkey-async": 25_000, "etcd": 4000}
+START_RATES = {"tandemkv": 100_000, "valkey-durable": 25_000, "valkey-async": 100_000, "etcd": 4000}
 CLIENT_COUNTS = {"multiplexed": 1, "fan-in": 2000}
-# Valkey reaches a higher rate and efficiency with several connections (journal/benchmark.md).
-MIN_VALKEY_CLIENT_COUNT = 32
-MIN_RATE = 500
+MIN_RATE = 2000
 MIN_COMPLETED_SHARE = 0.97
 BISECTION_COUNT = 2
 
@@ -33,17 +32,9 @@ BISECTION_COUNT = 2
 class Contender:
     system_name: str
     shape_name: str
-    command: list[object]
-    best_rate: int = 0
+    rate: int = 0  # 0 if the search has found none.
     search_reports: list[harness.Report] = field(default_factory=list)
     reports: list[harness.Report] = field(default_factory=list)
-
-    def run_at_rate(self, rate: int, duration_seconds: float) -> harness.Report:
-        report = harness.run_benchmark(
-            [*self.command, "--rate", rate, "--duration", duration_seconds])
-        print(f"{self.system_name:15}{self.shape_name:12}{harness.format_summary(report)}",
-              file=sys.stderr)
-        return report
 
 
 def start_system(name: str, options: argparse.Namespace,
@@ -52,70 +43,73 @@ def start_system(name: str, options: argparse.Namespace,
     if name == "tandemkv":
         return stack.enter_context(harness.start_cluster(options)).get_benchmark_command()
     directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.temporary_directory))
-    base_port = options.base_port + options.nodes + 10 * list(START_RATES).index(name)
     group = peer_servers.ServerGroup(
-        stack, Path(directory) / name, options.peer_directory, base_port)
+        stack, Path(directory) / name, options.peer_directory, options.base_port)
+    # As many primaries as TandemKV has nodes that lead.
     arguments = (peer_servers.start_etcd(group) if name == "etcd"
-                 else peer_servers.start_valkey(group, is_durable=name == "valkey-durable"))
+                 else peer_servers.start_valkey(group, name == "valkey-durable", options.nodes))
     return [options.bin_directory / "tandemkv-peer-bench", *arguments]
 
 
-def get_client_count(system_name: str, shape_name: str) -> int:
-    is_valkey = system_name.startswith("valkey")
-    return max(CLIENT_COUNTS[shape_name], MIN_VALKEY_CLIENT_COUNT if is_valkey else 1)
+def run_contender(contender: Contender, rate: int, seconds: float, options: argparse.Namespace,
+                  arguments: list[str]) -> harness.Report:
+    """Runs on new servers, while no other system has a process."""
+    cores = sorted(os.sched_getaffinity(0))
+    with contextlib.ExitStack() as stack:
+        with harness.restrict_cores(cores[:options.server_cores]):
+            command = start_system(contender.system_name, options, stack)
+        with harness.restrict_cores(cores[options.server_cores:]):
+            report = harness.run_benchmark([
+                *command, "--workload", harness.WORKLOAD_DIRECTORY / "single_record.toml",
+                f"--set=client_count={CLIENT_COUNTS[contender.shape_name]}", *arguments,
+                "--rate", rate, "--duration", seconds])
+    print(f"{contender.system_name:15}{contender.shape_name:12}{harness.format_summary(report)}",
+          file=sys.stderr)
+    return report
 
 
-def search_best_rate(contender: Contender, options: argparse.Namespace) -> None:
-    """Doubles the rate until it is not sustained, and then bisects."""
-    efficiencies: dict[int, float] = {}
+def holds_limits(report: harness.Report) -> bool:
+    return (report["completed_ops_per_second"]
+            >= MIN_COMPLETED_SHARE * report["offered_ops_per_second"]
+            and report["failed_operation_count"] == 0
+            and all(report[f"{path}_p99_us"] <= limit_us
+                    for path, limit_us in harness.P99_LIMITS_US.items()))
 
-    def is_sustained(rate: int) -> bool:
-        if rate > options.max_rate:
-            return False
-        report = contender.run_at_rate(rate, options.search_seconds)
-        contender.search_reports.append(report)
-        min_completed_rate = MIN_COMPLETED_SHARE * report["offered_ops_per_second"]
-        if (report["completed_ops_per_second"] >= min_completed_rate
-                and report["failed_operation_count"] == 0
-                and report["causal_p50_us"] <= 1000 * options.max_p50_ms):
-            efficiencies[rate] = report["ops_per_server_core_second"]
-        return rate in efficiencies
 
-    low_rate = START_RATES[contender.system_name]
-    high_rate = 0
-    while not is_sustained(low_rate):
-        low_rate, high_rate = low_rate // 2, low_rate
+def search_highest_rate(start_rate: int, is_held: Callable[[int], bool]) -> int:
+    """Halves or doubles the rate, and then bisects. Returns 0 if none is held."""
+    low_rate = start_rate
+    while not is_held(low_rate):
+        low_rate //= 2
         if low_rate < MIN_RATE:
-            raise RuntimeError(f"{contender.system_name} does not sustain rate={high_rate}")
-    while high_rate == 0 and is_sustained(2 * low_rate):
+            return 0
+    while low_rate >= start_rate and is_held(2 * low_rate):
         low_rate *= 2
     high_rate = 2 * low_rate
     for _ in range(BISECTION_COUNT):
         middle_rate = round(math.sqrt(low_rate * high_rate))
         low_rate, high_rate = (
-            (middle_rate, high_rate) if is_sustained(middle_rate) else (low_rate, middle_rate))
-    contender.best_rate = max(efficiencies, key=lambda rate: efficiencies[rate])
+            (middle_rate, high_rate) if is_held(middle_rate) else (low_rate, middle_rate))
+    return low_rate
 
 
 def print_table(contenders: list[Contender]) -> None:
-    print("| Clients | System | Operations per server core-second, each run | Median"
-          " | Highest, saturated runs included | Operations/s | Causal p50 / p99 (µs)"
-          " | Strong p50 / p99 (µs) | Failed |")
-    print("|---" * 9 + "|")
-    for contender in contenders:
-        def format_median(member: str, reports: list[harness.Report] = contender.reports) -> str:
-            return f"{statistics.median(report[member] for report in reports):,.0f}"
+    def get_client_cost(report: harness.Report) -> float:
+        return float(1e6 * report["client_cpu_seconds"] / report["duration_seconds"]
+                     / report["completed_ops_per_second"])
 
-        highest_efficiency = max(report["ops_per_server_core_second"]
-                                 for report in contender.search_reports + contender.reports)
-        print(f"| {contender.shape_name}", contender.system_name,
-              "; ".join(f"{report['ops_per_server_core_second']:,.0f}"
-                        for report in contender.reports),
-              format_median("ops_per_server_core_second"), f"{highest_efficiency:,.0f}",
-              format_median("completed_ops_per_second"),
-              f"{format_median('causal_p50_us')} / {format_median('causal_p99_us')}",
-              f"{format_median('strong_p50_us')} / {format_median('strong_p99_us')}",
-              sum(report["failed_operation_count"] for report in contender.reports),
+    columns: dict[str, Callable[[harness.Report], float]] = {
+        "Server CPU (µs/operation)": lambda report: 1e6 / report["ops_per_server_core_second"],
+        "Generator CPU (µs/operation)": get_client_cost,
+        "Causal p99 (ms)": lambda report: report["causal_p99_us"] / 1000,
+        "Strong p99 (ms)": lambda report: report["strong_p99_us"] / 1000}
+    print("| Clients | System | Operations/s |", " | ".join(columns), "| Runs within the limits |")
+    print("|---" * (4 + len(columns)) + "|")
+    for contender in contenders:
+        values = [list(map(get_value, contender.reports)) for get_value in columns.values()]
+        print(f"| {contender.shape_name}", contender.system_name, f"{contender.rate:,}",
+              *(f"{min(runs):.1f} to {max(runs):.1f}" if runs else "" for runs in values),
+              f"{sum(map(holds_limits, contender.reports))} of {len(contender.reports)}",
               sep=" | ", end=" |\n")
 
 
@@ -126,30 +120,34 @@ def main() -> int:
                         help="holds valkey-server, valkey-cli and etcd; default: PATH")
     parser.add_argument("--systems", nargs="+", choices=START_RATES, default=list(START_RATES))
     parser.add_argument("--shapes", nargs="+", choices=CLIENT_COUNTS, default=list(CLIENT_COUNTS))
-    parser.add_argument("--search-seconds", type=float, default=2)
-    parser.add_argument("--seconds", type=float, default=5, help="of each alternating run")
+    parser.add_argument("--server-cores", type=int, default=8)
+    parser.add_argument("--rates", type=int, nargs="+", help="equal rates, in place of the search")
+    parser.add_argument("--search-seconds", type=float, default=4)
+    parser.add_argument("--seconds", type=float, default=10, help="of each alternating run")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--max-rate", type=int, default=10_000_000)
-    parser.add_argument("--max-p50-ms", type=float, default=20,
-                        help="a rate with a higher causal median is not sustained")
     parser.add_argument("--output", type=Path, help="receives all reports as JSON")
     options, arguments = parser.parse_known_args()
-    with contextlib.ExitStack() as stack:
-        commands = {name: start_system(name, options, stack) for name in options.systems}
-        contenders = [
-            Contender(name, shape, [
-                *command, "--workload", harness.WORKLOAD_DIRECTORY / "single_record.toml",
-                f"--set=client_count={get_client_count(name, shape)}", *arguments])
-            for shape in options.shapes for name, command in commands.items()]
+    if not 0 < options.server_cores < len(os.sched_getaffinity(0)):
+        parser.error(f"--server-cores={options.server_cores} must be positive, and leave a core"
+                     " for the generator")
+    contenders = [Contender(name, shape, rate) for shape in options.shapes
+                  for rate in options.rates or [0] for name in options.systems]
+    for contender in contenders:
+        def is_held(rate: int, contender: Contender = contender) -> bool:
+            contender.search_reports.append(
+                run_contender(contender, rate, options.search_seconds, options, arguments))
+            return holds_limits(contender.search_reports[-1])
+
+        contender.rate = contender.rate or search_highest_rate(
+            START_RATES[contender.system_name], is_held)
+    for _ in range(options.repeats):
         for contender in contenders:
-            search_best_rate(contender, options)
-        for _ in range(options.repeats):
-            for contender in contenders:
+            if contender.rate > 0:
                 contender.reports.append(
-                    contender.run_at_rate(contender.best_rate, options.seconds))
+                    run_contender(contender, contender.rate, options.seconds, options, arguments))
     print_table(contenders)
     if options.output:
-        options.output.write_text(json.dumps([vars(item) for item in contenders], default=str))
+        options.output.write_text(json.dumps([vars(item) for item in contenders]))
     return 0
 
 

@@ -18,6 +18,8 @@ from typing import IO, Any
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 WORKLOAD_DIRECTORY = REPOSITORY_DIRECTORY / "bench" / "workloads"
 
+P99_LIMITS_US = {"causal": 1000, "strong": 5000}  # Of the main job.
+
 Report = dict[str, Any]
 # Functions that run when the benchmark starts a phase, by a prefix of the phase's name.
 PhaseActions = Mapping[str, Callable[[], object]]

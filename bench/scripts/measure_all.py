@@ -432,7 +432,7 @@ def measure_peers(section: Section, shape: str, *arguments: str) -> str:
         *(f"--cluster-set={assignment}" for assignment in options.cluster_set),
         *options.benchmark_arguments])
     path.with_suffix(".md").write_text(table)
-    return "per server core-second: " + "; ".join(
+    return "per server core-second, at the highest rate within the limits: " + "; ".join(
         contender["system_name"] + "".join(
             f" {format_rate(report['ops_per_server_core_second'])}"
             for report in contender["reports"])

@@ -1,4 +1,4 @@
-"""Starts five replicas of Valkey or etcd on loopback.
+"""Starts Valkey or etcd on loopback, with five replicas of each shard.
 
 Each start function returns the arguments with which tandemkv-peer-bench drives those servers.
 """
@@ -47,7 +47,7 @@ class ServerGroup:
         self.stack.callback(process.kill)
         self.processes.append(process)
 
-    def wait_for_port(self, find_serving_port: Callable[[], int | None]) -> list[object]:
+    def wait_for_ports(self, find_serving_ports: Callable[[], Sequence[int]]) -> list[object]:
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             time.sleep(0.5)
@@ -56,32 +56,37 @@ class ServerGroup:
                     log = (self.directory / str(index) / "log").read_text()
                     raise RuntimeError(f"a peer exited with status {process.returncode}:\n{log}")
             with contextlib.suppress(OSError):
-                if port := find_serving_port():
-                    return ["--address", f"127.0.0.1:{port}",
+                if ports := find_serving_ports():
+                    return [*(f"--address=127.0.0.1:{port}" for port in ports),
                             *(f"--server-pid={process.pid}" for process in self.processes)]
         raise RuntimeError(f"{self.directory.name} did not serve within {START_TIMEOUT_SECONDS} s")
 
 
-def start_valkey(group: ServerGroup, is_durable: bool) -> list[object]:
+def start_valkey(group: ServerGroup, is_durable: bool, shard_count: int) -> list[object]:
     # No snapshot or log rewrite runs, and no I/O thread polls, so requests get all the CPU time.
     settings = [
         "--bind", "127.0.0.1", "--save", "", "--appendonly", "yes" if is_durable else "no",
         "--appendfsync", "always", "--auto-aof-rewrite-percentage", 0, "--io-threads", 1,
         "--latency-tracking", "no", "--repl-diskless-sync-delay", 0, "--tcp-backlog", 4096,
         "--client-output-buffer-limit", "replica 0 0 0"]
-    for index in range(REPLICA_COUNT):
-        primary = ["--replicaof", "127.0.0.1", group.base_port] if index > 0 else []
-        group.start_server(
-            "valkey-server", ["--port", group.base_port + index, *settings, *primary])
+    primary_ports = range(
+        group.base_port, group.base_port + shard_count * REPLICA_COUNT, REPLICA_COUNT)
+    for port in primary_ports:
+        for index in range(REPLICA_COUNT):
+            primary = ["--replicaof", "127.0.0.1", port] if index > 0 else []
+            group.start_server("valkey-server", ["--port", port + index, *settings, *primary])
 
-    def find_primary() -> int | None:
+    def has_all_replicas(port: int) -> bool:
         information = harness.run_command(
-            [group.find_program("valkey-cli"), "-p", group.base_port, "INFO", "replication"],
+            [group.find_program("valkey-cli"), "-p", port, "INFO", "replication"],
             accepted_statuses=(0, 1))
-        return group.base_port if information.count("state=online") == REPLICA_COUNT - 1 else None
+        return information.count("state=online") == REPLICA_COUNT - 1
+
+    def find_primaries() -> Sequence[int]:
+        return primary_ports if all(map(has_all_replicas, primary_ports)) else []
 
     return ["--system", "valkey", "--durable-replicas", REPLICA_COUNT // 2 if is_durable else 0,
-            *group.wait_for_port(find_primary)]
+            *group.wait_for_ports(find_primaries)]
 
 
 def start_etcd(group: ServerGroup) -> list[object]:
@@ -100,13 +105,13 @@ def start_etcd(group: ServerGroup) -> list[object]:
             # Fewer threads and collections cost less CPU time per operation.
             GOGC="400", GOMAXPROCS="2")
 
-    def find_leader() -> int | None:
+    def find_leader() -> Sequence[int]:
         for port in client_ports:
             with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, 2)) as connection:
                 connection.request("POST", "/v3/maintenance/status", "{}")
                 status = json.load(connection.getresponse())
             if "leader" in status and status["leader"] == status["header"]["member_id"]:
-                return port
-        return None
+                return [port]
+        return []
 
-    return ["--system", "etcd", *group.wait_for_port(find_leader)]
+    return ["--system", "etcd", *group.wait_for_ports(find_leader)]

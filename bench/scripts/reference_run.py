@@ -21,7 +21,6 @@ import harness
 from machine_counters import (
     Counters, read_machine_counters, read_thread_counters, subtract_counters)
 
-P99_LIMITS_US = {"causal": 1000, "strong": 5000}
 METRICS_PORT_OFFSET = 100
 TOTAL_MEMORY_GIBIBYTES = 80
 
@@ -108,7 +107,7 @@ def print_costs(report: harness.Report, usage: Counters) -> None:
 
 
 def print_intervals(report: harness.Report) -> None:
-    for path, limit_us in P99_LIMITS_US.items():
+    for path, limit_us in harness.P99_LIMITS_US.items():
         intervals = sorted(((row[f"{path}_p99_us"], row["time_seconds"])
                             for row in report["timeline"]), reverse=True)
         miss_share = statistics.mean(p99_us > limit_us for p99_us, _ in intervals)
@@ -164,7 +163,7 @@ def main() -> int:
         if options.control_seconds > 0:
             print_disk_control(options, usage)
     return int(report["failed_operation_count"] > 0 or any(
-        report[f"{path}_p99_us"] > limit_us for path, limit_us in P99_LIMITS_US.items()))
+        report[f"{path}_p99_us"] > limit_us for path, limit_us in harness.P99_LIMITS_US.items()))
 
 
 if __name__ == "__main__":

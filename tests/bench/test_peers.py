@@ -18,10 +18,10 @@ def test_checks_answers_and_counts_all_replicas(tmp_path):
     for name in ("server", "cli"):
         (tmp_path / f"valkey-{name}").symlink_to(shutil.which(f"redis-{name}"))
     with contextlib.ExitStack() as stack:
-        group = peer_servers.ServerGroup(stack, tmp_path / "servers", tmp_path, reserve_ports(5))
+        group = peer_servers.ServerGroup(stack, tmp_path / "servers", tmp_path, reserve_ports(10))
         command = [
             Path(os.environ["TANDEMKV_BIN_DIRECTORY"]) / "tandemkv-peer-bench",
-            *peer_servers.start_valkey(group, is_durable=False),
+            *peer_servers.start_valkey(group, is_durable=False, shard_count=2),
             "--rate=2000", "--sessions=100", "--duration=1", "--set=warmup_seconds=0",
             "--set=client_count=10", "--spin-us=0", "--workload"]
         report = harness.run_benchmark(
@@ -29,7 +29,7 @@ def test_checks_answers_and_counts_all_replicas(tmp_path):
         assert report["audit_scope"] == "full"
         assert report["audited_record_count"] == 100
         assert report["paths"]["strong_write"]["count"] > 0
-        assert report["resources"][-1]["server_count"] == 5
+        assert report["resources"][-1]["server_count"] == 10
 
         with pytest.raises(RuntimeError, match="only set and get"):
             harness.run_benchmark([*command, harness.WORKLOAD_DIRECTORY / "peak.toml"])
