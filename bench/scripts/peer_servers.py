@@ -35,7 +35,7 @@ class ServerGroup:
         if path is None:
             raise RuntimeError(f"{name} is not in {self.program_directory or 'PATH'};"
                                " docs/benchmark.md shows how to install it")
-        return path
+        return os.path.abspath(path)
 
     def start_server(self, name: str, arguments: Sequence[object], **environment: str) -> None:
         directory = self.directory / str(len(self.processes))
