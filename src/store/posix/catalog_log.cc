@@ -33,8 +33,12 @@ std::string encode_record(const CatalogEdit& edit) {
 }
 
 CatalogCopy read_copy(const StoreDirectory& directory, const char* name) {
-  if (!directory.open_file(name, O_RDONLY).is_open() && errno != ENOENT && errno != EIO) {
+  const FileDescriptor file = directory.open_file(name, O_RDONLY);
+  if (!file.is_open() && errno != ENOENT && errno != EIO) {
     return {.failure = OpenFailure{make_file_error("cannot open", directory.path / name).message}};
+  }
+  if (file.is_open() && fdatasync(file.get_number()) != 0) {
+    return {.failure = OpenFailure{make_file_error("cannot sync", directory.path / name).message}};
   }
   const Result<std::string> contents = read_file(directory.path / name, std::size_t{1} << 40);
   CatalogCopy copy;
@@ -74,6 +78,7 @@ CatalogCopy read_copy(const StoreDirectory& directory, const char* name) {
 }  // namespace
 
 std::optional<OpenFailure> read_catalog(const StoreDirectory& directory, CatalogEdit& state) {
+  directory.sync_entries();
   CatalogCopy first = read_copy(directory, catalog_names[0]);
   CatalogCopy second = read_copy(directory, catalog_names[1]);
   if (first.failure || second.failure) {

@@ -33,7 +33,8 @@ struct OpenFailure {
   bool is_corrupt = false;
 };
 
-// Sets state to the whole state in the better copy. Returns nothing on success.
+// Sets state to the whole state in the better copy. Returns nothing on success. It makes that state
+// durable, which a killed process may not have done, so the caller may delete the unlisted files.
 std::optional<OpenFailure> read_catalog(const StoreDirectory& directory, CatalogEdit& state);
 
 // The list of the store's files, as a log of edits in two copies. They are written one after the
