@@ -8,6 +8,15 @@ namespace {
 // A client with more has a request that holds back its watermark.
 constexpr std::size_t max_usual_completion_count = 1024;
 
+// The id of the decider's part is that of the transaction.
+std::optional<TransactionId> find_transaction(const ClientRequest& request) {
+  if (!request.transactions.empty()) {
+    return request.transactions.front();
+  }
+  return request.participants.empty() ? std::nullopt
+                                      : std::optional(TransactionId{request.shard, request.id});
+}
+
 }  // namespace
 
 AdmissionControl::AdmissionControl(const Settings& settings, const Clock& clock,
@@ -53,10 +62,24 @@ bool AdmissionControl::has_follower_capacity(std::size_t entry_bytes) const {
              settings_.max_pending_bytes / (entry_bytes > max_usual_request_bytes ? 2 : 1);
 }
 
-Verdict AdmissionControl::check_wait_queue(std::size_t waiter_count,
-                                           std::size_t request_bytes) const {
+// The request that fills a pool may exceed its limit. That includes the other parts of its
+// transaction, which would otherwise be refused in every attempt, even by an idle node.
+bool AdmissionControl::admit_to_waiting_pool(const ClientRequest& request, std::size_t byte_count) {
+  const MemoryPool pool = get_waiting_pool(byte_count);
+  std::optional<TransactionId>& last_transaction =
+      pool == MemoryPool::WaitingRequests ? last_usual_transaction_ : last_large_transaction_;
+  const std::optional<TransactionId> transaction = find_transaction(request);
+  if (budget_.is_full(pool)) {
+    return transaction && transaction == last_transaction;
+  }
+  last_transaction = transaction;
+  return true;
+}
+
+Verdict AdmissionControl::admit_waiter(const ClientRequest& request, std::size_t waiter_count,
+                                       std::size_t request_bytes) {
   if (waiter_count < settings_.max_shard_waiting_requests &&
-      !budget_.is_full(get_waiting_pool(request_bytes))) {
+      admit_to_waiting_pool(request, request_bytes)) {
     return {};
   }
   COVER_BRANCH("B2_wait_queue_full");
@@ -64,10 +87,10 @@ Verdict AdmissionControl::check_wait_queue(std::size_t waiter_count,
 }
 
 // The backlog bounds the replies that wait for their own entries. This bounds all others.
-Verdict AdmissionControl::check_reply_queue(std::size_t reply_count,
-                                            std::size_t result_bytes) const {
+Verdict AdmissionControl::admit_reply(const ClientRequest& request, std::size_t reply_count,
+                                      std::size_t result_bytes) {
   if (reply_count < settings_.max_shard_waiting_requests &&
-      !budget_.is_full(get_waiting_pool(result_bytes))) {
+      admit_to_waiting_pool(request, result_bytes)) {
     return {};
   }
   COVER_BRANCH("B2_reply_queue_full");

@@ -34,8 +34,10 @@ class AdmissionControl {
   [[nodiscard]] bool has_large_write_capacity() const;
   // False if a follower must ignore entries of this total size. The leader then sends them again.
   [[nodiscard]] bool has_follower_capacity(std::size_t entry_bytes) const;
-  [[nodiscard]] Verdict check_wait_queue(std::size_t waiter_count, std::size_t request_bytes) const;
-  [[nodiscard]] Verdict check_reply_queue(std::size_t reply_count, std::size_t result_bytes) const;
+  [[nodiscard]] Verdict admit_waiter(const ClientRequest& request, std::size_t waiter_count,
+                                     std::size_t request_bytes);
+  [[nodiscard]] Verdict admit_reply(const ClientRequest& request, std::size_t reply_count,
+                                    std::size_t result_bytes);
   [[nodiscard]] Verdict check_load(const ClientRequest& request) const;
   // For the completion and the lock that a write or a prepare would add to state.
   [[nodiscard]] Verdict check_control_state(const ClientRequest& request,
@@ -49,6 +51,7 @@ class AdmissionControl {
   void finish_iteration() { new_output_.set_byte_count(0); }
 
  private:
+  bool admit_to_waiting_pool(const ClientRequest& request, std::size_t byte_count);
   Verdict reserve_large_output(ConnectionId connection, std::size_t result_bytes);
   [[nodiscard]] bool has_output_capacity(ConnectionId connection, std::size_t result_bytes) const;
 
@@ -60,6 +63,9 @@ class AdmissionControl {
   const CheckpointSignals& checkpoint_signals_;
   const GroupCommit& group_commit_;
   Reservation new_output_;
+  // Of the last request that each waiting pool admitted, if that was a part of one.
+  std::optional<TransactionId> last_usual_transaction_;
+  std::optional<TransactionId> last_large_transaction_;
 };
 
 }  // namespace tandemkv

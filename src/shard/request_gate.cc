@@ -22,9 +22,9 @@ void RequestGate::refuse_attempt(const Attempt& attempt, RefusalReason reason) {
 
 Waiter* RequestGate::suspend_attempt(Attempt& attempt) {
   if (attempt.waiter == nullptr) {
-    if (!admit_attempt(attempt,
-                       environment_.admission.check_wait_queue(queues_.get_waiters().size(),
-                                                               attempt.encoded_request.size()))) {
+    if (!admit_attempt(attempt, environment_.admission.admit_waiter(
+                                    attempt.request, queues_.get_waiters().size(),
+                                    attempt.encoded_request.size()))) {
       return nullptr;
     }
     attempt.waiter =

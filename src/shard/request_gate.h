@@ -58,8 +58,8 @@ class RequestGate {
   // R9: returns the result of the committed entry at index, or nothing as evaluate_attempt does.
   std::optional<std::string_view> read_result_record(Attempt& attempt, LogIndex index);
   bool reserve_reply(const Attempt& attempt, std::size_t result_bytes = 0) {
-    return admit_attempt(
-        attempt, environment_.admission.check_reply_queue(replies_.get_size(), result_bytes));
+    return admit_attempt(attempt, environment_.admission.admit_reply(
+                                      attempt.request, replies_.get_size(), result_bytes));
   }
   bool reserve_output(const Attempt& attempt, std::size_t result_bytes) {
     return admit_attempt(attempt,

@@ -168,6 +168,40 @@ TEST_F(AdmissionScenario, LargeWaitingRequestsLeaveTheQueueToSmallOnes) {
   EXPECT_TRUE(wait_for_reply(small_reply).is_ok());
 }
 
+TEST_F(AdmissionScenario, TransactionThatFillsTheWaitingPoolDisplacesOnlyOtherRequests) {
+  options_.shard_count = 2;
+  options_.settings.leader_return_delay = 1h;
+  start_cluster();
+  const SimulatedNode& leader = wait_for_leader();
+  wait_for_leader(second_shard)
+      .find_replica(second_shard)
+      ->get_raft_leader()
+      ->transfer_leadership(leader.get_id());
+  run_for(500ms);
+  ASSERT_EQ(&wait_for_leader(second_shard), &leader);
+  const std::string value(1000, 'x');
+  const TestSession session = open_session();
+  const auto make_read = [&] {
+    return make_get(Strong, "a").get_field(get_key(second_shard), "a");
+  };
+  ASSERT_TRUE(
+      execute_request(session,
+                      make_set(Strong, "a", value).set_field(get_key(second_shard), "a", value))
+          .is_ok());
+  run_for(100ms);
+  set_pool_limit(MemoryPool::WaitingRequests, value.size());
+  const FilterId filter = filter_messages<Append>(
+      FilterAction::Stall, [](const Envelope&, const auto&) { return true; });
+  const PendingReply first_reply = submit_request(session, make_read());
+  run_for(20ms);
+  const PendingReply second_reply = submit_request(open_sibling(session), make_read());
+  run_for(20ms);
+  get_network().remove_filter(filter);
+
+  EXPECT_TRUE(wait_for_reply(first_reply).is_ok());
+  expect_refusal(wait_for_reply(second_reply), RefusalReason::ReplyQueue);
+}
+
 TEST_F(AdmissionScenario, LargeWritesTakeTurnsWhileSmallOnesPass) {
   options_.settings.max_pending_bytes = 4 * max_usual_request_bytes;
   start_cluster();
