@@ -60,7 +60,7 @@ bool write_batch(OpenedStore& store, StoreBatch& batch) {
       break;
     }
   }
-  while (store.catalog.delete_unused_files()) {
+  while (store.writer.delete_unused_files(0)) {
   }
   return true;
 }

@@ -1,19 +1,13 @@
 #include "store/posix/store_catalog.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include <algorithm>
-#include <cerrno>
 #include <utility>
-
-#include "runtime/file_operations.h"
 
 namespace tandemkv {
 
 StoreCatalog::StoreCatalog(const StoreDirectory& directory, const std::atomic<bool>& is_closing,
                            CatalogEdit state)
-    : directory_(directory), log_(directory, is_closing) {
+    : log_(directory, is_closing) {
   apply_edit(std::move(state));
 }
 
@@ -83,7 +77,7 @@ void StoreCatalog::apply_edit(CatalogEdit edit) {
 }
 
 // No thread can obtain a new reference to a partition whose only one is here.
-void StoreCatalog::release_retired_partitions() {
+void StoreCatalog::release_unused_files(SpareFiles& spare_files) {
   std::erase_if(retired_partitions_, [&](const std::shared_ptr<const Partition>& partition) {
     if (partition.use_count() > 1) {
       return false;
@@ -91,36 +85,11 @@ void StoreCatalog::release_retired_partitions() {
     for (std::string& name : list_file_names(*partition)) {
       if (const auto count = reference_counts_.find(name); --count->second == 0) {
         reference_counts_.erase(count);
-        unused_file_names_.push_back(std::move(name));
+        spare_files.add_file(std::move(name));
       }
     }
     return true;
   });
-}
-
-bool StoreCatalog::delete_unused_files() {
-  release_retired_partitions();
-  while (!unused_file_names_.empty() && unsynced_freed_bytes_ < max_freed_bytes) {
-    const std::string& name = unused_file_names_.back();
-    const FileDescriptor file = directory_.open_file(name, O_WRONLY);
-    struct stat attributes = {};
-    if (file.is_open() && fstat(file.get_number(), &attributes) == 0 &&
-        std::cmp_greater(attributes.st_size, max_freed_bytes) &&
-        ftruncate(file.get_number(), attributes.st_size - off_t{max_freed_bytes}) == 0) {
-      directory_.check_call(fdatasync(file.get_number()) == 0, "cannot sync", name);
-      return true;
-    }
-    directory_.check_call(
-        unlinkat(directory_.lock.get_number(), name.c_str(), 0) == 0 || errno == ENOENT,
-        "cannot remove", name);
-    unsynced_freed_bytes_ += attributes.st_size;
-    unused_file_names_.pop_back();
-  }
-  if (unsynced_freed_bytes_ >= max_freed_bytes) {
-    unsynced_freed_bytes_ = 0;
-    directory_.sync_entries();
-  }
-  return !unused_file_names_.empty();
 }
 
 }  // namespace tandemkv

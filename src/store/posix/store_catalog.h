@@ -11,10 +11,11 @@
 
 #include "store/merge_planner.h"
 #include "store/posix/catalog_log.h"
+#include "store/posix/spare_files.h"
 
 namespace tandemkv {
 
-// The current partitions of a store. It makes their changes durable, and deletes the files that
+// The current partitions of a store. It makes their changes durable, and finds the files that
 // neither they nor a reader use. Only get_partitions is thread-safe. The rest is as CatalogLog.
 class StoreCatalog {
  public:
@@ -30,16 +31,13 @@ class StoreCatalog {
   // See CatalogEdit::partitions. Precondition: their files are durable.
   [[nodiscard]] bool commit_partitions(std::vector<Partition> partitions, FileNumber next_file);
 
-  // Frees a slice of the unused files. Returns true if more remains.
-  bool delete_unused_files();
+  void release_unused_files(SpareFiles& spare_files);
   // True if a reader or a snapshot keeps files that are not current.
   [[nodiscard]] bool has_retired_partitions() const { return !retired_partitions_.empty(); }
 
  private:
   void apply_edit(CatalogEdit edit);
-  void release_retired_partitions();
 
-  const StoreDirectory& directory_;
   CatalogLog log_;
   std::uint64_t sequence_ = 0;
   FileNumber next_file_ = 0;
@@ -47,8 +45,6 @@ class StoreCatalog {
   ValueUsageMap value_usage_;  // By the current partitions.
   PartitionList retired_partitions_;
   absl::flat_hash_map<std::string, std::size_t> reference_counts_;  // By the retired ones too.
-  std::vector<std::string> unused_file_names_;
-  std::uint64_t unsynced_freed_bytes_ = 0;
 
   mutable std::mutex mutex_;  // Guards changes of partitions_, and its use by other threads.
   std::shared_ptr<const PartitionList> partitions_ = std::make_shared<PartitionList>();

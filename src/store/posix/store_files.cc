@@ -83,6 +83,11 @@ void StoreDirectory::sync_entries() const {
   check_call(fsync(lock.get_number()) == 0, "cannot sync", "");
 }
 
+void StoreDirectory::remove_file(const std::string& name) const {
+  check_call(unlinkat(lock.get_number(), name.c_str(), 0) == 0 || errno == ENOENT, "cannot remove",
+             name);
+}
+
 // Near the limits, the last periodic measurement may be too old.
 DiskBudget StoreDirectory::get_disk_budget() const {
   if (disk_space == nullptr) {
@@ -173,6 +178,12 @@ void FileWriter::write_buffer() {
 
 void FileWriter::finish_file() {
   write_buffer();
+  const auto size = static_cast<off_t>(align_up(written_bytes_));
+  for (const auto& [name, file] : files_) {
+    if (lseek(file.get_number(), 0, SEEK_END) > size / 8 * 9) {
+      directory_.check_call(ftruncate(file.get_number(), size) == 0, "cannot truncate", name);
+    }
+  }
   files_.clear();
 }
 

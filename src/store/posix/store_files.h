@@ -36,6 +36,8 @@ struct StoreDirectory {
   // After a failed call: true if errno means that the disk is full.
   static bool is_out_of_space();
   void sync_entries() const;
+  // It may be missing.
+  void remove_file(const std::string& name) const;
   [[nodiscard]] DiskBudget get_disk_budget() const;
 
   std::filesystem::path path;
@@ -61,7 +63,7 @@ class FileWriter {
  public:
   explicit FileWriter(const StoreDirectory& directory);
 
-  // Each name gets the same contents.
+  // Each name gets the same contents. An existing file is overwritten.
   void start_file(std::span<const std::string> names, SpacePriority priority);
   // compressor may be null.
   BlockHandle append_block(std::string_view contents, BlockCompressor* compressor);

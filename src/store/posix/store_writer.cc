@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::size_t merge_readahead_bytes = 256 * kibibyte;
 constexpr std::size_t prefetch_distance = 8;
+constexpr std::size_t typical_entry_bytes = 16;  // Without the value.
 
 // Removes the samples whose keys pairs overwrite or delete.
 void update_samples(Partition& partition, std::span<const StorePair> pairs) {
@@ -74,11 +75,14 @@ bool StoreWriter::write_batch(const StoreBatch& batch) {
 
 void StoreWriter::add_table(Partition& partition, std::span<const StorePair> pairs) {
   std::size_t large_bytes = 0;
+  std::size_t small_bytes = 0;
   for (const StorePair& pair : pairs) {
-    large_bytes += pair.value.size() >= min_large_value_bytes ? pair.value.size() : 0;
+    (pair.value.size() >= min_large_value_bytes ? large_bytes : small_bytes) += pair.value.size();
   }
   table_writer_.start_table({.is_metadata = partition.is_metadata(),
-                             .has_value_file = large_bytes >= min_value_file_bytes});
+                             .has_value_file = large_bytes >= min_value_file_bytes,
+                             .table_bytes = small_bytes + typical_entry_bytes * pairs.size(),
+                             .value_bytes = large_bytes});
   for (std::size_t index = 0; index < pairs.size(); ++index) {
     const StorePair& later_pair = pairs[std::min(index + prefetch_distance, pairs.size() - 1)];
     prefetch_bytes(later_pair.key.data(),
@@ -109,11 +113,16 @@ StoreWriter::MergeResult StoreWriter::merge_tables(const MergePlan& plan) {
 Status StoreWriter::write_merged_tables(const MergePlan& plan, std::vector<Partition>& outputs) {
   const Partition& partition = *plan.partition;
   std::uint64_t large_bytes = 0;
+  std::uint64_t live_table_bytes = 0;
+  std::uint64_t moved_bytes = 0;
   absl::flat_hash_map<FileNumber, std::uint64_t> value_file_bytes;
   for (const TableInfo& table : std::span(partition.tables).subspan(plan.first_table)) {
     large_bytes += table.inline_large_bytes;
+    live_table_bytes +=
+        table.file_bytes * table.live_samples.size() / std::max(table.sample_count, 1U);
     for (const ValueFileUsage& values : table.value_files) {
       value_file_bytes[values.file] = values.file_bytes;
+      moved_bytes += plan.sparse_files.contains(values.file) ? values.used_bytes : 0;
     }
   }
   const bool is_full = plan.first_table == 0;
@@ -121,7 +130,9 @@ Status StoreWriter::write_merged_tables(const MergePlan& plan, std::vector<Parti
       .is_metadata = partition.is_metadata(),
       .has_value_file = large_bytes >= min_value_file_bytes || !plan.sparse_files.empty(),
       .is_compressed = is_full,
-      .priority = SpacePriority::Compaction};
+      .priority = SpacePriority::Compaction,
+      .table_bytes = std::min(live_table_bytes, plan.split_bytes),
+      .value_bytes = std::min(moved_bytes + large_bytes, plan.split_bytes)};
   const auto finish_table = [&] {
     if (std::optional<TableInfo> table = table_writer_.finish_table()) {
       outputs.back().tables.push_back(std::move(*table));

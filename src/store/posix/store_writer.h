@@ -30,7 +30,8 @@ class StoreWriter {
       : directory_(directory),
         is_closing_(is_closing),
         catalog_(catalog),
-        table_writer_(directory, next_file) {}
+        spare_files_(directory),
+        table_writer_(directory, spare_files_, next_file) {}
 
   // Returns false, with no effect, if the disk is full.
   [[nodiscard]] bool write_batch(const StoreBatch& batch);
@@ -40,6 +41,11 @@ class StoreWriter {
   }
   // After a read error, the partition's present tables are not merged again in this process.
   MergeResult merge_tables(const MergePlan& plan);
+  // Frees a slice of the unused files beyond max_spare_bytes. Returns true if more remains.
+  bool delete_unused_files(std::uint64_t max_spare_bytes) {
+    catalog_.release_unused_files(spare_files_);
+    return spare_files_.delete_excess(max_spare_bytes);
+  }
   // Replaces the keys of group with a table that has no file, so that every read of them fails.
   void mark_unreadable(const std::string& group);
 
@@ -52,6 +58,7 @@ class StoreWriter {
   const StoreDirectory& directory_;
   const std::atomic<bool>& is_closing_;
   StoreCatalog& catalog_;
+  SpareFiles spare_files_;
   TableWriter table_writer_;
   BatchSorter sorter_;
 };

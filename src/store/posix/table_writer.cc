@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <utility>
 
 #include "common/keys.h"
@@ -39,15 +38,19 @@ void TableWriter::start_table(const TableOptions& options) {
   samples_.clear();
 }
 
-void TableWriter::start_file(FileWriter& writer, const std::vector<std::string>& names) {
-  new_file_names_.insert(new_file_names_.end(), names.begin(), names.end());
+void TableWriter::start_file(FileWriter& writer, const std::vector<std::string>& names,
+                             std::uint64_t expected_bytes) {
+  for (const std::string& name : names) {
+    spare_files_.reuse_file(new_file_names_.emplace_back(name), expected_bytes);
+  }
   writer.start_file(names, options_.priority);
 }
 
 FileWriter& TableWriter::get_value_file() {
   if (value_file_number_ == 0) {
     value_file_number_ = next_file_++;
-    start_file(value_file_, {get_file_name(value_file_number_, values_extension)});
+    start_file(value_file_, {get_file_name(value_file_number_, values_extension)},
+               options_.value_bytes);
   }
   is_out_of_space_ |= value_file_.has_failed();
   return value_file_;
@@ -135,7 +138,7 @@ void TableWriter::finish_data_block() {
     if (options_.is_metadata) {
       names.push_back(get_file_name(table_.file, copy_extension));
     }
-    start_file(table_file_, names);
+    start_file(table_file_, names, options_.table_bytes);
   }
   const BlockHandle block = table_file_.append_block(
       data_block_.get_view(), options_.is_compressed ? &block_compressor_ : nullptr);
@@ -205,9 +208,7 @@ void TableWriter::remove_files() {
   table_file_.start_file({}, options_.priority);
   value_file_.start_file({}, options_.priority);
   for (const std::string& name : std::exchange(new_file_names_, {})) {
-    directory_.check_call(
-        unlinkat(directory_.lock.get_number(), name.c_str(), 0) == 0 || errno == ENOENT,
-        "cannot remove", name);
+    directory_.remove_file(name);
   }
   is_out_of_space_ = false;
 }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/config.h"
+#include "store/posix/spare_files.h"
 #include "store/posix/store_files.h"
 
 namespace tandemkv {
@@ -27,13 +28,17 @@ struct TableOptions {
   bool has_value_file = false;
   bool is_compressed = false;  // Value files always are.
   SpacePriority priority = SpacePriority::Batch;
+  // Estimates, by which spare files are chosen.
+  std::uint64_t table_bytes = 0;
+  std::uint64_t value_bytes = 0;
 };
 
 // Writes one table after another, each with up to one new value file. Keys must ascend.
 class TableWriter {
  public:
-  TableWriter(const StoreDirectory& directory, FileNumber next_file)
+  TableWriter(const StoreDirectory& directory, SpareFiles& spare_files, FileNumber next_file)
       : directory_(directory),
+        spare_files_(spare_files),
         table_file_(directory),
         value_file_(directory),
         next_file_(next_file) {}
@@ -64,7 +69,8 @@ class TableWriter {
     bool is_deletion = false;
   };
 
-  void start_file(FileWriter& writer, const std::vector<std::string>& names);
+  void start_file(FileWriter& writer, const std::vector<std::string>& names,
+                  std::uint64_t expected_bytes);
   FileWriter& get_value_file();
   void add_entry(std::string_view key, std::string_view payload, bool is_location,
                  std::size_t separate_bytes);
@@ -73,6 +79,7 @@ class TableWriter {
   void finish_index_block();
 
   const StoreDirectory& directory_;
+  SpareFiles& spare_files_;
   FileWriter table_file_;
   FileWriter value_file_;
   BlockCompressor block_compressor_;

@@ -46,10 +46,10 @@ void WriteThread::run_jobs() {
   set_thread_nice_value(background_nice_value);
   bool is_batch_blocked = false;
   while (!store_.is_closing) {
-    if (store_.catalog.delete_unused_files()) {
+    const DiskBudget disk = store_.directory.get_disk_budget();
+    if (store_.writer.delete_unused_files(is_batch_blocked ? 0 : get_max_spare_bytes(disk))) {
       continue;
     }
-    const DiskBudget disk = store_.directory.get_disk_budget();
     const std::optional<MergePlan> plan = std::chrono::steady_clock::now() >= next_merge_time_
                                               ? store_.writer.plan_merge()
                                               : std::nullopt;
@@ -68,6 +68,14 @@ void WriteThread::run_jobs() {
   }
 }
 
+// Spare files serve only a store that is being written.
+std::uint64_t WriteThread::get_max_spare_bytes(const DiskBudget& disk) const {
+  return disk.get_condition() == DiskCondition::Ample &&
+                 std::chrono::steady_clock::now() < batch_time_ + 2s
+             ? std::min<std::uint64_t>(disk.get_unit_bytes(), 128 * mebibyte)
+             : 0;
+}
+
 bool WriteThread::write_batch(Job& job) {
   if (!store_.writer.write_batch(job.batch)) {
     return false;
@@ -76,6 +84,7 @@ bool WriteThread::write_batch(Job& job) {
   if (job.batch.returned_buffer) {
     *job.batch.returned_buffer = std::move(job.batch.pairs);
   }
+  batch_time_ = std::chrono::steady_clock::now();
   job.batch = {};
   job.callback();
   const std::lock_guard lock(mutex_);

@@ -35,6 +35,7 @@ class WriteThread {
   void run_jobs();
   // Returns null if there is none. Only the thread removes it.
   Job* get_next_job();
+  [[nodiscard]] std::uint64_t get_max_spare_bytes(const DiskBudget& disk) const;
   // These two return false if the disk is full.
   bool write_batch(Job& job);
   bool merge_tables(const MergePlan& plan);
@@ -44,6 +45,7 @@ class WriteThread {
   const DamageCallback handle_damage_;
   // Of the thread. Merges of this many bytes precede the next batch, so that they keep up.
   std::uint64_t merge_credit_bytes_ = 0;
+  std::chrono::steady_clock::time_point batch_time_;       // Of the last one.
   std::chrono::steady_clock::time_point next_merge_time_;  // After a merge found the disk full.
 
   std::mutex mutex_;  // Guards jobs_.
