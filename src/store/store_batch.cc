@@ -12,7 +12,6 @@
 #include <tuple>
 
 #include "common/check.h"
-#include "common/keys.h"
 #include "store/table_format.h"
 #include "wire/codec.h"
 
@@ -109,19 +108,29 @@ void BatchSorter::visit_groups(std::string_view encoded_pairs,
 
 // A replica that defers its effects has one pair for each write, so about half are overwritten.
 void BatchSorter::add_pair(const StorePair& pair) {
-  const std::uint64_t hash = hash_bytes(pair.key);
-  const auto tag = static_cast<std::uint32_t>(hash >> 32) | 1;
+  const std::uint32_t hash = get_sample_hash(pair.key);
   const std::size_t mask = slots_.size() - 1;
   std::size_t index = hash & mask;
-  for (; slots_[index].tag != 0; index = (index + 1) & mask) {
-    if (slots_[index].tag == tag && pairs_[slots_[index].pair_index].key == pair.key) {
-      pairs_[slots_[index].pair_index] = pair;
+  for (; slots_[index].pair_index != no_pair; index = (index + 1) & mask) {
+    if (slots_[index].key_hash == hash && pairs_[slots_[index].pair_index].key == pair.key) {
+      pairs_[slots_[index].pair_index].value = pair.value;
       return;
     }
   }
-  slots_[index] = {tag, static_cast<std::uint32_t>(pairs_.size())};
+  slots_[index] = {hash, static_cast<std::uint32_t>(pairs_.size())};
   pairs_.push_back(pair);
   shared_bytes_ = count_shared_bytes(pairs_.front().key.substr(0, shared_bytes_), pair.key);
+}
+
+const StorePair* BatchSorter::find_pair(std::uint32_t sample_hash) const {
+  const std::size_t mask = slots_.size() - 1;
+  for (std::size_t index = sample_hash & mask; slots_[index].pair_index != no_pair;
+       index = (index + 1) & mask) {
+    if (slots_[index].key_hash == sample_hash) {
+      return &pairs_[slots_[index].pair_index];
+    }
+  }
+  return nullptr;
 }
 
 void BatchSorter::sort_group() {
@@ -147,6 +156,10 @@ void BatchSorter::split_range(Range range) {
     std::uint64_t digit = 0;
     if (bytes.size() >= digit_bytes) {
       std::memcpy(&digit, bytes.data(), digit_bytes);
+    } else if (!bytes.empty() && range.depth + bytes.size() >= digit_bytes) {
+      // The key's last 8 bytes, since a copy of variable size is a call.
+      std::memcpy(&digit, bytes.data() + bytes.size() - digit_bytes, digit_bytes);
+      digit >>= 8 * (digit_bytes - bytes.size());
     } else {
       std::copy_n(bytes.data(), bytes.size(), reinterpret_cast<char*>(&digit));
     }

@@ -18,7 +18,12 @@ class BatchSorter {
   void visit_groups(std::string_view encoded_pairs,
                     const std::function<void(std::span<const StorePair>)>& visit_group);
 
+  // During visit_group: returns a pair of that group whose key has sample_hash, or null.
+  [[nodiscard]] const StorePair* find_pair(std::uint32_t sample_hash) const;
+
  private:
+  static constexpr std::uint32_t no_pair = UINT32_MAX;
+
   // Keys share long prefixes and are scattered over the batch, so a comparison of whole keys costs
   // two cache misses. Sorting on 8 bytes at a time reads each key once per digit instead.
   struct Item {
@@ -34,8 +39,8 @@ class BatchSorter {
 
   // Of a hash table of the keys in pairs_.
   struct Slot {
-    std::uint32_t tag = 0;  // 0 if it is empty.
-    std::uint32_t pair_index = 0;
+    std::uint32_t key_hash = 0;
+    std::uint32_t pair_index = no_pair;
   };
 
   void add_pair(const StorePair& pair);

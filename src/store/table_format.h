@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/keys.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {
@@ -75,6 +76,10 @@ struct ValueFileUsage {
     visit(self.file, self.file_bytes, self.used_bytes);
   }
 };
+
+inline std::uint32_t get_sample_hash(std::string_view key) {
+  return static_cast<std::uint32_t>(hash_bytes(key));
+}
 
 // One immutable sorted file.
 struct TableInfo {

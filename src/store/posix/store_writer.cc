@@ -16,25 +16,13 @@ constexpr std::size_t merge_readahead_bytes = 256 * kibibyte;
 constexpr std::size_t prefetch_distance = 8;
 constexpr std::size_t typical_entry_bytes = 16;  // Without the value.
 
-// Removes the samples whose keys pairs overwrite or delete.
-void update_samples(Partition& partition, std::span<const StorePair> pairs) {
-  enum class SampleState : std::uint8_t { Live, Overwritten, Deleted };
-  absl::flat_hash_map<std::uint32_t, SampleState> states;
-  for (const TableInfo& table : partition.tables) {
-    for (const std::uint32_t hash : table.live_samples) {
-      states[hash] = SampleState::Live;
-    }
-  }
-  for (const StorePair& pair : pairs) {
-    if (const auto state = states.find(get_sample_hash(pair.key)); state != states.end()) {
-      state->second = pair.value.empty() ? SampleState::Deleted : SampleState::Overwritten;
-    }
-  }
+// Removes the samples whose keys the group that sorter visits overwrites or deletes.
+void update_samples(Partition& partition, const BatchSorter& sorter) {
   for (TableInfo& table : partition.tables) {
     std::erase_if(table.live_samples, [&](std::uint32_t hash) {
-      const SampleState state = states[hash];
-      table.deleted_sample_count += state == SampleState::Deleted ? 1 : 0;
-      return state != SampleState::Live;
+      const StorePair* const pair = sorter.find_pair(hash);
+      table.deleted_sample_count += pair != nullptr && pair->value.empty() ? 1 : 0;
+      return pair != nullptr;
     });
   }
 }
@@ -91,7 +79,7 @@ void StoreWriter::add_table(Partition& partition, std::span<const StorePair> pai
       table_writer_.add_value(pair.key, pair.value);
     }
   }
-  update_samples(partition, pairs);
+  update_samples(partition, sorter_);
   if (std::optional<TableInfo> table = table_writer_.finish_table()) {
     partition.tables.push_back(std::move(*table));
   }

@@ -19,10 +19,6 @@ constexpr std::uint64_t first_sample_stride = 61;  // A prime, to fall unevenly 
 
 }  // namespace
 
-std::uint32_t get_sample_hash(std::string_view key) {
-  return static_cast<std::uint32_t>(hash_bytes(key));
-}
-
 void TableWriter::start_table(const TableOptions& options) {
   options_ = options;
   options_.has_value_file &= !options.is_metadata;

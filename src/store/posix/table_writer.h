@@ -21,8 +21,6 @@ inline constexpr std::size_t min_large_value_bytes = 8 * kibibyte;
 // Fewer bytes of large values stay in their table, until a merge has collected more.
 inline constexpr std::size_t min_value_file_bytes = 128 * kibibyte;
 
-std::uint32_t get_sample_hash(std::string_view key);
-
 struct TableOptions {
   bool is_metadata = false;
   bool has_value_file = false;
