@@ -60,6 +60,7 @@ Settings draw_settings(Random& random) {
   vary_size(settings.memory_bytes, {256 * kibibyte, mebibyte});  // For client tables and witnesses.
   vary_size(settings.cache_bytes, {1024, 4096, 32768});
   settings.large_value_bytes = random.draw_item<std::size_t>({1, 1, 8, 4096});
+  settings.min_deferral_bytes = random.draw_item<std::size_t>({0, 0, 2048, 8192});
   vary_size(settings.checkpoint_wal_bytes, {8192, 32768});
   vary_size(settings.checkpoint_batch_bytes, {1, 512});
   // A checkpoint reserves a buffer of this size.

@@ -66,6 +66,7 @@ struct Settings {
 
   // Storage.
   std::size_t cache_bytes = memory_bytes / 8 * 3 - 64 * mebibyte;
+  std::size_t min_deferral_bytes = 64 * mebibyte;  // A1. Only tests change it.
   std::size_t large_value_bytes = 4 * kibibyte;
   std::size_t checkpoint_wal_bytes = 1024 * mebibyte;
   Duration checkpoint_interval = std::chrono::seconds(120);

@@ -46,6 +46,7 @@ void EffectBuffer::update_account() {
   const std::size_t difference = bytes - std::exchange(accounted_bytes_, bytes);  // Modular.
   account_.total_bytes += difference;
   account_.dirty_bytes += difference;
+  account_.buffer_bytes += difference;
 }
 
 Effect EffectBuffer::read_effect(Cursor& cursor) const {

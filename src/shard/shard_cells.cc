@@ -30,11 +30,20 @@ void ShardCells::reset_cells(std::uint32_t generation) {
   replace_cache(get_generation_prefix(shard_, generation));
 }
 
+// A small set of dirty records stays in the CPU's cache, and takes less memory than its effects.
+bool ShardCells::is_deferring() const {
+  const CacheAccount& account = environment_.cache_account;
+  return !buffer_.is_empty() ||
+         (!needs_cache() && account.dirty_bytes - account.buffer_bytes >=
+                                std::min(environment_.settings.min_deferral_bytes,
+                                         environment_.memory_budget.get_cache_limit() / 8));
+}
+
 void ShardCells::add_effects(LogIndex index, std::string_view effects,
                              std::unique_ptr<ByteBuffer> storage) {
   cached_effect_bytes_ += effects.size();
   if (rank_ != LeaderRank::Preferred) {
-    // A recovery would defer them all, also those that the cache has taken.
+    // A recovery may defer them all, also those that the cache has taken.
     environment_.cache_account.replay_bytes +=
         static_cast<std::int64_t>(std::exchange(cached_effect_bytes_, 0));
   }

@@ -24,7 +24,7 @@ class ShardCells final : public CandidateState {
   // A replica that is not ready to lead may replace the cache in write_back_records.
   [[nodiscard]] CellCache& get_cache() const { return *cache_; }
   // True if add_effects leaves the cache alone.
-  [[nodiscard]] bool is_deferring() const { return !needs_cache() || !buffer_.is_empty(); }
+  [[nodiscard]] bool is_deferring() const;
   void set_rank(LeaderRank rank) { rank_ = rank; }
   // Discards all cells, and continues with those of another generation of the store.
   void reset_cells(std::uint32_t generation);

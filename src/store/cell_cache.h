@@ -31,7 +31,8 @@ struct CacheAccount {
   // cache, since a record that is written all the time is never evicted.
   std::size_t max_record_bytes = SIZE_MAX;
   std::size_t total_bytes = 0;
-  std::size_t dirty_bytes = 0;  // Of dirty records, which cannot be evicted.
+  std::size_t dirty_bytes = 0;   // Of dirty records and buffers, which cannot be evicted.
+  std::size_t buffer_bytes = 0;  // The part of dirty_bytes that is in EffectBuffers.
   // The memory that replaying the WAL from the last checkpoint would take, approximately.
   std::int64_t replay_bytes = 0;
   // When the outstanding loads began, the oldest first. The store runs them about in that order.

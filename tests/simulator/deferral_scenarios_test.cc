@@ -99,6 +99,21 @@ TEST_F(DeferralScenario, OnlyLeaderAndItsSuccessorCacheCells) {
   EXPECT_EQ(get_account(wait_for_leader()).load_count, 0);
 }
 
+TEST_F(DeferralScenario, FollowersDeferOnlyBeyondSmallWorkingSet) {
+  options_.settings.min_deferral_bytes = 64 * kibibyte;
+  start_cluster();
+  SimulatedNode& node = find_deferring_node();
+  for (int round = 0; round < 100; ++round) {
+    write_small_records(100);
+  }
+  EXPECT_EQ(get_account(node).buffer_bytes, 0);
+
+  write_small_records(5000);
+  EXPECT_GT(get_account(node).buffer_bytes, 0);
+  EXPECT_LT(get_account(node).total_bytes, 256 * kibibyte);
+  EXPECT_GT(get_account(wait_for_leader()).total_bytes, mebibyte);
+}
+
 TEST_F(DeferralScenario, RestartedSuccessorDefersUntilItFollows) {
   start_cluster();
   write_value("owner", "player");

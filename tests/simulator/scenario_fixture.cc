@@ -23,6 +23,7 @@ ScenarioTest::ScenarioTest() {
   options_.settings.batch_window = 2ms;
   options_.settings.leader_return_delay = 24h;
   options_.settings.wal_segment_bytes = 64 * kibibyte;
+  options_.settings.min_deferral_bytes = 0;
 }
 
 void ScenarioTest::TearDown() {
