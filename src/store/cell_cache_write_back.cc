@@ -15,11 +15,11 @@ namespace tandemkv {
 namespace {
 
 constexpr std::size_t max_slice_bytes = 256 * 1024;
-constexpr std::ptrdiff_t visits_per_pair = 3;  // The cost of encoding one, in visits of a cell.
-// The slots of a list are scattered over its record, so each lookup misses the CPU's caches. A
-// slice grows with the previous iteration, so one that cost more than its budget would sustain long
-// ones.
-constexpr std::ptrdiff_t visits_per_slot = 192;
+// Costs in visits of a clean cell, each about 2 ns. A slice grows with the previous iteration, so
+// one that cost more than its budget would sustain long iterations (journal/bounded-work.md).
+constexpr std::ptrdiff_t visits_per_pair = 12;
+constexpr std::ptrdiff_t visits_per_erased_cell = 12;
+constexpr std::ptrdiff_t visits_per_slot = 192;  // Each lookup misses the CPU's caches.
 
 }  // namespace
 
@@ -171,6 +171,7 @@ void CellCache::write_back_cells(WriteBackSlice& slice) {
     const bool is_unused = cell.get_value().empty() && cell.newest_version < first_live_version &&
                            is_loaded(record, cell.get_name());
     if (is_unused) {
+      slice.remaining_visit_count -= visits_per_erased_cell;
       change_memory_bytes(record, cell.get_memory_bytes(), 0);
     }
     return !is_unused;

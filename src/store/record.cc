@@ -101,29 +101,36 @@ void CellList::split_chunk(Location insertion) {
                         std::move(second_half));
 }
 
-bool CellList::erase_empty_chunk(std::size_t index) {
-  if (!later_chunks_ || !get_chunk(index).empty()) {
-    return false;
+void CellList::erase_empty_chunks(std::size_t first_index, std::size_t end_index) {
+  std::size_t kept_end = first_index;
+  for (std::size_t index = first_index; index < end_index; ++index) {
+    if (!get_chunk(index).empty()) {
+      get_chunk(kept_end++).swap(get_chunk(index));
+    }
   }
-  if (index == 0) {
-    first_chunk_ = std::move(get_chunk(++index));
+  // The first chunk always exists, and takes the next cells if it has none.
+  if (kept_end == 0 && end_index < get_chunk_count()) {
+    first_chunk_.swap(get_chunk(end_index++));
   }
-  later_chunks_->erase(later_chunks_->begin() + static_cast<std::ptrdiff_t>(index - 1));
+  const auto get_iterator = [&](std::size_t index) {
+    return later_chunks_->begin() +
+           std::max<std::ptrdiff_t>(static_cast<std::ptrdiff_t>(index) - 1, 0);
+  };
+  later_chunks_->erase(get_iterator(kept_end), get_iterator(end_index));
   if (later_chunks_->empty()) {
     later_chunks_.reset();
   }
-  return true;
 }
 
 CellList::ErasedTail CellList::erase_tail() {
-  constexpr std::ptrdiff_t max_erased_count = max_chunk_cell_count / 4;
+  constexpr std::ptrdiff_t max_erased_count = max_chunk_cell_count / 16;
   Chunk& chunk = later_chunks_->back();
   const auto first_cell = chunk.end() - std::min(std::ssize(chunk), max_erased_count);
   ErasedTail tail{std::string(first_cell->get_name())};
   std::for_each(first_cell, chunk.end(),
                 [&](const Cell& cell) { tail.memory_bytes += cell.get_memory_bytes(); });
   chunk.erase(first_cell, chunk.end());
-  erase_empty_chunk(later_chunks_->size());
+  erase_empty_chunks(get_chunk_count() - 1, get_chunk_count());
   return tail;
 }
 

@@ -137,8 +137,11 @@ class CellList {
   // false. Stops once has_budget() is false. Returns the name of the next cell, or an empty string.
   std::string update_cells(std::string_view first_name, const auto& has_budget,
                            const auto& update_cell) {
-    Location location = first_name.empty() ? Location{} : find_lower_bound(first_name);
-    while (location.chunk < get_chunk_count()) {
+    const Location start = first_name.empty() ? Location{} : find_lower_bound(first_name);
+    std::string next_name;
+    Location location = start;
+    for (; location.chunk < get_chunk_count() && next_name.empty();
+         location = {location.chunk + 1}) {
       Chunk& chunk = get_chunk(location.chunk);
       auto cell = chunk.begin() + static_cast<std::ptrdiff_t>(location.index);
       auto kept_end = cell;
@@ -151,11 +154,13 @@ class CellList {
         }
       }
       if (cell = chunk.erase(kept_end, cell); cell != chunk.end()) {
-        return std::string(cell->get_name());
+        next_name = cell->get_name();
       }
-      location = {erase_empty_chunk(location.chunk) ? location.chunk : location.chunk + 1};
     }
-    return {};
+    if (later_chunks_) {
+      erase_empty_chunks(start.chunk, location.chunk);
+    }
+    return next_name;
   }
 
   [[nodiscard]] bool has_several_chunks() const { return later_chunks_ != nullptr; }
@@ -188,8 +193,9 @@ class CellList {
   }
   [[nodiscard]] Location find_lower_bound(std::string_view name) const;
   void split_chunk(Location insertion);
-  // Returns false if the chunk has a cell, or is the only one.
-  bool erase_empty_chunk(std::size_t index);
+  // Of those from first_index to before end_index. Each call may move all later chunks, so a slice
+  // calls it once. Precondition: has_several_chunks().
+  void erase_empty_chunks(std::size_t first_index, std::size_t end_index);
 
   // Invariant: no chunk is empty, unless the list is.
   Chunk first_chunk_;

@@ -296,6 +296,25 @@ TEST_F(CellCacheTest, LargestSliceWritesBackFewDeletedSlots) {
   EXPECT_LE(account_.written_cell_count, 512);
 }
 
+TEST_F(CellCacheTest, LargestSliceErasesFewDeletedCellsAndKeepsTheOthers) {
+  const auto is_kept = [](int index) { return index / 1000 % 7 == 6 && index % 3 == 0; };
+  constexpr int cell_count = 50'000;
+  for (int index = 0; index < cell_count; ++index) {
+    write_cell("f" + std::to_string(index), is_kept(index) ? "b" : "");
+  }
+  cache_->begin_write_back();
+  for (bool is_complete = false; !is_complete;) {
+    const std::size_t old_bytes = account_.total_bytes;
+    is_complete = cache_->write_back_records(batch_.pairs, 512);
+    ASSERT_LE(old_bytes - account_.total_bytes, 3000 * (sizeof(Cell) + 6));
+  }
+
+  for (int index = 0; index < cell_count; ++index) {
+    ASSERT_EQ(get_record().cells.find_cell("f" + std::to_string(index)) != nullptr, is_kept(index))
+        << "index=" << index;
+  }
+}
+
 TEST_F(CellCacheTest, FreezeWritesValuesOfItsStartAndLaterWriteBackTheRest) {
   std::string element_name;
   make_element_cell_name(element_name, "list", 1);
