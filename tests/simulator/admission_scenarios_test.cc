@@ -65,9 +65,7 @@ TEST_F(AdmissionScenario, KeepsOutputMemoryForResultsOfUsualSizeOnOtherConnectio
       reply = submit_request(open_sibling(slow_session), make_get(consistency, "blob"));
     }
     const PendingReply small_reply = submit_request(slow_session, make_get(consistency, "small"));
-    // After a longer silence the client would repeat the reads, and might report a refusal of
-    // those.
-    run_for(200ms);
+    run_for(1500ms);
 
     EXPECT_EQ(count_refusals(RefusalReason::Output) - old_count, 11);  // 29 fill three quarters.
     EXPECT_TRUE(execute_request(session, make_get(consistency, "blob")).is_ok());
