@@ -39,6 +39,15 @@ int run_program(int argument_count, char** arguments) {
                  "Starts cases in turn for this long. Default: runs each once")
       ->check(CLI::PositiveNumber);
   app.add_option("--pause-ms", pause_ms, "Before each request or burst. Default: 0");
+  app.add_flag_callback(
+      "--list-cases",
+      [&] {
+        for (const std::string& name : names) {
+          fmt::print("{}\n", name);
+        }
+        throw CLI::Success();
+      },
+      "Prints the names of the cases");
   CLI11_PARSE(app, argument_count, arguments);
 
   Result<Client> client = Client::open_cluster(

@@ -77,6 +77,7 @@ struct Settings {
   Duration slow_request_threshold = std::chrono::milliseconds(50);  // 0: none is logged.
   Duration pacing_interval = std::chrono::microseconds(200);
   Duration poll_duration = std::chrono::microseconds(50);
+  std::size_t stall_per_mille = 4;      // 0: no limit.
   std::size_t slice_cell_count = 1024;  // Scales all slices of large work. Only tests change it.
 
   [[nodiscard]] Duration get_retransmit_interval() const { return 2 * heartbeat_interval; }

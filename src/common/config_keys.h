@@ -126,6 +126,10 @@ void visit_settings_keys(auto& settings, auto&& visit) {
   visit("pacing_interval", settings.pacing_interval,
         "Time for which a busy node lets independent requests accumulate. 0: none.",
         ValueRange{0, 10000});
+  visit(
+      "stall_per_mille", settings.stall_per_mille,
+      "Thousandths of a busy node's time for which very large requests may stall it. 0: no limit.",
+      ValueRange{0, 1000});
   visit("poll_duration", settings.poll_duration,
         "Longest time that a busy node polls for input before it sleeps. 0: never polls.",
         ValueRange{0, 1000000});

@@ -106,7 +106,9 @@ bool Evaluator::reserve_operation_work() {
     const Operation& operation = *context_.operation;
     const std::size_t byte_count =
         operation.field.size() + operation.value.size() +
-        (operation.kind == OperationKind::Get ? context_.field_value.size() : 0);
+        (operation.kind == OperationKind::Get && context_.field_value.size() <= value_part_bytes
+             ? context_.field_value.size()
+             : 0);
     context_.cursor.reset_position();
     has_operation_started_ = context_.workspace.reserve_work(
         cell_lookup_work + (operation.is_mutation() ? cell_write_work : 0) +

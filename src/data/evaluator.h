@@ -33,6 +33,7 @@ struct Evaluation {
   bool has_reached_size_limit = false;
   // At another time, more could differ than the value of a deadline that it writes.
   bool depends_on_time = false;
+  ByteBuffer* result_buffer = nullptr;  // If set, it holds result, and the reply may take it.
 };
 
 // Computes the result and the effects of operations in slices, and changes no cell.
@@ -52,6 +53,7 @@ class Evaluator {
   std::vector<CellLoad> list_missing_cells();
   // After SliceEnd::Complete.
   [[nodiscard]] Evaluation get_evaluation() const;
+  ByteBuffer& get_result_buffer() { return context_.result.get_buffer(); }
 
  private:
   // An operation of kind StoreOutcome that has run, and the size of the effects before it.

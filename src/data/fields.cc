@@ -42,6 +42,23 @@ void scan_fields(OperationContext& context, bool needs_values, const auto& visit
                        needs_values, visit_cell);
 }
 
+void read_value_in_parts(OperationContext& context, std::string_view value) {
+  for (std::size_t& offset = context.cursor.copied_bytes; offset < value.size();) {
+    const std::string_view part = value.substr(offset, value_part_bytes);
+    if (!context.workspace.reserve_work(part.size() / bytes_per_work_unit)) {
+      return;
+    }
+    if (offset == 0) {
+      context.result.begin_value(value.size());
+    }
+    if (context.result.has_failed()) {
+      return;
+    }
+    context.result.append_part(part);
+    offset += part.size();
+  }
+}
+
 }  // namespace
 
 // A write that replaces a list stays blind: no client can observe the removal of the elements.
@@ -71,6 +88,8 @@ void read_field(OperationContext& context) {
   if (const std::string_view value = context.field_value; is_list(value)) {
     read_elements(context, ResultItemKind::Element, context.operation->field,
                   decode_list_header(value));
+  } else if (value.size() > value_part_bytes) [[unlikely]] {
+    read_value_in_parts(context, value.substr(1));
   } else if (!value.empty()) {
     context.result.add_item(ResultItemKind::Value, value.substr(1));
   }

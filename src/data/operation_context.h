@@ -27,12 +27,14 @@ struct OperationCursor {
   std::string next_name;
   std::optional<std::uint32_t> next_element_index;
   std::int64_t field_count = 0;
+  std::size_t copied_bytes = 0;  // Of a value that is read in parts.
   bool has_undeleted_field = false;
 
   void reset_position() {
     next_name.clear();
     next_element_index.reset();
     field_count = 0;
+    copied_bytes = 0;
     has_undeleted_field = false;
   }
 };

@@ -35,10 +35,24 @@ class ResultBuilder {
     if (items_.get_size() <= max_reply_bytes) {
       items_.reserve_tail(max_reply_bytes - items_.get_size());
     } else {
-      fail_request(ErrorCode::InvalidArgument,
-                   fmt::format("the reply exceeds the limit of {} bytes", max_reply_bytes));
+      fail_at_reply_limit();
     }
   }
+
+  // Adds a Value item, whose value_bytes follow in calls of append_part.
+  void begin_value(std::size_t value_bytes) {
+    encode_fields(items_, ResultItemKind::Value, operation_index_, std::string_view(), value_bytes);
+    const std::size_t size = items_.get_size() + value_bytes;
+    if (size > max_reply_bytes) {
+      fail_at_reply_limit();
+    } else {
+      items_.reserve_tail(size > max_doubled_bytes ? max_reply_bytes - items_.get_size()
+                                                   : value_bytes);
+    }
+  }
+  void append_part(std::string_view bytes) { items_.append_bytes(bytes); }
+  // The caller may move the items out of it.
+  ByteBuffer& get_buffer() { return items_; }
 
   void add_integer(std::optional<std::int64_t> value) {
     if (value) {
@@ -56,6 +70,11 @@ class ResultBuilder {
   }
 
  private:
+  void fail_at_reply_limit() {
+    fail_request(ErrorCode::InvalidArgument,
+                 fmt::format("the reply exceeds the limit of {} bytes", max_reply_bytes));
+  }
+
   // Beyond this, growing by doubling would stall the loop with large copies.
   static constexpr std::size_t max_doubled_bytes = std::size_t{2} << 20;
 

@@ -55,8 +55,7 @@ void InboundMemory::record_input(TcpConnection& connection, std::size_t consumed
 void InboundMemory::record_output(TcpConnection& connection) const {
   if (ConnectionAccount* account = connection.account.get()) {
     const bool is_sent = connection.get_queued_bytes() == 0;
-    account->output.set_byte_count(
-        is_sent ? 0 : connection.output.get_capacity() + connection.wire_output.get_capacity());
+    account->output.set_byte_count(is_sent ? 0 : connection.count_output_capacity());
     account->is_output_blocked =
         !is_sent && (spills_output_ ? connection.spill_file.get_unsent_bytes() > 0
                                     : budget_.is_full(MemoryPool::Output));

@@ -20,6 +20,7 @@ class SendLimiter {
     Status status = connection.read_socket(read_bytes, plaintext, scratch);
     const std::size_t byte_count = connection.total_received_bytes - previous_bytes;
     received_bytes_ += byte_count;
+    is_server_ |= connection.is_inbound;
     has_waiting_input_ |= connection.is_inbound && byte_count == read_bytes;
     return status;
   }
@@ -30,13 +31,17 @@ class SendLimiter {
     if (connection.is_inbound) {
       return std::max(connection.max_read_bytes, 256 * kibibyte);
     }
-    return has_waiting_input_ ? 32 * kibibyte + 2 * received_bytes_ : SIZE_MAX;
+    return is_server_ ? (has_waiting_input_ ? 32 : 256) * kibibyte + 2 * received_bytes_ : SIZE_MAX;
   }
 
-  void end_iteration() { *this = {}; }
+  void end_iteration() {
+    received_bytes_ = 0;
+    has_waiting_input_ = false;
+  }
 
  private:
   std::size_t received_bytes_ = 0;
+  bool is_server_ = false;
   bool has_waiting_input_ = false;  // A read of an inbound connection has reached its limit.
 };
 

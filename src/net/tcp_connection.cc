@@ -11,22 +11,55 @@
 namespace tandemkv {
 namespace {
 
+// Encrypting more than the next send takes would hold the loop for a whole large reply.
+constexpr std::size_t max_encrypted_bytes = 128 * kibibyte;
+
+void encrypt_bytes(TcpConnection& connection, std::string_view plaintext, BufferPool& pool) {
+  pool.provide_capacity(connection.wire_output);
+  if (!connection.tls->encrypt_output(plaintext, connection.wire_output).is_ok()) {
+    ::shutdown(connection.socket.get_number(), SHUT_RDWR);
+  }
+}
+
+void take_sealed_output(TcpConnection& connection, BufferPool& pool) {
+  ByteBuffer& buffer = connection.sealed_output.front();
+  if (connection.tls) {
+    const std::string_view slice =
+        buffer.get_view().substr(connection.encrypted_bytes, max_encrypted_bytes);
+    encrypt_bytes(connection, slice, pool);
+    connection.sealed_bytes -= slice.size();
+    if ((connection.encrypted_bytes += slice.size()) < buffer.get_size()) {
+      return;
+    }
+  } else {
+    connection.sealed_bytes -= buffer.get_size();
+    std::swap(buffer, connection.wire_output);
+  }
+  connection.encrypted_bytes = 0;
+  pool.reclaim_capacity(buffer);
+  connection.sealed_output.pop_front();
+}
+
 // Moves output to the empty wire_output. Returns false if there is nothing to send.
 bool refill_wire_output(TcpConnection& connection, BufferPool& pool) {
   if (connection.phase != TcpConnection::Phase::Open ||
       (connection.tls && !connection.tls->can_encrypt())) {
     return false;
   }
-  if (!connection.tls) {
+  if (connection.tls && connection.output.get_size() > max_encrypted_bytes) {
+    connection.adopt_output({});
+  }
+  if (!connection.sealed_output.empty()) {
+    take_sealed_output(connection, pool);
+  } else if (!connection.tls) {
     std::swap(connection.output, connection.wire_output);
   } else if (!connection.output.is_empty()) {
-    pool.provide_capacity(connection.wire_output);
-    if (!connection.tls->encrypt_output(connection.output.get_view(), connection.wire_output)
-             .is_ok()) {
-      ::shutdown(connection.socket.get_number(), SHUT_RDWR);
-    }
+    encrypt_bytes(connection, connection.output.get_view(), pool);
+    connection.output.clear_contents();
   }
-  pool.reclaim_capacity(connection.output);
+  if (connection.output.is_empty()) {
+    pool.reclaim_capacity(connection.output);
+  }
   if (connection.wire_output.is_empty()) {
     pool.reclaim_capacity(connection.wire_output);
   }
@@ -105,6 +138,23 @@ void TcpConnection::send_output(BufferPool& pool, std::size_t max_bytes) {
     sent_bytes = 0;
     pool.reclaim_capacity(wire_output);
   }
+}
+
+void TcpConnection::adopt_output(ByteBuffer bytes) {
+  for (ByteBuffer* buffer : {&output, &bytes}) {
+    if (!buffer->is_empty()) {
+      sealed_bytes += buffer->get_size();
+      sealed_output.push_back(std::move(*buffer));
+    }
+  }
+}
+
+std::size_t TcpConnection::count_output_capacity() const {
+  std::size_t capacity = output.get_capacity() + wire_output.get_capacity();
+  for (const ByteBuffer& buffer : sealed_output) {
+    capacity += buffer.get_capacity();
+  }
+  return capacity;
 }
 
 Status TcpConnection::spill_output(BufferPool& pool) {

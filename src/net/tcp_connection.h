@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <list>
 #include <memory>
 
 #include "common/config.h"
@@ -43,7 +44,8 @@ struct TcpConnection {
   static constexpr std::size_t max_copied_input_bytes = 16 * kibibyte;
 
   [[nodiscard]] std::size_t get_queued_bytes() const {
-    return output.get_size() + wire_output.get_size() - sent_bytes + spill_file.get_unsent_bytes();
+    return output.get_size() + sealed_bytes + wire_output.get_size() - sent_bytes +
+           spill_file.get_unsent_bytes();
   }
   [[nodiscard]] bool is_readable() const {
     if (phase == Phase::Failed || is_paused) {
@@ -75,6 +77,9 @@ struct TcpConnection {
   // Sends up to max_bytes, or until the socket buffer is full. An error shuts the socket down, so
   // that it is reported by a later read, after any input that the other side sent before it closed.
   void send_output(BufferPool& pool, std::size_t max_bytes = SIZE_MAX);
+  // Queues bytes behind the present output, without a copy.
+  void adopt_output(ByteBuffer bytes);
+  [[nodiscard]] std::size_t count_output_capacity() const;
   // Moves the output to spill_file.
   Status spill_output(BufferPool& pool);
 
@@ -90,8 +95,13 @@ struct TcpConnection {
   FileDescriptor socket;
   StreamHandler* handler = nullptr;  // Null after close_after_flush.
   std::unique_ptr<TlsSession> tls;
-  ByteBuffer output;       // Plaintext that follows wire_output.
-  ByteBuffer wire_output;  // The first sent_bytes of it have been sent.
+  // Unsent bytes pass through output, sealed_output and wire_output. The second holds adopted
+  // buffers, and those that TLS encrypts in slices.
+  ByteBuffer output;
+  std::list<ByteBuffer> sealed_output;
+  std::size_t sealed_bytes = 0;     // Not yet in wire_output.
+  std::size_t encrypted_bytes = 0;  // Of the first sealed buffer.
+  ByteBuffer wire_output;           // The first sent_bytes of it have been sent.
   std::size_t sent_bytes = 0;
   SpillFile spill_file;                         // Precedes wire_output.
   std::size_t max_output_bytes = 4 * mebibyte;  // An inbound connection with more is not read.

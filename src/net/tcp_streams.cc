@@ -504,6 +504,13 @@ ByteBuffer* TcpStreams::get_output(ConnectionId connection) {
   return state != nullptr ? &implementation_->get_output(*state) : nullptr;
 }
 
+void TcpStreams::adopt_output(ConnectionId connection, ByteBuffer bytes) {
+  if (Connection* state = implementation_->find_connection(connection)) {
+    state->adopt_output(std::move(bytes));
+    implementation_->mark_dirty(*state);
+  }
+}
+
 bool TcpStreams::is_open(ConnectionId connection) const {
   return implementation_->find_connection(connection) != nullptr;
 }

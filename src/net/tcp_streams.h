@@ -54,6 +54,8 @@ class TcpStreams {
   // Closes the connection and delivers reason to handle_close later.
   void fail_connection(ConnectionId connection, Status reason);
   ByteBuffer* get_output(ConnectionId connection);
+  // See Transport::adopt_output.
+  void adopt_output(ConnectionId connection, ByteBuffer bytes);
   // False once the connection is closed or has failed.
   [[nodiscard]] bool is_open(ConnectionId connection) const;
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const;

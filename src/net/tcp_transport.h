@@ -27,6 +27,9 @@ class TcpTransport final : public Transport, private StreamHandler {
   ConnectionId open_connection(const std::string& address, TransportHandler& handler) override;
   void close_connection(ConnectionId connection) override;
   ByteBuffer* get_output(ConnectionId connection) override;
+  void adopt_output(ConnectionId connection, ByteBuffer bytes) override {
+    streams_.adopt_output(connection, std::move(bytes));
+  }
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const override;
   [[nodiscard]] std::size_t get_partial_frame_bytes(ConnectionId connection) const override {
     return streams_.get_unconsumed_bytes(connection);

@@ -51,6 +51,12 @@ class Transport {
   // Returns the buffer to which whole frames may be appended, or null if the connection is closed.
   // It is valid until the next Transport call, and is sent at the end of the loop iteration.
   virtual ByteBuffer* get_output(ConnectionId connection) = 0;
+  // Appends bytes, which complete the last frame of the output. TCP does so without a copy.
+  virtual void adopt_output(ConnectionId connection, ByteBuffer bytes) {
+    if (ByteBuffer* output = get_output(connection)) {
+      output->append_bytes(bytes.get_view());
+    }
+  }
   [[nodiscard]] virtual std::size_t get_queued_bytes(ConnectionId connection) const = 0;
   // What has arrived of the next frame.
   [[nodiscard]] virtual std::size_t get_partial_frame_bytes(ConnectionId /*connection*/) const {

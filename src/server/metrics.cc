@@ -41,6 +41,8 @@ void add_request_metrics(MetricList& list, const Counters& counters) {
                    counters.rolled_back_replies);
   list.add_counter("slow_requests_total", "Requests that ran or waited for slow_request_threshold",
                    counters.slow_requests.get_slow_count());
+  list.add_counter("postponed_requests_total", "Waits of large requests for stall_per_mille",
+                   counters.postponed_requests);
   list.add_counter("lock_timeouts_total", "Locks that outlasted lock_timeout",
                    counters.lock_timeouts);
   list.add_counter("expired_records_total", "Records that expired", counters.expired_records);

@@ -29,6 +29,18 @@ void ReplyQueue::send_reply(ReplyAddress address, ClientReply reply) {
   environment_.transport.send_message(address.connection, reply);
 }
 
+void ReplyQueue::send_read_reply(ReplyAddress address, ClientReply reply, ByteBuffer result) {
+  CHECK_INVARIANT(reply.kind == ReplyKind::Executed, "the result is not the last field of kind={}",
+                  reply.kind);
+  COVER_BRANCH("U1_result_adopted");
+  complete_reply(address, reply);
+  reply.result = {};
+  if (ByteBuffer* output = environment_.transport.get_output(address.connection)) {
+    append_frame_head(*output, reply, result.get_size());
+    environment_.transport.adopt_output(address.connection, std::move(result));
+  }
+}
+
 void ReplyQueue::send_reply_after_sync(ReplyAddress address, ClientReply reply) {
   complete_reply(address, reply);
   environment_.group_commit.send_after_sync(address.connection, reply);

@@ -24,6 +24,8 @@ class ReplyQueue {
       : environment_(environment), raft_(raft), leader_(leader), state_(state) {}
 
   void send_reply(ReplyAddress address, ClientReply reply);
+  // Answers a read that waits for no commit. Takes result instead of copying reply.result.
+  void send_read_reply(ReplyAddress address, ClientReply reply, ByteBuffer result);
   // Sends once every WAL record so far is durable on this node.
   void send_reply_after_sync(ReplyAddress address, ClientReply reply);
   // The first of these expedites the commit, and the second leaves it to the batch window.

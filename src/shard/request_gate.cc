@@ -146,7 +146,9 @@ bool RequestGate::open_records_for_write(Attempt& attempt) {
 std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPoint point) {
   const EvaluationInput input{attempt.operations, attempt.records, point, attempt.time.latest_ms};
   if (sliced_requests_.has_turn(attempt.waiter)) [[unlikely]] {
-    const std::optional<Evaluation> evaluation = sliced_requests_.take_evaluation(input);
+    const std::optional<Evaluation> evaluation = sliced_requests_.take_evaluation(
+        input, attempt.request.kind == RequestKind::CausalRead ||
+                   attempt.request.kind == RequestKind::StrongRead);
     attempt.is_waiting = !evaluation;
     return evaluation;
   }
@@ -163,7 +165,7 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
       break;
     case SliceEnd::WorkLimit:
       if (const Waiter* waiter = suspend_attempt(attempt)) {
-        sliced_requests_.add_waiter(*waiter, evaluator.get_slice_key());
+        sliced_requests_.add_waiter(*waiter, attempt.request, evaluator.get_slice_key());
       }
       break;
   }

@@ -106,7 +106,12 @@ void RequestRules::run_causal_read(Attempt& attempt) {
   const std::optional<Evaluation> evaluation = gate_.evaluate_attempt(attempt, point);
   if (evaluation && gate_.reserve_output(attempt, evaluation->result.size())) {
     ++environment_.counters.causal_reads;
-    replies_.send_reply(attempt.get_address(), make_reply(ReplyKind::Executed, *evaluation));
+    const ClientReply reply = make_reply(ReplyKind::Executed, *evaluation);
+    if (evaluation->result_buffer != nullptr) [[unlikely]] {
+      replies_.send_read_reply(attempt.get_address(), reply, std::move(*evaluation->result_buffer));
+    } else {
+      replies_.send_reply(attempt.get_address(), reply);
+    }
   }
 }
 
@@ -169,8 +174,13 @@ void RequestRules::run_strong_read(Attempt& attempt) {
   if ((index <= raft_.get_commit_index() || gate_.reserve_reply(attempt, result_bytes)) &&
       gate_.reserve_output(attempt, result_bytes)) {
     ++environment_.counters.strong_reads;
-    replies_.send_reply_after_commit(attempt.get_address(),
-                                     make_reply(ReplyKind::Executed, *evaluation), index);
+    ClientReply reply = make_reply(ReplyKind::Executed, *evaluation);
+    if (evaluation->result_buffer != nullptr && index <= raft_.get_commit_index()) [[unlikely]] {
+      reply.view = raft_.get_last_view().position;
+      replies_.send_read_reply(attempt.get_address(), reply, std::move(*evaluation->result_buffer));
+    } else {
+      replies_.send_reply_after_commit(attempt.get_address(), reply, index);
+    }
   }
 }
 

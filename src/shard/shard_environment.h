@@ -15,6 +15,7 @@
 #include "shard/shard_services.h"
 #include "shard/slice_scheduler.h"
 #include "shard/snapshot_limiter.h"
+#include "shard/stall_pacer.h"
 #include "store/prefetcher.h"
 #include "store/record_store.h"
 
@@ -48,6 +49,7 @@ struct ShardEnvironment : RaftEnvironment {
   CheckpointSignals& checkpoint_signals;
   WaiterScheduler& waiter_scheduler;
   SliceScheduler& slice_scheduler;
+  StallPacer& stall_pacer;
   SnapshotLimiter& snapshot_limiter;
   Pacer& expiry_scan_pacer;
   MarkerListener& marker_listener;

@@ -127,6 +127,7 @@ void ShardLeader::admit_requests() {
 
 void ShardLeader::run_timers() {
   snapshot_transfers_.run_timers();
+  sliced_requests_.resume_postponed_requests();
   queues_.expire_waiters([&](const Waiter& waiter) {
     COVER_BRANCH("B2_waiter_timed_out");
     SlowRequestLog& log = environment_.counters.slow_requests;

@@ -33,23 +33,84 @@ void SlicedRequests::record_immediate_work(std::string_view key, std::size_t wor
   environment_.counters.record_work(shard_, key, work, environment_.clock);
 }
 
-void SlicedRequests::add_waiter(const Waiter& waiter, std::string_view key) {
+void SlicedRequests::add_waiter(const Waiter& waiter, const ClientRequest& request,
+                                std::string_view key) {
   COVER_BRANCH("U1_request_sliced");
   ++environment_.counters.sliced_requests;
-  queued_ids_.insert(waiter.id);
-  connection_queue_.push_item(waiter.connection, waiter.id);
-  key_queue_.push_item(hash_bytes(key), waiter.id);
+  // The other parts of a transaction hold locks while this one waits.
+  const bool is_in_transaction =
+      request.kind == RequestKind::Prepare || !request.participants.empty();
+  const std::chrono::milliseconds max_delay(
+      is_in_transaction ? 0 : std::min(request.timeout_ms, max_leader_wait_ms) / 2);
+  queue_request({waiter.id, waiter.connection, hash_bytes(key), waiter.arrival_time + max_delay});
+}
+
+void SlicedRequests::queue_request(const QueuedRequest& request) {
+  queued_requests_.emplace(request.waiter_id, request);
+  connection_queue_.push_item(request.connection, request.waiter_id);
+  key_queue_.push_item(request.key_hash, request.waiter_id);
   environment_.slice_scheduler.schedule_shard(shard_);
+}
+
+// U7 causes no refusal: it leaves half of the memory and of the queue for other waiters.
+bool SlicedRequests::may_postpone_requests() const {
+  const MemoryBudget& budget = environment_.memory_budget;
+  return environment_.stall_pacer.is_busy() && !budget.is_half_full(MemoryPool::WaitingRequests) &&
+         !budget.is_half_full(MemoryPool::LargeWaitingRequests) &&
+         queues_.get_waiters().size() < environment_.settings.max_shard_waiting_requests / 2;
+}
+
+bool SlicedRequests::postpone_request(const QueuedRequest& request) {
+  const Instant start_time = std::min(environment_.stall_pacer.get_resume_time(request.connection),
+                                      request.latest_start_time);
+  if (start_time <= environment_.clock.get_time() || !may_postpone_requests()) {
+    return false;
+  }
+  ++environment_.counters.postponed_requests;
+  postponed_requests_.emplace(start_time, request);
+  return true;
+}
+
+void SlicedRequests::resume_postponed_requests() {
+  for (auto item = postponed_requests_.begin();
+       item != postponed_requests_.end() &&
+       (item->first <= environment_.clock.get_time() || !may_postpone_requests());
+       item = postponed_requests_.erase(item)) {
+    queue_request(item->second);
+  }
 }
 
 bool SlicedRequests::has_unchanged_records() const {
   return turn_->change_count == executor_.count_watched_changes(turn_->reads_latest_state);
 }
 
-std::optional<Evaluation> SlicedRequests::take_evaluation(const EvaluationInput& input) {
+Evaluation SlicedRequests::finish_evaluation(bool is_read) {
+  Turn& turn = *turn_;
+  Evaluation evaluation = turn.evaluator.get_evaluation();
+  // The connection is charged the capacity of the buffer, which may be far more than its size.
+  const MemoryBudget& budget = environment_.memory_budget;
+  if (ByteBuffer& buffer = turn.evaluator.get_result_buffer();
+      is_read && buffer.get_size() > 256 * environment_.settings.slice_cell_count &&
+      budget.get_used_bytes(MemoryPool::Output) + buffer.get_capacity() <=
+          budget.get_limit(MemoryPool::Output) / 2) {
+    evaluation.result_buffer = &buffer;
+  }
+  const Waiter& waiter = *queues_.find_waiter(turn.waiter_id);
+  const std::size_t reply_bytes = evaluation.result_buffer != nullptr
+                                      ? turn.excess_work * bytes_per_work_unit
+                                      : evaluation.result.size();
+  environment_.stall_pacer.record_request(
+      waiter.connection, turn.operations.size(),
+      waiter.encoded_request.size() + evaluation.effects.size() + reply_bytes,
+      environment_.clock.get_time());
+  return evaluation;
+}
+
+std::optional<Evaluation> SlicedRequests::take_evaluation(const EvaluationInput& input,
+                                                          bool is_read) {
   Turn& turn = *turn_;
   if (turn.stage == Turn::Stage::Evaluated && has_unchanged_records()) {
-    return turn.evaluator.get_evaluation();
+    return finish_evaluation(is_read);
   }
   turn.operations.assign(input.operations.begin(), input.operations.end());
   if (turn.records.empty()) {
@@ -74,7 +135,7 @@ bool SlicedRequests::blocks_write(const Waiter* waiter, std::span<Record* const>
 }
 
 bool SlicedRequests::start_turn() {
-  if (queued_ids_.empty()) {
+  if (queued_requests_.empty()) {
     return false;
   }
   SliceScheduler::Permit permit = environment_.slice_scheduler.acquire_permit();
@@ -82,12 +143,13 @@ bool SlicedRequests::start_turn() {
     return false;
   }
   const auto is_live = [&](WaiterId id) {
-    return queued_ids_.erase(id) > 0 && queues_.find_waiter(id) != nullptr;
+    const auto item = queued_requests_.extract(id);
+    return !item.empty() && queues_.find_waiter(id) != nullptr && !postpone_request(item.mapped());
   };
   is_key_turn_ = !is_key_turn_;
   const std::optional<WaiterId> id =
       is_key_turn_ ? key_queue_.pop_item(is_live) : connection_queue_.pop_item(is_live);
-  if (queued_ids_.empty()) {
+  if (queued_requests_.empty()) {
     key_queue_ = {};
     connection_queue_ = {};
   }
@@ -114,6 +176,8 @@ std::size_t SlicedRequests::continue_evaluation(std::size_t max_work) {
   }
   const SliceEnd slice_end = turn.evaluator.run_slice({max_work});
   const std::size_t work = turn.evaluator.get_slice_work();
+  turn.excess_work +=
+      work - std::min(work, std::max(max_work, value_part_bytes / bytes_per_work_unit));
   environment_.counters.record_work(shard_, turn.evaluator.get_slice_key(), work,
                                     environment_.clock);
   switch (slice_end) {
@@ -184,7 +248,7 @@ std::size_t SlicedRequests::run_slice(std::size_t max_work,
       break;
     }
   }
-  if (turn_ || !queued_ids_.empty()) {
+  if (turn_ || !queued_requests_.empty()) {
     environment_.slice_scheduler.schedule_shard(shard_);
   }
   return work;

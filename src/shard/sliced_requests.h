@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include <memory>
 #include <optional>
@@ -26,13 +26,15 @@ class SlicedRequests {
   [[nodiscard]] bool has_quota() { return get_immediate_work_limit() > get_small_work(); }
   void record_immediate_work(std::string_view key, std::size_t work);
 
-  void add_waiter(const Waiter& waiter, std::string_view key);
+  void add_waiter(const Waiter& waiter, const ClientRequest& request, std::string_view key);
+  // Call once per tick.
+  void resume_postponed_requests();
   [[nodiscard]] bool has_turn(const Waiter* waiter) const {
     return turn_ && waiter != nullptr && turn_->waiter_id == waiter->id;
   }
   // For the attempt that has the turn. Returns the finished evaluation if its records have not
   // changed. Otherwise starts to evaluate input, whose operations must be views into the waiter.
-  std::optional<Evaluation> take_evaluation(const EvaluationInput& input);
+  std::optional<Evaluation> take_evaluation(const EvaluationInput& input, bool is_read);
 
   // True if a write to these records would make another request's evaluation start again.
   [[nodiscard]] bool blocks_write(const Waiter* waiter, std::span<Record* const> records) const;
@@ -45,6 +47,13 @@ class SlicedRequests {
                         const std::function<void()>& handle_turn_end);
 
  private:
+  struct QueuedRequest {
+    WaiterId waiter_id = 0;
+    ConnectionId connection{};
+    std::uint64_t key_hash = 0;
+    Instant latest_start_time;  // U7 postpones it no further.
+  };
+
   struct Turn {
     enum class Stage : std::uint8_t { NeedsAttempt, Evaluating, Loading, CreatingCells, Evaluated };
 
@@ -61,6 +70,7 @@ class SlicedRequests {
     std::vector<Record*> records;
     std::vector<LogIndex> completed_indexes;
     RecordPins pins;
+    std::size_t excess_work = 0;  // Of steps that were longer than any slice.
     bool reads_latest_state = false;
     std::uint64_t change_count = 0;  // When the evaluation began.
   };
@@ -69,6 +79,10 @@ class SlicedRequests {
     return environment_.slice_scheduler.get_slice_work() / 8;
   }
   [[nodiscard]] bool has_unchanged_records() const;
+  void queue_request(const QueuedRequest& request);
+  [[nodiscard]] bool may_postpone_requests() const;
+  bool postpone_request(const QueuedRequest& request);
+  Evaluation finish_evaluation(bool is_read);
   bool start_turn();
   void end_turn();
   std::size_t continue_evaluation(std::size_t max_work);
@@ -82,9 +96,10 @@ class SlicedRequests {
   std::size_t used_quota_ = 0;
   // Each waiter is in both queues, which alternate. So neither many requests for one record, nor
   // many of one client, delay the others for long.
-  absl::btree_set<WaiterId> queued_ids_;
+  absl::btree_map<WaiterId, QueuedRequest> queued_requests_;
   FairQueue<ConnectionId, WaiterId> connection_queue_;
   FairQueue<std::uint64_t, WaiterId> key_queue_;
+  absl::btree_multimap<Instant, QueuedRequest> postponed_requests_;
   bool is_key_turn_ = false;
   std::shared_ptr<Turn> turn_;  // Loads hold weak references.
 };

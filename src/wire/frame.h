@@ -32,6 +32,18 @@ void append_frame(ByteBuffer& output, const Message& message) {
   std::memcpy(output.get_data() + start, &size, sizeof size);
 }
 
+// Appends all of a frame except the tail_bytes of its last field, which is an empty string in
+// message.
+void append_frame_head(ByteBuffer& output, const auto& message, std::size_t tail_bytes) {
+  const std::size_t start = output.get_size();
+  append_frame(output, message);
+  output.set_size(output.get_size() - 1);
+  encode_fields(output, tail_bytes);
+  const auto size =
+      static_cast<std::uint32_t>(output.get_size() + tail_bytes - start - frame_header_bytes);
+  std::memcpy(output.get_data() + start, &size, sizeof size);
+}
+
 // Returns the payload size of the first frame, or nothing if input is shorter than a header.
 inline std::optional<std::size_t> get_payload_size(std::string_view input) {
   if (input.size() < frame_header_bytes) {

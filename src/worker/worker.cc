@@ -27,6 +27,7 @@ Worker::Worker(const WorkerEnvironment& environment)
                  cache_account_, checkpoint_signals_, environment.group_commit),
       waiter_scheduler_(config_),
       slice_scheduler_(config_),
+      stall_pacer_(config_.settings),
       snapshot_limiter_(config_.settings, environment.clock),
       freezer_(environment.store, replicas_, checkpointer_),
       environment_{{environment.node_id, config_.replica_count, config_.settings, environment.clock,
@@ -44,6 +45,7 @@ Worker::Worker(const WorkerEnvironment& environment)
                    checkpoint_signals_,
                    waiter_scheduler_,
                    slice_scheduler_,
+                   stall_pacer_,
                    snapshot_limiter_,
                    expiry_scan_pacer_,
                    freezer_,
@@ -237,6 +239,8 @@ void Worker::run_requests() {
 
 void Worker::start_tick() {
   pacing_.measure_load(counters_.keyed_requests, environment_.clock.get_time());
+  stall_pacer_.measure_load(counters_.keyed_requests - counters_.sliced_requests,
+                            environment_.clock.get_time());
   replicas_.start_timers();
   replicas_.trim_logs();
   disk_limiter_.run_timers();

@@ -120,6 +120,7 @@ class Worker {
   AdmissionControl admission_;
   WaiterScheduler waiter_scheduler_;
   SliceScheduler slice_scheduler_;
+  StallPacer stall_pacer_;
   SnapshotLimiter snapshot_limiter_;
   ShardFreezer freezer_;
   ScratchBuffers scratch_;

@@ -84,6 +84,27 @@ TEST_P(TcpTransportTest, EndsLongIterationAndReadsLinkBeforeWaitingClients) {
   EXPECT_EQ(frames.back(), "request");
 }
 
+TEST_P(TcpTransportTest, SendsAdoptedBufferInOrder) {
+  pair.enable_echo();
+  const ConnectionId connection = pair.open_connection();
+  std::vector<std::string> expected;
+  for (const std::uint32_t size : {1'000'000, 10, 300'000}) {
+    send_payload(pair.client, connection, expected.emplace_back("copied"));
+    ByteBuffer tail;
+    tail.append_bytes(expected.emplace_back(size, static_cast<char>(size % 251)));
+    pair.client.get_output(connection)
+        ->append_bytes({reinterpret_cast<const char*>(&size), sizeof size});
+    pair.client.adopt_output(connection, std::move(tail));
+  }
+  send_payload(pair.client, connection, expected.emplace_back("last"));
+  EXPECT_EQ(pair.client.get_queued_bytes(connection), 1'300'010 + 22 + 7 * frame_header_bytes);
+
+  ASSERT_TRUE(
+      run_until(pair.loop, [&] { return pair.server_handler.frames.size() == expected.size(); }));
+  EXPECT_TRUE(pair.server_handler.frames == expected);
+  EXPECT_EQ(pair.client.get_queued_bytes(connection), 0);
+}
+
 TEST_P(TcpTransportTest, ReassemblesInterleavedFramesThatArriveByteByByte) {
   const std::array connections = {pair.open_connection(), pair.open_connection()};
   const std::array frames = {make_frame("first"), make_frame("other")};
@@ -210,7 +231,20 @@ TEST_P(TcpTransportTest, LimitsOutboundBacklogWhileInboundInputWaits) {
   node.get_output(link)->append_bytes(std::string(32 * mebibyte, 'x'));
   ASSERT_TRUE(run_until(pair.loop, [&] { return node_handler.received_bytes > 64 * kibibyte; }));
   EXPECT_LT(peer_handler.received_bytes, mebibyte);
-  EXPECT_TRUE(run_until(pair.loop, [&] { return peer_handler.received_bytes > 32 * mebibyte; }));
+  std::size_t queued_bytes = node.get_queued_bytes(link);
+  std::size_t max_sent_bytes = 0;
+  EXPECT_TRUE(run_until(pair.loop, [&] {
+    const std::size_t previous_bytes = std::exchange(queued_bytes, node.get_queued_bytes(link));
+    max_sent_bytes =
+        std::max(max_sent_bytes, previous_bytes - std::min(previous_bytes, queued_bytes));
+    return peer_handler.received_bytes > 32 * mebibyte;
+  }));
+  EXPECT_LE(max_sent_bytes, 300 * kibibyte);
+  // A backlog is sent in slices without waiting input too.
+  ASSERT_TRUE(run_until(pair.loop, [&] { return node_handler.received_bytes > 4 * mebibyte; }));
+  node.get_output(link)->append_bytes(std::string(8 * mebibyte, 'x'));
+  pair.loop.run_iteration(0us);
+  EXPECT_GE(node.get_queued_bytes(link), 8 * mebibyte - 256 * kibibyte);
 }
 
 TEST_P(TcpTransportTest, SendsLargeReplyInSlices) {

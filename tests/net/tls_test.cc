@@ -1,5 +1,10 @@
+#include <sys/socket.h>
+
+#include <array>
+
 #include "common/files.h"
 #include "net/certificate_authority.h"
+#include "net/tcp_connection.h"
 #include "tests/net/transport_fixture.h"
 #include "tests/support/process.h"
 #include "tests/support/temporary_directory.h"
@@ -66,6 +71,34 @@ TEST_F(TlsTest, CompletesAtMostOneInboundHandshakePerIteration) {
     previous_count = pair.server_handler.opened.size();
     return pair.server_handler.frames.size() == connection_count;
   }));
+}
+
+TEST_F(TlsTest, EncryptsLittleMoreThanItSends) {
+  const Security security = load_role(own, Role::Peer);
+  const std::shared_ptr<const TlsContext> context = security.credentials->get_context();
+  TcpConnection connection;
+  connection.phase = TcpConnection::Phase::Open;
+  connection.tls = std::make_unique<TlsSession>(*context, /*is_inbound=*/true);
+  TlsSession client(*context, /*is_inbound=*/false);
+  ByteBuffer plaintext;
+  ByteBuffer to_client;
+  for (int round = 0; round < 2; ++round) {
+    ByteBuffer to_server;
+    ASSERT_TRUE(client.decrypt_input(to_client.get_view(), plaintext, to_server).is_ok());
+    to_client.clear_contents();
+    ASSERT_TRUE(connection.tls->decrypt_input(to_server.get_view(), plaintext, to_client).is_ok());
+  }
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+  connection.socket = FileDescriptor(descriptors[0]);
+  const FileDescriptor receiver(descriptors[1]);
+  connection.output.append_bytes(std::string(8 * mebibyte, 'x'));
+  BufferPool pool;
+
+  connection.send_output(pool, 1000);
+  EXPECT_EQ(connection.total_sent_bytes, 1000);
+  EXPECT_LT(connection.wire_output.get_size(), 256 * kibibyte);
+  EXPECT_GE(connection.get_queued_bytes(), 8 * mebibyte - 1000);
 }
 
 TEST_F(TlsTest, RefusesAClientWithoutTls) { expect_refusal(load_role(own, Role::Peer), {}); }

@@ -1,4 +1,6 @@
-// U1 to U6: large requests run in slices, beside small ones.
+// U1 to U7: large requests run in slices, beside small ones.
+
+#include <gmock/gmock.h>
 
 #include <algorithm>
 
@@ -58,6 +60,7 @@ TEST_F(BoundedWorkScenario, BurstOfScansDelaysNeitherSmallRequestsNorOtherKeysAn
   const Counters& counters = wait_for_leader().get_counters();
   const std::uint64_t election_count = counters.elections;
   const Request scan = Request(Causal).count_prefix(get_key(), "");
+  const Instant start_time = cluster_->get_scheduler().get_time();
   const std::vector<PendingReply> replies = submit_burst(*session.client, scan, 100);
 
   EXPECT_TRUE(execute_request(session, Request(Causal).set_field(other_key, "1", "new")).is_ok());
@@ -70,6 +73,7 @@ TEST_F(BoundedWorkScenario, BurstOfScansDelaysNeitherSmallRequestsNorOtherKeysAn
   for (const PendingReply& reply : replies) {
     EXPECT_EQ(wait_for_reply(reply).results.at(0).get_integer(), field_count);
   }
+  EXPECT_GE(cluster_->get_scheduler().get_time() - start_time, 95ms) << "slices are not paced";
   EXPECT_LT(counters.max_iteration_work, 100 * 300);
   EXPECT_EQ(counters.elections, election_count);
 }
@@ -101,6 +105,32 @@ TEST_F(BoundedWorkScenario, ReadsPrefixOfLargeRecordInSlices) {
 
   EXPECT_EQ(reply.results.at(0).fields.size(), field_count);
   EXPECT_LT(counters.max_iteration_work, field_count / 4);
+}
+
+TEST_F(BoundedWorkScenario, ReadsLargeValuesInParts) {
+  start_cluster();
+  const TestSession session = open_session();
+  std::string value(max_value_bytes, 'v');
+  for (std::size_t index = 0; index < value.size(); index += 1000) {
+    value[index] = static_cast<char>(index / 1000);
+  }
+  ASSERT_TRUE(execute_request(session, make_set(Strong, "save", value)).is_ok());
+  run_for(100ms);
+  // The next leader's counters lack the write, which was one step.
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+  const Counters& counters = wait_for_leader().get_counters();
+
+  for (const Consistency consistency : {Causal, Strong}) {
+    Request request =
+        make_get(consistency, "save").get_field(get_key(), "absent").get_field(get_key(), "save");
+    const Reply reply = execute_request(session, request);
+    EXPECT_TRUE(reply.results.at(0).value == value && reply.results.at(2).value == value);
+    EXPECT_EQ(reply.results.at(1).value, std::nullopt);
+    request.get_field(get_key(), "save").get_field(get_key(), "save");
+    EXPECT_THAT(execute_request(session, request).status.message,
+                testing::HasSubstr("the reply exceeds the limit"));
+  }
+  EXPECT_LE(counters.max_iteration_work, 16384);
 }
 
 TEST_F(BoundedWorkScenario, ReadsOneFieldOfColdRecordWithoutLoadingTheOthers) {
@@ -226,6 +256,105 @@ TEST_F(BoundedWorkScenario, DeletesFullListsWithSmallEntry) {
   EXPECT_EQ(execute_request(session, Request().get_record(get_key())).results.at(0).fields,
             (std::vector<Field>{{"first", true, "", {"new"}}}));
   EXPECT_EQ(*large_append_count, 0);
+}
+
+class StallScenario : public BoundedWorkScenario {
+ protected:
+  void start_clients() {
+    start_cluster();
+    players_ = open_session();
+    bulk_client_ = open_session();
+    run_beside_players([&, end_time = get_time() + 100ms] { return get_time() >= end_time; });
+  }
+  [[nodiscard]] Instant get_time() const { return cluster_->get_scheduler().get_time(); }
+
+  void run_beside_players(const std::function<bool()>& is_done) {
+    while (!is_done()) {
+      const std::vector<PendingReply> replies =
+          submit_burst(*players_.client, make_get(Causal, "mark"), player_count_);
+      run_for(10ms);
+      ASSERT_EQ(count_arrived(replies), player_count_);
+    }
+  }
+
+  // Returns the time for request_count requests of max_operation_count writes, one after another.
+  Duration time_large_writes(const TestSession& session, int request_count,
+                             std::chrono::milliseconds timeout = 2s) {
+    Request request(Causal);
+    for (std::size_t index = 0; index < max_operation_count; ++index) {
+      request.set_field(get_key(), std::to_string(index), "value");
+    }
+    const Instant start_time = get_time();
+    for (int count = 0; count < request_count; ++count) {
+      const PendingReply reply = submit_request(session, request.set_timeout(timeout));
+      run_beside_players([&] { return reply->has_value(); });
+      EXPECT_EQ(wait_for_reply(reply).status.message, "");
+    }
+    return get_time() - start_time;
+  }
+
+  std::size_t player_count_ = 120;
+  TestSession players_;
+  TestSession bulk_client_;
+};
+
+TEST_F(StallScenario, BusyNodePostponesOnlyClientThatKeepsStallingIt) {
+  start_clients();
+  EXPECT_LT(time_large_writes(bulk_client_, 2), 100ms);
+  const Duration duration = time_large_writes(bulk_client_, 6);
+  EXPECT_GT(duration, 2500ms);
+  EXPECT_LT(duration, 3500ms);
+  EXPECT_LT(time_large_writes(open_session(), 1), 50ms);
+}
+
+TEST_F(StallScenario, WaitingClientsDivideTheShare) {
+  start_clients();
+  const TestSession other_client = open_session();
+  const Instant start_time = get_time();
+  for (int round = 0; round < 7; ++round) {
+    time_large_writes(bulk_client_, 1, 10s);
+    time_large_writes(other_client, 1, 10s);
+  }
+  EXPECT_GT(get_time() - start_time, 3500ms);
+}
+
+TEST_F(StallScenario, DoesNotPostponeSavesOfMainJobBesideWaitingClient) {
+  start_clients();
+  time_large_writes(bulk_client_, 4);
+  const Counters& counters = wait_for_leader().get_counters();
+  const std::uint64_t postponed_count = counters.postponed_requests;
+  ASSERT_GT(postponed_count, 0);
+  for (int count = 0; count < 10; ++count) {
+    const PendingReply reply =
+        submit_request(players_, make_set(Causal, "save", std::string(1'000'000, 's')));
+    run_beside_players([&] { return reply->has_value(); });
+  }
+  EXPECT_EQ(counters.postponed_requests, postponed_count);
+}
+
+TEST_F(StallScenario, PostponesRequestByHalfOfItsTimeoutAtMost) {
+  start_clients();
+  const Duration duration = time_large_writes(bulk_client_, 10, 200ms);
+  EXPECT_GT(duration, 600ms);
+  EXPECT_LT(duration, 1300ms);
+}
+
+TEST_F(StallScenario, NodeWithFewSmallRequestsPostponesNothing) {
+  player_count_ = 20;
+  start_clients();
+  EXPECT_LT(time_large_writes(bulk_client_, 10), 300ms);
+}
+
+TEST_F(StallScenario, SettingOfZeroPostponesNothing) {
+  options_.settings.stall_per_mille = 0;
+  start_clients();
+  EXPECT_LT(time_large_writes(bulk_client_, 10), 300ms);
+}
+
+TEST_F(StallScenario, PostponedRequestsDoNotFillWaitQueue) {
+  options_.settings.max_shard_waiting_requests = 2;
+  start_clients();
+  EXPECT_LT(time_large_writes(bulk_client_, 10), 300ms);
 }
 
 }  // namespace
