@@ -28,6 +28,7 @@ install(FILES ${PROJECT_BINARY_DIR}/tandemkv-config-version.cmake DESTINATION ${
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME server)
 install(TARGETS tandemkv tandemkv-bench tandemkv-check)
 install(DIRECTORY bench/workloads deploy/monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/tandemkv)
+install(PROGRAMS examples/copy_from_redis.py DESTINATION ${CMAKE_INSTALL_DATADIR}/tandemkv)
 install(DIRECTORY docs/ TYPE DOC)
 install(FILES CHANGELOG.md TYPE DOC)
 # Only the Debian package has the services, which need the users that postinst creates.

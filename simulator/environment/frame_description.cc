@@ -1,5 +1,6 @@
 #include "simulator/environment/frame_description.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -191,10 +192,12 @@ std::string describe_operations(std::string_view encoded_operations) {
   std::string text;
   if (decode_operations(encoded_operations, operations).is_ok()) {
     for (const Operation& operation : operations) {
-      text += fmt::format(" {}({} {} {} {})",
-                          checker::get_name(checker::operation_names, operation.kind),
-                          operation.key, operation.field,
-                          operation.value.substr(0, max_value_characters), operation.integer);
+      text += fmt::format(
+          " {}({} {} {} {})", checker::get_name(checker::operation_names, operation.kind),
+          absl::CHexEscape(std::string(operation.key)),
+          absl::CHexEscape(std::string(operation.field)),
+          absl::CHexEscape(std::string(operation.value.substr(0, max_value_characters))),
+          operation.integer);
     }
   }
   return text;

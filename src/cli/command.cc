@@ -55,9 +55,11 @@ void require_config_file(CLI::App& command) {
   command.get_option("--config")
       ->description("Cluster configuration file")
       ->type_name("FILE")
-      ->check([](const std::string& locator) {
-        return is_address_list(locator) ? "this command needs the configuration file, not addresses"
-                                        : "";
+      ->check([&command](const std::string& locator) {
+        // CLI11 also checks $TANDEMKV_CONFIG for the subcommands that were not selected.
+        return command.parsed() && is_address_list(locator)
+                   ? "this command needs the configuration file, not addresses"
+                   : "";
       });
 }
 

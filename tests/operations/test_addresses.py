@@ -117,6 +117,16 @@ def test_command_that_reads_the_file_refuses_addresses(cluster: Cluster, command
     assert "needs the configuration file" in failure.value.stderr
 
 
+def test_environment_variable_may_hold_addresses(cluster: Cluster,
+                                                 monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setitem(cluster.environment, "TANDEMKV_CONFIG", list_addresses(cluster)[0])
+    assert "5 of 5 up" in cluster.run_tandemkv("status")
+    assert cluster.run_tandemkv("config", "get", "failure_timeout") == '"450ms"\n'
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        cluster.run_tandemkv("config", "diff")
+    assert "needs the configuration file" in failure.value.stderr
+
+
 def test_client_outlives_the_node_at_its_only_address() -> None:
     with (run_cluster("--nodes", "3", "--shards", "6") as cluster,
           Client(list_addresses(cluster)[0], default_timeout=20) as client):
