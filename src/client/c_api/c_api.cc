@@ -84,8 +84,9 @@ Reply convert_token(const Result<std::string>& token) {
   return token.is_ok() ? Reply{.results = {{.value = *token}}} : Reply{token.get_status()};
 }
 
+// The queue outlives the callback: a client answers every request before it is freed.
 auto make_reply_callback(const TandemkvSession& session, std::uint64_t user_data) {
-  return [events = session.events, weak_session = std::weak_ptr(session.session),
+  return [events = session.events.get(), weak_session = std::weak_ptr(session.session),
           id = session.session->get_id(), user_data](Reply reply) {
     const bool is_interruption = reply.is_interruption();
     auto event =

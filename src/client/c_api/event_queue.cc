@@ -67,7 +67,7 @@ int EventQueue::activate_descriptor() {
 }
 
 void EventQueue::add_event(std::unique_ptr<OwnedEvent> event) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   events_.push_back(std::move(event));
   if (is_descriptor_active_ && events_.size() == 1) {
     ::eventfd_write(descriptor_.get_number(), 1);
@@ -77,6 +77,20 @@ void EventQueue::add_event(std::unique_ptr<OwnedEvent> event) {
       waiter->change.notify_one();
     }
   }
+  lock.unlock();
+  added_count_.fetch_add(1, std::memory_order_relaxed);
+}
+
+// Replies arrive in groups. A thread that slept between two of them would need a wake-up for each.
+void EventQueue::poll_for_event(std::unique_lock<std::mutex>& lock) const {
+  constexpr std::chrono::microseconds max_poll_duration(10);
+  const std::uint64_t count = added_count_.load(std::memory_order_relaxed);
+  lock.unlock();
+  const auto deadline = std::chrono::steady_clock::now() + max_poll_duration;
+  while (added_count_.load(std::memory_order_relaxed) == count &&
+         std::chrono::steady_clock::now() < deadline) {
+  }
+  lock.lock();
 }
 
 std::unique_ptr<OwnedEvent> EventQueue::take_event(std::optional<std::uint64_t> user_data,
@@ -89,6 +103,9 @@ std::unique_ptr<OwnedEvent> EventQueue::take_event(std::optional<std::uint64_t> 
                          [&](const auto& event) { return waiter.matches_event(*event); });
     return match != events_.end() || is_closed_ || timeout_ms == 0;
   };
+  if (!user_data && !is_ready()) {
+    poll_for_event(lock);
+  }
   waiters_.push_back(&waiter);
   if (timeout_ms < 0 || timeout_ms > std::numeric_limits<std::uint32_t>::max()) {
     waiter.change.wait(lock, is_ready);

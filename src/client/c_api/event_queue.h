@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <deque>
@@ -60,6 +61,9 @@ class EventQueue {
     }
   };
 
+  void poll_for_event(std::unique_lock<std::mutex>& lock) const;
+
+  std::atomic<std::uint64_t> added_count_ = 0;
   // An eventfd. If is_descriptor_active_, its counter is 0 exactly while events_ is empty.
   FileDescriptor descriptor_;
   bool is_descriptor_active_ = false;

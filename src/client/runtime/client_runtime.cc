@@ -79,13 +79,38 @@ std::unique_lock<std::mutex> ClientRuntime::lock_state() {
   return has_io_thread_ ? std::unique_lock(mutex_) : std::unique_lock<std::mutex>();
 }
 
-template <typename Task>
-void ClientRuntime::run_on_loop(Task task) {
-  if (has_io_thread_) {
-    host_->loop.post_task(std::move(task));
-  } else {
-    task();
+void ClientRuntime::post_command(Command&& command) {
+  if (!has_io_thread_) {
+    run_command(command);
+    return;
   }
+  posted_commands_.push_back(std::move(command));
+  if (posted_commands_.size() == 1) {
+    host_->loop.post_task([this] { run_posted_commands(); });
+  }
+}
+
+void ClientRuntime::run_command(Command& command) {
+  if (command.task) {
+    command.task();
+  } else if (command.request) {
+    core_->submit_request(command.session, command.number, std::move(*command.request),
+                          std::move(command.callback), command.delivery);
+  } else {
+    core_->submit_flush(command.session, command.number, std::move(command.callback),
+                        command.delivery);
+  }
+}
+
+void ClientRuntime::run_posted_commands() {
+  {
+    const std::unique_lock lock = lock_state();
+    running_commands_.swap(posted_commands_);
+  }
+  for (Command& command : running_commands_) {
+    run_command(command);
+  }
+  running_commands_.clear();
 }
 
 RequestNumber ClientRuntime::submit_request(SessionId session, RequestNumber& last_number,
@@ -120,14 +145,7 @@ RequestNumber ClientRuntime::submit_request(SessionId session, RequestNumber& la
     });
     return number;
   }
-  run_on_loop([this, session, number, request = std::move(request), callback = std::move(callback),
-               delivery]() mutable {
-    if (request) {
-      core_->submit_request(session, number, std::move(*request), std::move(callback), delivery);
-    } else {
-      core_->submit_flush(session, number, std::move(callback), delivery);
-    }
-  });
+  post_command({session, number, std::move(request), std::move(callback), delivery});
   return number;
 }
 
@@ -189,6 +207,7 @@ std::string ClientRuntime::format_metrics() {
   if (running_host == host_.get()) {
     (*task)();
   } else {
+    const std::unique_lock lock = lock_state();
     run_on_loop([task] { (*task)(); });
   }
   return text.get();
@@ -203,12 +222,11 @@ void ClientRuntime::poll_events(Duration timeout) {
 
 void ClientRuntime::close_client() {
   CHECK_INVARIANT(running_host != host_.get(), "a Client was destroyed in one of its callbacks");
-  {
-    const std::unique_lock lock = lock_state();
-    is_closed_ = true;
-  }
+  std::unique_lock lock = lock_state();
+  is_closed_ = true;
   if (has_io_thread_) {
     run_on_loop([this] { host_->loop.request_stop(); });
+    lock.unlock();
     io_thread_.join();
   } else {
     close_core();

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -57,9 +58,22 @@ class ClientRuntime {
   void close_client();
 
  private:
-  // Runs task on the loop's thread, in the order of the calls.
-  template <typename Task>
-  void run_on_loop(Task task);
+  // A request or flush, or else any other task. As a closure, a request would need an allocation.
+  struct Command {
+    SessionId session = 0;
+    RequestNumber number = 0;
+    std::optional<Request> request;
+    ReplyCallback callback;
+    Delivery delivery = Delivery::AtCallback;
+    std::function<void()> task;
+  };
+
+  // These two run their argument on the loop's thread, in the order of the calls. The caller holds
+  // lock_state().
+  void post_command(Command&& command);
+  void run_on_loop(std::function<void()> task) { post_command({.task = std::move(task)}); }
+  void run_command(Command& command);
+  void run_posted_commands();
   void deliver_on_io_thread(SessionId session, const ReplyCallback& callback, Reply reply);
   std::unique_lock<std::mutex> lock_state();
   void schedule_core(Instant time);
@@ -72,11 +86,13 @@ class ClientRuntime {
   std::unique_ptr<ClientCore> core_;  // Used only on the loop's thread.
   QueuedTimer core_timer_;
   std::atomic<SessionId> last_session_id_ = 0;
-  // With an I/O thread, guards the next three members and the sessions' request numbers.
+  // With an I/O thread, guards the next four members and the sessions' request numbers.
   std::mutex mutex_;
   bool is_closed_ = false;
   SessionId interrupted_session_ = 0;  // Set while the callback of interruption_ runs.
   Interruption interruption_;
+  std::vector<Command> posted_commands_;
+  std::vector<Command> running_commands_;
   std::thread io_thread_;
 };
 
