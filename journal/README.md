@@ -64,11 +64,13 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 ## Client and gateway
 
 - [client-structure](client-structure.md): The layers of the client
+- [client-batching](client-batching.md): The client's CPU time, and batching by load
 - [address-discovery](address-discovery.md): Clients that have only addresses
 - [session-interruptions](session-interruptions.md): Requests that are queued behind a lost write
 - [gateway-data-mapping](gateway-data-mapping.md): Redis types on records
 - [gateway-pipelines](gateway-pipelines.md): Merging the commands of a pipeline
 - [gateway-reconnects](gateway-reconnects.md): Silent reconnects of Redis clients
+- [gateway-leases](gateway-leases.md): Fingerprints inside the write's own request
 
 ## Measurement
 

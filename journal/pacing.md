@@ -28,7 +28,7 @@ Three ways to tell such a program from independent arrivals were considered and 
 
 - **The batch size.** Four requests per pause look the same from four blocking threads and from 20,000 independent requests a second.
 - **Arrival times within the pause.** A closed loop passes through several nodes, whose pauses spread its arrivals evenly.
-- **A recent reply on the same session.** It misses a thread that walks over many sessions.
+- **A recent reply on the same session.** It misses a thread that walks over many sessions. It was later [added as a second rule](client-batching.md).
 
 Only the client can tell: in a closed loop its unanswered requests return to the same peak and stay there. It then sends a notice, and one
 such client suspends a node's pacing. That costs only CPU time that was spare. Strictly periodic arrivals also count as a closed
