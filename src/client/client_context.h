@@ -9,6 +9,7 @@
 
 #include "client/client_metrics.h"
 #include "client/closed_loop_detector.h"
+#include "client/interruption.h"
 #include "client/timer_queue.h"
 #include "common/rate_limited_log.h"
 #include "common/types.h"
@@ -39,6 +40,7 @@ struct ClientContext {
   bool has_strong_only_fields = false;
   bool is_in_node = false;  // It serves a node, and no application.
   ClientMetrics metrics;
+  InterruptionHandler interruption_handler;
   ClosedLoopDetector closed_loop_detector;
 
   [[nodiscard]] Instant get_time() const { return clock.get_time(); }

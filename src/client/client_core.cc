@@ -118,6 +118,10 @@ void ClientCore::acknowledge_reply(SessionId session, RequestNumber number) {
   implementation_->scheduler.acknowledge_reply(session, number);
 }
 
+void ClientCore::set_interruption_handler(InterruptionHandler handler) {
+  implementation_->context.interruption_handler = std::move(handler);
+}
+
 SessionToken ClientCore::make_token() const {
   return {implementation_->context.cluster_id, implementation_->context.epoch};
 }

@@ -45,6 +45,8 @@ class ClientCore {
   // L2: the application has received the reply to a request with Delivery::Deferred. Needed only
   // if the reply is_interruption().
   void acknowledge_reply(SessionId session, RequestNumber number);
+  // Needed for Delivery::ByHandler.
+  void set_interruption_handler(InterruptionHandler handler);
 
   void raise_epoch(Epoch epoch);
   // E4. Valid for a session after its flush.

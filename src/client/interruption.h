@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "common/check.h"
+#include "tandemkv/client.h"
 #include "tandemkv/reply.h"
 
 namespace tandemkv {
@@ -11,7 +13,11 @@ namespace tandemkv {
 enum class Delivery : std::uint8_t {
   AtCallback,  // The start of the request's callback.
   Deferred,    // The call of ClientCore::acknowledge_reply.
+  ByHandler,   // Like Deferred, but an interrupting reply goes to the InterruptionHandler.
 };
+
+// Acknowledges the reply and passes it to the request's callback.
+using InterruptionHandler = std::function<void(SessionId, const ReplyCallback&, Reply)>;
 
 // L2: a reply which says that a write of its session is, or may be, missing. The requests that were
 // submitted before its delivery may depend on that write, so they fail without being sent.

@@ -452,10 +452,16 @@ void SessionScheduler::answer_caller(Task& task, Reply reply) {
   if (is_first) {
     wake_first_task(session);
   }
-  context_.closed_loop_detector.record_answer(session.id, --unanswered_count_, context_.get_time());
+  const SessionId id = session.id;
+  context_.closed_loop_detector.record_answer(id, --unanswered_count_, context_.get_time());
   release_if_idle(session);
   record_reply(task, reply);
-  std::exchange(task.callback, nullptr)(std::move(reply));
+  const ReplyCallback callback = std::exchange(task.callback, nullptr);
+  if (task.delivery == Delivery::ByHandler && reply.is_interruption()) {
+    context_.interruption_handler(id, callback, std::move(reply));
+  } else {
+    callback(std::move(reply));
+  }
 }
 
 // task need not be the first: it can time out, or be refused, while an earlier one still runs.
@@ -467,7 +473,7 @@ void SessionScheduler::interrupt_session(Task& task, ErrorCode code) {
     COVER_BRANCH("L2_queued_behind_interruption");
     mark_follower(*follower, interruption);
   }
-  if (task.delivery == Delivery::Deferred) {
+  if (task.delivery != Delivery::AtCallback) {
     session.undelivered_interruptions.push_back(interruption);
   }
 }

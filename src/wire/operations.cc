@@ -58,8 +58,8 @@ std::string find_violation(const Operation& operation) {
 }  // namespace
 
 void append_operation(std::string& encoded_operations, const Operation& operation) {
-  // With this capacity, most requests need one allocation.
-  constexpr std::size_t min_capacity = 127;
+  // With this capacity, most requests need one allocation, of a size that glibc has a fast bin for.
+  constexpr std::size_t min_capacity = 111;
   thread_local ByteBuffer buffer;
   buffer.clear_contents();
   Encoder encoder(buffer);

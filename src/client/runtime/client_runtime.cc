@@ -51,6 +51,7 @@ ClientRuntime::ClientRuntime(std::shared_ptr<ClientHost> host, ClientOptions opt
     }
   });
   if (has_io_thread_) {
+    core_->set_interruption_handler(std::bind_front(&ClientRuntime::deliver_interruption, this));
     // Submissions and replies then wake the thread at most once per interval.
     host_->loop.add_work_hook([this] {
       host_->loop.set_iteration_interval(core_->get_batch_interval());
@@ -131,10 +132,7 @@ RequestNumber ClientRuntime::submit_request(SessionId session, RequestNumber& la
   }
   if (has_io_thread_ && delivery == Delivery::AtCallback) {
     // The core cannot see the requests that other threads have posted, or are about to.
-    delivery = Delivery::Deferred;
-    callback = [this, session, callback = std::move(callback)](Reply reply) {
-      deliver_on_io_thread(session, callback, std::move(reply));
-    };
+    delivery = Delivery::ByHandler;
   }
   if (session == interrupted_session_ && running_host != host_.get()) {
     // The running callback may or may not have told this thread. If not, the request must fail. If
@@ -151,23 +149,16 @@ RequestNumber ClientRuntime::submit_request(SessionId session, RequestNumber& la
 
 // The acknowledgement shares the queue of the submissions, so the core gets it after every request
 // that was submitted before the callback, and before those that the callback submits.
-void ClientRuntime::deliver_on_io_thread(SessionId session, const ReplyCallback& callback,
+void ClientRuntime::deliver_interruption(SessionId session, const ReplyCallback& callback,
                                          Reply reply) {
-  const bool is_interruption = reply.is_interruption();
-  if (is_interruption) {
-    std::unique_lock lock = lock_state();
-    interrupted_session_ = session;
-    interruption_ = {reply.request_number, reply.status.code};
-    lock.unlock();
-    acknowledge_reply(session, reply.request_number);
-  }
-  if (callback) {
-    callback(std::move(reply));
-  }
-  if (is_interruption) {
-    const std::unique_lock lock = lock_state();
-    interrupted_session_ = 0;
-  }
+  std::unique_lock lock = lock_state();
+  interrupted_session_ = session;
+  interruption_ = {reply.request_number, reply.status.code};
+  lock.unlock();
+  acknowledge_reply(session, reply.request_number);
+  callback(std::move(reply));
+  lock.lock();
+  interrupted_session_ = 0;
 }
 
 void ClientRuntime::acknowledge_reply(SessionId session, RequestNumber number) {

@@ -74,7 +74,7 @@ class ClientRuntime {
   void run_on_loop(std::function<void()> task) { post_command({.task = std::move(task)}); }
   void run_command(Command& command);
   void run_posted_commands();
-  void deliver_on_io_thread(SessionId session, const ReplyCallback& callback, Reply reply);
+  void deliver_interruption(SessionId session, const ReplyCallback& callback, Reply reply);
   std::unique_lock<std::mutex> lock_state();
   void schedule_core(Instant time);
   // Runs on the loop's thread, outside the loop.
