@@ -48,4 +48,17 @@ These runs had the default timer slack of 50 µs, which the thread has since tur
   interval now counts from the last actual send.
 - **Threads.** With 1,000 sessions, C had fallen to 82% of the release and C++ to 83% (medians of 19). A poll of 10 µs before `tandemkv_take_event` sleeps, and a queue
   of requests in place of closures, together gave C 115% and did not help C++. The profile of C++ showed a closure around every callback, which only
-  interrupting replies need. Those now go to a handler.
+  interrupting replies need. Those now go to a handler. A last series of 15 confirmed neither gain: C++ had 76% of the release and C 79%, against 80% and 74% before
+  these changes, with ranges of 2 to 4 times. This regression remains.
+
+## Against the release
+
+Closed loops of 100-byte values on one node in tmpfs, before the changes under "Threads". Medians of five alternating runs, as a share of 0.1.0:
+
+| Sessions | C++ polled | C++ | C | Python |
+|---|---|---|---|---|
+| 1, blocking | 83% | 136% | 101% | 101% |
+| 16 | 82% | 70% | 81% | 110% |
+| 1,000 | 92% | 91% | 87% | 91% |
+
+All ranges overlap. Values of 64 KiB had 93 to 115%, and of 1 MiB 72 to 101%.
