@@ -92,6 +92,7 @@ RaftEvents Raft::handle_message(NodeId sender, const Append& message, bool has_c
     // Entries beyond the run may be left from an earlier term.
     const LogIndex commit_index = std::min(message.commit_index, *last_index);
     if (has_new_entries) {
+      environment_.group_commit.reserve_record(message.run.entries.size());
       environment_.group_commit.append_record(WalEntries{message.shard, commit_index, message.run});
     }
     announced_replicated_index_ = message.replicated_index;

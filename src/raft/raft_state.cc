@@ -164,8 +164,9 @@ void RaftState::write_entries(LogIndex first_index) {
                   "first_index={} of shard={} is trimmed; base_index={}", first_index, get_shard(),
                   log_.get_base_index());
   for (LogIndex run_end = first_index - 1; run_end < log_.get_last_index();) {
-    environment_.group_commit.append_record(WalEntries{
-        get_shard(), commit_index_, log_.get_run(run_end + 1, log_.get_last_index(), run_end)});
+    const EntryRun run = log_.get_run(run_end + 1, log_.get_last_index(), run_end);
+    environment_.group_commit.reserve_record(run.entries.size());
+    environment_.group_commit.append_record(WalEntries{get_shard(), commit_index_, run});
   }
 }
 

@@ -154,8 +154,9 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
   }
   Evaluator& evaluator = environment_.scratch.evaluator;
   executor_.begin_evaluation(evaluator, input);
-  const SliceEnd slice_end =
-      evaluator.run_slice({sliced_requests_.get_immediate_work_limit(), /*must_progress=*/false});
+  const Record* const first_record = attempt.records.front();
+  const SliceEnd slice_end = evaluator.run_slice(
+      {sliced_requests_.get_immediate_work_limit(first_record), /*must_progress=*/false});
   sliced_requests_.record_immediate_work(evaluator.get_slice_key(), evaluator.get_slice_work());
   switch (slice_end) {
     case SliceEnd::Complete:
@@ -165,7 +166,8 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
       break;
     case SliceEnd::WorkLimit:
       if (const Waiter* waiter = suspend_attempt(attempt)) {
-        sliced_requests_.add_waiter(*waiter, attempt.request, evaluator.get_slice_key());
+        sliced_requests_.add_waiter(*waiter, attempt.request, first_record,
+                                    evaluator.get_slice_key());
       }
       break;
   }

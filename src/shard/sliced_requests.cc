@@ -18,11 +18,16 @@ void SlicedRequests::Turn::set_watched(bool is_watched) const {
   }
 }
 
-std::size_t SlicedRequests::get_immediate_work_limit() {
+std::size_t SlicedRequests::get_immediate_work_limit(const Record* first_record) {
   const SliceScheduler& scheduler = environment_.slice_scheduler;
   if (std::exchange(quota_iteration_, scheduler.get_iteration_number()) !=
       scheduler.get_iteration_number()) {
     used_quota_ = 0;
+    sliced_record_ = nullptr;
+  }
+  // In a burst of large requests for one record, each would waste the work of a small one.
+  if (first_record != nullptr && first_record == sliced_record_) {
+    return get_small_work() / 8;
   }
   const std::size_t quota = scheduler.get_slice_work();
   return std::max(quota - std::min(used_quota_, quota), get_small_work());
@@ -34,7 +39,8 @@ void SlicedRequests::record_immediate_work(std::string_view key, std::size_t wor
 }
 
 void SlicedRequests::add_waiter(const Waiter& waiter, const ClientRequest& request,
-                                std::string_view key) {
+                                const Record* first_record, std::string_view key) {
+  sliced_record_ = first_record;
   COVER_BRANCH("U1_request_sliced");
   ++environment_.counters.sliced_requests;
   // The other parts of a transaction hold locks while this one waits.

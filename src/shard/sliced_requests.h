@@ -22,11 +22,12 @@ class SlicedRequests {
       : environment_(environment), shard_(shard), executor_(executor), queues_(queues) {}
 
   // The work that a request may do at once. Larger ones share a quota per loop iteration.
-  std::size_t get_immediate_work_limit();
+  std::size_t get_immediate_work_limit(const Record* first_record = nullptr);
   [[nodiscard]] bool has_quota() { return get_immediate_work_limit() > get_small_work(); }
   void record_immediate_work(std::string_view key, std::size_t work);
 
-  void add_waiter(const Waiter& waiter, const ClientRequest& request, std::string_view key);
+  void add_waiter(const Waiter& waiter, const ClientRequest& request, const Record* first_record,
+                  std::string_view key);
   // Call once per tick.
   void resume_postponed_requests();
   [[nodiscard]] bool has_turn(const Waiter* waiter) const {
@@ -94,6 +95,8 @@ class SlicedRequests {
   WaitQueues& queues_;
   std::uint64_t quota_iteration_ = 0;
   std::size_t used_quota_ = 0;
+  const Record* sliced_record_ =
+      nullptr;  // Of the last request of that iteration that was sliced. Only compared.
   // Each waiter is in both queues, which alternate. So neither many requests for one record, nor
   // many of one client, delay the others for long.
   absl::btree_map<WaiterId, QueuedRequest> queued_requests_;

@@ -19,6 +19,10 @@ class GroupCommit {
 
   GroupCommit(Wal& wal, Transport& transport) : wal_(wal), transport_(transport) {}
 
+  // A buffer that grew to the exact size of a large record would be copied for the next small one.
+  void reserve_record(std::size_t byte_count) {
+    wal_.get_open_buffer().reserve_tail(byte_count + byte_count / 4);
+  }
   void append_record(const auto& record) { append_frame(wal_.get_open_buffer(), record); }
 
   void send_after_sync(ConnectionId connection, const auto& message) {

@@ -12,9 +12,10 @@ namespace {
 
 constexpr std::uint64_t max_unwritten_batches = 2;
 
-// A batch is submitted after the slice that fills it.
+// A batch is submitted after the slice that fills it, which may end with a value of any size.
 std::size_t get_buffer_capacity(const Settings& settings) {
-  return settings.checkpoint_batch_bytes / 8 * 9;
+  return settings.checkpoint_batch_bytes +
+         std::min(settings.checkpoint_batch_bytes, max_value_bytes + mebibyte);
 }
 
 }  // namespace

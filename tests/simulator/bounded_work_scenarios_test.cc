@@ -92,8 +92,8 @@ TEST_F(BoundedWorkScenario, ThousandsOfScansThatTimeOutLeaveIterationsShort) {
   EXPECT_LT(count_arrived(replies), 5000);
   wait_until("every scan is answered", [&] { return count_arrived(replies) == 5000; });
   EXPECT_EQ(read_value("mark"), "kept");
-  // Each request may visit 256 cells on arrival.
-  EXPECT_LT(counters.max_iteration_work, 5000 * 300);
+  // Each further request for the record may visit 32 cells on arrival.
+  EXPECT_LT(counters.max_iteration_work, 5000 * 40);
   EXPECT_EQ(counters.elections, election_count);
 }
 
