@@ -45,3 +45,15 @@ The target of 25 µs was missed. The same code costs 17 µs of user time at this
 visit to a shard finds it outside the CPU cache and serves about one entry. Of a loop's time, 18% is `send`, 8% is the TCP acknowledgements
 that `recv` sends on links that carry data one way, 8% is sleeping and waking, and 7% is the timers of 400 replicas.
 One connection per pair of nodes would let data carry those acknowledgements; it was not built.
+
+## The interval
+
+`single_record.toml` at 100,000 operations/s, 5 nodes and 16 shards on six cores, with the client's batching, four runs of 4 s each:
+
+| `pacing_interval` | Operations per core-second | Causal p50, µs | Causal p99, µs | Strong p50, µs |
+|---|---|---|---|---|
+| 0 | 30,500 to 33,800 | 201 to 241 | 615 to 1,327 | 863 to 951 |
+| 100 µs | 33,200 to 36,900 | 279 to 331 | 943 to 1,087 | 1,183 to 1,263 |
+| 200 µs (chosen) | 37,200 to 41,300 | 339 to 371 | 863 to 1,359 | 1,183 to 1,423 |
+
+The pause was suspected of causing the p99. It moves the median only.
