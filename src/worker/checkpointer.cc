@@ -12,6 +12,10 @@ namespace {
 
 constexpr std::uint64_t max_unwritten_batches = 2;
 
+double get_ratio(auto part, auto whole) {
+  return static_cast<double>(part) / static_cast<double>(whole);
+}
+
 // A batch is submitted after the slice that fills it, which may end with a value of any size.
 std::size_t get_buffer_capacity(const Settings& settings) {
   return settings.checkpoint_batch_bytes +
@@ -26,7 +30,8 @@ Checkpointer::Checkpointer(const ShardEnvironment& environment, Wal& wal, WalHis
       wal_(wal),
       history_(history),
       replicas_(replicas),
-      end_time_(environment.clock.get_time()),
+      start_time_(environment.clock.get_time()),
+      end_time_(start_time_),
       // The nodes of a group fill their WALs at one rate, and should not checkpoint at one time.
       wal_byte_limit_(environment.settings.checkpoint_wal_bytes / 16 *
                       (8 + environment.random.draw_bits() % 9)) {}
@@ -37,17 +42,26 @@ bool Checkpointer::is_cache_full() const {
          cache.dirty_bytes > environment_.memory_budget.get_cache_limit() / 2;
 }
 
+// A restart replays about one cycle of WAL, and a shorter cycle costs more per write. So only a
+// load that writes full_bytes within an eighth of checkpoint_interval gets a cycle of that size.
+double Checkpointer::get_cycle_share(std::uint64_t wal_bytes, std::uint64_t full_bytes) const {
+  constexpr double min_cycle_share = 0.375;
+  const Duration elapsed_time = environment_.clock.get_time() - start_time_;
+  const double byte_share = get_ratio(wal_bytes, full_bytes);
+  const double time_share =
+      8 * get_ratio(elapsed_time.count(), environment_.settings.checkpoint_interval.count());
+  return std::max(get_ratio(wal_bytes, max_wal_bytes_),
+                  std::clamp(time_share, byte_share, byte_share / min_cycle_share));
+}
+
 // Unless someone waits for it, a checkpoint spreads its shards over most of the WAL that is written
 // until the next one. A burst of table files would delay the WAL's syncs, which flush the whole
 // disk.
 bool Checkpointer::is_ahead_of_schedule() const {
   const Settings& settings = environment_.settings;
-  const auto get_ratio = [](auto part, auto whole) {
-    return static_cast<double>(part) / static_cast<double>(whole);
-  };
   const double scheduled_share =
-      std::max({1.125 * get_ratio(wal_.get_live_bytes() - start_wal_bytes_,
-                                  std::min(settings.checkpoint_wal_bytes, max_wal_bytes_)),
+      std::max({1.125 * get_cycle_share(wal_.get_live_bytes() - start_wal_bytes_,
+                                        settings.checkpoint_wal_bytes),
                 4 * get_ratio(environment_.cache_account.replay_bytes - start_replay_bytes_,
                               environment_.memory_budget.get_cache_limit()),
                 2 * get_ratio((environment_.clock.get_time() - start_time_).count(),
@@ -69,7 +83,7 @@ bool Checkpointer::is_due() const {
   const auto has_stale_generation = [](const Replica* replica) {
     return replica->get_state().has_stale_generation();
   };
-  return (wal_.get_live_bytes() >= std::min(wal_byte_limit_, max_wal_bytes_) &&
+  return (get_cycle_share(wal_.get_live_bytes(), wal_byte_limit_) >= 1 &&
           wal_.get_durable_batch() > last_wal_batch_) ||
          is_cache_full() ||
          std::cmp_greater(cache.replay_bytes, environment_.memory_budget.get_cache_limit() / 2) ||
@@ -235,7 +249,7 @@ std::function<void()> Checkpointer::commit_captures(StoreBatch& batch) {
 }
 
 void Checkpointer::add_node_metadata(StoreBatch& batch, std::string wal_cursor) {
-  metadata_.wal_index = history_.get_index_before(decode_cursor(wal_cursor).position);
+  metadata_.wal_index = history_.get_index();
   metadata_.wal_cursor = std::move(wal_cursor);
   encode_fields(batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata_)});
 }

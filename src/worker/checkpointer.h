@@ -55,6 +55,8 @@ class Checkpointer {
     std::function<void()> callback;
   };
 
+  // Returns 1 when wal_bytes, written since the last checkpoint began, call for the next.
+  [[nodiscard]] double get_cycle_share(std::uint64_t wal_bytes, std::uint64_t full_bytes) const;
   [[nodiscard]] bool is_due() const;
   [[nodiscard]] bool is_cache_full() const;
   [[nodiscard]] bool is_ahead_of_schedule() const;

@@ -39,7 +39,7 @@ struct NodeMetadata {
   std::uint32_t shard_count = 0;
   std::uint64_t placement_hash = 0;
   std::string wal_cursor;
-  std::vector<WalIndexEntry> wal_index;  // Of the segments that are retained before wal_cursor.
+  std::vector<WalIndexEntry> wal_index;  // It may start before wal_cursor.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.cluster_name, self.node, self.shard_count, self.placement_hash,

@@ -11,10 +11,10 @@ constexpr std::size_t max_index_entries = 64;
 
 }  // namespace
 
-std::vector<WalIndexEntry> WalHistory::get_index_before(WalPosition cursor) const {
-  return {index_.begin(), std::ranges::find_if(index_, [&](const WalIndexEntry& entry) {
-            return entry.boundary.position >= cursor;
-          })};
+void WalHistory::discard_beyond_end() {
+  std::erase_if(index_, [&](const WalIndexEntry& entry) {
+    return entry.boundary.position >= wal_.get_durable_end().position;
+  });
 }
 
 void WalHistory::add_index_entry() {

@@ -15,15 +15,17 @@ class WalHistory {
   WalHistory(Wal& wal, const ReplicaSet& replicas) : wal_(wal), replicas_(replicas) {}
 
   void set_index(std::vector<WalIndexEntry> index) { index_ = std::move(index); }
-  // Recovery rebuilds the part of the index that follows its cursor.
-  [[nodiscard]] std::vector<WalIndexEntry> get_index_before(WalPosition cursor) const;
+  // A checkpoint stores all of it: recovery cannot index the entries that stored metadata covers.
+  [[nodiscard]] const std::vector<WalIndexEntry>& get_index() const { return index_; }
+  // Call after recovery, which may have taken a damaged last batch for a torn one.
+  void discard_beyond_end();
 
   // Indexes the durable end of the WAL.
   void add_index_entry();
   // The same if the WAL has entered another segment.
   void follow_wal() {
     if (index_.empty() ||
-        index_.back().boundary.position.segment != wal_.get_durable_end().position.segment) {
+        index_.back().boundary.position.segment < wal_.get_durable_end().position.segment) {
       add_index_entry();
     }
   }

@@ -95,6 +95,7 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata,
   if (recovery->condition == WalCondition::Damaged) {
     wal_history_.set_index({});  // New batches do not continue the old ones.
   }
+  wal_history_.discard_beyond_end();
   wal_history_.follow_wal();
   environment_.peers.set_boot_id(recovery->boot_id);
   checkpointer_.set_metadata(std::move(metadata));

@@ -84,6 +84,31 @@ TEST_F(CatchUpScenario, NeedsNoSnapshotAfterPowerLossOfAllNodes) {
   EXPECT_EQ(finish_catch_up(follower), 0);
 }
 
+TEST_F(CatchUpScenario, NeedsNoSnapshotAfterPowerLossDuringCheckpoint) {
+  options_.settings.checkpoint_wal_bytes = mebibyte;
+  options_.settings.checkpoint_batch_bytes = 1;
+  start_cluster();
+  write_values(options_.shard_count);
+  SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& follower = *get_followers().front();
+  SimulatedNode& successor = *get_followers().back();
+  follower.stop_process(Failure::ProcessCrash);
+  const auto count_checkpoints = [&] {
+    return leader.get_counters().checkpoints + successor.get_counters().checkpoints;
+  };
+  const std::uint64_t checkpoint_count = count_checkpoints();
+  while (leader.get_state(first_shard).get_checkpoint_index() < 10 ||
+         successor.get_state(first_shard).get_checkpoint_index() < 10) {
+    write_values(1);
+  }
+  ASSERT_EQ(count_checkpoints(), checkpoint_count);
+  for (SimulatedNode* node : {&leader, &successor}) {
+    node->stop_process(Failure::PowerLoss);
+    node->start_process();
+  }
+  EXPECT_EQ(finish_catch_up(follower), 0);
+}
+
 TEST_F(CatchUpScenario, SendsSnapshotBeyondRetainedWalBytes) {
   options_.settings.retained_wal_bytes = 256 * kibibyte;
   SimulatedNode& follower = make_outdated_node();

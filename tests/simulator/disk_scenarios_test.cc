@@ -129,6 +129,30 @@ TEST_F(DiskScenario, PacedCheckpointsKeepAboutOneCycleOfWalAndRecoverFromIt) {
   }
 }
 
+TEST_F(DiskScenario, LightLoadGetsShorterCheckpointCycles) {
+  constexpr std::size_t cycle_bytes = 8 * mebibyte;
+  options_.replica_count = 1;
+  options_.settings.checkpoint_wal_bytes = cycle_bytes;
+  options_.settings.checkpoint_interval = 8s;
+  start_cluster();
+  const SimulatedNode& node = wait_for_leader();
+  const TestSession session = open_session();
+  // Returns the share of cycle_bytes that is written between two later checkpoints.
+  const auto measure_cycle = [&](Duration write_interval) {
+    const std::string value(64 * kibibyte, 'x');
+    const std::uint64_t first_count = node.get_counters().checkpoints;
+    std::size_t byte_count = 0;
+    while (node.get_counters().checkpoints < first_count + 3) {
+      byte_count += node.get_counters().checkpoints == first_count + 2 ? value.size() : 0;
+      EXPECT_TRUE(execute_request(session, make_set(Strong, "value", value)).is_ok());
+      run_for(write_interval);
+    }
+    return static_cast<double>(byte_count) / cycle_bytes;
+  };
+  EXPECT_NEAR(measure_cycle(50ms), 0.375, 0.08);
+  EXPECT_NEAR(measure_cycle(0ms), 1, 0.15);
+}
+
 TEST_F(DiskScenario, ElectsNoOutdatedReplicaWithOldDiskAndRemovedReplica) {
   options_.replica_count = 3;
   options_.spare_node_count = 1;

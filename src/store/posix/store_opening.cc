@@ -59,8 +59,9 @@ void remove_files(const fs::path& directory, const auto& should_remove) {
 std::optional<OpenFailure> check_files(const OpenedStore& store, ShardId last_shard) {
   const std::shared_ptr<const PartitionList> partitions = store.catalog.get_partitions();
   for (const auto& partition : *partitions) {
-    for (const std::string& name : list_file_names(*partition)) {
-      if (faccessat(store.directory.lock.get_number(), name.c_str(), R_OK, AT_EACCESS) != 0 &&
+    for (const TableInfo& table : partition->tables) {
+      if (const std::string name = get_file_name(table.file, table_extension);
+          faccessat(store.directory.lock.get_number(), name.c_str(), R_OK, AT_EACCESS) != 0 &&
           (errno == EACCES || errno == EPERM || errno == ELOOP)) {
         return OpenFailure{make_file_error("cannot read", store.directory.path / name).message};
       }
