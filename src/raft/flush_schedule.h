@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <vector>
 
 #include "common/config.h"
@@ -8,8 +9,8 @@
 
 namespace tandemkv {
 
-// The leaders whose logs await a flush. They share one batch window, so that their entries share
-// WAL writes and packets.
+// The leaders whose logs await a flush. They are flushed in groups, so that their entries share WAL
+// writes and packets.
 class FlushSchedule {
  public:
   FlushSchedule(const ClusterConfig& config, const Clock& clock)
@@ -18,46 +19,56 @@ class FlushSchedule {
         batched_shards_(config.get_metadata_shard()),
         urgent_shards_(config.get_metadata_shard()) {}
 
-  // For the end of the batch window.
-  void schedule_flush(ShardId shard) { add_shard(batched_shards_, shard); }
+  // For the end of the shard's batch window.
+  void schedule_flush(ShardId shard) {
+    if (batched_shards_.push_shard(shard)) {
+      deadlines_.push_back(clock_.get_time() + settings_.batch_window);
+    }
+  }
   // For the next group commit.
-  void schedule_urgent_flush(ShardId shard) { add_shard(urgent_shards_, shard); }
+  void schedule_urgent_flush(ShardId shard) {
+    urgent_shards_.push_shard(shard);
+    urgent_deadline_ = std::min(urgent_deadline_, clock_.get_time() + settings_.batch_window);
+  }
 
-  [[nodiscard]] Instant get_window_end() const { return window_end_; }
+  [[nodiscard]] Instant get_window_end() const {
+    return deadlines_.empty() ? urgent_deadline_ : std::min(urgent_deadline_, deadlines_.front());
+  }
   [[nodiscard]] bool has_urgent_flush() const { return urgent_shards_.get_size() > 0; }
 
   // Replaces the contents of shards by those whose flush is due. Urgent flushes follow the rhythm
   // of the group commit: at once on an idle node, and on a busy one once per WAL write, which
   // batches the packets to the followers as well.
-  void take_due_shards(bool is_wal_ready, std::vector<ShardId>& shards) {
+  //
+  // A paced node writes its WAL once per write_interval anyway. Each write then takes only the
+  // shards that cannot wait for the next, since a whole window in one step makes long iterations
+  // here and on the followers. With a write_interval of 0, the first window's end flushes all.
+  void take_due_shards(bool is_wal_ready, Duration write_interval, std::vector<ShardId>& shards) {
     shards.clear();
-    const auto take_shards = [&](ShardQueue& queue) {
-      while (queue.get_size() > 0) {
-        shards.push_back(queue.pop_shard());
-      }
-    };
-    const bool is_window_over = clock_.get_time() >= window_end_;
-    if (is_window_over) {
-      window_end_ = Instant::max();
-      take_shards(batched_shards_);
+    const Instant now = clock_.get_time();
+    const bool is_window_over = now >= get_window_end();
+    if (!is_window_over && !(is_wal_ready && has_urgent_flush())) {
+      return;
     }
-    if (is_window_over || is_wal_ready) {
-      take_shards(urgent_shards_);
+    const Instant latest_deadline = is_window_over && write_interval == Duration::zero()
+                                        ? Instant::max()
+                                        : now + write_interval;
+    for (; !deadlines_.empty() && deadlines_.front() <= latest_deadline; deadlines_.pop_front()) {
+      shards.push_back(batched_shards_.pop_shard());
     }
+    while (has_urgent_flush()) {
+      shards.push_back(urgent_shards_.pop_shard());
+    }
+    urgent_deadline_ = Instant::max();
   }
 
  private:
-  void add_shard(ShardQueue& shards, ShardId shard) {
-    if (shards.push_shard(shard)) {
-      window_end_ = std::min(window_end_, clock_.get_time() + settings_.batch_window);
-    }
-  }
-
   const Settings& settings_;
   const Clock& clock_;
   ShardQueue batched_shards_;
+  std::deque<Instant> deadlines_;  // Of batched_shards_, in the same order.
   ShardQueue urgent_shards_;
-  Instant window_end_ = Instant::max();
+  Instant urgent_deadline_ = Instant::max();
 };
 
 }  // namespace tandemkv

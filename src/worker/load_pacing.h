@@ -33,8 +33,11 @@ class LoadPacing {
   [[nodiscard]] Duration get_iteration_interval() const {
     return is_paced_ ? settings_.pacing_interval : Duration(0);
   }
+  [[nodiscard]] Duration get_wal_write_interval() const {
+    return iterations_per_wal_write * get_iteration_interval();
+  }
   [[nodiscard]] Instant get_next_wal_write_time() const {
-    return wal_write_time_ + iterations_per_wal_write * get_iteration_interval();
+    return wal_write_time_ + get_wal_write_interval();
   }
 
  private:

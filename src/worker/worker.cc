@@ -254,7 +254,7 @@ Instant Worker::run_replicas() {
   const bool has_more_timers = replicas_.run_timers();
   const Instant scrub_time = scrub_worker_.run_pending_work();
   const Instant catch_up_time = wal_catch_up_.run_pending_work();
-  flush_schedule_.take_due_shards(is_wal_ready(), shards_);
+  flush_schedule_.take_due_shards(is_wal_ready(), pacing_.get_wal_write_interval(), shards_);
   replicas_.prefetch_replicas(shards_);
   for (const ShardId shard : shards_) {
     if (RaftLeader* leader = replicas_.find_replica(shard)->get_raft_leader()) {
