@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <utility>
@@ -9,6 +10,24 @@
 #include "runtime/event_loop.h"
 
 namespace tandemkv {
+namespace {
+
+// A failure costs only latency.
+void shorten_thread_slice() {
+  SchedulingAttributes attributes = read_thread_scheduling();
+  if (attributes.policy == SCHED_OTHER && attributes.slice_ns > foreground_slice_ns) {
+    attributes.slice_ns = foreground_slice_ns;
+    syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
+}
+
+}  // namespace
+
+SchedulingAttributes read_thread_scheduling() {
+  SchedulingAttributes attributes;
+  syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0);
+  return attributes;
+}
 
 void set_thread_nice_value(int nice_value) {
   const auto thread_id = static_cast<id_t>(gettid());
@@ -80,6 +99,8 @@ void WorkerPool::run_tasks() {
   pthread_setname_np(pthread_self(), thread_name_);
   if (nice_value_ > 0) {
     set_thread_nice_value(nice_value_);
+  } else {
+    shorten_thread_slice();
   }
   std::unique_lock lock(mutex_);
   is_wake_up_pending_ = false;

@@ -21,8 +21,26 @@ inline constexpr int background_nice_value = 10;
 // Lowers the CPU priority of the calling thread to at most that of nice_value.
 void set_thread_nice_value(int nice_value);
 
+// The time slice of a thread that requests wait for. From Linux 6.12 on, such a thread preempts one
+// with a longer slice when it wakes. Otherwise it waits for up to 3 ms, whatever the nice values.
+inline constexpr std::uint64_t foreground_slice_ns = 100'000;
+
+// sched_attr of the kernel, which glibc declares only from version 2.41 on.
+struct SchedulingAttributes {
+  std::uint32_t size = sizeof(SchedulingAttributes);
+  std::uint32_t policy = 0;
+  std::uint64_t flags = 0;
+  std::int32_t nice_value = 0;
+  std::uint32_t priority = 0;
+  std::uint64_t slice_ns = 0;  // 0 before Linux 6.12.
+  std::uint64_t deadline_ns = 0;
+  std::uint64_t period_ns = 0;
+};
+SchedulingAttributes read_thread_scheduling();
+
 // Runs blocking jobs beside an event loop. Threads start on demand. With one thread, jobs and
-// their completions run in the order of submission.
+// their completions run in the order of submission. Threads with a nice_value of 0 get
+// foreground_slice_ns.
 class WorkerPool {
  public:
   WorkerPool(EventLoop& loop, const char* thread_name, std::size_t max_thread_count,

@@ -46,7 +46,7 @@ HeapReserve::HeapReserve(EventLoop& loop, const Settings& settings)
                      ? 0
                      : std::min((settings.cache_bytes + settings.retained_log_bytes) / 4 * 5,
                                 max_reserve_bytes)),
-      worker_(loop, "heap-reserve", 1) {}
+      worker_(loop, "heap-reserve", 1, background_nice_value) {}
 
 void HeapReserve::follow_usage(std::size_t used_bytes) {
   const std::size_t target_bytes = std::min(used_bytes / 4 * 5 + min_used_bytes, max_bytes_);

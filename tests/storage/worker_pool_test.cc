@@ -43,6 +43,24 @@ TEST_P(WorkerPoolTest, StartsNoJobWhileResultsFillLimitAndCompletesAllJobs) {
   EXPECT_EQ(completed_count, job_count);
 }
 
+TEST(WorkerPoolSchedulingTest, ShortensSliceOfForegroundThreadsOnly) {
+  const std::uint64_t default_slice_ns = read_thread_scheduling().slice_ns;
+  if (default_slice_ns == 0) {
+    GTEST_SKIP() << "the kernel has no per-thread time slice";
+  }
+  const auto get_slice_ns = [](int nice_value) {
+    EventLoop loop;
+    WorkerPool pool(loop, "test", 1, nice_value);
+    std::uint64_t slice_ns = 0;
+    pool.submit_job([&] { slice_ns = read_thread_scheduling().slice_ns; },
+                    [&] { loop.request_stop(); });
+    loop.run_until_stopped();
+    return slice_ns;
+  };
+  EXPECT_EQ(get_slice_ns(0), foreground_slice_ns);
+  EXPECT_EQ(get_slice_ns(background_nice_value), default_slice_ns);
+}
+
 // The second size exceeds max_result_bytes by itself.
 INSTANTIATE_TEST_SUITE_P(, WorkerPoolTest, testing::Values(100, 5000));
 
