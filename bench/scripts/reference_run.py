@@ -7,6 +7,7 @@ fails. For a run on tmpfs, pass --temporary-directory /dev/shm.
 
 import argparse
 import contextlib
+import math
 import os
 import re
 import shutil
@@ -23,12 +24,14 @@ from machine_counters import (
 
 METRICS_PORT_OFFSET = 100
 TOTAL_MEMORY_GIBIBYTES = 80
+# Below the default of tandemkv-bench, at which a generator thread saturates on a slow host.
+OPERATIONS_PER_GENERATOR_THREAD = 90_000
 
 
 def parse_options() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     harness.add_cluster_options(parser)
-    parser.set_defaults(shards=400, nodes=8)
+    parser.set_defaults(shards=400, nodes=5)
     parser.add_argument("--server-cores", type=int, default=12)
     parser.add_argument("--rate", type=int, default=900_000, help="operations per second")
     parser.add_argument("--duration", type=float, default=180, help="seconds")
@@ -139,7 +142,8 @@ def run_workload(cluster: harness.LocalCluster,
     cores = sorted(os.sched_getaffinity(0))
     report = harness.run_benchmark(
         [*cluster.get_benchmark_command(), "--workload", options.workload, "--rate", options.rate,
-         "--duration", options.duration, "--first-core", cores[0], *arguments],
+         "--duration", options.duration, "--first-core", cores[0],
+         "--threads", math.ceil(options.rate / OPERATIONS_PER_GENERATOR_THREAD), *arguments],
         {"": sample_window})
     return report, subtract_counters(samples[1], samples[0])
 
