@@ -34,6 +34,11 @@ class SendLimiter {
     return is_server_ ? (has_waiting_input_ ? 32 : 256) * kibibyte + 2 * received_bytes_ : SIZE_MAX;
   }
 
+  // Whether the output may also be sent before the links are read, which the limit does not count.
+  [[nodiscard]] static bool may_send_early(const TcpConnection& connection) {
+    return connection.is_inbound && connection.get_queued_bytes() <= 64 * kibibyte;
+  }
+
   void end_iteration() {
     received_bytes_ = 0;
     has_waiting_input_ = false;

@@ -86,7 +86,8 @@ struct TcpConnection {
   ConnectionId id = ConnectionId::None;  // None while the slot is free.
   Phase phase = Phase::Connecting;
   bool is_inbound = false;
-  Instant send_time;  // Of the last output, unless is_inbound.
+  bool is_link = false;  // See LinkSet.
+  Instant send_time;     // Of the last output, unless is_inbound.
   bool is_paused = false;
   bool is_dirty = false;              // A send and an update of the subscription are scheduled.
   bool has_deferred_input = false;    // input is to be delivered again once it is readable.

@@ -10,6 +10,7 @@
 #include "net/buffer_pool.h"
 #include "net/connection_table.h"
 #include "net/inbound_memory.h"
+#include "net/link_set.h"
 #include "net/listener.h"
 #include "net/resolver.h"
 #include "net/send_limiter.h"
@@ -137,11 +138,9 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   }
 
   void prioritize_input(ConnectionId id) {
-    std::erase_if(priority_connections_,
-                  [&](ConnectionId other) { return find_connection(other) == nullptr; });
-    priority_connections_.push_back(id);
     if (Connection* connection = find_connection(id)) {
-      connection->account.reset();
+      links_.add_link(*connection);
+      link_handler_ = connection->handler;
     }
   }
 
@@ -261,7 +260,9 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
         mark_dirty(connection);
       }
       // Deferred input is delivered first, which bounds it to one read.
-      if (events != EPOLLOUT && connection.is_readable() && !connection.has_deferred_input) {
+      if (events != EPOLLOUT && connection.is_link) {
+        links_.mark_ready(connection.id);
+      } else if (events != EPOLLOUT && connection.is_readable() && !connection.has_deferred_input) {
         receive_input(connection);
       }
     }
@@ -339,8 +340,9 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   }
 
   void run_deferred_work() override {
-    if (loop_.is_backlogged()) {
-      read_priority_connections();
+    if (link_handler_ != nullptr) {
+      answer_clients();
+      links_.read_links(loop_.is_backlogged(), [this](Connection& link) { receive_input(link); });
     }
     expire_setups();
     for (const ConnectionId id :
@@ -365,12 +367,12 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     }
   }
 
-  void read_priority_connections() {
-    for (const ConnectionId id : std::vector(priority_connections_)) {
-      Connection* connection = find_connection(id);
-      if (connection != nullptr && connection->phase == Phase::Open && connection->is_readable() &&
-          !connection->has_deferred_input) {
-        receive_input(*connection);
+  void answer_clients() {
+    link_handler_->finish_input();
+    for (const ConnectionId id : dirty_connections_) {
+      if (Connection* client = find_connection(id);
+          client && SendLimiter::may_send_early(*client)) {
+        client->send_output(buffer_pool_);
       }
     }
   }
@@ -462,7 +464,8 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   std::unique_ptr<TlsRotation> rotation_;  // Null without TLS.
   std::vector<ConnectionId> dirty_connections_;
   std::vector<ConnectionId> resumed_connections_;
-  std::vector<ConnectionId> priority_connections_;
+  LinkSet links_{table_};
+  StreamHandler* link_handler_ = nullptr;  // Null until the first link.
   SendLimiter sends_;
   std::vector<ConnectionId> waiting_handshakes_;  // Inbound, paused, and with input.
   std::vector<std::pair<ConnectionId, Status>> failures_;

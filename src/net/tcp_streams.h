@@ -27,6 +27,9 @@ class StreamHandler {
   // The handler must close a connection whose unconsumed input exceeds its protocol's limit, and
   // call expect_message if it leaves an incomplete message.
   virtual std::size_t handle_input(ConnectionId connection, std::string_view input) = 0;
+  // Called on the handler of prioritized connections in each iteration, after the input of all
+  // others. The output that exists on return is sent before the prioritized ones are read.
+  virtual void finish_input() {}
   // The last call for a connection that failed or that the other side closed. An inbound
   // connection gets it only after handle_open.
   virtual void handle_close(ConnectionId connection, const Status& reason) = 0;

@@ -89,6 +89,12 @@ std::size_t TcpTransport::handle_input(ConnectionId connection, std::string_view
   return input.size() - rest.size();
 }
 
+void TcpTransport::finish_input() {
+  if (inbound_handler_ != nullptr) {
+    inbound_handler_->finish_client_frames();
+  }
+}
+
 void TcpTransport::handle_close(ConnectionId connection, const Status& reason) {
   get_framing(connection).handler->handle_close(connection, reason);
 }

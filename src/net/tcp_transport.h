@@ -49,6 +49,7 @@ class TcpTransport final : public Transport, private StreamHandler {
 
   void handle_open(ConnectionId connection) override;
   std::size_t handle_input(ConnectionId connection, std::string_view input) override;
+  void finish_input() override;
   void handle_close(ConnectionId connection, const Status& reason) override;
   Framing& get_framing(ConnectionId connection);
 

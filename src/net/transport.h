@@ -32,6 +32,9 @@ class TransportHandler {
   virtual void handle_open(ConnectionId connection) = 0;
   // Shows the input of a link between nodes before its frames are handled.
   virtual void preview_frames(std::string_view /*frames*/) {}
+  // May be called after the clients' frames of an iteration. The replies that exist on return are
+  // sent before the links are read.
+  virtual void finish_client_frames() {}
   // payload is valid during the call.
   virtual void handle_frame(ConnectionId connection, std::string_view payload) = 0;
   // The last call for a connection that failed or that the other side closed. If handle_open was

@@ -43,6 +43,7 @@ class InboundConnections final : public TransportHandler {
 
   void handle_open(ConnectionId connection) override;
   void preview_frames(std::string_view frames) override { worker_.prefetch_peer_frames(frames); }
+  void finish_client_frames() override { worker_.run_request_batch(); }
   void handle_frame(ConnectionId connection, std::string_view payload) override;
   void handle_close(ConnectionId connection, const Status& reason) override;
 

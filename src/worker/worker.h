@@ -52,6 +52,8 @@ class Worker {
   // These two return false if the input is malformed.
   bool add_request(ConnectionId connection, Rights rights, std::string_view encoded_request);
   bool handle_peer_frame(NodeId sender, std::string_view payload);
+  // Runs the added requests now, instead of in run_requests.
+  void run_request_batch() { request_batch_.run_requests(); }
   // Prepares for the handling of frames, which may be malformed. It changes no state.
   void prefetch_peer_frames(std::string_view frames);
   // The link to node came up or went down.

@@ -105,6 +105,41 @@ TEST_P(TcpTransportTest, SendsAdoptedBufferInOrder) {
   EXPECT_EQ(pair.client.get_queued_bytes(connection), 0);
 }
 
+TEST_P(TcpTransportTest, SendsReplyToClientBeforeReadingLinkWithEarlierInput) {
+  std::vector<ConnectionId> connections;
+  while (connections.size() < 2) {
+    connections.push_back(pair.open_connection());
+    ASSERT_TRUE(run_until(pair.loop, [&] {
+      return pair.server_handler.opened.size() == connections.size() &&
+             pair.client_handler.opened.size() == connections.size();
+    }));
+  }
+  RecordingHandler& handler = pair.server_handler;
+  const ConnectionId client = handler.opened[1];
+  pair.server.set_frame_limit(handler.opened[0], max_node_frame_bytes);
+  handler.on_finish = [&] {
+    if (handler.frames.size() == 1) {
+      send_payload(pair.server, client, "reply");
+    }
+  };
+  std::optional<std::size_t> queued_bytes;
+  handler.on_frame = [&](ConnectionId connection, std::string_view) {
+    if (connection != client) {
+      queued_bytes = pair.server.get_queued_bytes(client);
+    }
+  };
+  send_payload(pair.client, connections[0], "append");
+  send_payload(pair.client, connections[1], "request");
+  pair.loop.run_iteration(0us);
+  std::this_thread::sleep_for(100ms);  // Both frames have to arrive before the next iteration.
+
+  ASSERT_TRUE(run_until(pair.loop, [&] { return handler.frames.size() == 2; }));
+  EXPECT_THAT(handler.frames, ElementsAre("request", "append"));
+  EXPECT_EQ(queued_bytes, 0);
+  ASSERT_TRUE(run_until(pair.loop, [&] { return !pair.client_handler.frames.empty(); }));
+  EXPECT_THAT(pair.client_handler.frames, ElementsAre("reply"));
+}
+
 TEST_P(TcpTransportTest, ReassemblesInterleavedFramesThatArriveByteByByte) {
   const std::array connections = {pair.open_connection(), pair.open_connection()};
   const std::array frames = {make_frame("first"), make_frame("other")};

@@ -23,12 +23,18 @@ struct RecordingHandler : TransportHandler {
       on_frame(connection, payload);
     }
   }
+  void finish_client_frames() override {
+    if (on_finish) {
+      on_finish();
+    }
+  }
   void handle_close(ConnectionId, const Status& reason) override {
     close_reasons.push_back(reason);
   }
 
   std::function<void(ConnectionId)> on_open;
   std::function<void(ConnectionId, std::string_view)> on_frame;
+  std::function<void()> on_finish;
   std::vector<ConnectionId> opened;
   std::vector<std::string> frames;
   std::vector<Status> close_reasons;
