@@ -79,11 +79,32 @@ void check_repair_of_lost_cell(SimulatedCluster& cluster, Duration timeout) {
            !storage.list_keys(get_prefix(node, shard) + key.substr(generation_prefix_bytes))
                 .empty();
   };
-  if (!cluster.wait_until([&] { return !key.starts_with(get_prefix(node, shard)) && has_cell(); },
-                          timeout)) {
+  bool has_moved = false;
+  // D4: a move can replace an intact replica before the scrub. One then stands against one, and
+  // the shard must report a conflict.
+  const auto has_conflict_after_move = [&] {
+    const auto intact_count = absl::c_count_if(placement, [&](NodeId id) {
+      const Replica* const replica = cluster.get_node(id).find_replica(shard);
+      return replica != nullptr && !replica->get_raft_state().is_inactive() &&
+             replica->get_integrity().get_condition() == CellCondition::Intact;
+    });
+    const SimulatedNode* const leader = cluster.find_leader(shard);
+    return has_moved && intact_count == 2 && leader != nullptr &&
+           !leader->find_replica(shard)->get_leader()->get_hash_conflict().empty();
+  };
+  const auto is_repaired = [&] { return !key.starts_with(get_prefix(node, shard)) && has_cell(); };
+  cluster.wait_until(
+      [&] {
+        has_moved |=
+            !absl::c_is_permutation(placement, cluster.get_map().placement[to_integer(shard)]);
+        return is_repaired();
+      },
+      timeout);
+  if (is_repaired()) {
+    cluster.check_convergence(timeout);
+  } else if (!has_conflict_after_move()) {
     cluster.report_violation(fmt::format("{} still lacks {}", node.get_name(), quote_bytes(key)));
   }
-  cluster.check_convergence(timeout);
 }
 
 }  // namespace tandemkv::simulator
