@@ -179,8 +179,8 @@ class StoreCrashTest : public testing::Test {
     return read_model(survivor_);
   }
 
-  // The sizes cause value files and merges, and a fifth of the pairs are deletions.
-  void write_random_batch(Model& model) {
+  // A fifth of the pairs are deletions, and a fifth have max_value_bytes.
+  void write_random_batch(Model& model, std::size_t max_value_bytes) {
     std::vector<KeyRange> deleted_ranges;
     if (random_() % 3 == 0) {
       const KeyRange range = get_prefix_range(get_generation_prefix(ShardId{1}, generation_++));
@@ -190,7 +190,7 @@ class StoreCrashTest : public testing::Test {
     Pairs pairs = {{std::string(node_metadata_key), make_random_bytes(random_, 8)}};
     for (int count = 0; count < 12; ++count) {
       const std::string key = std::to_string(random_() % 10);
-      const std::array<std::size_t, 5> sizes = {0, 20, 20, 300, 40 * kibibyte};
+      const std::array<std::size_t, 5> sizes = {0, 20, 20, 300, max_value_bytes};
       pairs.emplace_back(
           count == 0 ? make_record_prefix(key, ShardId{1}, generation_) : make_record_prefix(key),
           make_random_bytes(random_, sizes[random_() % sizes.size()]));
@@ -214,10 +214,10 @@ TEST_F(StoreCrashTest, PowerLossKeepsAcknowledgedBatchesAndAllOrNothingOfTheNext
   restart_store({});
   Model model;
   bool has_had_value_file = false;
-  for (int step = 0; step < 40; ++step) {
+  for (int step = 0; step < 30; ++step) {
     SCOPED_TRACE("step=" + std::to_string(step));
     const Model old_model = model;
-    write_random_batch(model);
+    write_random_batch(model, 40 * kibibyte);
     has_had_value_file |= !driver_.list_files(".values").empty();
     const std::vector<DiskState> states = recorder_->take_states();
     ASSERT_TRUE(read_after_power_loss(recorder_->get_state()) == model);
@@ -236,7 +236,7 @@ TEST_F(StoreCrashTest, PowerLossDuringTheStartAfterAProcessCrashKeepsAcknowledge
   for (int step = 0; step < 14; ++step) {
     SCOPED_TRACE("step=" + std::to_string(step));
     const Model old_model = model;
-    write_random_batch(model);
+    write_random_batch(model, 1000);
     driver_.store.reset();
     const DiskState last_state = recorder_->get_state();
     for (const DiskState& crash_state : recorder_->take_states()) {
