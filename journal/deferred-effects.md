@@ -33,10 +33,10 @@ Times are µs per operation, from three alternating runs each.
 | Caching replicas | Loops, user | Loops, kernel | Store, user | Pre-faulting | Resident, GB |
 |---|---|---|---|---|---|
 | 5 | 10.0 to 10.5 | 3.3 to 3.5 | 1.7 to 1.8 | 0.9 | 5.5 |
-| 2 | 9.0 to 9.2 | 4.1 to 4.3 | 1.9 to 2.0 | Under 0.1 | 3.4 |
-| 1 | 7.9 to 8.3 | 3.9 to 4.1 | 1.8 to 2.1 | Under 0.1 | 2.9 |
+| 2 | 9.0 to 9.2 | 4.1 to 4.3 | 1.9 to 2.0 | At most 0.1 | 3.4 |
+| 1 | 7.9 to 8.3 | 3.9 to 4.1 | 1.8 to 2.1 | At most 0.1 | 2.9 |
 | 5, with reused batch buffers | 10.3 to 11.3 | 3.1 to 3.4 | 2.0 to 2.2 | 0.9 to 1.0 | 5.5 |
-| 2, likewise | 9.4 to 10.0 | 3.4 to 3.7 | 2.2 to 2.3 | Under 0.1 | 3.7 |
+| 2, likewise | 9.4 to 10.0 | 3.4 to 3.7 | 2.2 to 2.3 | At most 0.1 | 3.7 |
 
 So the loops save about 1.2 µs of user time, and all threads about 0.6 µs, apart from the pre-faulting, which ends when memory stops growing.
 Disk bytes are unchanged, since the store drops the duplicates within a batch.
@@ -53,7 +53,7 @@ answered nothing. No request failed except with `rolled_back`.
 | 1 | 264; 369 likewise | | 2.3, 3.6 |
 
 With one failure, the successor won every election in all four runs. It can lose one if the leader dies between two sends. With two failures, a quarter
-of the affected shards had to apply a buffer. Most of these runs ended before any node's first checkpoint under load, so they do not show the loads of such a leader.
+of the affected shards had to apply a buffer. The first checkpoint comes after 512 to 1,024 MiB of WAL, so these runs may not show the loads of such a leader.
 A restart's profile was dominated by the VM's page faults, so these runs do not show a clear gain there.
 
 ## What failed
