@@ -49,6 +49,9 @@ class Evaluator {
   [[nodiscard]] std::size_t get_slice_work() const { return context_.workspace.get_slice_work(); }
   // Of the last operation that the slice reached.
   [[nodiscard]] std::string_view get_slice_key() const { return context_.operation->key; }
+  [[nodiscard]] const CellLoad& get_missing_cells() const {
+    return context_.workspace.get_missing_cells();
+  }
   // After SliceEnd::MissingCells: those cells, and some that the following operations lack.
   std::vector<CellLoad> list_missing_cells();
   // After SliceEnd::Complete.

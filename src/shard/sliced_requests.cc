@@ -10,6 +10,13 @@ namespace {
 // Of a run from the top, without the evaluation.
 constexpr std::size_t attempt_work = 64;
 
+std::size_t count_record_changes(std::span<Record* const> records) {
+  const Record* previous_record = nullptr;
+  return static_cast<std::size_t>(std::ranges::count_if(records, [&](const Record* record) {
+    return std::exchange(previous_record, record) != record;
+  }));
+}
+
 }  // namespace
 
 void SlicedRequests::Turn::set_watched(bool is_watched) const {
@@ -106,7 +113,7 @@ Evaluation SlicedRequests::finish_evaluation(bool is_read) {
                                       ? turn.excess_work * bytes_per_work_unit
                                       : evaluation.result.size();
   environment_.stall_pacer.record_request(
-      waiter.connection, turn.operations.size(),
+      waiter.connection, turn.operations.size(), count_record_changes(turn.records),
       waiter.encoded_request.size() + evaluation.effects.size() + reply_bytes,
       environment_.clock.get_time());
   return evaluation;
@@ -173,6 +180,20 @@ void SlicedRequests::end_turn() {
   turn_.reset();
 }
 
+// U3. The turn pins its records, so a scan would otherwise cache all of one, however large.
+void SlicedRequests::release_passed_cells(const CellLoad& next_load) {
+  CellLoad& start = turn_->scan_start;
+  // A scan of elements reads its list's header in each slice, so a range spans one kind of cell.
+  if (start.record == next_load.record && start.first_name >= overflow_cell_prefix &&
+      start.first_name < next_load.first_name &&
+      start.first_name.front() == next_load.first_name.front()) {
+    start.first_name =
+        executor_.get_cache().release_cells(*start.record, start.first_name, next_load.first_name);
+  } else {
+    start = next_load;
+  }
+}
+
 std::size_t SlicedRequests::continue_evaluation(std::size_t max_work) {
   Turn& turn = *turn_;
   if (!has_unchanged_records()) {
@@ -195,6 +216,7 @@ std::size_t SlicedRequests::continue_evaluation(std::size_t max_work) {
       return std::max(work, max_work);
     case SliceEnd::MissingCells:
       turn.stage = Turn::Stage::Loading;
+      release_passed_cells(turn.evaluator.get_missing_cells());
       executor_.load_cells(turn.evaluator.list_missing_cells(),
                            [this, lifetime = std::weak_ptr(turn_)](bool is_loaded) {
                              if (lifetime.expired()) {

@@ -71,6 +71,8 @@ class SlicedRequests {
     std::vector<Record*> records;
     std::vector<LogIndex> completed_indexes;
     RecordPins pins;
+    CellLoad
+        scan_start;  // The earliest load of the present scan whose cells have not been released.
     std::size_t excess_work = 0;  // Of steps that were longer than any slice.
     bool reads_latest_state = false;
     std::uint64_t change_count = 0;  // When the evaluation began.
@@ -87,6 +89,7 @@ class SlicedRequests {
   bool start_turn();
   void end_turn();
   std::size_t continue_evaluation(std::size_t max_work);
+  void release_passed_cells(const CellLoad& next_load);
   std::size_t create_cells(std::size_t max_work);
 
   const ShardEnvironment& environment_;

@@ -25,15 +25,16 @@ class StallPacer {
   }
 
   // byte_count is the total size of the request, its effects and its copied result.
-  void record_request(ConnectionId connection, std::size_t operation_count, std::size_t byte_count,
-                      Instant now) {
+  void record_request(ConnectionId connection, std::size_t operation_count,
+                      std::size_t record_count, std::size_t byte_count, Instant now) {
     if (!is_busy_ || settings_.stall_per_mille == 0 ||
         (operation_count <= max_free_operation_count && byte_count <= max_free_bytes)) {
       return;
     }
-    const Duration delay(
-        (operation_count * nanoseconds_per_operation + byte_count * nanoseconds_per_byte) /
-        settings_.stall_per_mille);
+    const Duration delay((operation_count * nanoseconds_per_operation +
+                          record_count * nanoseconds_per_record +
+                          byte_count * nanoseconds_per_byte) /
+                         settings_.stall_per_mille);
     Instant& paid_time = paid_times_[connection];
     // The connections in debt divide the share among them.
     paid_time =
@@ -56,8 +57,9 @@ class StallPacer {
   static constexpr std::size_t max_free_bytes = 2 * mebibyte;
   // Estimates, since a simulation must be deterministic (journal/bounded-work.md).
   static constexpr std::size_t nanoseconds_per_operation = 400;
+  static constexpr std::size_t nanoseconds_per_record = 1200;
   static constexpr std::size_t nanoseconds_per_byte = 2;
-  // So an occasional request of max_operation_count operations causes no wait.
+  // So an occasional request of max_operation_count operations on one record causes no wait.
   static constexpr Duration allowance = std::chrono::milliseconds(500);
   // Requests that their timeouts release must not delay later ones without limit.
   static constexpr Duration max_debt = std::chrono::seconds(10);

@@ -109,6 +109,9 @@ class CellCache {
   void truncate_new_values();
   // Erases a slice of the clean cells of a record above max_record_bytes. Returns true if it did.
   bool shrink_large_records();
+  // Of a record above max_record_bytes, unloads a slice of the names from first_name to before
+  // end_name, which a scan has passed. Returns the first name that it has not unloaded.
+  std::string release_cells(Record& record, std::string_view first_name, std::string_view end_name);
   [[nodiscard]] bool is_nearly_all_dirty() const { return dirty_bytes_ >= total_bytes_ / 8 * 7; }
 
   [[nodiscard]] const std::string& get_generation_prefix() const { return generation_prefix_; }

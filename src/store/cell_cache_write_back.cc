@@ -208,6 +208,36 @@ bool CellCache::shrink_large_records() {
   return true;
 }
 
+std::string CellCache::release_cells(Record& record, std::string_view first_name,
+                                     std::string_view end_name) {
+  CHECK_INVARIANT(first_name >= overflow_cell_prefix && first_name < end_name,
+                  "first_name={} and end_name={} are no range behind the deadline",
+                  quote_bytes(first_name), quote_bytes(end_name));
+  // A load in progress may return an older value than that of a clean cell.
+  const auto loads_record = [&](const auto& load) { return load.first.first == &record; };
+  if (record.memory_bytes <= account_.max_record_bytes || record.is_complete ||
+      !is_stored(record) || std::ranges::any_of(*load_callbacks_, loads_record)) {
+    return std::string(first_name);
+  }
+  COVER_BRANCH("U3_passed_cells_released");
+  std::size_t visit_count = 0;
+  bool is_at_end = false;
+  std::string next_name = record.cells.update_cells(
+      first_name, [&] { return !is_at_end && visit_count++ < 2 * account_.slice_cell_count; },
+      [&](const Cell& cell) {
+        is_at_end = cell.get_name() >= end_name;
+        const bool is_needed =
+            is_at_end || cell.is_dirty || cell.newest_version >= first_live_version;
+        change_memory_bytes(record, is_needed ? 0 : cell.get_memory_bytes(), 0);
+        return is_needed;
+      });
+  if (next_name.empty() || next_name > end_name) {
+    next_name = end_name;
+  }
+  loaded_names_[&record].erase_range(std::string(first_name), next_name);
+  return next_name;
+}
+
 // The record then is like a follower's: it has no loaded range, and a load completes its cells.
 void CellCache::erase_clean_cells(RecordCursor& cursor) {
   COVER_BRANCH("cache_large_record_shrunk");

@@ -149,6 +149,39 @@ TEST_F(BoundedWorkScenario, ReadsOneFieldOfColdRecordWithoutLoadingTheOthers) {
   EXPECT_LT(account.total_bytes, 200 * kibibyte);
 }
 
+TEST_F(BoundedWorkScenario, ReadsOneOfSeveralColdListsWithoutCachingThemAll) {
+  options_.replica_count = 1;
+  options_.settings.cache_bytes = mebibyte;
+  start_cluster();
+  const TestSession session = open_session();
+  std::vector<std::string> expected;
+  for (int count = 0; count < 20; ++count) {
+    Request appends;
+    for (int index = 0; index < 1000; ++index) {
+      expected.push_back(std::to_string(expected.size()));
+      for (const char* field : {"a", "b", "c", "d"}) {
+        appends.append_element(get_key(), field, expected.back(), max_list_capacity);
+      }
+    }
+    ASSERT_TRUE(execute_request(session, appends).is_ok());
+  }
+  SimulatedNode& node = wait_for_leader();
+  node.request_checkpoint();
+  run_for(2s);
+  const CacheAccount& account = node.get_node().get_worker().get_cache_account();
+
+  for (const char* field : {"b", "d"}) {
+    const PendingReply reply = submit_request(session, make_get(Strong, field));
+    std::size_t max_bytes = 0;
+    while (!reply->has_value()) {
+      run_for(100us);
+      max_bytes = std::max(max_bytes, account.total_bytes);
+    }
+    EXPECT_TRUE(wait_for_reply(reply).results.at(0).elements == expected);
+    EXPECT_LT(max_bytes, 3 * mebibyte / 2);  // All four lists take 3.7 MiB.
+  }
+}
+
 TEST_F(BoundedWorkScenario, ShardsTakeTurnsWithTwoEvaluationsAtOnce) {
   options_.replica_count = 1;
   options_.shard_count = 3;
@@ -282,7 +315,8 @@ class StallScenario : public BoundedWorkScenario {
                              std::chrono::milliseconds timeout = 2s) {
     Request request(Causal);
     for (std::size_t index = 0; index < max_operation_count; ++index) {
-      request.set_field(get_key(), std::to_string(index), "value");
+      request.set_field(get_key() + std::to_string(index % record_count_), std::to_string(index),
+                        "value");
     }
     const Instant start_time = get_time();
     for (int count = 0; count < request_count; ++count) {
@@ -294,6 +328,7 @@ class StallScenario : public BoundedWorkScenario {
   }
 
   std::size_t player_count_ = 120;
+  std::size_t record_count_ = 1;
   TestSession players_;
   TestSession bulk_client_;
 };
@@ -305,6 +340,12 @@ TEST_F(StallScenario, BusyNodePostponesOnlyClientThatKeepsStallingIt) {
   EXPECT_GT(duration, 2500ms);
   EXPECT_LT(duration, 3500ms);
   EXPECT_LT(time_large_writes(open_session(), 1), 50ms);
+}
+
+TEST_F(StallScenario, ChargesEachRecordOfRequest) {
+  record_count_ = max_operation_count;
+  start_clients();
+  EXPECT_GT(time_large_writes(bulk_client_, 3, 10s), 2500ms);
 }
 
 TEST_F(StallScenario, WaitingClientsDivideTheShare) {
