@@ -24,6 +24,7 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 
 - [wal-io](wal-io.md): How the WAL reaches the disk, and how it detects damage
 - [record-store](record-store.md): The CPU cost of writing checkpoints to RocksDB
+- [table-store](table-store.md): The store that replaced RocksDB, bytes written per operation, and the time of a restart
 - [fuzzy-checkpoints](fuzzy-checkpoints.md): Checkpoints and snapshots that do not stop the event loop
 - [deferred-effects](deferred-effects.md): Followers that copy effects to a buffer instead of the cache
 - [disk-stalls](disk-stalls.md): Stalls of the WAL and of cold loads during compaction
