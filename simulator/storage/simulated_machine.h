@@ -78,6 +78,7 @@ struct SimulatedMachine {
   std::uint64_t compaction_percent = 100;
   std::uint64_t wal_read_fault_percent = 0;
   std::uint64_t wal_read_bytes = 0;
+  std::uint64_t created_segment_count = 0;
   std::shared_ptr<bool> is_running = std::make_shared<bool>(true);
   // By DiskQueue, the changes of the running job.
   std::map<DiskQueue, std::vector<DiskChange>> job_changes;

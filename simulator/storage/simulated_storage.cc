@@ -140,6 +140,10 @@ void SimulatedStorage::set_wal_read_fault_percent(std::uint64_t percent) {
 
 std::uint64_t SimulatedStorage::get_wal_read_bytes() const { return machine_->wal_read_bytes; }
 
+std::uint64_t SimulatedStorage::get_created_segment_count() const {
+  return machine_->created_segment_count;
+}
+
 void SimulatedStorage::set_writes_failing(bool are_writes_failing) {
   machine_->are_writes_failing = are_writes_failing;
 }

@@ -73,6 +73,7 @@ class SimulatedStorage {
   // These two cover the reads of the WAL after recovery. A faulty one fails or has a wrong bit.
   void set_wal_read_fault_percent(std::uint64_t percent);
   [[nodiscard]] std::uint64_t get_wal_read_bytes() const;
+  [[nodiscard]] std::uint64_t get_created_segment_count() const;
 
   // While set, the next background write fails and no later callback of that process runs.
   void set_writes_failing(bool are_writes_failing);

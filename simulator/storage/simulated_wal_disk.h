@@ -23,6 +23,7 @@ class SimulatedWalDisk : public WalDisk {
   }
   std::uint32_t create_segment(SegmentNumber segment, std::uint32_t byte_count,
                                bool /*is_urgent*/) override {
+    ++machine_->created_segment_count;
     add_change(SegmentCreation{segment, byte_count});
     return byte_count;
   }

@@ -108,10 +108,11 @@ std::uint64_t SegmentPool::get_min_spare_bytes() const {
       max_spare_bytes_);
 }
 
-// Keeps the spare space for one more checkpoint cycle like the last, and removes the rest.
+// Keeps the spare space for one more checkpoint cycle like the last, and removes the rest. A
+// checkpoint releases in uneven steps, which a third of the live space bridges.
 void SegmentPool::start_recycling() {
   const std::uint64_t target_bytes =
-      std::min(cycle_bytes_, max_spare_bytes_) + get_min_spare_bytes();
+      std::min(std::max(cycle_bytes_, live_bytes_ / 3), max_spare_bytes_) + get_min_spare_bytes();
   std::vector<SegmentNumber> removals;
   std::vector<std::pair<SegmentNumber, SegmentNumber>> renames;
   SegmentMap added_segments;

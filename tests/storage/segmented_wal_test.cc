@@ -151,6 +151,26 @@ TEST_F(SegmentedWalTest, DiskUsageFollowsCheckpointCycle) {
   EXPECT_LE(get_disk_bytes(), 2 * segment_bytes);
 }
 
+TEST_F(SegmentedWalTest, UnevenReleasesWithinCycleCreateNoSegment) {
+  constexpr std::size_t batch_count = 100;
+  std::vector<std::string> cursors;
+  std::uint64_t created_count = 0;
+  for (int cycle = 0; cycle < 6; ++cycle) {
+    created_count = cycle <= 3 ? storage_.get_created_segment_count() : created_count;
+    wal_->start_checkpoint();
+    for (std::size_t batch = 0; batch < batch_count; ++batch) {
+      cursors.push_back(encode_cursor(wal_->get_durable_end()));
+      append_payload(*wal_, std::string(900, 'x'));
+      wal_->start_write();
+      if (cycle > 0 && (batch == 0 || batch == 20 || batch == 45 || batch == 70 || batch == 98)) {
+        wal_->release_segments(cursors[cursors.size() - batch_count]);
+      }
+      tasks_.run_all_tasks();
+    }
+  }
+  EXPECT_EQ(storage_.get_created_segment_count(), created_count);
+}
+
 TEST_F(SegmentedWalTest, FailedWriteNeverBecomesDurable) {
   storage_.set_writes_failing(true);
   commit_payload("second");
