@@ -42,7 +42,7 @@ void ShardLeader::run_timed_attempt(Attempt& attempt) {
   rules_.run_attempt(attempt);
   const Duration run_time = environment_.counters.read_coarse_clock() - start_time;
   if (log.is_slow(run_time)) [[unlikely]] {
-    log.record_request(environment_.clock.get_time(), attempt.request, "ran for", run_time);
+    log.record_stall(environment_.clock.get_time(), attempt.request, run_time);
   }
 }
 

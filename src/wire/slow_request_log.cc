@@ -35,6 +35,13 @@ std::string format_keys(std::string_view encoded_operations) {
   return fmt::format(", operation_count={}, keys{}", operations.size(), text);
 }
 
+std::string format_line(const ClientRequest& request, std::string_view activity,
+                        Duration duration) {
+  return fmt::format(
+      "slow request: {} {} {:.1f} ms, shard={}{}", get_request_kind_name(request.kind), activity,
+      static_cast<double>(duration.count()) / 1000, request.shard, format_keys(request.operations));
+}
+
 }  // namespace
 
 std::string_view get_request_kind_name(RequestKind kind) {
@@ -67,12 +74,12 @@ std::string_view get_request_kind_name(RequestKind kind) {
 void SlowRequestLog::record_request(Instant now, const ClientRequest& request,
                                     std::string_view activity, Duration duration) {
   ++slow_count_;
-  log_.write_line(now, [&] {
-    return fmt::format("slow request: {} {} {:.1f} ms, shard={}{}",
-                       get_request_kind_name(request.kind), activity,
-                       static_cast<double>(duration.count()) / 1000, request.shard,
-                       format_keys(request.operations));
-  });
+  log_.write_line(now, [&] { return format_line(request, activity, duration); });
+}
+
+void SlowRequestLog::record_stall(Instant now, const ClientRequest& request, Duration duration) {
+  ++slow_count_;
+  stall_log_.write_line(now, [&] { return format_line(request, "ran for", duration); });
 }
 
 }  // namespace tandemkv

@@ -121,7 +121,9 @@ def test_logs_slow_requests_with_their_keys_at_a_limited_rate(make_cluster):
             session.execute_request(request)
 
         def is_read_logged():
-            session.execute_request(Request("causal").get_prefix("auction", "bid:"))
+            # Only the first slice of a read is timed, and it counts if it spans a kernel tick.
+            for _ in range(10):
+                session.execute_request(Request("causal").get_prefix("auction", "bid:"))
             return any("causal_read ran for" in line and 'keys "auction"' in line
                        for line in read_logs(cluster).splitlines())
 
