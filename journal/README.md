@@ -45,6 +45,7 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 - [tcp-or-udp](tcp-or-udp.md): TCP or UDP for thousands of clients
 - [fan-in](fan-in.md): The cost of fan-in, and connection storms
 - [core-pinning](core-pinning.md): Pinning event loops to cores
+- [bounded-work](bounded-work.md): Bounding the work of one loop iteration
 - [overload](overload.md): Behavior beyond capacity
 - [link-window](link-window.md): Replication over a slow link
 - [fitness-to-lead](fitness-to-lead.md): Nodes that send heartbeats and do not serve
@@ -90,5 +91,6 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 - [mutation-lists](mutation-lists.md): Keeping mutations out of the rules
 - [history-checker](history-checker.md): Checking histories against the promises
 - [independent-check](independent-check.md): Model-labelled checks of the promises under faults
+- [safety-review](safety-review.md): A model-labelled review of damage, identity, old disks, time and resends
 - [design-review](design-review.md): A model-labelled review of the design
 - [new-user-run](new-user-run.md): A model-labelled run through the manual
