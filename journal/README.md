@@ -93,4 +93,5 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 - [independent-check](independent-check.md): Model-labelled checks of the promises under faults
 - [safety-review](safety-review.md): A model-labelled review of damage, identity, old disks, time and resends
 - [design-review](design-review.md): A model-labelled review of the design
+- [store-review](store-review.md): A model-labelled review of the table store and its checkpoints
 - [new-user-run](new-user-run.md): A model-labelled run through the manual
