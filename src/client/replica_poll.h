@@ -25,7 +25,7 @@ class ReplicaPoll {
   [[nodiscard]] const auto& get_silent_voters() const { return silent_voters_; }
   // S3, X5. Counts only the answers from before deadline_ms, unless that is 0.
   [[nodiscard]] bool has_superquorum(std::int64_t deadline_ms) const;
-  [[nodiscard]] bool has_quorum() const;  // S5
+  [[nodiscard]] bool has_quorum() const;  // S5: the leader had not been replaced.
 
  private:
   Position view_;

@@ -225,7 +225,7 @@ void SessionScheduler::wait_for_cluster_id(Task& task) {
   });
 }
 
-// R5
+// R5: a write of unknown outcome could still take effect after task.
 bool SessionScheduler::needs_resolution(const Task& task) {
   const Task* unresolved_task = task.session->unresolved_task;
   if (unresolved_task == nullptr) {
@@ -249,7 +249,7 @@ void SessionScheduler::await_resolution(Task& task) {
   }
 }
 
-// R4, T1, E4
+// R4, T1, E4: only its own shard can tell that an uncommitted dependency has been lost.
 bool SessionScheduler::needs_barrier(const Task& task) {
   if (!task.session->dependency.is_set() || task.plan.kind == RequestKind::CausalRead) {
     return false;

@@ -71,8 +71,8 @@ class SessionScheduler final : private WriteListener {
     ShardId dependency_shard{};
     ShardId fast_completion_shard{};
     Position dependency;
-    Position fast_completion;               // C3
-    const Task* unresolved_task = nullptr;  // R5
+    Position fast_completion;               // C3: the next request reports it to the leader.
+    const Task* unresolved_task = nullptr;  // R5: a write whose outcome is unknown.
     std::vector<RequestNumber> lost_writes;
     std::vector<Interruption> undelivered_interruptions;  // While there is one, new tasks fail.
     ClusterId token_cluster_id = ClusterId::None;         // Set until it has matched the client's.

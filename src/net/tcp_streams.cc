@@ -1,7 +1,6 @@
 #include "net/tcp_streams.h"
 
 #include <cerrno>
-#include <deque>
 #include <list>
 #include <utility>
 #include <vector>
@@ -14,6 +13,7 @@
 #include "net/listener.h"
 #include "net/resolver.h"
 #include "net/send_limiter.h"
+#include "net/setup_queue.h"
 #include "net/socket.h"
 #include "net/tcp_connection.h"
 #include "net/tls_rotation.h"
@@ -21,8 +21,6 @@
 namespace tandemkv {
 namespace {
 
-// Covers the name lookup and the TCP and TLS handshakes.
-constexpr Duration setup_timeout = std::chrono::seconds(10);
 // The state of a connection, with its allowance of input; and an OpenSSL session with one record.
 constexpr std::size_t connection_bytes = kibibyte + InputScheduler::allowance_bytes;
 constexpr std::size_t tls_session_bytes = 20 * kibibyte;
@@ -158,7 +156,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     Connection& connection = table_.allocate_slot();
     connection.handler = &handler;
     loop_.update_time();  // The caller may be outside an iteration.
-    setup_deadlines_.emplace_back(connection.id, loop_.get_time() + setup_timeout);
+    setups_.start_timeout(connection.id, loop_.get_time());
     return connection;
   }
 
@@ -252,7 +250,7 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
     } else if (connection.phase == Phase::Handshaking && connection.is_inbound &&
                (events & EPOLLIN) != 0) {
       if (!std::exchange(connection.is_paused, true)) {
-        waiting_handshakes_.push_back(connection.id);
+        setups_.add_handshake(connection.id);
       }
       mark_dirty(connection);
     } else {
@@ -330,12 +328,10 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   }
 
   [[nodiscard]] Instant get_deadline() const override {
-    if (!dirty_connections_.empty() || !resumed_connections_.empty() || !failures_.empty() ||
-        !waiting_handshakes_.empty()) {
+    if (!dirty_connections_.empty() || !resumed_connections_.empty() || !failures_.empty()) {
       return Instant();
     }
-    return std::min({setup_deadlines_.empty() ? Instant::max() : setup_deadlines_.front().second,
-                     rotation_ ? rotation_->get_deadline() : Instant::max(),
+    return std::min({setups_.get_deadline(), rotation_ ? rotation_->get_deadline() : Instant::max(),
                      memory_.get_deadline()});
   }
 
@@ -344,7 +340,9 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       answer_clients();
       links_.read_links(loop_.is_backlogged(), [this](Connection& link) { receive_input(link); });
     }
-    expire_setups();
+    while (Connection* connection = setups_.take_expired_connection(loop_.get_time())) {
+      fail_connection(*connection, make_socket_error("cannot connect", ETIMEDOUT));
+    }
     for (const ConnectionId id :
          memory_.find_stalled_connections(table_.get_slots(), loop_.get_time())) {
       fail_connection(*find_slot(id),
@@ -378,13 +376,9 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   }
 
   // A step of a TLS handshake takes about a millisecond, so a burst of them in one iteration would
-  // delay heartbeats. The newest goes first: under overload the oldest are about to time out.
+  // delay heartbeats.
   void continue_one_handshake() {
-    Connection* connection = nullptr;
-    for (; connection == nullptr && !waiting_handshakes_.empty(); waiting_handshakes_.pop_back()) {
-      connection = find_connection(waiting_handshakes_.back());
-    }
-    if (connection != nullptr) {
+    if (Connection* connection = setups_.take_handshake()) {
       connection->is_paused = false;
       mark_dirty(*connection);
       receive_input(*connection);
@@ -399,19 +393,6 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
       fail_connection(*connection, std::move(error));
     } else if (connection != nullptr) {
       mark_dirty(*connection);
-    }
-  }
-
-  void expire_setups() {
-    for (; !setup_deadlines_.empty(); setup_deadlines_.pop_front()) {
-      const auto [id, deadline] = setup_deadlines_.front();
-      if (Connection* connection = find_connection(id);
-          connection != nullptr && connection->phase != Phase::Open) {
-        if (loop_.get_time() < deadline) {
-          return;
-        }
-        fail_connection(*connection, make_socket_error("cannot connect", ETIMEDOUT));
-      }
     }
   }
 
@@ -467,9 +448,8 @@ class TcpStreams::Implementation final : EventLoop::DescriptorHandler, EventLoop
   LinkSet links_{table_};
   StreamHandler* link_handler_ = nullptr;  // Null until the first link.
   SendLimiter sends_;
-  std::vector<ConnectionId> waiting_handshakes_;  // Inbound, paused, and with input.
+  SetupQueue setups_{table_};
   std::vector<std::pair<ConnectionId, Status>> failures_;
-  std::deque<std::pair<ConnectionId, Instant>> setup_deadlines_;  // In ascending order.
 };
 
 TcpStreams::TcpStreams(EventLoop& loop, Security security, const InboundPolicy& policy)

@@ -103,7 +103,7 @@ struct VoteReply {
   Term term = Term::None;  // The voter's, or the request's for a granted pre-vote.
   bool is_pre_vote = false;
   bool is_granted = false;
-  BootId candidate_boot_id = BootId::None;  // F1.
+  BootId candidate_boot_id = BootId::None;  // F1: the vote is void after its restart.
   Trust trust = Trust::Excluded;
   Epoch epoch = Epoch::None;
   // F1: the encoded ClientRequests in the voter's witness that are stamped with the request's view.

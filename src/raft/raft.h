@@ -41,7 +41,7 @@ class Raft {
   void set_initial_trust(Trust trust);
   // V3: call after a recovery that has found the disk corrupt or old.
   void exclude_damaged_disk();
-  // V8.
+  // V8: while it is set, a replica that is not verified neither votes nor stands for election.
   void set_possibly_removed(bool is_possibly_removed) {
     election_.set_possibly_removed(is_possibly_removed);
   }

@@ -13,7 +13,7 @@ namespace tandemkv {
 struct RaftCounters {
   std::uint64_t elections = 0;  // Started, after a successful pre-vote or a transfer.
   std::uint64_t won_elections = 0;
-  std::uint64_t sent_wal_bytes = 0;  // W1.
+  std::uint64_t sent_wal_bytes = 0;  // W1: entries that followers got from the WAL.
   // Entries that a later leader's log has replaced, by their first byte.
   std::array<std::uint64_t, 256> truncated_entries{};
 };

@@ -17,7 +17,7 @@ struct HardState {
   NodeId voted_node = NodeId::None;
   BootId voted_boot_id = BootId::None;
   Epoch epoch = Epoch::None;
-  bool is_excluded = true;                 // V3.
+  bool is_excluded = true;                 // V3: the disk may lack acknowledged entries.
   BootId verified_boot_id = BootId::None;  // V1: verified while this is the current boot id.
   bool is_damaged = false;  // V3: the exclusion is due to a corrupt or old disk, not an empty one.
   Position removal_view;    // V5: the latest committed view for which the replica was retired.

@@ -102,7 +102,7 @@ struct Counters : RaftCounters {
   std::uint64_t keyed_requests = 0;
   // U1. The work of evaluations, and a ring with the key of every work_sample_period-th unit.
   std::uint64_t sliced_requests = 0;
-  std::uint64_t postponed_requests = 0;  // U7.
+  std::uint64_t postponed_requests = 0;  // U7: delayed by StallPacer.
   std::uint64_t iteration_work = 0;
   std::uint64_t max_iteration_work = 0;
   std::uint64_t unsampled_work = 0;

@@ -184,7 +184,7 @@ void RequestRules::run_strong_read(Attempt& attempt) {
   }
 }
 
-// C1, T1, T2.
+// C1, T1, T2: causal writes, strong writes and prepares share this path, up to their replies.
 void RequestRules::run_write(Attempt& attempt) {
   const ClientRequest& request = attempt.request;
   // R3: a retry gets the outcome of its first attempt.

@@ -31,8 +31,8 @@ struct Waiter {
   RequestId request_id;
   std::string encoded_request;
   Instant arrival_time;
-  bool has_awaited_fast_entries = false;  // C3.
-  bool has_failed_load = false;           // D1.
+  bool has_awaited_fast_entries = false;  // C3: a causal read waits for them only once.
+  bool has_failed_load = false;           // D1: the store could not read one of its records.
   RecordPins pins;
   std::optional<Reservation> reservation;
 };
@@ -73,10 +73,10 @@ class WaitQueues {
 
   std::deque<WaiterId> ready_queue;
   std::vector<WaiterId> admission_queue;   // For the first view, an epoch or the end of a pause.
-  std::deque<WaiterId> backlog_queue;      // B1.
+  std::deque<WaiterId> backlog_queue;      // B1: writes that wait for commits to free capacity.
   std::deque<WaiterId> large_write_queue;  // B1. Smaller writes pass these.
   absl::btree_multimap<LogIndex, WaiterId> commit_queue;
-  std::multimap<TransactionId, WaiterId> lock_queue;  // T3.
+  std::multimap<TransactionId, WaiterId> lock_queue;  // T3: by the holder of the lock.
   // X3: by the deadline that is within the time bounds, or 0 to wait for precise bounds.
   absl::btree_multimap<std::int64_t, WaiterId> time_queue;
 

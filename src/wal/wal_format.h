@@ -39,7 +39,7 @@ struct WalBoundary {
   }
 };
 
-// V4.
+// V4: the last acknowledged write, in a file that survives a process crash but not a reboot.
 struct WalMarker {
   WalBoundary durable_end;
   BootId boot_id = BootId::None;

@@ -258,6 +258,21 @@ def make_overload(limit_node: Callable[[Run, Load], None]) -> Callable[[Run], No
     return run_overload
 
 
+def run_extreme_requests(run: Run) -> None:
+    """The simulator counts work, so only real processes show whether it delays a heartbeat."""
+    run.start_cluster()
+    run.start_load()
+    first_term_sum = run.cluster.sum_terms()
+    generator = subprocess.run(
+        [run.cluster.bin_directory / "tandemkv-extreme", "--config", run.cluster.config_path],
+        capture_output=True, text=True, timeout=1200, check=False)
+    require_condition(generator.returncode == 0, generator.stdout + generator.stderr)
+    report = run.finish_load()
+    run.figures["election_count"] = run.cluster.sum_terms() - first_term_sum
+    require_condition(run.figures["election_count"] == report["failed_operation_count"] ==
+                      report["lost_causal_write_count"] == 0, str(run.figures))
+
+
 def run_uncontended(run: Run) -> None:
     """fast_path_ratio of the run is that of strong writes with no conflict and no dependency."""
     run.start_cluster()
@@ -463,6 +478,7 @@ SCENARIOS = {
     "cpu_overload": Scenario(make_overload(limit_cpu)),
     "uplink_overload": Scenario(make_overload(limit_uplink), needs_namespaces=True),
     "downlink_overload": Scenario(make_overload(limit_downlink), needs_namespaces=True),
+    "extreme_requests": Scenario(run_extreme_requests),
     "hung_reads": Scenario(make_hung_disk("read", "slow_reads", "disk reads hang"), COLD_RECORDS),
     "hung_wal": Scenario(
         make_hung_disk("write", "slow_wal", "WAL writes hang"), QUICK_LEADER_RETURN),

@@ -1,4 +1,4 @@
-"""A TCP proxy on loopback that loses replies and cuts connections."""
+"""A TCP proxy on loopback that loses replies, delays requests and cuts connections."""
 
 import contextlib
 import selectors
@@ -21,6 +21,8 @@ class CuttingProxy:
         self.abandoned_sockets = []
         self.reply_trigger = None
         self.dropped_count = 0
+        self.delay_trigger = None
+        self.delayed_requests = {}  # By server socket.
         self.requested_cut = None
         self.cut_finished = threading.Event()
         self.is_running = True
@@ -41,6 +43,10 @@ class CuttingProxy:
         """Until the next cut, a connection that has sent request_bytes gets no reply."""
         self.dropped_count = 0
         self.reply_trigger = request_bytes
+
+    def delay_requests_from(self, request_bytes: bytes) -> None:
+        """A connection's input from request_bytes on goes to delayed_requests."""
+        self.delay_trigger = request_bytes
 
     def cut_connections(self, client_side="fin", server_side="fin"):
         """Each side gets "fin" or "rst", or stays "open"."""
@@ -79,6 +85,10 @@ class CuttingProxy:
             if data := source.recv(1 << 16):
                 if source in self.muted_sockets:
                     self.dropped_count += data.count(b"\r\n")
+                    return
+                if source is client and (server in self.delayed_requests or (
+                        self.delay_trigger and self.delay_trigger in data)):
+                    self.delayed_requests[server] = self.delayed_requests.get(server, b"") + data
                     return
                 if source is client and self.reply_trigger and self.reply_trigger in data.upper():
                     self.muted_sockets.add(server)

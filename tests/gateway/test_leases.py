@@ -1,11 +1,15 @@
 """Resends of busy connections, whose fingerprints are stored by the writes' own requests."""
 
+import copy
+import re
 import signal
+import socket
 import time
 from collections.abc import Callable
 
 import pytest
 
+from cutting_proxy import CuttingProxy
 from gateway_process import start_gateway
 from increment_load import wait_until
 from resp_connection import RespConnection
@@ -91,6 +95,36 @@ def test_paused_gateway_cannot_apply_a_write_after_its_resend(cluster, gateway, 
         assert connection.run_pipeline(*reads) == final_values
         time.sleep(0.6)  # The gateway takes earlier input for a part of the failed pipeline.
         write_busily(original)
+
+
+def test_delayed_write_of_a_revoked_lease_has_no_effect(cluster, gateway, connection,
+                                                        count_inline_fields, tmp_path):
+    config = cluster.config_path.read_text()
+    node_port = re.search(r"\baddress = .127.0.0.1:(\d+)", config)[1]
+    with CuttingProxy(int(node_port)) as proxy:
+        proxied_cluster = copy.copy(cluster)
+        proxied_cluster.config_path = tmp_path / "cluster.toml"
+        proxied_cluster.config_path.write_text(config.replace(f":{node_port}", f":{proxy.port}"))
+        with (start_gateway(proxied_cluster, expected_status=-signal.SIGKILL) as crashed,
+              connect_as("redis-py", crashed.port) as original):
+            proxy.delay_requests_from(b"purchases")
+            take_lease(original, count_inline_fields)
+            original.send_commands("INCR purchases")
+            wait_until(lambda: proxy.delayed_requests)
+            proxy.cut_connections(client_side="open", server_side="open")
+            crashed.process.kill()
+            crashed.process.wait()
+        with connect_as("redis-py", gateway.port) as successor:
+            successor.run_command("INCR purchases")
+        final_value = connection.run_command("GET purchases")
+
+        [(node_socket, request_bytes)] = proxy.delayed_requests.items()
+        node_socket.settimeout(60)
+        node_socket.sendall(request_bytes)
+        node_socket.shutdown(socket.SHUT_WR)
+        while node_socket.recv(1 << 16):  # The node closes once it has read the request.
+            pass
+        assert connection.run_command("GET purchases") == final_value
 
 
 def test_inline_fields_are_deleted_when_the_connection_is_idle(gateway, count_inline_fields):

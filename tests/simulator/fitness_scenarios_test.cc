@@ -185,11 +185,13 @@ TEST_F(FitnessScenario, GivesNoLeadershipToNodeThatPausesEveryNineSeconds) {
   start_cluster();
   SimulatedNode& node = wait_for_leader();
   const std::uint64_t won_count = node.get_counters().won_elections;
+  const Term term = get_term(node);
   for (int count = 0; count < 3; ++count) {
     pause_node(node, 2s);
     run_for(7s);
   }
 
+  EXPECT_EQ(get_term(node), get_successor(term));
   EXPECT_EQ(node.get_counters().won_elections, won_count);
   for (const SimulatedNode& other : cluster_->get_nodes()) {
     EXPECT_EQ(get_fitness(other), &other == &node ? Fitness::Unstable : Fitness::Fit);

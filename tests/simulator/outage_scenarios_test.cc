@@ -52,6 +52,8 @@ INSTANTIATE_TEST_SUITE_P(, OutageScenario, testing::Bool(),
 TEST_P(OutageScenario, KeepsLatencyOfOtherShardAndResumesAtOnce) {
   start_disjoint_shards();
   const TestSession session = open_session();
+  const RaftState& other_shard = wait_for_leader(second_shard).get_raft_state(second_shard);
+  const Term term = other_shard.get_term();
   fail_first_nodes(2);
   EXPECT_EQ(execute_within(session, make_get(Causal, "position"), 1950ms), ErrorCode::Unavailable);
   for (int count = 0; count < 50; ++count) {
@@ -63,6 +65,7 @@ TEST_P(OutageScenario, KeepsLatencyOfOtherShardAndResumesAtOnce) {
               ErrorCode::Ok);
     run_for(200ms);
   }
+  EXPECT_EQ(other_shard.get_term(), term);
 
   cluster_->end_faults();
   wait_for_leader();

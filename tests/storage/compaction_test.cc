@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <map>
 
 #include "store/posix/store_opening.h"
@@ -113,6 +114,34 @@ TEST_F(CompactionTest, MergesBoundTableCountAndLeaveLargeValuesInPlace) {
   }
   EXPECT_FALSE(exists(first_tables.at(0)));
   EXPECT_EQ(list_files(".values"), value_files);
+  expect_model();
+}
+
+TEST_F(CompactionTest, BoundsWriteAmplificationOfRandomOverwrites) {
+  const auto count_written_bytes = [] {
+    std::ifstream counters("/proc/self/io");
+    std::string name;
+    std::uint64_t byte_count = 0;
+    while (counters >> name >> byte_count && name != "wchar:") {
+    }
+    return byte_count;
+  };
+  const std::uint64_t start_bytes = count_written_bytes();
+  std::uint64_t batch_bytes = 0;
+  for (int batch = 0; batch < 200; ++batch) {
+    Pairs pairs;
+    while (pairs.size() < 1250) {
+      const std::string key = get_key(random_() % 40'000);
+      pairs.emplace_back(key, model_[key] = make_random_bytes(random_, 200));
+      batch_bytes += key.size() + 200;
+    }
+    write_pairs(pairs);
+  }
+
+  const std::uint64_t written_bytes = count_written_bytes() - start_bytes;
+  EXPECT_GT(written_bytes, batch_bytes / 2);
+  EXPECT_LT(written_bytes, 4 * batch_bytes);
+  RecordProperty("percent", 100 * written_bytes / batch_bytes);
   expect_model();
 }
 
