@@ -158,3 +158,54 @@ A second model-labelled review, at `3dd2a78`, read the gateway, CLI, backup, ser
 
 One finding stays: `SnapshotSender` asks its `Leader` whether a transfer is urgent, a cycle within `src/replication` that `FollowerLink` has too.
 A copied flag would be up to one tick old.
+
+## Fifth review: the restructured core, its limits and its tests
+
+Model-labelled, by a model that did not write the code, at `16d7db6`. It read the ownership and the shared structures of `raft/`, `shard/`,
+`worker/`, `node/` and `client/`, admission, the pacers, `tcp_streams.cc` and the gateway's leases. The rest of `src/` was only searched.
+
+### Structure
+
+There is no include cycle, no `default:` label and no class that holds its owner. The client's parts call upward through three listeners.
+Request data is a parameter (`Attempt`). The core has no shared mutable host: `ShardEnvironment` is constant, and holds only references.
+
+| Finding | Change |
+|---|---|
+| 16 comments were only a rule's label | Each gives its reason |
+| `tcp_streams.cc` also kept the timeouts and the order of handshakes | `SetupQueue`. At 598 lines, it still joins input, output and the life of a connection |
+| One file had the scenarios of old disks and of snapshots | Split |
+| Each part of a shard gets all services of `ShardEnvironment`, so its constructor does not show which it uses | Left |
+| `CacheAccount` has public fields that five files change. Other files change the epoch, the cluster id and the retry budget in `ClientContext` | Left. These are the closest to a host |
+| `ScratchBuffers` carries a request's records between calls of one attempt, and nothing checks that two users do not overlap | Left |
+| Six tests of a request's, reply's or entry's kind are ranges of an enum, so a new kind compiles without a decision. Operations have none | Left |
+| 1.3 invariant checks per 1,000 lines, as before the restructuring | Left |
+
+### Limits and pacing rules
+
+53 were removed in turn, as mutations. 26 passed every scenario and 100 seeds, and only one of those had a unit test.
+Among them were the caps on pending bytes, the stop at a full cache, the followers' window, and the rates of snapshots and scrubs.
+46 are now mutations that a scenario catches. Six more have a test in `pacing_rules_test.cc`, which failed with the mutation.
+
+The test of a paused gateway passed three times out of three without the condition that a lease is not revoked. A new test delays a write in
+a proxy until its resend has been applied. Without the condition it was applied twice, in three of three runs.
+
+Not tried: the limits of `net/`, `store/` and the gateway's memory, which have unit tests. No test was found for the count of 200,000 clients,
+the batch sizes of expiries, confirmations and pings, or the 10 ms that a part waits for a lock.
+
+### Elections
+
+Simulated work takes no time, so a scenario cannot show that a large request causes no election, and `tests/memory` runs one node.
+The fault suite's `extreme_requests` now checks that on five processes. It passed once, on 8 cores. For the memory loads, only `measure_memory.py` checks it.
+The fault suite reports the needless elections of a handover, and only the scenarios require that there are none.
+
+### Replaced tests
+
+| Test | Verdict |
+|---|---|
+| The backlog on a small disk, of 14 entries | Exact, follows from the limit, and fails without it |
+| Disks that another program fills; `full_disk`; `limited_links` | As strict or stricter. `full_disk` now requires that the node keeps running |
+| Output memory | The stall of 1,500 ms is back, and all 40 replies are counted. Only the leader sends them |
+| Stored results | Stricter: a refusal became success, and a retry is answered after a restart |
+| Output budget of the cache scenarios | Equivalent. A small result at a full pool had no test, and has one |
+| The store without RocksDB | Damage is tested more strictly. The bound of 4 on write amplification had been lost, and is back: 2.98 measured |
+| Requests after a lasting increase of latency | It no longer failed without the rule of 30 s. A new scenario does |

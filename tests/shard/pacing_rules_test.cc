@@ -75,7 +75,7 @@ TEST_F(PacingRuleTest, StallsPostponeAConnectionByAtMostTenSeconds) {
   StallPacer pacer(config_.settings);
   pacer.measure_load(100'000, now_);
   for (int count = 0; count < 100; ++count) {
-    pacer.record_request(connection, 1, 16 * mebibyte, now_);
+    pacer.record_request(connection, 1, 1, 16 * mebibyte, now_);
   }
 
   EXPECT_GT(pacer.get_resume_time(connection), now_ + 9s);

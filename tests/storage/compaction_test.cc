@@ -141,7 +141,6 @@ TEST_F(CompactionTest, BoundsWriteAmplificationOfRandomOverwrites) {
   const std::uint64_t written_bytes = count_written_bytes() - start_bytes;
   EXPECT_GT(written_bytes, batch_bytes / 2);
   EXPECT_LT(written_bytes, 4 * batch_bytes);
-  RecordProperty("percent", 100 * written_bytes / batch_bytes);
   expect_model();
 }
 
