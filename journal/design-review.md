@@ -189,8 +189,8 @@ Among them were the caps on pending bytes, the stop at a full cache, the followe
 The test of a paused gateway passed three times out of three without the condition that a lease is not revoked. A new test delays a write in
 a proxy until its resend has been applied. Without the condition it was applied twice, in three of three runs.
 
-Not tried: the limits of `net/`, `store/` and the gateway's memory, which have unit tests. No test was found for the count of 200,000 clients,
-the batch sizes of expiries, confirmations and pings, or the 10 ms that a part waits for a lock.
+Not tried: the limits of `net/`, `store/` and the gateway's memory, which have unit tests. The 10 ms that a part waits for a lock
+has a new unit test. No test was found for the count of 200,000 clients, or for the batch sizes of client expiries, confirmations and pings.
 
 ### Elections
 

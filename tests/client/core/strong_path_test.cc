@@ -149,6 +149,21 @@ TEST_F(TransactionTest, AbortsAndRetriesConflictUnderNewId) {
   EXPECT_NE(take_requests(RequestKind::Prepare).at(0).transactions, prepares[0].transactions);
 }
 
+TEST_F(TransactionTest, WaitsBrieflyForLocksFromTheThirdAttempt) {
+  std::vector<ReceivedRequest> prepares = start_transaction();
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_FALSE(prepares.at(0).waits_for_lock);
+    EXPECT_GT(prepares.at(0).timeout_ms, 10);
+    for (const ReceivedRequest& prepare : prepares) {
+      send_reply(prepare, {.kind = ReplyKind::Committed, .outcome = ErrorCode::Conflict});
+    }
+    advance_time(5ms);
+    prepares = take_requests(RequestKind::Prepare);
+  }
+  EXPECT_TRUE(prepares.at(0).waits_for_lock);
+  EXPECT_EQ(prepares.at(0).timeout_ms, 10);
+}
+
 TEST_F(TransactionTest, TimeoutBeforeDeciderPartIsUnavailable) {
   send_reply(start_transaction().at(0), {.kind = ReplyKind::Committed});
   advance_time(2s);
