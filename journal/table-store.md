@@ -21,7 +21,7 @@ Measurements are from one 8-core virtual machine with ext4 (no journal, `discard
 
 The store writes few, large, sorted batches and needs no memtable, sequence numbers or range deletions. Files per generation also removed
 three mechanisms that only worked around RocksDB: the copies of table tails, the rewrite of a damaged store, and the merge in key steps.
-The feared cost, 400 files per checkpoint, is 0.3 to 0.5 µs of kernel time. Files are opened per read, so they need no descriptors.
+The feared cost of 400 files per checkpoint is within the 0.5 µs of kernel time that all of its I/O takes. Files are opened per read, so they need no descriptors.
 
 One thread both writes batches and merges, so no partition changes during a merge. A partition is at most 128 MiB to keep that wait short.
 
@@ -40,10 +40,23 @@ emitting one pair per write. One run each:
 
 Saves are 170 B of the batches and none of the merges. On tmpfs the third row took 1.2 to 1.5 µs.
 
-MAIN_JOB
+The main job ran for 90 s at 150,000 operations/s, with a quarter of its sessions, shards and cycle. These are its last 58 s, in alternating runs. The builds differ in
+more than the store. Release 0.1 ran no compaction in so short a run, so its bytes and CPU leave that work for later; at full scale it adds about 840 B.
 
-Loading 80,000 accounts of 30 KB into one node of 512 MiB wrote 6.9 GB and took 27 to 29 s of CPU. Release 0.1 wrote 12.8 GB and took 46 s.
-COLD
+| | Release 0.1 | Table store, with its merges |
+|---|---|---|
+| Store's bytes | 454, 444 | 544, 518, 524 |
+| Store's CPU, µs | 2.1, 2.4 | 1.6, 1.8, 1.8 |
+| All bytes on the disk | 1,408, 1,372 | 1,472, 1,442, 1,389 |
+| Size of the five stores at the end, GB | 7.0, 7.0 | 5.5, 5.8, 5.6 |
+| Strong p99, ms | 26, 40 | 7.2, 9.1, 6.5 |
+
+The first two runs also filled segments with 54 B of zeros, since the pool removed spare ones between a checkpoint's releases. It now keeps them, and the third filled none.
+The WAL's threads took another 3.6 to 4.1 µs. That is mostly per sync, so it should fall with the rate.
+
+Loading 80,000 accounts of 30 KB into one node of 512 MiB wrote 7.0 GB and took 22 to 29 s of CPU. Release 0.1 wrote 12.8 GB and took 46 s.
+Cold logins then had a p50 of 1.1, 1.3 and 4.0 ms and a p99 of 3.6, 65 and 51 ms, against 1.0 and 38 ms in one run of release 0.1. The two worse runs were of earlier builds, and their cause was not found.
+A save costs a login a second read.
 
 ## Leaving large values in the log
 
@@ -76,10 +89,10 @@ So 900 B is out of reach at this cycle: the WAL alone has 740. LZ4 shrinks batch
 ## Restart
 
 A paced checkpoint stored all metadata at its end, so the WAL held up to 1.9 cycles, all of which recovery applied. Now each batch stores the metadata of its shards, and the cursor
-follows the previous checkpoint's captures. A node with 512 MiB cycles read 650 MB and listened after 1.9 to 2.3 s, with 400 shards. The WAL is also read beside its replay, which was not timed by itself.
+follows the previous checkpoint's captures. A node with 512 MiB cycles read 650 MB and listened after 1.9 to 2.3 s, with 400 shards. With the WAL read beside its replay, 560 MB took 1.3 to 1.7 s. The disk was too small for cycles of 1 GiB on five nodes.
 
 The first version made `power_loss.py` send 10 snapshots. Recovery rebuilt the WAL's index from the logs' ends, and stored metadata had moved those past what an absent follower needed.
 Checkpoints now store the whole index. The simulator's seeds had passed, since a snapshot is correct too.
 
 At 100,000 operations/s that script still took 6.0 s with cycles of 1 GiB, and 2.3 s with 512 MiB. A smaller default would cost the peak 130 B and 0.5 µs, so only a light load gets the
-short cycle, of 3/8. POWER By the first table it pays about 1 µs per operation for that.
+short cycle, of 3/8. It then took 1.5, 1.7 and 1.9 s. By the first table it pays about 1 µs per operation for that.

@@ -31,7 +31,14 @@ double get_max_garbage_share(DiskCondition condition) {
   if (condition == DiskCondition::Ample) {
     return 0.3;
   }
-  return condition == DiskCondition::Low ? 0.1 : 0.02;
+  return condition == DiskCondition::Low ? 0.05 : 0.02;
+}
+
+// A full disk takes no additions, and a partition that has not been split yet may be its only way
+// to free space.
+std::uint64_t get_max_output_bytes(const DiskBudget& disk) {
+  return std::max(disk.get_max_compaction_bytes(),
+                  disk.get_spare_bytes() == 0 ? disk.free_bytes / 2 : 0);
 }
 
 double get_ratio(std::uint64_t part, std::uint64_t whole) {
@@ -44,7 +51,7 @@ class MergePlanner {
       : partitions_(partitions),
         usage_(usage),
         max_garbage_share_(get_max_garbage_share(disk.get_condition())),
-        max_output_bytes_(disk.get_max_compaction_bytes()) {
+        max_output_bytes_(get_max_output_bytes(disk)) {
     for (const auto& partition : partitions) {
       const SpaceEstimate& space = estimates_.emplace_back(estimate_space(*partition));
       total_bytes_ += space.total;

@@ -59,6 +59,12 @@ TEST_F(MergePlannerTest, StartsNoMergeWhoseOutputDoesNotFit) {
   EXPECT_EQ(get_plan().value().partition, partitions_[1]);
 }
 
+TEST_F(MergePlannerTest, FullDiskLendsHalfOfItsFreeSpaceToUnsplitPartition) {
+  add_partition({make_table(15 * mebibyte, 60)});
+  disk_ = {.free_bytes = 16 * mebibyte, .own_bytes = 100 * mebibyte};
+  EXPECT_TRUE(get_plan());
+}
+
 TEST_F(MergePlannerTest, CopiesOnlySparseValueFiles) {
   TableInfo table = make_table(kibibyte);
   for (const std::uint64_t garbage_percent : {80, 10, 80}) {
