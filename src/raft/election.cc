@@ -36,9 +36,9 @@ bool Election::is_yielding_to_fitter_replicas() const {
          state_.get_leaderless_time() < environment_.settings.failure_timeout;
 }
 
-void Election::set_possibly_removed(bool is_possibly_removed) {
+void Election::set_map_verdict(MapVerdict verdict) {
   const bool was_suspended = is_suspended();
-  is_possibly_removed_ = is_possibly_removed;
+  map_verdict_ = verdict;
   if (was_suspended && !is_suspended()) {
     attempt_count_ = 0;
     schedule_first_campaign();
@@ -47,7 +47,13 @@ void Election::set_possibly_removed(bool is_possibly_removed) {
 
 // Old disks of all voters of an earlier view would otherwise be a quorum (V2).
 bool Election::is_suspended() const {
-  return is_possibly_removed_ && state_.get_trust() != Trust::Verified;
+  // A quorum of all voters of such a view includes the present replicas, which refuse an old log.
+  // The view may really be the last one, if a leader followed an old map.
+  const auto is_voter = [&](NodeId node) { return state_.get_last_view().has_voter(node); };
+  const bool is_removed =
+      map_verdict_ == MapVerdict::Removed && !absl::c_all_of(state_.get_placement(), is_voter);
+  return (is_removed || map_verdict_ == MapVerdict::Unconfirmed) &&
+         state_.get_trust() != Trust::Verified;
 }
 
 bool Election::is_eligible() const {

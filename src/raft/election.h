@@ -17,6 +17,13 @@ class CandidateState {
   virtual bool prepare_to_lead() = 0;
 };
 
+// V8: what the node's cluster map says about a replica.
+enum class MapVerdict : std::uint8_t {
+  Member,       // Or the shard has a move.
+  Unconfirmed,  // The map may be as old as the disk.
+  Removed,
+};
+
 // F1: supplies the opaque records that a vote carries to the candidate.
 class VoteRecordSource {
  public:
@@ -58,8 +65,7 @@ class Election {
   bool start_election();
   [[nodiscard]] bool is_eligible() const;
 
-  // V8: whether the shard may have completed a change of its members that removed this replica.
-  void set_possibly_removed(bool is_possibly_removed);
+  void set_map_verdict(MapVerdict verdict);
   // A suspended replica neither votes nor stands for election.
   [[nodiscard]] bool is_suspended() const;
 
@@ -85,7 +91,7 @@ class Election {
   CandidateState& candidate_;
   bool is_pre_candidate_ = false;  // For the next term.
   bool is_candidate_ = false;      // In the current term.
-  bool is_possibly_removed_ = false;
+  MapVerdict map_verdict_ = MapVerdict::Member;
   Instant campaign_time_;
   std::size_t attempt_count_ = 0;  // Since the replica last knew a leader.
   BatchNumber voting_batch_ = 0;   // Holds the term or the vote. 0 once that is durable.

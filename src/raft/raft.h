@@ -41,10 +41,8 @@ class Raft {
   void set_initial_trust(Trust trust);
   // V3: call after a recovery that has found the disk corrupt or old.
   void exclude_damaged_disk();
-  // V8: while it is set, a replica that is not verified neither votes nor stands for election.
-  void set_possibly_removed(bool is_possibly_removed) {
-    election_.set_possibly_removed(is_possibly_removed);
-  }
+  // V8: a replica that is not verified may then neither vote nor stand for election.
+  void set_map_verdict(MapVerdict verdict) { election_.set_map_verdict(verdict); }
   [[nodiscard]] bool is_suspended() const { return election_.is_suspended(); }
 
   [[nodiscard]] RaftState& get_state() { return state_; }

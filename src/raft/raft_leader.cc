@@ -263,10 +263,13 @@ RaftEvents RaftLeader::run_timers() {
 
 bool RaftLeader::must_resign() const {
   const Duration age = environment_.clock.get_time() - start_time_;
-  // D2. Its failover may wait for a record or a snapshot that it cannot read. By now the others
-  // have its log, so one of them can win.
-  if (!is_serving() && is_damaged(state_.get_condition()) &&
-      age > environment_.settings.get_shard_timeout()) {
+  // D2. Its failover or its quorum may wait for a record or a snapshot that it cannot read. By now
+  // the others have its log, so one of them can win.
+  const auto is_needed_for_quorum = [&](const FollowerLink& link) {
+    return progress_.is_snapshot_urgent(link.node);
+  };
+  if (is_damaged(state_.get_condition()) && age > environment_.settings.get_shard_timeout() &&
+      (!is_serving() || std::ranges::any_of(progress_.get_links(), is_needed_for_quorum))) {
     COVER_BRANCH("D2_damaged_leader_resigned");
     return true;
   }

@@ -68,7 +68,8 @@ void ReplicaSet::apply_placement(Replica& replica) {
     was_metadata_member_ |= !is_removed;
     is_removed &= was_metadata_member_;
   }
-  raft.set_possibly_removed(is_removed || !is_map_confirmed_);
+  const MapVerdict verdict = is_removed ? MapVerdict::Removed : MapVerdict::Member;
+  raft.set_map_verdict(is_map_confirmed_ ? verdict : MapVerdict::Unconfirmed);
 }
 
 void ReplicaSet::confirm_map() {

@@ -179,6 +179,8 @@ class RaftGroupTest : public testing::Test {
       clock_.time += Settings().tick_interval;
       for (GroupMember& sender : members_) {
         sender.run_tick();
+        sender.transport.outputs.erase(
+            GroupCommit::own_connection);  // To nodes that are no members.
         for (const auto& [connection, output] : std::exchange(sender.transport.outputs, {})) {
           GroupMember& receiver = members_[to_integer(connection) - 1];
           std::string_view frames =
@@ -219,6 +221,40 @@ TEST_F(RaftGroupTest, ReplacesTheUncommittedEntriesOfAnIsolatedLeader) {
   for (const GroupMember& member : members_) {
     EXPECT_THAT(member.list_committed_entries(), ElementsAre("first", "second"));
   }
+}
+
+TEST_F(RaftGroupTest, RemovedVoterVotesOnlyIfItsViewHasAllPlacedNodes) {
+  for (GroupMember& member : members_) {
+    member.is_isolated = true;
+    member.raft.get_state().set_trust(Trust::Unverified);
+    (void)member.raft.handle_message(NodeId{9}, AppendReply{.term = Term{9}});
+  }
+  const auto has_leader_with_placement = [&](const std::vector<NodeId>& placement) {
+    members_[2].raft.get_state().set_placement(placement);
+    members_[2].raft.set_map_verdict(MapVerdict::Removed);
+    for (GroupMember& member : members_) {
+      member.is_isolated = false;
+    }
+    run_ticks(300);
+    return get_leader(0) != nullptr || get_leader(1) != nullptr;
+  };
+  EXPECT_FALSE(has_leader_with_placement({voters[0], NodeId{4}}));
+  EXPECT_TRUE(has_leader_with_placement({voters[0], voters[1]}));
+}
+
+TEST_F(RaftGroupTest, DamagedLeaderResignsIfItsQuorumNeedsASnapshot) {
+  members_[1].is_isolated = members_[2].is_isolated = true;
+  RaftLeader& leader = *get_leader(0);
+  members_[0].raft.get_state().set_condition(CellCondition::Unreadable);
+  run_ticks(200);
+  ASSERT_EQ(get_leader(0), &leader);
+  for (const NodeId node : {voters[1], voters[2]}) {
+    FollowerLink& link = *leader.get_progress().find_link(node);
+    link.handle_reply({.term = leader.get_term(), .trust = Trust::Unverified});
+    link.begin_snapshot();
+  }
+  run_ticks(1);
+  EXPECT_EQ(get_leader(0), nullptr);
 }
 
 TEST_F(RaftGroupTest, TransferKeepsPendingEntriesAndRaisesTheEpoch) {
