@@ -4,12 +4,15 @@ namespace tandemkv {
 namespace {
 
 constexpr double max_loop_wait_share = 0.05;
+// Without a free core to move to. An unpinned loop competes with all background threads.
+constexpr double max_pinned_wait_share = 0.25;
 constexpr double min_free_share = 0.5;
 // The WAL and the store need up to half as much CPU time as the loops.
 constexpr std::size_t cores_per_background_core = 3;
 
 std::optional<unsigned> choose_loop_core(const MachineSample& sample) {
-  if (sample.loop_core && sample.loop_wait_share <= max_loop_wait_share) {
+  if (sample.loop_core &&
+      (sample.is_loop_core_new || sample.loop_wait_share <= max_loop_wait_share)) {
     return sample.loop_core;
   }
   // The lowest, since a disk with one queue interrupts the last core.
@@ -18,7 +21,7 @@ std::optional<unsigned> choose_loop_core(const MachineSample& sample) {
       return core.core;
     }
   }
-  return std::nullopt;
+  return sample.loop_wait_share <= max_pinned_wait_share ? sample.loop_core : std::nullopt;
 }
 
 }  // namespace

@@ -17,6 +17,8 @@ struct MachineSample {
   std::size_t node_count = 1;     // Of the processes that have exactly these cores.
   std::optional<unsigned> loop_core;
   double loop_wait_share = 0;  // Of the last interval, in which the loop waited for a core.
+  // In that interval, other nodes may still have had their background threads on loop_core.
+  bool is_loop_core_new = false;
 };
 
 struct CoreChoice {

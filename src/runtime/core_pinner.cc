@@ -91,7 +91,9 @@ MachineSample CorePinner::read_sample() {
   MachineSample sample{
       .node_count = 0,
       .loop_core = choice_.loop_core,
-      .loop_wait_share = (wait_time - std::exchange(loop_wait_time_, wait_time)) / interval};
+      .loop_wait_share = (wait_time - std::exchange(loop_wait_time_, wait_time)) / interval,
+      .is_loop_core_new =
+          std::exchange(sampled_loop_core_, choice_.loop_core) != choice_.loop_core};
   for (const unsigned core : allowed_cores_) {
     sample.node_count += is_claimed(node_claim_prefix_, sample.cores.size()) ? 1 : 0;
     const std::uint64_t free_ticks = core_ticks_[core].free_ticks - previous_ticks[core].free_ticks;

@@ -38,6 +38,7 @@ class CorePinner {
   CoreChoice choice_;
   // As of the last sample.
   std::chrono::steady_clock::time_point sample_time_;
+  std::optional<unsigned> sampled_loop_core_;
   std::chrono::nanoseconds loop_wait_time_{};
   std::map<unsigned, CoreTicks> core_ticks_;
   std::jthread thread_;  // Last, so that it ends before the other members are destroyed.

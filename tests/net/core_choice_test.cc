@@ -31,6 +31,23 @@ TEST(CoreChoiceTest, KeepsItsBusyCoreUntilAnotherProgramCompetesForIt) {
   EXPECT_EQ(choose_cores(sample), (CoreChoice{std::nullopt, {0, 1, 2}}));
 }
 
+TEST(CoreChoiceTest, IgnoresWaitInFirstIntervalOnCore) {
+  MachineSample sample = make_idle_machine(3, 1);
+  sample.loop_core = 1;
+  sample.loop_wait_share = 0.3;
+  sample.is_loop_core_new = true;
+  EXPECT_EQ(choose_cores(sample).loop_core, 1);
+}
+
+TEST(CoreChoiceTest, StaysPinnedAtModerateWaitIfNoCoreIsFree) {
+  MachineSample sample = make_idle_machine(3, 1);
+  sample.loop_core = 1;
+  sample.loop_wait_share = 0.1;
+  EXPECT_EQ(choose_cores(sample).loop_core, 0);
+  sample.cores[0].free_share = sample.cores[2].free_share = 0;
+  EXPECT_EQ(choose_cores(sample).loop_core, 1);
+}
+
 TEST(CoreChoiceTest, PinsNothingUnlessAThirdOfTheCoresRemains) {
   EXPECT_EQ(choose_cores(make_idle_machine(2, 1)), (CoreChoice{0, {1}}));
   EXPECT_EQ(choose_cores(make_idle_machine(8, 5)).loop_core, 0);
