@@ -43,30 +43,63 @@ One field of a cold record of 4 million fields took 3.7, 5.3 and 4.0 ms through 
 With bidders and players in one generator process, the auction's ratio was 2.1 to 3.0, and the generator's own p99 delay 0.5 to 0.9 ms.
 With a generator thread on the core that takes the disk's interrupts, that delay reached 53 ms. Both looked like faults of the nodes.
 
+These runs preceded the changes below.
+
 ## An episode of refusals
 
-In five of eight runs without a pause, 8,000 to 50,000 operations of other players failed. In the run that was examined they were
-refused with `input_queue` for 2 s, about 40 s into the extreme requests, during the record of 4 million fields.
+In 7 of 10 runs without a pause, 8,000 to 50,000 operations of other players were refused with `input_queue` for up to 2 s, about 45 s into
+the extreme requests. The first guess, the write-back of deleted list slots, was wrong: charging them 192 visits instead of 12 changed nothing.
 
-A write-back slice grows with the previous iteration, which includes the previous slice. It was charged 12 visits for a deleted list
-slot, whose lookups miss the CPU's caches, and such slices could sustain long iterations. They are now charged 192. That was not the
-cause, or not the only one: the next two runs had 10,000 and 16,000 refusals. Untested suspects are the eviction of large records, which frees 256 cells
-for each counted visit, and the write-back of their cells. Both slices grow in the same way.
+A temporary probe timed nine phases of every iteration above 0.4 ms. In a run with 29,853 refusals, one node spent 438 of 500 ms in checkpoint slices
+of up to 19 ms, while it wrote back the removed record of 4 million fields. Eviction took under 3 ms. The code showed two faults:
 
-## What remains
+- Each chunk that became empty was erased by itself from the front of a vector of thousands of chunks. A slice now erases its chunks in one step.
+- A written cell cost 3 visits and a freed one nothing, though each takes about 12. A slice grows with the previous iteration, so it stayed at its maximum.
 
-A temporary probe logged every step above 0.4 ms. Sampling with `perf` had not separated long steps from many short ones.
+With both corrected, the longest checkpoint slice was 7 ms, and four runs of all cases without pacing had no failure. They were not measured apart.
 
-| Case, without a pause | Others' p99, ms | Longest steps |
-|---|---|---|
-| Values of 8 MiB, replies of 32 MiB | 45 | 26 ms to finish a request, 18 ms to flush its entry, 12 ms at a follower, 8 ms in `send` |
-| 4,096 appends with names of 1 KiB | 19 | 10 ms to append the entry, 14 ms to flush it |
-| 4,096 small writes | 1.3 to 1.9 | 1 to 2 ms to append, most of it for the pending versions |
-| 4,096 records | 2.6 | 3 ms |
+## Stalls
 
-Only the `send` was then sliced; its gain was not measured by itself. The other steps copy or index one whole entry. A generator that
-never pauses keeps a loop in them for far more than 1% of the time, which is what a p99 within 2x allows. Two ways remain, neither built:
+An entry is still decoded, appended and copied in whole steps. A client that never pauses keeps a loop in them for about 10% of the time, and a p99 within 2x allows under 1%.
 
-- Stream an entry through the log, the WAL and the links in fragments, and add its versions in slices. That changes every layer.
-- Delay a large request by 100 times its predecessor's step while others are active. By the steps above, a busy node would then take about five
-  requests of 4,096 writes per second, and would time out restores and large saves that succeed today.
+| Option | Result |
+|---|---|
+| Read a value in parts, and give a read's result buffer to the connection | Kept. The longest step of a leader beside 32 MiB replies fell from 50 to 4 ms |
+| Limit a link's sends in every iteration | Kept. The longest send phase fell from 27 to 7 ms |
+| Let only 32 units run at once after a request for the same record was sliced | Kept. Each of 2,000 list reads had wasted 256. Beside `tenfold_accounts`, 3.6x became 1.0x to 1.3x |
+| Headroom in the WAL's and the checkpoint's buffers, which doubled right after a large value; TLS in slices | Kept; not measured by themselves |
+| Stream an entry through the log, the WAL and the links | Not built: it changes every layer. A write of 16 MiB still has steps of 20 ms, mostly copies and page faults |
+| No pacing (`stall_per_mille = 0`) | Others' p99 is 13 to 31 ms beside all cases, which then take a minute in all. Kept for imports |
+| One debt per node, for every step above 0.26 ms | Rejected. The saves of `peak.toml` reach 1 MB, so they were charged and waited 0.97 s behind the bulk client's debt |
+| A debt per connection, for requests beyond 512 operations or 2 MiB (U7) | Chosen |
+| The same without a charge per record | 3.7x, 0.9x and 1.5x beside `most_records`, whose steps take 3 ms |
+
+Three runs of `extreme_requests.py --nodes 3 --pin-cores --seconds 8` had no election and no failure. The second one's baseline was disturbed.
+
+| Others' causal p99, ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Alone | 0.72 | 2.30 | 0.66 |
+| `tenfold_accounts` | 0.84 | 1.68 | 0.70 |
+| `largest_values` | 0.78 | 0.92 | 0.93 |
+| `largest_outcome` | 0.81 | 0.91 | 0.69 |
+| `most_records` | 0.83 | 0.89 | 0.61 |
+| The worst of the other eight cases | 0.95 | 1.17 | 0.68 |
+
+The hot auction then gave 1.17x, 1.57x and 1.06x. Its first attempts found a victim of pacing: the benchmark loaded records with 1,024 operations
+per request, which beside players took longer than the run. It now uses 512.
+
+Pacing costs the bulk client: `list_capacity` takes 8.5 s instead of 0.3 s, and the 980 requests of `huge_record` would take 7 minutes instead of 12 s.
+So in 8 s the cases with many requests only begin to fill their records. Their later reads, deletions and write-backs ran only without pacing.
+
+Pacing cannot slow an open-loop client, whose requests start after half of their timeouts. The generator's timeout is 30 s; with the default of 2 s,
+writes of 16 MiB would wait 1 s instead of 5 s. Parts of transactions and writes of up to 1 MiB are never postponed.
+
+## Replaced tests
+
+| Change | Verdict of a second reader |
+|---|---|
+| The assertion "slices are not paced" went with the rule of half the time | That left `min_slice_interval` without a test. The assertion holds for it unchanged, and is restored |
+| The bidders of `hot_auction.py` got their own process | Fair to the nodes, but nothing checked that the bids covered the measured phase. The script now does. It no longer measures players who share a client with bidders |
+| `CommitsNothingWithOldDisksThatForgotLaterTerm` | Stricter. `V2_commit_without_answers` fails it with 5 of 5 seeds |
+| `ServesNewClientThatFirstHearsForeignNode` | As strict. `N4_trust_first_node` fails it with 5 of 5 seeds |
+| The output scenario stalls only the leader's replies, and counts all 40 | Stricter. A concurrent change had cut its stall from 1,500 to 200 ms; that is undone, and 15 seeds pass |

@@ -45,7 +45,9 @@ alternate runs of 12 s. The loops' user time rose by 0.6 to 1.6 µs in these pai
 
 ## What remains
 
-Beside `peak.toml` and `tandemkv-extreme`, nodes of 4 GiB peak at 1,534 MiB. Nodes of 512 MiB peak at 439 MiB without the cases `long_list_names` and
-`full_lists`, and at 824 MiB with them. In a second run only one node exceeded the limit. The probable cause, which no profile has confirmed: an
-element's cell name starts with its slot, so the lists of a record interleave, and a read of one full list loads and pins all of them. The fix is
-to order cells by field first, or to let a sliced read release what it has passed. Refusing such a read would make it fail for ever on a small node.
+Beside `peak.toml` and `tandemkv-extreme`, nodes of 512 MiB peaked at 824 MiB. An element's cell name starts with its slot, so the lists of a record
+interleave, and a read of one full list loaded and pinned all of them. A sliced read now unloads what it has passed: `long_list_names` alone peaks at
+282 MiB instead of 593. Refusing such a read would have made it fail for ever on a small node.
+
+With `stall_per_mille = 0`, three such nodes beside `peak.toml` peaked at 499 MiB in 66 s, which ended during `full_lists`. But 434,376 operations of other players failed (3%
+of the run). The cause was not examined; the suspect is that a node takes no entries at all while dirty cells fill its cache.

@@ -478,7 +478,8 @@ SCENARIOS = {
     "cpu_overload": Scenario(make_overload(limit_cpu)),
     "uplink_overload": Scenario(make_overload(limit_uplink), needs_namespaces=True),
     "downlink_overload": Scenario(make_overload(limit_downlink), needs_namespaces=True),
-    "extreme_requests": Scenario(run_extreme_requests),
+    # Pacing would spread the stalls over a quarter of an hour.
+    "extreme_requests": Scenario(run_extreme_requests, settings={"stall_per_mille": 0}),
     "hung_reads": Scenario(make_hung_disk("read", "slow_reads", "disk reads hang"), COLD_RECORDS),
     "hung_wal": Scenario(
         make_hung_disk("write", "slow_wal", "WAL writes hang"), QUICK_LEADER_RETURN),
