@@ -196,6 +196,8 @@ has a new unit test. No test was found for the count of 200,000 clients, or for 
 
 Simulated work takes no time, so a scenario cannot show that a large request causes no election, and `tests/memory` runs one node.
 The fault suite's `extreme_requests` now checks that on five processes. It passed once, on 8 cores. For the memory loads, only `measure_memory.py` checks it.
+On nodes of 512 MiB, the cases `long_list_names` and `full_lists` caused no election either, but a node reached 612 MiB, other players' causal p99 was
+2.0 and 1.1 s, and 136,378 of their operations failed (`extreme_requests.py` at 20,000 operations/s, one run of a `-O1` build). That is open.
 The fault suite reports the needless elections of a handover, and only the scenarios require that there are none.
 
 ### Replaced tests
