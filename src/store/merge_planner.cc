@@ -27,9 +27,11 @@ struct SpaceEstimate {
   [[nodiscard]] double get_live() const { return total - garbage; }
 };
 
-double get_max_garbage_share(DiskCondition condition) {
+double get_max_garbage_share(const DiskBudget& disk) {
+  const DiskCondition condition = disk.get_condition();
   if (condition == DiskCondition::Ample) {
-    return 0.3;
+    // On a disk that is more than half full, garbage would take a large part of the free space.
+    return disk.free_bytes < disk.own_bytes ? 0.15 : 0.3;
   }
   return condition == DiskCondition::Low ? 0.05 : 0.02;
 }
@@ -50,7 +52,7 @@ class MergePlanner {
   MergePlanner(const PartitionList& partitions, const ValueUsageMap& usage, const DiskBudget& disk)
       : partitions_(partitions),
         usage_(usage),
-        max_garbage_share_(get_max_garbage_share(disk.get_condition())),
+        max_garbage_share_(get_max_garbage_share(disk)),
         max_output_bytes_(get_max_output_bytes(disk)) {
     for (const auto& partition : partitions) {
       const SpaceEstimate& space = estimates_.emplace_back(estimate_space(*partition));

@@ -51,6 +51,14 @@ TEST_F(MergePlannerTest, ReclaimsEarlierWhenSpaceIsLow) {
   EXPECT_TRUE(get_plan());
 }
 
+TEST_F(MergePlannerTest, ReclaimsEarlierWhenDiskIsHalfFull) {
+  add_partition({make_table(8 * mebibyte, 20)});
+  disk_ = {.free_bytes = 600 * mebibyte, .own_bytes = 400 * mebibyte};
+  EXPECT_FALSE(get_plan());
+  disk_ = {.free_bytes = 400 * mebibyte, .own_bytes = 600 * mebibyte};
+  EXPECT_TRUE(get_plan());
+}
+
 TEST_F(MergePlannerTest, StartsNoMergeWhoseOutputDoesNotFit) {
   add_partition({make_table(8 * mebibyte, 50)});
   disk_ = {.free_bytes = 6 * mebibyte, .own_bytes = 800 * mebibyte};
