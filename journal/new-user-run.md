@@ -27,3 +27,17 @@ gateway read the close first.
 `make faults` in full, `measure_all.py`, the comparison with Valkey and etcd, the stages of `.ci/run`
 other than `lint`, an installation into `/usr/local`, and the files in `deploy/monitoring/`.
 The commands of `performance.md` were only parsed.
+
+## A second run, for 0.2.0
+
+Model-labelled. A script took the samples from the README and the manual and ran them on a fresh clone, with loopback addresses in place of the example hosts.
+
+| Found | Change |
+|---|---|
+| Addresses in `TANDEMKV_CONFIG` failed every command: CLI11 validates a variable for subcommands that were not selected too | Only the selected command checks it |
+| Two pages used one idempotency key for different purchases, so the second got `duplicate` | Another key |
+| `grep` stopped at binary values in the simulator's trace | They are escaped |
+| `hot_auction.py` failed, since its bidders started 5 to 7 s late. The first guesses, too few cores and the loop's pacing, were wrong. The loader's batches of 558 operations were paced as large requests | Batches of at most 512. The load beside another run fell from 8.1 to 0.6 s |
+| A node that was added as described had no `metrics_address`, so `metrics-targets` failed | The step names it |
+
+Not run: the `sudo` and systemd steps, `make faults`, and the commands of `performance.md` at their full rates.
