@@ -38,7 +38,8 @@ std::string describe_conflict(const ScrubReplies& replies) {
 ScrubCoordinator::Conditions ScrubCoordinator::get_conditions(const Replica& replica) const {
   Conditions conditions;
   for (const FollowerLink& link : replica.get_raft_leader()->get_progress().get_links()) {
-    if (can_take_part(replica, link)) {
+    // The marker could outdate the snapshot of a follower that is still being probed.
+    if (can_take_part(replica, link) && !link.is_probing()) {
       conditions[link.node] = replica.get_raft_leader()->get_progress().get_condition(link);
     }
   }

@@ -121,6 +121,28 @@ TEST_F(DamageScenario, DamagedReplicaPassesOnTheOnlyCopyOfACommittedEntry) {
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
+// Each marker could otherwise outdate the snapshot that the follower has just received.
+TEST_F(DamageScenario, ScrubStartsWithoutFollowerWhoseLogIsNotKnownToMatch) {
+  options_.settings.scrub_interval = 1ms;
+  start_cluster();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  drop_appends(first_shard, {followers[0]});
+  followers[0]->stop_process(Failure::ProcessCrash);
+  run_for(2s);
+  const auto count_scrub_requests = [&](const SimulatedNode* node) {
+    return count_messages<ScrubRequest>([node](const Envelope& envelope, const auto& request) {
+      return request.shard == first_shard && envelope.destination == &node->get_host();
+    });
+  };
+  const auto probed_count = count_scrub_requests(followers[0]);
+  const auto matching_count = count_scrub_requests(followers[1]);
+  followers[0]->start_process();
+  run_for(3s);
+
+  EXPECT_EQ(*probed_count, 0);
+  EXPECT_GT(*matching_count, 0);
+}
+
 TEST_F(DamageScenario, RebuildKeepsEveryAcknowledgedEntry) {
   start_with_cold_record();
   const std::vector<SimulatedNode*> followers = get_followers();
