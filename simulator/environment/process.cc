@@ -39,6 +39,12 @@ Duration Process::get_total_drift() const {
   return past_drift_ + abs((get_time() - clock_origin_) - (scheduler_.get_time() - true_origin_));
 }
 
+void Process::reset_monotonic_clock() {
+  const Duration uptime = get_time().time_since_epoch() - 1s;
+  clock_origin_ -= uptime;
+  boot_time_ += uptime;
+}
+
 void Process::set_clock_rate(std::int64_t rate_percent) {
   scheduler_.write_trace("fault: {} rate_percent={}", name_, rate_percent);
   has_had_clock_fault_ |= rate_percent != 100;

@@ -23,6 +23,8 @@ class Process final : public Clock {
   [[nodiscard]] Duration get_wall_time() const override;
   // Both clocks advance by rate_percent for each 100 units of true time. 0 stops them.
   void set_clock_rate(std::int64_t rate_percent);
+  // As a reboot does. The wall clock keeps its value.
+  void reset_monotonic_clock();
   // Makes the wall clock jump to the true time plus offset.
   void set_wall_clock_offset(Duration offset);
   [[nodiscard]] bool has_had_clock_fault() const { return has_had_clock_fault_; }

@@ -68,9 +68,8 @@ bool PeerLinks::is_link_congested(const Link& link) const {
 }
 
 bool PeerLinks::has_recent_heartbeat(const Link& link) const {
-  return link.inbound != ConnectionId::None &&
-         clock_.get_time() - link.contact_time <
-             settings_.failure_timeout + link.state.timeout_extension;
+  return link.clock_offset && clock_.get_time() - link.contact_time <
+                                  settings_.failure_timeout + link.state.timeout_extension;
 }
 
 bool PeerLinks::is_recent(Instant time) const {
@@ -114,7 +113,7 @@ void PeerLinks::send_heartbeat(Link& link, bool requests_reply) {
       link.state.connection,
       Heartbeat{link.has_confirmed_hearing, is_recent(link.needed_time), own_state_.is_stopping,
                 requests_reply, highest_epoch_, now.count(),
-                link.has_confirmed_hearing ? (now + link.clock_offset).count() : 0,
+                link.has_confirmed_hearing ? (now + link.clock_offset.value()).count() : 0,
                 clock_.get_wall_time().count(), cluster_clock_.get_steady_time().count(), health,
                 own_state_.disk});
 }
@@ -185,6 +184,7 @@ void PeerLinks::handle_inbound_close(NodeId node) {
   link.inbound = ConnectionId::None;
   link.is_heard_by_peer = false;
   link.has_confirmed_hearing = false;
+  link.clock_offset.reset();  // The peer's next boot has another monotonic clock.
   link.assembler = {};
   update_liveness(node, link);
 }
@@ -225,9 +225,10 @@ void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
   link.state.disk = heartbeat.disk;
   link.requested_time = heartbeat.needs_link ? clock_.get_time() : link.requested_time;
   announce_epoch(heartbeat.epoch);
-  if (heartbeat.hears_receiver) {
-    // The cached time precedes the echo if this node was paused within the iteration.
-    const Instant echo_time{Duration(heartbeat.echo_time_us)};
+  // The cached time precedes the echo if this node was paused within the iteration. An echo that is
+  // far ahead is of this node's previous boot, whose connection the peer still has.
+  if (const Instant echo_time{Duration(heartbeat.echo_time_us)};
+      heartbeat.hears_receiver && echo_time <= clock_.get_time() + settings_.failure_timeout) {
     cluster_clock_.set_sample(
         node, {Duration(heartbeat.wall_time_us), Duration(heartbeat.steady_time_us), echo_time,
                std::max(echo_time, clock_.get_time())});

@@ -93,7 +93,8 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     ConnectionId inbound = ConnectionId::None;
     bool is_heard_by_peer = false;
     bool has_confirmed_hearing = false;  // The last heartbeat said that this node hears the peer.
-    Duration clock_offset{};             // The last heartbeat's send time minus its arrival time.
+    // The send time minus the arrival time of the inbound connection's last heartbeat.
+    std::optional<Duration> clock_offset;
     Duration min_round_trip = Duration::max();  // Of the inbound connection.
     Duration queueing_delay{};                  // The last round trip minus that.
     Instant uncongested_time;                   // When that delay was last low.

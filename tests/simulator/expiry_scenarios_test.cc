@@ -130,6 +130,54 @@ TEST_F(ExpiryScenario, KeepsDeadlineAtOnlyReplicaWhileOtherNodesAreDown) {
   expect_expiry_after(3s);
 }
 
+TEST_F(ExpiryScenario, TakesNoClockSampleFromEchoOfPreviousBoot) {
+  options_.replica_count = 3;
+  start_cluster();
+  SimulatedNode& node = *get_followers().front();
+  // The peers keep their inbound connections of the previous boot.
+  filter_messages<Hello>(FilterAction::Stall, [&](const Envelope& envelope, const auto&) {
+    return envelope.source == &node.get_host();
+  });
+  node.stop_process(Failure::PowerLoss);
+  node.get_process().reset_monotonic_clock();
+  node.start_process();
+  const auto echo_count =
+      count_messages<Heartbeat>([&](const Envelope& envelope, const auto& heartbeat) {
+        return envelope.destination == &node.get_host() && heartbeat.hears_receiver;
+      });
+  for (int step = 0; step < 600; ++step) {
+    run_for(1ms);
+    ASSERT_LT(abs(node.get_node().get_cluster_clock().get_wall_clock_error()), 1s);
+  }
+  EXPECT_GT(*echo_count, 2);
+}
+
+TEST_F(ExpiryScenario, RestartedNodeEchoesNoClockBeforeItsFirstHeartbeat) {
+  options_.replica_count = 3;
+  start_cluster();
+  const SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& follower = *get_followers().front();
+  filter_messages<Heartbeat>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
+    return envelope.source == &leader.get_host() && envelope.destination == &follower.get_host();
+  });
+  follower.stop_process(Failure::ProcessCrash);
+  run_for(10ms);
+  const auto count_heartbeats = [&](bool has_echo) {
+    return count_messages<Heartbeat>(
+        [&, has_echo](const Envelope& envelope, const auto& heartbeat) {
+          return envelope.source == &follower.get_host() &&
+                 envelope.destination == &leader.get_host() && heartbeat.hears_receiver == has_echo;
+        });
+  };
+  const auto echo_count = count_heartbeats(true);
+  const auto other_count = count_heartbeats(false);
+  follower.start_process();
+  run_for(500ms);
+
+  EXPECT_EQ(*echo_count, 0);
+  EXPECT_GT(*other_count, 0);
+}
+
 TEST_F(ExpiryScenario, GivesNoAnswerWhileTwoClocksDisagreeOnDeadline) {
   options_.replica_count = 3;
   options_.shard_count = 2;
