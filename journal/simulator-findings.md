@@ -149,3 +149,18 @@ passed, but so did 80,000 with the mutation, so that search was no sharper than 
 
 At `b67c143`, the million seeds from 80,000,000 passed, and ran all 75 rare branches.
 So did the million from 91,000,000 at `662c2fe`, with all 78 rare branches, T5 among them.
+
+## A million seeds after the new store and deferred effects
+
+15 of a million seeds failed, at `69309ac`. None gave a wrong answer or lost a write.
+
+| Failure | Cause | Outcome |
+|---|---|---|
+| A follower got one snapshot after the other | The log in memory was trimmed during each transfer, and the WAL was not tried after a snapshot | Fixed |
+| A damaged leader neither committed nor resigned (found in a smaller run) | Its quorum needed a snapshot that it could not read, and no follower was verified | Fixed: it resigns (D2) |
+| No leader after all voters restarted | V8 suspended a voter that the map had removed but the view still had | Fixed where the candidate's view has all placed nodes |
+| The same, seeds 86983, 352562 and 840451 | A leader with an old map had undone a completed move, so the real view lacks a placed node | Open. The shard waits for `shard vouch`. A candidate could ask the placed nodes whether any has a later log |
+| A lost cell was never repaired, seeds 98476 and 730455 | A move copied the faulty replica before the scrub, so the shard reports a conflict, as D4 requires | Open: the check does not expect that |
+| The same, seed 250728 | The cell was a result record, which a later entry deleted | Open, in the check |
+| No service, seeds 202368 and 232792 | The simulated operator emptied a disk from before the upgrade while a minority was already down | Open, in the simulator |
+| A transaction never committed, seed 369681 | `lock_timeout` was drawn below the time that its sliced read takes | Open, in the simulator |

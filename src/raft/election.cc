@@ -46,14 +46,24 @@ void Election::set_map_verdict(MapVerdict verdict) {
 }
 
 // Old disks of all voters of an earlier view would otherwise be a quorum (V2).
-bool Election::is_suspended() const {
+bool Election::is_suspended_for(const std::vector<NodeId>& voters) const {
   // A quorum of all voters of such a view includes the present replicas, which refuse an old log.
   // The view may really be the last one, if a leader followed an old map.
-  const auto is_voter = [&](NodeId node) { return state_.get_last_view().has_voter(node); };
+  const auto is_voter = [&](NodeId node) { return absl::c_linear_search(voters, node); };
   const bool is_removed =
       map_verdict_ == MapVerdict::Removed && !absl::c_all_of(state_.get_placement(), is_voter);
   return (is_removed || map_verdict_ == MapVerdict::Unconfirmed) &&
          state_.get_trust() != Trust::Verified;
+}
+
+std::vector<NodeId> Election::list_voters() const {
+  std::vector<NodeId> voters;
+  for (const Member& member : state_.get_last_view().members) {
+    if (member.is_voter) {
+      voters.push_back(member.node);
+    }
+  }
+  return voters;
 }
 
 bool Election::is_eligible() const {
@@ -169,7 +179,8 @@ void Election::start_pre_vote() {
                             .term = get_successor(state_.get_term()),
                             .is_pre_vote = true,
                             .is_eligible = is_eligible(),
-                            .last_entry = state_.get_log().get_last_position()};
+                            .last_entry = state_.get_log().get_last_position(),
+                            .voters = list_voters()};
   broadcast_request(request);
   // After its removal, a replica's own view may list none of the current members.
   for (const NodeId node : state_.get_placement()) {
@@ -194,7 +205,8 @@ bool Election::start_election() {
   broadcast_request({.shard = state_.get_shard(),
                      .term = state_.get_term(),
                      .last_entry = state_.get_log().get_last_position(),
-                     .view = view});
+                     .view = view,
+                     .voters = list_voters()});
   return true;
 }
 

@@ -66,8 +66,12 @@ class Election {
   [[nodiscard]] bool is_eligible() const;
 
   void set_map_verdict(MapVerdict verdict);
-  // A suspended replica neither votes nor stands for election.
-  [[nodiscard]] bool is_suspended() const;
+  // True if the replica may not vote for a candidate whose view has these voters.
+  [[nodiscard]] bool is_suspended_for(const std::vector<NodeId>& voters) const;
+  // A suspended replica does not stand for election.
+  [[nodiscard]] bool is_suspended() const {
+    return map_verdict_ != MapVerdict::Member && is_suspended_for(list_voters());
+  }
 
  private:
   // Ends any campaign, and leaves another candidate the time to win.
@@ -76,6 +80,7 @@ class Election {
   // support until the other voters, with disks like its own, have had the time to vote.
   void begin_voting_period();
   [[nodiscard]] bool is_in_voting_period();
+  [[nodiscard]] std::vector<NodeId> list_voters() const;
   [[nodiscard]] bool is_yielding_to_intact_replicas() const;
   [[nodiscard]] bool is_yielding_to_fitter_replicas() const;
   void start_pre_vote();

@@ -49,7 +49,11 @@ class FollowerLink {
   // The follower's log is not known to match, so match_index may be too low.
   [[nodiscard]] bool is_probing() const { return is_probing_; }
   void begin_snapshot() { is_receiving_snapshot_ = is_probing_ = is_wal_skipped_ = true; }
-  void record_delivered_snapshot(LogIndex index) { next_index_ = index + 1; }
+  // The log in memory may be trimmed beyond index by now, so the WAL may have to supply the rest.
+  void record_delivered_snapshot(LogIndex index) {
+    next_index_ = index + 1;
+    is_wal_skipped_ = false;
+  }
   // Another transfer starts if the next probe fails.
   void end_snapshot() { is_receiving_snapshot_ = is_behind_log_ = false; }
 

@@ -91,9 +91,11 @@ struct VoteRequest {
   bool is_eligible = true;  // False if the sender only looks for a leader.
   Position last_entry;
   Position view;
+  std::vector<NodeId> voters;  // V8: those of the sender's last view.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.shard, self.term, self.is_pre_vote, self.is_eligible, self.last_entry, self.view);
+    visit(self.shard, self.term, self.is_pre_vote, self.is_eligible, self.last_entry, self.view,
+          self.voters);
   }
 };
 

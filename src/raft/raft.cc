@@ -135,7 +135,7 @@ RaftEvents Raft::handle_message(NodeId sender, const VoteRequest& message) {
   if (leader_ && message.is_pre_vote) {
     leader_->contact_node(sender);
   }
-  if (state_.is_frozen() || election_.is_suspended()) {
+  if (state_.is_frozen() || election_.is_suspended_for(message.voters)) {
     return {};
   }
   const RaftEvents events = message.is_pre_vote ? RaftEvents{} : observe_term(message.term);

@@ -257,6 +257,23 @@ TEST_F(RaftGroupTest, DamagedLeaderResignsIfItsQuorumNeedsASnapshot) {
   EXPECT_EQ(get_leader(0), nullptr);
 }
 
+TEST_F(RaftGroupTest, ContinuesAfterASnapshotThatTheTrimmedLogNoLongerReaches) {
+  members_[2].is_isolated = true;
+  RaftLeader& leader = *get_leader(0);
+  RaftState& state = members_[0].raft.get_state();
+  FollowerLink& link = *leader.get_progress().find_link(voters[2]);
+  const LogIndex snapshot_index = state.get_commit_index();
+  link.begin_snapshot();
+  leader.append_entry("during the transfer");
+  run_ticks(5);
+  state.trim_log(state.get_commit_index());
+  link.record_delivered_snapshot(snapshot_index);
+  members_[2].is_isolated = false;
+  run_ticks(20);
+  EXPECT_TRUE(link.needs_wal_entries());
+  EXPECT_FALSE(link.needs_snapshot());
+}
+
 TEST_F(RaftGroupTest, TransferKeepsPendingEntriesAndRaisesTheEpoch) {
   const Epoch old_epoch = get_leader(0)->get_served_epoch();
   // Otherwise the new leader would hand the shard back to the preferred one.
