@@ -63,15 +63,6 @@ void check_repair_of_lost_cell(SimulatedCluster& cluster, Duration timeout) {
   if (keys.empty()) {
     return;
   }
-  const auto count_intact_replicas = [&] {
-    return absl::c_count_if(placement, [&](NodeId id) {
-      const Replica* const replica = cluster.get_node(id).find_replica(shard);
-      return replica != nullptr && !replica->get_raft_state().is_inactive() &&
-             replica->get_integrity().get_condition() == CellCondition::Intact;
-    });
-  };
-  // All were intact when the shard converged, but a move may have begun since.
-  bool has_moved = count_intact_replicas() < std::ssize(placement);
   const std::string key = random.draw_item(keys);
   cluster.get_scheduler().write_trace("fault: {} loses store key {}", node.get_name(),
                                       quote_bytes(key));
@@ -88,24 +79,26 @@ void check_repair_of_lost_cell(SimulatedCluster& cluster, Duration timeout) {
            !storage.list_keys(get_prefix(node, shard) + key.substr(generation_prefix_bytes))
                 .empty();
   };
-  // D4: a move can replace an intact replica before the scrub. One then stands against one, and
-  // the shard must report a conflict.
-  const auto has_conflict_after_move = [&] {
+  // D4: a move or a lag can replace an intact replica with a snapshot before the scrub. One then
+  // stands against one, and the shard must report a conflict.
+  const auto has_conflict_after_snapshot = [&] {
+    const std::vector<NodeId>& members = cluster.get_map().placement[to_integer(shard)];
+    const auto count_replicas = [&](CellCondition condition) {
+      return absl::c_count_if(members, [&](NodeId id) {
+        const Replica* const replica = cluster.get_node(id).find_replica(shard);
+        return replica != nullptr && replica->get_integrity().get_condition() == condition;
+      });
+    };
     const SimulatedNode* const leader = cluster.find_leader(shard);
-    return has_moved && count_intact_replicas() == 2 && leader != nullptr &&
+    return count_replicas(CellCondition::Intact) == 2 &&
+           count_replicas(CellCondition::Unconfirmed) == std::ssize(members) - 2 &&
+           leader != nullptr &&
            !leader->find_replica(shard)->get_leader()->get_hash_conflict().empty();
   };
-  const auto is_repaired = [&] { return !key.starts_with(get_prefix(node, shard)) && has_cell(); };
-  cluster.wait_until(
-      [&] {
-        has_moved |=
-            !absl::c_is_permutation(placement, cluster.get_map().placement[to_integer(shard)]);
-        return is_repaired();
-      },
-      timeout);
-  if (is_repaired()) {
+  if (cluster.wait_until([&] { return !key.starts_with(get_prefix(node, shard)) && has_cell(); },
+                         timeout)) {
     cluster.check_convergence(timeout);
-  } else if (!has_conflict_after_move()) {
+  } else if (!has_conflict_after_snapshot()) {
     cluster.report_violation(fmt::format("{} still lacks {}", node.get_name(), quote_bytes(key)));
   }
 }
