@@ -9,7 +9,9 @@ the effect buffer, the confirmation of Appends by range, result records and the 
 |---|---|---|
 | A process is killed between the write and the sync of a catalog edit. Power fails early in the next start | That start had deleted the files that the edit replaced, so the older catalog listed missing files. A sole replica would lose data | The start syncs the catalog before it deletes anything |
 | Two parts of one transaction wait on one node, and the first fills half of `max_waiting_bytes` | An idle node refused the second part in every attempt. 5 of 6,600 simulator seeds failed liveness | The transaction that fills a pool is admitted whole |
-| One of three replicas silently loses a cell, and a move replaces another before the scrub | One intact replica stood against one, and the shard reported a conflict, as D4 says. The simulator expected a repair | The simulator accepts that conflict, only after a move and with exactly two intact replicas |
+| One of three replicas silently loses a cell, and a move or a lag replaces another with a snapshot before the scrub | One intact replica stood against one, and the shard reported a conflict, as D4 says. The simulator expected a repair | The simulator accepts that conflict, only if exactly two replicas are intact and the others unconfirmed |
+| Two peers restart, and get other frames of a node before its first heartbeat. Or a node reboots while its peers keep its old connections | Their heartbeats echoed a monotonic clock that was not the node's. Its cluster time moved by the difference of the uptimes, 35 hours in one seed of about 200,000, and a record expired early | An echo needs a heartbeat on the present connection, and one from the future is no sample |
+| No log is retained, one replica is intact, and a follower needs a snapshot | Each marker of a scrub outdated that snapshot, and the follower's return started the next scrub | A scrub starts without a follower that is being probed |
 
 The first was found by reading. No power loss of a virtual machine showed it, since there any sync commits all renames and deletions.
 `StoreCrashTest` now stops the store before each sync, keeps or reverts each unsynced entry and write, and opens the result.
@@ -20,6 +22,9 @@ The first attempt recognized only prepares, and so missed the decider's part, wh
 
 For the third, a move could keep the old voter until a scrub has confirmed the new one. Every move would then wait for a scrub,
 in order to repair a state that already gives no wrong answer.
+Two versions of the simulator's rule looked for a move, and each missed a seed: a move before the injection, and a snapshot without a move.
+
+The reboot in the fourth row was found by reading. Random simulations cannot reach it, since their monotonic clocks continue across a reboot.
 
 ## What passed
 
