@@ -175,6 +175,9 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   if (!storage.is_ok()) {
     return storage.get_status();
   }
+  // Recovery precedes the DiskLimiter's first tick, and would otherwise create spare segments for
+  // twice the recovered bytes.
+  storage->wal->limit_spare_bytes(storage->disk_space->get_budget().get_max_wal_bytes());
   loop.update_time();
   HeapReserve heap_reserve(loop, config.settings);
   const Result<std::unique_ptr<Node>> node = Node::open_node(

@@ -25,13 +25,6 @@ std::string DiskLimiter::describe_problem() const {
   return {};
 }
 
-void DiskLimiter::set_budget_source(std::function<DiskBudget()> get_budget) {
-  get_budget_ = std::move(get_budget);
-  // The first write after a recovery precedes the first tick, and would otherwise create spare
-  // segments for twice the recovered bytes.
-  wal_.limit_spare_bytes(get_budget_().get_max_wal_bytes());
-}
-
 void DiskLimiter::run_timers() {
   const Instant now = environment_.clock.get_time();
   const DiskBudget budget = get_budget();

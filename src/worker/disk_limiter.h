@@ -16,7 +16,9 @@ class DiskLimiter {
       : environment_(environment), wal_(wal), history_(history), checkpointer_(checkpointer) {}
 
   // get_budget must not block. Without one, the disk counts as unlimited.
-  void set_budget_source(std::function<DiskBudget()> get_budget);
+  void set_budget_source(std::function<DiskBudget()> get_budget) {
+    get_budget_ = std::move(get_budget);
+  }
   [[nodiscard]] DiskBudget get_budget() const { return get_budget_(); }
   [[nodiscard]] DiskCondition get_condition() const {
     return environment_.peers.get_own_state().disk.condition;
