@@ -24,7 +24,7 @@ For the third, a move could keep the old voter until a scrub has confirmed the n
 in order to repair a state that already gives no wrong answer.
 Two versions of the simulator's rule looked for a move, and each missed a seed: a move before the injection, and a snapshot without a move.
 
-The reboot in the fourth row was found by reading. Random simulations cannot reach it, since their monotonic clocks continue across a reboot.
+The reboot in the fourth row was found by reading. Random simulations could not reach it, since their monotonic clocks continued across a reboot. A power loss now resets them.
 
 ## What passed
 

@@ -74,6 +74,9 @@ void SimulatedNode::stop_process(Failure failure) {
   is_exiting_ = false;
   state_hashes_.clear();
   observer_(*this);
+  if (failure == Failure::PowerLoss) {
+    process_.reset_monotonic_clock();
+  }
 }
 
 void SimulatedNode::begin_shutdown() {

@@ -139,7 +139,6 @@ TEST_F(ExpiryScenario, TakesNoClockSampleFromEchoOfPreviousBoot) {
     return envelope.source == &node.get_host();
   });
   node.stop_process(Failure::PowerLoss);
-  node.get_process().reset_monotonic_clock();
   node.start_process();
   const auto echo_count =
       count_messages<Heartbeat>([&](const Envelope& envelope, const auto& heartbeat) {
