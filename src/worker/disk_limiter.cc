@@ -28,7 +28,13 @@ std::string DiskLimiter::describe_problem() const {
 void DiskLimiter::run_timers() {
   const Instant now = environment_.clock.get_time();
   const DiskBudget budget = get_budget();
-  DiskCondition condition = budget.get_condition();
+  // The checkpoint of the live WAL needs as much space again, and may lag far behind on a busy
+  // node.
+  DiskBudget projected_budget = budget;
+  const std::uint64_t unwritten_bytes = std::min(wal_.get_live_bytes(), budget.free_bytes);
+  projected_budget.free_bytes -= unwritten_bytes;
+  projected_budget.own_bytes += unwritten_bytes;
+  DiskCondition condition = projected_budget.get_condition();
   // A suspended replica needs space to catch up.
   if (condition == DiskCondition::Low && get_condition() == DiskCondition::Occupied) {
     condition = DiskCondition::Occupied;
