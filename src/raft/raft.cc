@@ -19,12 +19,18 @@ void Raft::set_initial_trust(Trust trust) {
   election_.schedule_first_campaign();
 }
 
+// The store may have kept entries whose term the WAL has lost, even without a sign of damage. The
+// replica would otherwise follow a leader of an earlier term.
+void Raft::finish_recovery() {
+  if (const Term term = state_.get_log().get_last_position().term; term > state_.get_term()) {
+    election_.enter_term(term);
+  }
+}
+
 void Raft::exclude_damaged_disk() {
   HardState hard_state = state_.get_hard_state();
   hard_state.is_excluded = true;
   hard_state.is_damaged = true;
-  // The store may have kept entries whose term the WAL has lost.
-  hard_state.term = std::max(hard_state.term, state_.get_log().get_last_position().term);
   state_.set_hard_state(hard_state);
 }
 

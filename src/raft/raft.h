@@ -39,6 +39,8 @@ class Raft {
   void vouch_for_disk();
   // Call when the node joins a cluster. Precondition: the replica is in no term.
   void set_initial_trust(Trust trust);
+  // Call once the store and the WAL have been read.
+  void finish_recovery();
   // V3: call after a recovery that has found the disk corrupt or old.
   void exclude_damaged_disk();
   // V8: a replica that is not verified may then neither vote nor stand for election.

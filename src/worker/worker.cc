@@ -102,6 +102,7 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata,
   for (Replica* replica : replicas_.get_replicas()) {
     replica->get_state().apply_entries();
     replica->get_integrity().read_from_store();
+    replica->get_raft().finish_recovery();
   }
   if (recovery->condition == WalCondition::Damaged || store.has_lost_contents()) {
     COVER_BRANCH("V3_damaged_disk");

@@ -274,6 +274,15 @@ TEST_F(RaftGroupTest, ContinuesAfterASnapshotThatTheTrimmedLogNoLongerReaches) {
   EXPECT_FALSE(link.needs_snapshot());
 }
 
+TEST_F(RaftGroupTest, RecoversTheTermOfStoredEntriesThatTheWalHasLost) {
+  GroupMember member(voters[1], clock_);
+  member.raft.get_state().reset_log(2, {{Term{1}, 1}, {Term{3}, 2}}, {});
+  member.raft.finish_recovery();
+  (void)member.raft.handle_message(voters[0], Append{.term = Term{2}});
+  EXPECT_EQ(member.raft.get_state().get_term(), Term{3});
+  EXPECT_EQ(member.raft.get_state().get_leader_node(), NodeId::None);
+}
+
 TEST_F(RaftGroupTest, TransferKeepsPendingEntriesAndRaisesTheEpoch) {
   const Epoch old_epoch = get_leader(0)->get_served_epoch();
   // Otherwise the new leader would hand the shard back to the preferred one.
