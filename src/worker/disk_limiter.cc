@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace tandemkv {
 
@@ -44,13 +45,18 @@ void DiskLimiter::run_timers() {
   checkpointer_.limit_wal_bytes(wal_bytes);
   wal_.limit_spare_bytes(wal_bytes);
   // Deletions add little to the WAL, and free no space before their checkpoint.
-  if (condition >= DiskCondition::Full) {
+  if (condition != DiskCondition::Ample) {
     frequent_checkpoint_end_ = now + std::chrono::minutes(1);
   }
   if (now < frequent_checkpoint_end_ && now >= next_checkpoint_time_ &&
       environment_.cache_account.dirty_bytes > 0) {
-    next_checkpoint_time_ = now + std::chrono::seconds(2);
-    environment_.checkpoint_signals.request_checkpoint();
+    next_checkpoint_time_ = now + std::chrono::seconds(condition >= DiskCondition::Full ? 2 : 10);
+    // A busy node checkpoints by itself, at a pace that spares its requests.
+    const std::uint64_t checkpoint_count = environment_.counters.checkpoints;
+    if (std::exchange(checkpoint_count_, checkpoint_count) == checkpoint_count ||
+        condition >= DiskCondition::Full) {
+      environment_.checkpoint_signals.request_checkpoint();
+    }
   }
 
   history_.follow_wal();

@@ -38,6 +38,7 @@ class DiskLimiter {
   Instant next_log_time_;
   Instant next_checkpoint_time_;
   Instant frequent_checkpoint_end_;
+  std::uint64_t checkpoint_count_ = 0;  // When next_checkpoint_time_ was set.
   DiskCondition logged_condition_ = DiskCondition::Ample;
 };
 
