@@ -77,6 +77,7 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 
 ## Measurement
 
+- [peer-comparison](peer-comparison.md): A sharded Valkey on the same cores, within the latency limits
 - [baseline](baseline.md): The commit that later ones are timed against
 - [benchmark](benchmark.md): The load generator and its audit
 - [single-machine-limits](single-machine-limits.md): The roofline of one machine
