@@ -164,3 +164,17 @@ So did the million from 91,000,000 at `662c2fe`, with all 78 rare branches, T5 a
 | The same, seed 250728 | The cell was a result record, which a later entry deleted | Open, in the check |
 | No service, seeds 202368 and 232792 | The simulated operator emptied a disk from before the upgrade while a minority was already down | Open, in the simulator |
 | A transaction never committed, seed 369681 | `lock_timeout` was drawn below the time that its sliced read takes | Open, in the simulator |
+
+The same seeds at `ace5a86` had 11 failures. Five were undone moves (also 924513 and 974566). Their root is that a leader changes the
+members by whatever map it has; it should do so without a move only after it has read the map in its own term. Seeds 111758 (a lost
+cell) and 299236 (an unfinished move) were not examined.
+
+Seed 673923 broke an invariant. A corrupt WAL looked like a torn one, while a rolling checkpoint had already stored entries of term 2. The
+replica came back in term 0, followed a deposed leader, and ended its process at the first committed entry that differed. The term was raised to
+that of the stored entries only after detected damage, and now it always is.
+
+## A rebuild that never started
+
+An outside check saw a damaged replica wait for as long as the load lasted. A transfer that is not urgent waited until the leader's
+checkpoint reached the log's base, and the writes moved that base during each checkpoint. It now waits only for the base at the time
+when it became necessary.

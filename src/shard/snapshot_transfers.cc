@@ -48,17 +48,25 @@ void SnapshotTransfers::run_timers() {
     }
   }
   remove_ended_senders();
+  bool is_transfer_needed = false;
   for (FollowerLink& link : leader_.get_progress().get_links()) {
     if (needs_transfer(link) && is_alive(link.node) && !is_damaged(raft_.get_condition())) {
+      is_transfer_needed = true;
       start_transfer(link);
     }
+  }
+  if (!is_transfer_needed) {
+    awaited_checkpoint_index_.reset();
   }
 }
 
 void SnapshotTransfers::start_transfer(FollowerLink& link) {
   const bool is_urgent = leader_.get_progress().is_snapshot_urgent(link.node);
+  if (!awaited_checkpoint_index_) {
+    awaited_checkpoint_index_ = raft_.get_log().get_base_index();
+  }
   // A transfer that overlaps the checkpoint ends sooner, but may send cells twice.
-  if (!is_urgent && state_.get_checkpoint_index() < raft_.get_log().get_base_index()) {
+  if (!is_urgent && state_.get_checkpoint_index() < *awaited_checkpoint_index_) {
     environment_.checkpoint_signals.request_checkpoint();
   } else if (SnapshotLimiter::Permit permit =
                  environment_.snapshot_limiter.try_acquire_permit(is_urgent)) {

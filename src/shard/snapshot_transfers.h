@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "raft/raft_leader.h"
 #include "shard/snapshot_sender.h"
@@ -33,6 +34,9 @@ class SnapshotTransfers {
   RaftLeader& leader_;
   const ShardState& state_;
   std::map<NodeId, SnapshotSender> senders_;
+  // The log's base when a transfer became necessary. Under load, no checkpoint reaches the current
+  // base.
+  std::optional<LogIndex> awaited_checkpoint_index_;
 };
 
 }  // namespace tandemkv

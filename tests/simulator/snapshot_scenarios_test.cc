@@ -273,6 +273,29 @@ TEST_F(SnapshotScenario, CompletesSnapshotTransferThatOutlastsRetainedLog) {
   EXPECT_GT(follower.get_counters().installed_snapshots, 0);
 }
 
+TEST_F(SnapshotScenario, StartsSnapshotTransferWhileWritesOutrunEveryCheckpoint) {
+  use_tiny_storage();
+  options_.replica_count = 5;
+  start_cluster();
+  SimulatedNode& follower = *get_followers().front();
+  follower.stop_process(Failure::ProcessCrash);
+  const TestSession session = open_session();
+  int write_count = 0;
+  const auto write_until = [&](const auto& is_done) {
+    while (!is_done() && write_count < 5000) {
+      const Request request = make_set(Strong, std::to_string(++write_count % 500), "value");
+      ASSERT_TRUE(execute_request(session, request).is_ok());
+    }
+  };
+  write_until([&] { return write_count >= 500; });
+  const auto chunk_count = count_messages<SnapshotChunk>(
+      [](const Envelope&, const SnapshotChunk& chunk) { return chunk.shard == first_shard; });
+  follower.start_process();
+  write_until([&] { return *chunk_count > 0; });
+
+  EXPECT_GT(*chunk_count, 0);
+}
+
 TEST_F(SnapshotScenario, DeletesReplacedGenerationWithoutCheckpoint) {
   use_tiny_storage();
   start_cluster();
