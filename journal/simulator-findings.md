@@ -167,7 +167,8 @@ So did the million from 91,000,000 at `662c2fe`, with all 78 rare branches, T5 a
 
 The same seeds at `ace5a86` had 11 failures. Five were undone moves (also 924513 and 974566). Their root is that a leader changes the
 members by whatever map it has; it should do so without a move only after it has read the map in its own term. Seeds 111758 (a lost
-cell) and 299236 (an unfinished move) were not examined.
+cell) and 299236 (an unfinished move) were not examined. The candidate for a fix is the map version in each view entry, which changes the
+disk format of the control state, and must cope with a map that a forced recovery has set back.
 
 Seed 673923 broke an invariant. A corrupt WAL looked like a torn one, while a rolling checkpoint had already stored entries of term 2. The
 replica came back in term 0, followed a deposed leader, and ended its process at the first committed entry that differed. The term was raised to
