@@ -179,3 +179,6 @@ that of the stored entries only after detected damage, and now it always is.
 An outside check saw a damaged replica wait for as long as the load lasted. A transfer that is not urgent waited until the leader's
 checkpoint reached the log's base, and the writes moved that base during each checkpoint. It now waits only for the base at the time
 when it became necessary.
+
+With that change, 4 of the 400,000 seeds from 2,000,000 failed, none with a wrong answer. By their traces, 2066501 is an undone move, and
+in 2161112 an emptied node cannot join. In 2203308 and 2263213 a replica still lacks the cell of a result record. None was traced to its root.
