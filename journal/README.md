@@ -45,6 +45,7 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 - [tcp-or-udp](tcp-or-udp.md): TCP or UDP for thousands of clients
 - [fan-in](fan-in.md): The cost of fan-in, and connection storms
 - [core-pinning](core-pinning.md): Pinning event loops to cores
+- [tail-latency](tail-latency.md): The reference run, the order of an iteration, and the limits that are missed
 - [bounded-work](bounded-work.md): Bounding the work of one loop iteration
 - [overload](overload.md): Behavior beyond capacity
 - [link-window](link-window.md): Replication over a slow link
@@ -80,6 +81,7 @@ describe the code at the time of writing; [docs/](../docs/) describes the presen
 - [peer-comparison](peer-comparison.md): A sharded Valkey on the same cores, within the latency limits
 - [baseline](baseline.md): The commit that later ones are timed against
 - [benchmark](benchmark.md): The load generator and its audit
+- [performance-0.1](performance-0.1.md): The measurements of version 0.1.0
 - [single-machine-limits](single-machine-limits.md): The roofline of one machine
 - [multi-machine](multi-machine.md): What separate machines showed
 - [scale-runs](scale-runs.md): Every run on separate machines, by commit
