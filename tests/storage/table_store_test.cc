@@ -178,6 +178,20 @@ TEST_F(TableStoreTest, UnreadableFileIsNotCorruption) {
   EXPECT_FALSE(exists(get_set_aside_path()));
 }
 
+TEST_F(TableStoreTest, UnreadableValueFileIsNotCorruption) {
+  reopen_store();
+  Pairs pairs;
+  for (char name = 'a'; name <= 'z'; ++name) {
+    pairs.emplace_back(prefix_ + name, make_random_bytes(random_, 100 * kibibyte));
+  }
+  write_pairs(pairs);
+  store.reset();
+  const fs::path values = list_files(".values").at(0);
+  remove(values);
+  create_symlink(values, values);
+  EXPECT_THAT(open_store().get_status().message, HasSubstr("cannot open the record store"));
+}
+
 TEST_F(TableStoreTest, ReclaimsSpaceOfDeletedRange) {
   reopen_store();
   const fs::path table = list_files(".table").front();

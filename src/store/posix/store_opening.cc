@@ -60,10 +60,15 @@ std::optional<OpenFailure> check_files(const OpenedStore& store, ShardId last_sh
   const std::shared_ptr<const PartitionList> partitions = store.catalog.get_partitions();
   for (const auto& partition : *partitions) {
     for (const TableInfo& table : partition->tables) {
-      if (const std::string name = get_file_name(table.file, table_extension);
-          faccessat(store.directory.lock.get_number(), name.c_str(), R_OK, AT_EACCESS) != 0 &&
-          (errno == EACCES || errno == EPERM || errno == ELOOP)) {
-        return OpenFailure{make_file_error("cannot read", store.directory.path / name).message};
+      std::vector<std::string> names{get_file_name(table.file, table_extension)};
+      for (const ValueFileUsage& usage : table.value_files) {
+        names.push_back(get_file_name(usage.file, values_extension));
+      }
+      for (const std::string& name : names) {
+        if (faccessat(store.directory.lock.get_number(), name.c_str(), R_OK, AT_EACCESS) != 0 &&
+            (errno == EACCES || errno == EPERM || errno == ELOOP)) {
+          return OpenFailure{make_file_error("cannot read", store.directory.path / name).message};
+        }
       }
     }
   }
