@@ -53,6 +53,14 @@ Links had waited their turn among all ready connections. On a full network queue
 seconds, so longer timeouts alone only postponed the election. Socket priority for links was not built:
 snapshots use them too, and would starve the replies to clients.
 
+`uplink_overload` later proved intermittent, and is probably worse than in the release. On the same seven 8-core VMs it failed 6 of 28 runs at
+`b04776d`, and 1 of 28 at `701bbb9`. The test is unchanged, and the fault is open.
+
+- Three runs had 10 to 14 elections, and lost 1,500 to 5,100 causal writes, which their sessions were told. In the two that were read, node 1's
+  links began to close 10 s after the limit began. The suspect is `TCP_USER_TIMEOUT` on a queue that stays full.
+- In two runs a healthy node handed over its leaderships because "clients cannot reach it" (H4). The suspect is a pause of the one process that holds all clients.
+- The sixth had two elections and was not read.
+
 The cost: an election had moved the load off the slow node. With 2.5% of a core, 34,213 requests now
 failed instead of 215, and as timeouts, since clients with few requests each do not detect the queue.
 A failure during congestion is detected up to 2.7 s later. Handing over leaderships was not tried.
