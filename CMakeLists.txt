@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tandemkv VERSION 0.2.0 LANGUAGES C CXX)
+project(tandemkv VERSION 0.3.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -44,3 +44,5 @@ if(TANDEMKV_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)
 endif()
+
+include(cmake/precompiled_headers.cmake)

@@ -43,6 +43,11 @@ class Backend {
                                        ReplyCallback callback) = 0;
   virtual RequestNumber submit_flush(std::size_t session_index, ReplyCallback callback) = 0;
   virtual void poll_events(std::chrono::microseconds timeout) = 0;
+  // The subscription belongs to the session's client, and lasts as long as the backend.
+  virtual void subscribe_key(std::size_t /*session_index*/, const std::string& /*key*/,
+                             const NotificationCallback& /*callback*/) {
+    throw std::runtime_error("this target has no subscriptions");
+  }
   // A hint that the session will submit a request soon.
   virtual void prefetch_session(std::size_t /*session_index*/) const {}
 

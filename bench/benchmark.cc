@@ -28,7 +28,7 @@ constexpr std::uint64_t min_fan_in_client_count = 100;
 constexpr double multiplexed_actions_per_thread = 100'000;
 constexpr double fan_in_actions_per_thread = 25'000;
 constexpr double history_cost_factor = 3;
-// Covers the barrier's polling interval and the last worker's request.
+// Covers the last worker's requests.
 constexpr std::chrono::seconds common_start_delay(2);
 
 class Worker {
@@ -71,7 +71,7 @@ class Worker {
     }
     if (has_stage("clean")) {
       if (is_coordinated() && has_stage("run")) {
-        get_coordinator().wait_for_barrier(make_stage_key("ran"));
+        get_coordinator().wait_for_most_workers(make_stage_key("ran"));
       }
       run_on_threads(
           [&](Partition partition, std::size_t) { delete_records(context_, partition); });
@@ -246,16 +246,27 @@ class Worker {
       start_time = system_clock::time_point(
           duration_cast<system_clock::duration>(duration<double>(*options_.start_unix_seconds)));
     } else if (options_.worker_count > 1) {
-      get_coordinator().wait_for_barrier(make_stage_key("ready"));
-      start_time = get_coordinator().agree_on_time(make_stage_key("start"),
-                                                   system_clock::now() + common_start_delay);
-    }
-    const duration<double> lateness = system_clock::now() - start_time;
-    if (lateness.count() > workload_.warmup_seconds + 1) {
-      throw std::runtime_error(fmt::format(
-          "the start time passed {:.1f} s before this worker was ready", lateness.count()));
+      get_coordinator().wait_for_most_workers(make_stage_key("ready"));
+      start_time = get_coordinator().agree_on_time(
+          make_stage_key("start"),
+          system_clock::now() + get_coordinator().get_poll_interval() + common_start_delay);
     }
     return steady_clock::now() + (start_time - system_clock::now());
+  }
+
+  // The other workers have started. This one still audits its share, so their audit is complete.
+  [[nodiscard]] RunResult skip_load(duration<double> lateness) const {
+    const std::string message =
+        fmt::format("the start time passed {:.1f} s before this worker was ready",
+                    lateness.count() + workload_.warmup_seconds);
+    if (options_.worker_count == 1) {
+      throw std::runtime_error(message);
+    }
+    fmt::print(stderr, "warning: {}, so it offers no load\n", message);
+    RunResult result = make_empty_result();
+    result.run_workers = {options_.worker_index};
+    result.late_worker_count = 1;
+    return result;
   }
 
   RunResult generate_load() {
@@ -272,6 +283,10 @@ class Worker {
     const steady_clock::time_point window_start =
         choose_start_time() +
         duration_cast<steady_clock::duration>(duration<double>(workload_.warmup_seconds));
+    if (const duration<double> lateness = steady_clock::now() - window_start;
+        lateness.count() > 1) {
+      return skip_load(lateness);
+    }
     std::future<RunResult> monitor = std::async(std::launch::async, [&] {
       return monitor_run(workload_, target_, options_.worker_index == 0, window_start);
     });
@@ -291,8 +306,11 @@ class Worker {
   }
 
   RunResult audit_data() {
+    if (options_.checks_invariants_only && workload_.account_set_index) {
+      throw std::runtime_error("--invariants-only is not available with player.account_count");
+    }
     if (is_coordinated() && !options_.checks_invariants_only) {
-      get_coordinator().wait_for_barrier(make_stage_key("ran"));
+      get_coordinator().wait_for_most_workers(make_stage_key("ran"));
     }
     fmt::print(stderr, "auditing\n");
     RunResult result = merge_threads(

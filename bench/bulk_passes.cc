@@ -7,7 +7,7 @@
 #include <numeric>
 #include <stdexcept>
 
-#include "bench/field_checker.h"
+#include "bench/record_auditor.h"
 #include "bench/values.h"
 #include "common/keys.h"
 
@@ -20,6 +20,15 @@ constexpr std::size_t max_batch_operation_count = 512;
 constexpr std::size_t max_write_batch_bytes = 256 << 10;
 constexpr std::chrono::milliseconds request_timeout(10'000);
 constexpr std::chrono::milliseconds poll_timeout(5);
+// A client refuses at once, so without a delay the retries would take a whole core.
+constexpr std::chrono::milliseconds retry_delay(20);
+
+struct RecordRange {
+  std::size_t set_index = 0;
+  std::uint64_t first_index = 0;
+  std::uint64_t record_count = 0;
+  bool has_account_ordinals = false;  // The indexes are arguments of KeySpace::get_account.
+};
 
 // Sends idempotent operations on each record of a partition, batched by shard, with retries.
 class BulkPass {
@@ -35,15 +44,19 @@ class BulkPass {
         {1, session_count, {.default_timeout = request_timeout, .use_witnesses = false}});
   }
 
-  void visit_set(std::size_t set_index, const OperationAdder& add_operations,
-                 const ResultHandler& handle_results = {}) {
-    const RecordSet& set = context_.workload.record_sets[set_index];
+  void visit_range(const RecordRange& range, const OperationAdder& add_operations,
+                   const ResultHandler& handle_results = {}) {
+    const std::size_t set_index = range.set_index;
     const std::size_t batch_size = get_batch_size(set_index, static_cast<bool>(handle_results));
     handle_results_ = handle_results;
     std::vector<Batch> batches(context_.key_space.get_shard_count());
     std::string key;
-    for (std::uint64_t index = partition_.index; index < set.record_count;
-         index += partition_.count) {
+    for (std::uint64_t offset = partition_.index; offset < range.record_count;
+         offset += partition_.count) {
+      std::uint64_t index = range.first_index + offset;
+      if (range.has_account_ordinals) {
+        index = context_.key_space.get_account(index).record_index;
+      }
       Batch& batch = batches[context_.key_space.make_key(set_index, index, key)];
       batch.records.push_back({set_index, index, hash_bytes(key)});
       add_operations(batch.records.back(), key, batch.request);
@@ -62,7 +75,6 @@ class BulkPass {
   struct Batch {
     Request request{Consistency::Strong};
     std::vector<RecordReference> records;
-    std::chrono::steady_clock::time_point deadline;
   };
 
   [[nodiscard]] std::size_t get_batch_size(std::size_t set_index, bool is_read) const {
@@ -79,7 +91,6 @@ class BulkPass {
 
   void queue_batch(Batch& batch) {
     if (!batch.request.get_encoded_operations().empty()) {
-      batch.deadline = std::chrono::steady_clock::now() + context_.recovery_timeout;
       queued_batches_.push_back(std::make_shared<Batch>(std::move(batch)));
       drain_queue(1);
     }
@@ -89,7 +100,8 @@ class BulkPass {
   // Returns when every queued batch is submitted and min_idle_count sessions are idle.
   void drain_queue(std::size_t min_idle_count) {
     while (true) {
-      while (!queued_batches_.empty() && !idle_sessions_.empty()) {
+      while (!queued_batches_.empty() && !idle_sessions_.empty() &&
+             std::chrono::steady_clock::now() >= retry_time_) {
         submit_batch(queued_batches_.back(), idle_sessions_.back());
         queued_batches_.pop_back();
         idle_sessions_.pop_back();
@@ -109,16 +121,19 @@ class BulkPass {
     backend_->submit_request(session_index, batch->request, [=, this](const Reply& reply) {
       idle_sessions_.push_back(session_index);
       const ErrorCode code = reply.status.code;
+      const auto now = std::chrono::steady_clock::now();
       if (reply.is_ok()) {
+        progress_time_ = now;
         const std::size_t results_per_record = reply.results.size() / batch->records.size();
         for (std::size_t index = 0; handle_results_ && index < batch->records.size(); ++index) {
           handle_results_(batch->records[index], &reply.results[index * results_per_record]);
         }
       } else if (code == ErrorCode::InvalidArgument || code == ErrorCode::Unauthorized ||
-                 std::chrono::steady_clock::now() > batch->deadline) {
+                 now > progress_time_ + context_.recovery_timeout) {
         error_message_ = fmt::format("a bulk request failed with {}: {}", get_error_name(code),
                                      reply.status.message);
       } else {
+        retry_time_ = now + retry_delay;
         queued_batches_.push_back(batch);
       }
     });
@@ -129,76 +144,11 @@ class BulkPass {
   ResultHandler handle_results_;
   std::vector<std::size_t> idle_sessions_;
   std::vector<std::shared_ptr<Batch>> queued_batches_;
+  // Of the last success. An unavailable shard's batches soon occupy every session.
+  std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point retry_time_;
   std::string error_message_;
   std::unique_ptr<Backend> backend_;  // Last: its destructor may run callbacks.
-};
-
-class RecordAuditor {
- public:
-  RecordAuditor(const RunContext& context, RunResult& result)
-      : context_(context),
-        ledger_(result.ledger),
-        checker_(context.workload, context.key_space, result.violations) {}
-
-  [[nodiscard]] bool has_inventory(std::size_t set_index) const {
-    return set_index == player_set_index && context_.workload.has_items;
-  }
-
-  // results holds one per field of the set, then the inventory.
-  void audit_record(const RecordReference& record, const OperationResult* results) {
-    for (const FieldSpec& field : context_.workload.record_sets[record.set_index].fields) {
-      audit_field(record, field, *results++);
-    }
-    if (!has_inventory(record.set_index)) {
-      return;
-    }
-    for (std::uint64_t index = 0; index < context_.workload.initial_item_count; ++index) {
-      count_item(record, make_initial_item_field(record.record_index, index), 1);
-    }
-    for (const Field& item : results->fields) {
-      checker_.check_value(record, item.name, item.value);
-      count_item(record, item.name, -1);
-    }
-  }
-
- private:
-  void count_item(const RecordReference& record, std::string_view item, std::int64_t amount) {
-    ledger_.add_entry({Account::ItemOwners, hash_cell(record.key_hash, item), amount});
-    ledger_.add_entry({Account::ItemCopies, hash_bytes(item), amount});
-  }
-
-  Auction& get_auction(const RecordReference& record) {
-    std::string key;
-    context_.key_space.make_key(record.set_index, record.record_index, key);
-    return ledger_.get_auction(key);
-  }
-
-  void audit_field(const RecordReference& record, const FieldSpec& field,
-                   const OperationResult& result) {
-    const auto [integer, tag] = checker_.check_field(record, field, result.value, result.elements);
-    const std::uint64_t cell_hash = hash_cell(record.key_hash, field.name);
-    if (field.owned_index) {
-      ledger_.subtract_entry({Account::OwnValues, cell_hash, tag.version});
-    } else if (field.role == FieldRole::Counter) {
-      ledger_.subtract_entry({Account::Counters, cell_hash, integer});
-    } else if (field.role == FieldRole::Coins) {
-      ledger_.add_entry({Account::CoinBalances, cell_hash, field.initial_integer - integer});
-      ledger_.add_entry({Account::CoinTotal, 0, field.initial_integer - integer});
-    } else if (field.role == FieldRole::Owner && result.value) {
-      ledger_.subtract_entry({Account::ItemOwners, cell_hash, std::int64_t{tag.writer} + 1});
-      ledger_.add_entry({Account::ItemCopies,
-                         hash_bytes(make_drop_item_field(record.set_index, record.record_index)),
-                         1});
-    } else if (field.role == FieldRole::Price && result.value) {
-      get_auction(record).final_price = integer;
-    } else if (field.role == FieldRole::Bidder && result.value) {
-      get_auction(record).final_winner = tag.writer;
-    }
-  }
-
-  const RunContext& context_;
-  Ledger& ledger_;
-  FieldChecker checker_;
 };
 
 void add_initial_fields(const RunContext& context, const RecordReference& record,
@@ -218,7 +168,7 @@ void add_initial_fields(const RunContext& context, const RecordReference& record
       request.set_integer(key, field.name, field.initial_integer);
     }
   }
-  if (record.set_index == player_set_index) {
+  if (context.workload.holds_players(record.set_index)) {
     for (std::uint64_t index = 0; index < context.workload.initial_item_count; ++index) {
       set_value(make_initial_item_field(record.record_index, index), item_value_bytes);
     }
@@ -228,43 +178,76 @@ void add_initial_fields(const RunContext& context, const RecordReference& record
   }
 }
 
-std::vector<std::size_t> get_set_indexes(const Workload& workload, bool is_persistent) {
-  std::vector<std::size_t> indexes;
-  for (std::size_t index = 0; index < workload.record_sets.size(); ++index) {
-    if (workload.record_sets[index].is_persistent == is_persistent) {
-      indexes.push_back(index);
+std::vector<RecordRange> get_ranges(const Workload& workload, bool is_persistent) {
+  std::vector<RecordRange> ranges;
+  for (const Group& group : workload.groups) {
+    if (!is_persistent && workload.owns_sessions(group) && !group.uses_accounts) {
+      ranges.push_back({player_set_index, group.first_session, group.session_count});
     }
   }
-  return indexes;
+  for (std::size_t index = player_set_index + 1; index < workload.record_sets.size(); ++index) {
+    if (workload.record_sets[index].is_persistent == is_persistent) {
+      ranges.push_back({index, 0, workload.record_sets[index].record_count});
+    }
+  }
+  return ranges;
+}
+
+std::vector<RecordRange> get_audited_ranges(const Workload& workload) {
+  std::vector<RecordRange> ranges = get_ranges(workload, false);
+  if (const std::optional<std::size_t> set_index = workload.account_set_index) {
+    for (const Group& group : workload.groups) {
+      if (workload.owns_sessions(group) && group.uses_accounts) {
+        ranges.push_back({*set_index, group.first_session, group.session_count, true});
+      }
+    }
+    ranges.push_back({*set_index, workload.session_count, workload.max_login_count, true});
+  }
+  return ranges;
 }
 
 }  // namespace
 
 void load_records(const RunContext& context, Partition partition, bool is_persistent) {
   BulkPass pass(context, partition);
-  for (const std::size_t set_index : get_set_indexes(context.workload, is_persistent)) {
-    pass.visit_set(set_index, std::bind_front(add_initial_fields, std::cref(context)));
+  for (const RecordRange& range : get_ranges(context.workload, is_persistent)) {
+    pass.visit_range(range, std::bind_front(add_initial_fields, std::cref(context)));
   }
 }
 
 RunResult audit_records(const RunContext& context, Partition partition) {
   RunResult result;
-  RecordAuditor auditor(context, result);
+  RecordAuditor auditor(context.workload, context.key_space, RecordAuditor::Mode::Audit,
+                        result.ledger, result.violations);
   BulkPass pass(context, partition);
-  for (const std::size_t set_index : get_set_indexes(context.workload, false)) {
-    pass.visit_set(
-        set_index,
+  for (const RecordRange& range : get_audited_ranges(context.workload)) {
+    const std::vector<FieldSpec>& specs = context.workload.record_sets[range.set_index].fields;
+    const bool has_inventory =
+        context.workload.has_items && context.workload.holds_players(range.set_index);
+    // It reads field by field, since Valkey and etcd have no records.
+    pass.visit_range(
+        range,
         [&](const RecordReference&, const std::string& key, Request& request) {
-          for (const FieldSpec& field : context.workload.record_sets[set_index].fields) {
-            request.get_field(key, field.name);
+          for (const FieldSpec& spec : specs) {
+            request.get_field(key, spec.name);
           }
-          if (auditor.has_inventory(set_index)) {
+          if (has_inventory) {
             request.get_prefix(key, item_prefix);
           }
         },
         [&](const RecordReference& record, const OperationResult* results) {
+          std::vector<Field> fields =
+              has_inventory ? results[specs.size()].fields : std::vector<Field>();
+          for (const FieldSpec& spec : specs) {
+            if (const OperationResult& field = *results++; field.value || !field.elements.empty()) {
+              fields.push_back({.name = spec.name,
+                                .is_list = !field.value,
+                                .value = field.value.value_or(""),
+                                .elements = field.elements});
+            }
+          }
           ++result.audited_record_count;
-          auditor.audit_record(record, results);
+          auditor.audit_record(record, fields);
         });
   }
   return result;
@@ -272,8 +255,8 @@ RunResult audit_records(const RunContext& context, Partition partition) {
 
 void delete_records(const RunContext& context, Partition partition) {
   BulkPass pass(context, partition);
-  for (const std::size_t set_index : get_set_indexes(context.workload, false)) {
-    pass.visit_set(set_index, [](const RecordReference&, const std::string& key, Request& request) {
+  for (const RecordRange& range : get_ranges(context.workload, false)) {
+    pass.visit_range(range, [](const RecordReference&, const std::string& key, Request& request) {
       request.delete_record(key);
     });
   }

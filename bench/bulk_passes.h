@@ -9,8 +9,9 @@ namespace tandemkv::bench {
 
 // Writes the initial fields of the record sets whose is_persistent equals the argument.
 void load_records(const RunContext& context, Partition partition, bool is_persistent);
-// Reads and checks every record that is not persistent. The result's ledger holds the initial
-// state minus what was read, so it balances when merged with the ledgers of the sessions.
+// Reads and checks every record that is not persistent, and the accounts that the run visited. The
+// result's ledger holds the initial state minus what was read, so it balances when merged with the
+// ledgers of the sessions.
 RunResult audit_records(const RunContext& context, Partition partition);
 // Deletes every record that is not persistent.
 void delete_records(const RunContext& context, Partition partition);

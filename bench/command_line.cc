@@ -41,8 +41,8 @@ void add_load_options(CLI::App& app, BenchmarkOptions& options) {
       ->check(CLI::Range(0, 1'000'000'000))
       ->capture_default_str();
   app.add_option("--batch-interval-us", options.batch_interval_us,
-                 "A busy client sends at most this often")
-      ->check(CLI::Range(0, 1000))
+                 "Longest wait of a request for its batch")
+      ->check(CLI::Range(0, 10000))
       ->capture_default_str();
   app.add_flag("--no-witnesses", options.skips_witnesses, "Strong writes wait for their commit");
   app.add_flag("--idle-round-trip", options.measures_idle_round_trip,

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "common/keys.h"
@@ -13,6 +14,8 @@ using std::chrono::milliseconds;
 using std::chrono::steady_clock;
 
 constexpr milliseconds retry_interval(200);
+constexpr milliseconds poll_interval_per_worker(10);
+constexpr std::chrono::seconds late_worker_timeout(30);
 constexpr std::size_t result_chunk_bytes = 1 << 20;
 constexpr std::size_t max_listed_worker_count = 20;
 
@@ -44,7 +47,7 @@ Reply Coordinator::execute_request(const Request& request) {
       throw std::runtime_error(fmt::format("a request between workers failed with {}: {}",
                                            get_error_name(code), reply.status.message));
     }
-    std::this_thread::sleep_for(retry_interval);
+    std::this_thread::sleep_for(get_poll_interval());
   }
 }
 
@@ -54,32 +57,63 @@ void Coordinator::join_barrier(const std::string& key) {
                       .require_absent(key, name)
                       .set_field(key, name, "joined")
                       .increment_field(key, make_count_field(), 1));
+  const Reply reply = execute_request(Request().get_field(key, make_count_field()));
+  if (reply.results.at(0).value == std::to_string(worker_.count)) {
+    execute_request(Request().set_field(key, "complete", "true"));
+  }
 }
 
 bool Coordinator::has_joined_barrier(const std::string& key) {
-  const Reply reply = execute_request(Request().get_field(key, make_worker_name(worker_.index)));
-  return reply.results.at(0).value.has_value();
+  const Reply reply = execute_request(
+      Request().get_field(key, make_worker_name(worker_.index)).get_field(key, "complete"));
+  return reply.results.at(0).value || reply.results.at(1).value;
 }
 
-void Coordinator::wait_for_barrier(const std::string& key) {
-  const auto deadline = steady_clock::now() + timeout_;
-  const Request request = Request().get_field(key, make_count_field());
-  while (execute_request(request).results.at(0).value != std::to_string(worker_.count)) {
-    if (steady_clock::now() > deadline) {
-      std::vector<std::uint64_t> missing_workers;
-      for (std::uint64_t index = 0;
-           index < worker_.count && missing_workers.size() < max_listed_worker_count; ++index) {
-        if (!execute_request(Request().get_field(key, make_worker_name(index)))
-                 .results.at(0)
-                 .value) {
-          missing_workers.push_back(index);
-        }
-      }
-      throw std::runtime_error(
-          fmt::format("barrier {} timed out after {} s; the first missing workers are {}",
-                      quote_bytes(key), timeout_.count(), fmt::join(missing_workers, ", ")));
+milliseconds Coordinator::get_poll_interval() const {
+  return std::max<milliseconds>(retry_interval, poll_interval_per_worker * worker_.count);
+}
+
+std::vector<std::uint64_t> Coordinator::list_missing_workers(const std::string& key) {
+  const Reply reply = execute_request(Request().get_record(key));
+  const std::vector<Field>& fields = reply.results.at(0).fields;
+  std::vector<std::uint64_t> missing_workers;
+  for (std::uint64_t index = 0; index < worker_.count; ++index) {
+    if (std::ranges::find(fields, make_worker_name(index), &Field::name) == fields.end()) {
+      missing_workers.push_back(index);
     }
-    std::this_thread::sleep_for(retry_interval);
+  }
+  return missing_workers;
+}
+
+void Coordinator::wait_for_most_workers(const std::string& key) {
+  wait_for_workers(key, (worker_.count + 15) / 20);  // One of 5, and then one more per 20.
+}
+
+void Coordinator::wait_for_workers(const std::string& key, std::uint64_t max_missing_count) {
+  auto deadline = steady_clock::now() + timeout_;
+  const Request request = Request().get_field(key, make_count_field()).get_field(key, "complete");
+  while (steady_clock::now() < deadline) {
+    const Reply reply = execute_request(request);
+    const std::uint64_t missing_count =
+        worker_.count - static_cast<std::uint64_t>(reply.results.at(0).get_integer().value_or(0));
+    if (missing_count == 0 || reply.results.at(1).value) {
+      return;
+    }
+    if (missing_count <= max_missing_count) {
+      deadline = std::min(deadline, steady_clock::now() + late_worker_timeout);
+    }
+    std::this_thread::sleep_for(get_poll_interval());
+  }
+  std::vector<std::uint64_t> missing_workers = list_missing_workers(key);
+  if (missing_workers.size() > max_missing_count) {
+    missing_workers.resize(std::min(missing_workers.size(), max_listed_worker_count));
+    throw std::runtime_error(
+        fmt::format("barrier {} timed out after {} s; the first missing workers are {}",
+                    quote_bytes(key), timeout_.count(), fmt::join(missing_workers, ", ")));
+  }
+  if (!missing_workers.empty()) {
+    fmt::print(stderr, "warning: passing barrier {} without workers {}\n", quote_bytes(key),
+               fmt::join(missing_workers, ", "));
   }
 }
 
@@ -106,8 +140,12 @@ void Coordinator::publish_result(const std::string& key, const RunResult& result
 }
 
 void Coordinator::collect_results(const std::string& key, RunResult& total) {
-  wait_for_barrier(key);
+  wait_for_most_workers(key);
+  const std::vector<std::uint64_t> missing_workers = list_missing_workers(key);
   for (std::uint64_t index = 0; index < worker_.count; ++index) {
+    if (std::ranges::binary_search(missing_workers, index)) {
+      continue;
+    }
     const std::string result_key = fmt::format("{}:{}", key, make_worker_name(index));
     const Reply reply = execute_request(Request().get_record(result_key));
     std::string bytes;

@@ -11,12 +11,6 @@
 
 namespace tandemkv::bench {
 
-struct RecordReference {
-  std::size_t set_index = 0;
-  std::uint64_t record_index = 0;
-  std::uint64_t key_hash = 0;
-};
-
 // The checks that hold for any read at any time. The sessions and the audit share them.
 class FieldChecker {
  public:

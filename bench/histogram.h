@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <nlohmann/json.hpp>
+#include <utility>
 #include <vector>
 
 namespace tandemkv::bench {
@@ -46,16 +47,31 @@ class BasicHistogram {
     for (std::size_t index = 0; index < bucket_counts_.size(); ++index) {
       cumulative_count += bucket_counts_[index];
       if (static_cast<double>(cumulative_count) >= rank) {
-        const std::size_t shift = std::max<std::size_t>(index >> precision_bits, 1) - 1;
-        return std::min(((index - (shift << precision_bits) + 1) << shift) - 1, max_value_);
+        return std::min(get_upper_bound(index), max_value_);
       }
     }
     return max_value_;
   }
 
+  // The upper bound and the count of each bucket that has a value.
+  [[nodiscard]] std::vector<std::pair<std::uint64_t, std::uint64_t>> list_buckets() const {
+    std::vector<std::pair<std::uint64_t, std::uint64_t>> buckets;
+    for (std::size_t index = 0; index < bucket_counts_.size(); ++index) {
+      if (bucket_counts_[index] > 0) {
+        buckets.emplace_back(get_upper_bound(index), bucket_counts_[index]);
+      }
+    }
+    return buckets;
+  }
+
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(BasicHistogram, bucket_counts_, value_count_, max_value_)
 
  private:
+  static std::uint64_t get_upper_bound(std::size_t index) {
+    const std::size_t shift = std::max<std::size_t>(index >> precision_bits, 1) - 1;
+    return ((index - (shift << precision_bits) + 1) << shift) - 1;
+  }
+
   std::vector<std::uint64_t> bucket_counts_;
   std::uint64_t value_count_ = 0;
   std::uint64_t max_value_ = 0;

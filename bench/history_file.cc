@@ -43,6 +43,14 @@ class HistoryFile::RecordedBackend final : public Backend {
     return number;
   }
 
+  void subscribe_key(std::size_t session_index, const std::string& key,
+                     const NotificationCallback& callback) override {
+    backend_->subscribe_key(session_index, key, [=, this](const Notification& notification) {
+      recorder_.record_notification(get_time(), get_session_key(session_index), notification);
+      callback(notification);
+    });
+  }
+
   void poll_events(std::chrono::microseconds timeout) override {
     backend_->poll_events(timeout);
     if (recorder_.get_history().outcomes.size() >= events_per_write) {

@@ -10,11 +10,19 @@ namespace tandemkv::bench {
 namespace {
 
 // Equal for two persistent sets exactly if one can stand in for the other.
-std::uint64_t hash_definition(const RecordSet& set) {
+std::uint64_t hash_definition(const Workload& workload, const RecordSet& set) {
   std::uint64_t hash = set.record_count;
+  if (workload.reserved_shard) {
+    hash = combine_hashes(hash, *workload.reserved_shard);
+  }
+  if (workload.holds_players(&set - workload.record_sets.data())) {
+    hash = combine_hashes(hash, workload.initial_item_count);
+  }
   Random random(0);
   for (const FieldSpec& field : set.fields) {
-    hash = combine_hashes(hash, hash_bytes(field.name));
+    if (field.initial_size || field.initial_integer != 0) {
+      hash = combine_hashes(hash + field.initial_integer, hash_bytes(field.name));
+    }
     for (int sample_index = 0; field.initial_size && sample_index < 1000; ++sample_index) {
       hash = combine_hashes(hash, field.initial_size->draw_size(random));
     }
@@ -25,11 +33,15 @@ std::uint64_t hash_definition(const RecordSet& set) {
 }  // namespace
 
 KeySpace::KeySpace(const Workload& workload, std::string_view run_id, std::uint32_t shard_count)
-    : workload_(workload), shard_count_(shard_count), probe_keys_(make_key_per_shard(shard_count)) {
+    : workload_(workload),
+      shard_count_(shard_count),
+      run_hash_(static_cast<std::uint32_t>(hash_bytes(run_id))),
+      probe_keys_(make_key_per_shard(shard_count)) {
   for (const RecordSet& set : workload.record_sets) {
-    key_prefixes_.push_back(set.is_persistent
-                                ? fmt::format("{:08x}:{}:", hash_definition(set) >> 32, set.name)
-                                : fmt::format("{}:{}:", run_id, set.name));
+    key_prefixes_.push_back(
+        set.is_persistent
+            ? fmt::format("{:08x}:{}:", hash_definition(workload, set) >> 32, set.name)
+            : fmt::format("{}:{}:", run_id, set.name));
   }
   if (workload.reserved_shard && (shard_count < 2 || *workload.reserved_shard >= shard_count)) {
     throw std::runtime_error(
@@ -45,7 +57,8 @@ std::uint32_t KeySpace::get_shard(std::string_view key) const {
 bool KeySpace::is_on_reserved_shard(std::size_t set_index, std::uint64_t record_index) const {
   if (set_index == player_set_index) {
     for (const Group& group : workload_.groups) {
-      if (record_index < group.first_session + group.session_count) {
+      if (workload_.owns_sessions(group) &&
+          record_index < group.first_session + group.session_count) {
         return group.is_on_reserved_shard;
       }
     }
@@ -69,12 +82,24 @@ std::uint32_t KeySpace::make_key(std::size_t set_index, std::uint64_t record_ind
   return shard;
 }
 
-std::string make_initial_item_field(std::uint64_t player_index, std::uint64_t item_index) {
-  return fmt::format("{}{}.{}", item_prefix, player_index, item_index);
+RecordReference KeySpace::get_account(std::uint64_t ordinal) const {
+  // A prime above every record_count, so that distinct ordinals give distinct accounts.
+  constexpr std::uint64_t stride = 2'654'435'761;
+  const std::size_t set_index = workload_.account_set_index.value();
+  return {set_index,
+          (run_hash_ + ordinal * stride) % workload_.record_sets[set_index].record_count};
 }
 
-std::string make_drop_item_field(std::size_t set_index, std::uint64_t record_index) {
-  return fmt::format("{}d{}.{}", item_prefix, set_index, record_index);
+std::string KeySpace::make_drop_item_field(std::size_t set_index,
+                                           std::uint64_t record_index) const {
+  // Accounts keep the items of earlier runs.
+  return workload_.account_set_index
+             ? fmt::format("{}d{}.{}.{:x}", item_prefix, set_index, record_index, run_hash_)
+             : fmt::format("{}d{}.{}", item_prefix, set_index, record_index);
+}
+
+std::string make_initial_item_field(std::uint64_t player_index, std::uint64_t item_index) {
+  return fmt::format("{}{}.{}", item_prefix, player_index, item_index);
 }
 
 }  // namespace tandemkv::bench

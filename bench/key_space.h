@@ -10,6 +10,12 @@
 
 namespace tandemkv::bench {
 
+struct RecordReference {
+  std::size_t set_index = 0;
+  std::uint64_t record_index = 0;
+  std::uint64_t key_hash = 0;
+};
+
 // Names the records of one run. Keys start with the run id, so runs do not disturb each other.
 class KeySpace {
  public:
@@ -26,6 +32,12 @@ class KeySpace {
     return probe_keys_[shard];
   }
   [[nodiscard]] std::uint32_t get_shard_count() const { return shard_count_; }
+  // A run visits the accounts in an order of its own. The ordinal of a session's first account is
+  // the session's index, and the ordinals of the logins follow those.
+  [[nodiscard]] RecordReference get_account(std::uint64_t ordinal) const;
+  // The inventory field of the item from a drop record.
+  [[nodiscard]] std::string make_drop_item_field(std::size_t set_index,
+                                                 std::uint64_t record_index) const;
 
  private:
   [[nodiscard]] std::uint32_t get_shard(std::string_view key) const;
@@ -33,12 +45,12 @@ class KeySpace {
 
   const Workload& workload_;
   std::uint32_t shard_count_;
+  std::uint32_t run_hash_;
   std::vector<std::string> key_prefixes_;
   std::vector<std::string> probe_keys_;  // Each is a key tag, such as "{12}".
 };
 
-// The inventory field of a player's initial item, and of the item from a drop record.
+// The inventory field of a player's initial item.
 std::string make_initial_item_field(std::uint64_t player_index, std::uint64_t item_index);
-std::string make_drop_item_field(std::size_t set_index, std::uint64_t record_index);
 
 }  // namespace tandemkv::bench

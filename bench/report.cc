@@ -37,6 +37,9 @@ Json describe_statistics(const LatencyStatistics& statistics, double seconds) {
           {"fast_path_count", statistics.fast_path_count},
           {"p50_us", latencies.get_percentile(50)},
           {"p99_us", latencies.get_percentile(99)},
+          {"completed_p99_us",
+           latencies.get_percentile(
+               99 * (1 - divide_or_zero(statistics.failed_count, latencies.get_count())))},
           {"p999_us", latencies.get_percentile(99.9)},
           {"max_us", latencies.get_max()}};
 }
@@ -65,7 +68,7 @@ void add_latencies(const RunResult& result, Json& report) {
   report["completed_ops_per_second"] = divide_or_zero(result.completed_count, seconds);
   for (const char* path : {"causal", "strong", "transaction"}) {
     const Json description = describe_statistics(paths[path], seconds);
-    for (const char* member : {"p50_us", "p99_us", "p999_us", "max_us"}) {
+    for (const char* member : {"p50_us", "p99_us", "completed_p99_us", "p999_us", "max_us"}) {
       report[fmt::format("{}_{}", path, member)] = description[member];
     }
   }
@@ -123,11 +126,35 @@ void add_timeline(const RunResult& result, Json& report) {
          {"failed_count", bucket.failed_count},
          {"causal_p50_us", bucket.causal_latencies_us.get_percentile(50)},
          {"causal_p99_us", bucket.causal_latencies_us.get_percentile(99)},
+         {"causal_histogram", bucket.causal_latencies_us.list_buckets()},
          {"strong_p50_us", bucket.strong_latencies_us.get_percentile(50)},
          {"strong_p99_us", bucket.strong_latencies_us.get_percentile(99)},
          {"fast_path_ratio", divide_or_zero(bucket.fast_path_count, bucket.strong_write_count)}});
   }
   report["timeline"] = timeline;
+}
+
+std::uint64_t count_expected_messages(const NotificationStatistics& statistics) {
+  std::uint64_t count = 0;
+  for (const SubscribedRecord& record : statistics.records) {
+    count += record.client_count * record.message_count;
+  }
+  return count;
+}
+
+void add_notifications(const RunResult& result, Json& report) {
+  const NotificationStatistics& statistics = result.notifications;
+  if (!statistics.records.empty()) {
+    report["notifications"] = {{"per_second", divide_or_zero(statistics.latencies_us.get_count(),
+                                                             result.duration_seconds)},
+                               {"callbacks_per_second",
+                                divide_or_zero(statistics.callback_count, result.duration_seconds)},
+                               {"p50_us", statistics.latencies_us.get_percentile(50)},
+                               {"p99_us", statistics.latencies_us.get_percentile(99)},
+                               {"received_count", statistics.received_count},
+                               {"expected_count", count_expected_messages(statistics)},
+                               {"gap_count", statistics.gap_count}};
+  }
 }
 
 void add_audit(const RunResult& result, Json& report) {
@@ -136,6 +163,13 @@ void add_audit(const RunResult& result, Json& report) {
   const bool has_replies = result.run_workers.size() == result.worker_count;
   if (is_audited) {
     violations.merge_from(result.ledger.find_violations(has_replies));
+  }
+  if (const std::uint64_t expected_count = count_expected_messages(result.notifications);
+      has_replies && result.errors.empty() && result.lost_causal_write_count == 0 &&
+      result.notifications.gap_count == 0 &&
+      result.notifications.received_count != expected_count) {
+    violations.add_violation(fmt::format("the subscribed clients received {} messages; expected {}",
+                                         result.notifications.received_count, expected_count));
   }
   report["audit_scope"] = !is_audited ? "none" : has_replies ? "full" : "invariants";
   report["audited_record_count"] = result.audited_record_count;
@@ -211,6 +245,20 @@ std::string format_measurements(const Json& report) {
     text += fmt::format("  {:<18}{}, such as: {}\n", code, error["count"].dump(),
                         error["example"].get<std::string>());
   }
+  if (report.contains("notifications")) {
+    const auto get_member = [&](const char* name) {
+      return report["notifications"][name].get<double>();
+    };
+    text += fmt::format(
+        "Notifications       {:.0f}/s for {:.0f} callbacks/s, p50 {:.0f} us, p99 {:.0f} us, {:.0f} "
+        "gaps\n",
+        get_member("per_second"), get_member("callbacks_per_second"), get_member("p50_us"),
+        get_member("p99_us"), get_member("gap_count"));
+  }
+  if (report["late_worker_count"] != 0) {
+    text += fmt::format("Late workers        {:.0f}, which offered no load\n",
+                        get_number("late_worker_count"));
+  }
   if (report.contains("idle_round_trip_us")) {
     text += fmt::format("Idle round trip     {:.0f} us\n", get_number("idle_round_trip_us"));
   }
@@ -224,6 +272,7 @@ Json make_report(const RunResult& result) {
                  {"run_id", result.run_id},
                  {"duration_seconds", result.duration_seconds},
                  {"worker_count", result.run_workers.size()},
+                 {"late_worker_count", result.late_worker_count},
                  {"session_count", result.session_count},
                  {"client_count", result.client_count}};
   add_audit(result, report);
@@ -234,6 +283,7 @@ Json make_report(const RunResult& result) {
     report["idle_round_trip_us"] = result.idle_round_trips_us.get_percentile(50);
   }
   add_latencies(result, report);
+  add_notifications(result, report);
   add_resources(result, report);
   add_shards(result, report);
   add_timeline(result, report);

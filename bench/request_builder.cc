@@ -28,10 +28,19 @@ Request RequestBuilder::build_request(BoundStep& bound, double run_seconds,
   for (const OperationSpec& operation : bound.step->operations) {
     BoundOperation choice{.record = draw_record(operation, bound),
                           .result_index = operation_count_};
-    note_shard(bound, key_space_.make_key(operation.set_index, choice.record.record_index, key_));
+    note_shard(bound,
+               key_space_.make_key(choice.record.set_index, choice.record.record_index, key_));
     choice.record.key_hash = hash_bytes(key_);
+    if (bound.step->names_decider && bound.operations.empty()) {
+      request_.set_decider(key_);
+    }
     add_operation(operation, choice, bound);
     bound.operations.push_back(choice);
+  }
+  if (bound.step->has_idempotency_key) {
+    // It has no {tag}. The hash of key_ differs between runs with one seed.
+    request_.set_idempotency_key(
+        std::to_string(combine_hashes(hash_bytes(key_), random_.draw_bits())));
   }
   last_version = last_version_;
   return std::move(request_);
@@ -49,6 +58,11 @@ RecordReference RequestBuilder::draw_record(const OperationSpec& operation,
             random_.draw_index(set.window_size);
   } else if (operation.set_index != player_set_index) {
     index = record_distributions_[operation.set_index].draw_index(random_);
+  } else if (bound.group->uses_accounts) {
+    while (!operation.is_own_record && index == bound.own_record.record_index) {
+      index = bound.online_accounts[random_.draw_index(bound.online_accounts.size())].record_index;
+    }
+    return {bound.own_record.set_index, index};
   } else if (!operation.is_own_record) {
     const std::uint64_t other_index =
         bound.group->first_session + random_.draw_index(bound.group->session_count - 1);
@@ -64,6 +78,13 @@ void RequestBuilder::add_operation(const OperationSpec& operation, BoundOperatio
     case OperationType::Set:
     case OperationType::Append: {
       const std::string& field = workload_.get_field(operation).name;
+      if (operation.type == OperationType::Append &&
+          operation.set_index == workload_.subscribed_set_index) {
+        const ValueTag tag{static_cast<std::uint32_t>(bound.own_record.record_index),
+                           make_message_version(run_seconds_)};
+        encode_value(hash_cell(key_hash, field), tag, operation.size.draw_size(random_), value_);
+        return append_operation({Append, key_, field, value_, operation.amount});
+      }
       append_operation({operation.type == OperationType::Set ? Set : Append, key_, field,
                         make_value(key_hash, field, operation.size.draw_size(random_), bound),
                         operation.amount});
@@ -73,6 +94,7 @@ void RequestBuilder::add_operation(const OperationSpec& operation, BoundOperatio
     case OperationType::Get:
       return append_operation({Get, key_, workload_.get_field(operation).name});
     case OperationType::GetRecord:
+    case OperationType::LogIn:
       return append_operation({GetPrefix, key_});
     case OperationType::GetInventory:
       return append_operation({GetPrefix, key_, item_prefix});
@@ -99,7 +121,7 @@ void RequestBuilder::add_operation(const OperationSpec& operation, BoundOperatio
     case OperationType::Claim: {
       use_own_record(bound);
       const std::string item =
-          make_drop_item_field(operation.set_index, choice.record.record_index);
+          key_space_.make_drop_item_field(operation.set_index, choice.record.record_index);
       append_operation({RequireAbsent, key_, owner_field});
       append_operation(
           {Set, key_, owner_field, make_value(key_hash, owner_field, min_value_bytes, bound)});
@@ -136,7 +158,8 @@ std::string_view RequestBuilder::make_value(std::uint64_t key_hash, std::string_
 }
 
 void RequestBuilder::use_own_record(BoundStep& bound) {
-  note_shard(bound, key_space_.make_key(player_set_index, bound.own_record.record_index, own_key_));
+  note_shard(bound, key_space_.make_key(bound.own_record.set_index, bound.own_record.record_index,
+                                        own_key_));
   bound.own_record.key_hash = hash_bytes(own_key_);
 }
 

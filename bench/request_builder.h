@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -21,12 +22,21 @@ struct BoundOperation {
   std::size_t result_index = 0;  // Of its first operation in the request.
 };
 
+// The account that a session has logged in to.
+struct OnlineAccount {
+  std::uint32_t record_index = 0;
+  std::uint32_t player_index = 0;
+};
+
 // What is needed to interpret the reply to a step.
 struct BoundStep {
   const Step* step = nullptr;
   const Group* group = nullptr;
   std::size_t session_index = 0;  // Within the thread.
   RecordReference own_record;
+  std::size_t player_index = 0;  // Identifies own_record in the SessionModel.
+  // If the group uses accounts: those of its sessions in this thread.
+  std::span<const OnlineAccount> online_accounts;
   absl::InlinedVector<BoundOperation, 4> operations;
   std::uint32_t shard = 0;  // Of the first key.
   bool is_single_shard = false;
@@ -38,8 +48,8 @@ class RequestBuilder {
  public:
   RequestBuilder(const Workload& workload, const KeySpace& key_space, Random& random);
 
-  // Completes bound, whose step, group and own_record.record_index are set. run_seconds counts from
-  // the start of the warm-up. last_version is the session's counter for values.
+  // Completes bound, whose step, group, online_accounts and own_record are set. run_seconds counts
+  // from the start of the warm-up. last_version is the session's counter for values.
   Request build_request(BoundStep& bound, double run_seconds, std::uint32_t& last_version);
 
  private:

@@ -12,7 +12,8 @@
 namespace tandemkv::bench {
 namespace {
 
-constexpr double sample_interval_seconds = 0.5;
+constexpr double min_sample_interval_seconds = 0.5;
+constexpr double max_server_samples_per_second = 100;
 
 double get_own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
@@ -85,7 +86,11 @@ RunResult monitor_run(const Workload& workload, Target& target, bool controls_se
     }
   };
   // This call also opens the connections before the first sample that counts.
-  if (controls_servers && target.sample_servers().empty()) {
+  const std::size_t server_count = controls_servers ? target.sample_servers().size() : 0;
+  const double sample_interval_seconds =
+      std::max(min_sample_interval_seconds,
+               static_cast<double>(server_count) / max_server_samples_per_second);
+  if (controls_servers && server_count == 0) {
     fmt::print(stderr, "warning: no server reports its usage, so server_cpu_seconds may be 0\n");
   }
   take_sample_at(0);

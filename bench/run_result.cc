@@ -10,7 +10,7 @@
 namespace tandemkv::bench {
 namespace {
 
-constexpr int result_format_version = 1;
+constexpr int result_format_version = 3;
 
 template <typename Element>
 void merge_vectors(std::vector<Element>& target, const std::vector<Element>& source) {
@@ -59,6 +59,19 @@ void ShardStatistics::merge_from(const ShardStatistics& other) {
   max_unavailable_us = std::max(max_unavailable_us, other.max_unavailable_us);
 }
 
+void SubscribedRecord::merge_from(const SubscribedRecord& other) {
+  client_count += other.client_count;
+  message_count += other.message_count;
+}
+
+void NotificationStatistics::merge_from(const NotificationStatistics& other) {
+  latencies_us.merge_from(other.latencies_us);
+  callback_count += other.callback_count;
+  received_count += other.received_count;
+  gap_count += other.gap_count;
+  merge_vectors(records, other.records);
+}
+
 void ErrorStatistics::merge_from(const ErrorStatistics& other) {
   count += other.count;
   if (example.empty()) {
@@ -76,10 +89,12 @@ void RunResult::merge_from(const RunResult& other) {
   merge_workers(audit_workers, other.audit_workers);
   session_count += other.session_count;
   client_count += other.client_count;
+  late_worker_count += other.late_worker_count;
   merge_maps(latencies, other.latencies);
   merge_vectors(timeline, other.timeline);
   merge_vectors(shards, other.shards);
   merge_maps(errors, other.errors);
+  notifications.merge_from(other.notifications);
   generator_delays_us.merge_from(other.generator_delays_us);
   idle_round_trips_us.merge_from(other.idle_round_trips_us);
   completed_count += other.completed_count;

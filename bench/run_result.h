@@ -53,6 +53,27 @@ struct ShardStatistics {
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(ShardStatistics, latencies_us, max_unavailable_us)
 };
 
+struct SubscribedRecord {
+  std::uint64_t client_count = 0;
+  std::uint64_t message_count = 0;  // Acknowledged appends.
+
+  void merge_from(const SubscribedRecord& other);
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(SubscribedRecord, client_count, message_count)
+};
+
+struct NotificationStatistics {
+  // These two cover the measured window. A latency starts at the append's scheduled arrival.
+  FineHistogram latencies_us;
+  std::uint64_t callback_count = 0;
+  std::uint64_t received_count = 0;  // Messages, once per client.
+  std::uint64_t gap_count = 0;
+  std::vector<SubscribedRecord> records;
+
+  void merge_from(const NotificationStatistics& other);
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(NotificationStatistics, latencies_us, callback_count,
+                                 received_count, gap_count, records)
+};
+
 struct ErrorStatistics {
   std::uint64_t count = 0;
   std::string example;
@@ -86,11 +107,13 @@ struct RunResult {
   std::vector<std::uint64_t> audit_workers;
   std::uint64_t session_count = 0;
   std::uint64_t client_count = 0;
+  std::uint64_t late_worker_count = 0;  // They missed the start, and offered no load.
 
   std::map<LatencyLabels, LatencyStatistics> latencies;
   std::vector<TimelineBucket> timeline;
   std::vector<ShardStatistics> shards;
   std::map<std::string, ErrorStatistics> errors;
+  NotificationStatistics notifications;
   FineHistogram generator_delays_us;  // From the scheduled arrival to the submission.
   FineHistogram idle_round_trips_us;
   std::uint64_t completed_count = 0;  // Completed inside the measured window.
@@ -110,11 +133,11 @@ struct RunResult {
   void merge_from(const RunResult& other);
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(RunResult, workload_name, run_id, duration_seconds, phase_seconds,
                                  worker_count, run_workers, audit_workers, session_count,
-                                 client_count, latencies, timeline, shards, errors,
-                                 generator_delays_us, idle_round_trips_us, completed_count,
-                                 lost_causal_write_count, unknown_outcome_count, client_cpu_seconds,
-                                 server_cpu_seconds, fsync_p99_us, resource_samples,
-                                 audited_record_count, ledger, violations)
+                                 client_count, late_worker_count, latencies, timeline, shards,
+                                 errors, notifications, generator_delays_us, idle_round_trips_us,
+                                 completed_count, lost_causal_write_count, unknown_outcome_count,
+                                 client_cpu_seconds, server_cpu_seconds, fsync_p99_us,
+                                 resource_samples, audited_record_count, ledger, violations)
 };
 
 // The versioned CBOR form of result files and of results in the cluster.

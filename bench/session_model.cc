@@ -15,6 +15,7 @@ SessionModel::SessionModel(const Workload& workload, const KeySpace& key_space,
       ledger_(ledger),
       violations_(violations),
       checker_(workload, key_space, violations),
+      login_auditor_(workload, key_space, RecordAuditor::Mode::Login, ledger, violations),
       sessions_(session_count),
       owned_versions_(session_count * workload.owned_field_count) {}
 
@@ -25,6 +26,18 @@ void SessionModel::handle_reply(BoundStep& bound, const Reply& reply) {
   } else {
     handle_outcome(bound, reply, bound.step->consistency == Consistency::Strong);
   }
+}
+
+std::uint32_t SessionModel::add_account(std::size_t session_index, const RecordReference& account,
+                                        const std::vector<Field>& fields) {
+  const std::size_t player_index =
+      owned_versions_.size() / std::max<std::size_t>(workload_.owned_field_count, 1);
+  for (const std::uint32_t version : login_auditor_.audit_record(account, fields)) {
+    owned_versions_.push_back(version);
+    // A new value must differ from the one that an earlier run left.
+    get_last_version(session_index) = std::max(get_last_version(session_index), version);
+  }
+  return static_cast<std::uint32_t>(player_index);
 }
 
 void SessionModel::handle_resolution(std::size_t session_index, const Reply& reply) {
@@ -70,7 +83,7 @@ void SessionModel::handle_outcome(BoundStep& bound, const Reply& reply, bool is_
     visit_effects(bound, index, [&](const LedgerEntry& entry, std::int32_t owned_index) {
       ledger_.add_entry(entry);
       if (owned_index != no_owned_index) {
-        get_owned_version(bound.session_index, owned_index) += entry.amount;
+        owned_versions_[owned_index] += entry.amount;
       }
       if (!is_committed) {
         session.unconfirmed_effects.push_back({entry.cell_hash, entry.amount, number, owned_index});
@@ -108,8 +121,7 @@ void SessionModel::check_field(const BoundStep& bound, const RecordReference& re
   const ValueTag tag = checker_.check_field(record, field, value, elements).tag;
   if (field.owned_index && record.record_index == bound.own_record.record_index &&
       sessions_[bound.session_index].unresolved_count == 0) {
-    const std::uint32_t expected_version =
-        get_owned_version(bound.session_index, *field.owned_index);
+    const std::uint32_t expected_version = owned_versions_[get_owned_index(bound, field)];
     if (tag.version != expected_version && expected_version != unknown_version) {
       checker_.report_violation(record, field.name,
                                 fmt::format("has version {}, but its session last wrote version {}",
@@ -149,9 +161,10 @@ void SessionModel::visit_effects(const BoundStep& bound, std::size_t index, Effe
   if (operation.type == OperationType::Set) {
     const FieldSpec& field = workload_.get_field(operation);
     if (field.owned_index) {
+      const std::int32_t owned_index = get_owned_index(bound, field);
       visit({Account::OwnValues, hash_cell(record.key_hash, field.name),
-             choice.amount - get_owned_version(bound.session_index, *field.owned_index)},
-            static_cast<std::int32_t>(*field.owned_index));
+             choice.amount - owned_versions_[owned_index]},
+            owned_index);
     }
   } else if (operation.type == OperationType::Increment) {
     add_amount(Account::Counters, record, workload_.get_field(operation).name, operation.amount);
@@ -165,7 +178,7 @@ void SessionModel::visit_effects(const BoundStep& bound, std::size_t index, Effe
     add_amount(Account::ItemOwners, record, owner_field,
                static_cast<std::int64_t>(own_record.record_index) + 1);
     add_amount(Account::ItemOwners, own_record,
-               make_drop_item_field(record.set_index, record.record_index), 1);
+               key_space_.make_drop_item_field(record.set_index, record.record_index), 1);
   } else if (operation.uses_escrow) {
     move_coins(own_record, own_record, escrow_field);
   }
@@ -194,7 +207,7 @@ void SessionModel::mark_uncertain(const BoundStep& bound) {
     visit_effects(bound, index, [&](const LedgerEntry& entry, std::int32_t owned_index) {
       ledger_.mark_uncertain(entry);
       if (owned_index != no_owned_index) {
-        get_owned_version(bound.session_index, owned_index) = unknown_version;
+        owned_versions_[owned_index] = unknown_version;
       }
     });
   }
@@ -213,7 +226,7 @@ void SessionModel::handle_lost_writes(std::size_t session_index,
     for (; !effects.empty() && effects.back().request_number == *number; effects.pop_back()) {
       ledger_.subtract_entry(effects.back().get_entry());
       if (effects.back().owned_index != no_owned_index) {
-        get_owned_version(session_index, effects.back().owned_index) -= effects.back().amount;
+        owned_versions_[effects.back().owned_index] -= effects.back().amount;
       }
     }
   }

@@ -9,6 +9,7 @@
 
 #include "bench/field_checker.h"
 #include "bench/ledger.h"
+#include "bench/record_auditor.h"
 #include "bench/request_builder.h"
 #include "tandemkv/reply.h"
 
@@ -35,6 +36,10 @@ class SessionModel {
   }
   // May set bound.item_field for the action's next step.
   void handle_reply(BoundStep& bound, const Reply& reply);
+  // Takes the fields that a login has read as the account's initial state. Returns its
+  // player_index.
+  std::uint32_t add_account(std::size_t session_index, const RecordReference& account,
+                            const std::vector<Field>& fields);
   void handle_resolution(std::size_t session_index, const Reply& reply);
   void handle_lost_writes(std::size_t session_index, const std::vector<RequestNumber>& numbers);
   // Call when a flush of the session succeeds.
@@ -56,7 +61,7 @@ class SessionModel {
     std::uint64_t cell_hash = 0;
     std::int64_t amount = 0;
     std::uint32_t request_number = 0;
-    std::int32_t owned_index = no_owned_index;
+    std::int32_t owned_index = no_owned_index;  // In owned_versions_.
 
     [[nodiscard]] LedgerEntry get_entry() const {
       return {owned_index == no_owned_index ? Account::Counters : Account::OwnValues, cell_hash,
@@ -82,8 +87,9 @@ class SessionModel {
   void visit_effects(const BoundStep& bound, std::size_t index, EffectVisitor visit);
   void record_bid(const BoundStep& bound, std::size_t index, ErrorCode outcome);
   void mark_uncertain(const BoundStep& bound);
-  std::uint32_t& get_owned_version(std::size_t session_index, std::size_t owned_index) {
-    return owned_versions_[session_index * workload_.owned_field_count + owned_index];
+  [[nodiscard]] std::int32_t get_owned_index(const BoundStep& bound, const FieldSpec& field) const {
+    return static_cast<std::int32_t>(bound.player_index * workload_.owned_field_count +
+                                     field.owned_index.value());
   }
 
   const Workload& workload_;
@@ -92,8 +98,9 @@ class SessionModel {
   Ledger& ledger_;
   Violations& violations_;
   FieldChecker checker_;
+  RecordAuditor login_auditor_;
   std::vector<SessionState> sessions_;
-  std::vector<std::uint32_t> owned_versions_;
+  std::vector<std::uint32_t> owned_versions_;  // By player_index, then by field.
   std::map<std::pair<std::size_t, RequestNumber>, BoundStep> unresolved_steps_;
   std::uint64_t unknown_outcome_count_ = 0;
   std::string key_;

@@ -21,6 +21,11 @@ struct ValueTag {
   bool operator==(const ValueTag&) const = default;
 };
 
+// The version of an element that is appended to a subscribed record is its time in the run.
+inline std::uint32_t make_message_version(double run_seconds) {
+  return static_cast<std::uint32_t>(static_cast<std::int64_t>(run_seconds * 1e6));
+}
+
 // Identifies a field of a record in checksums and in the ledger.
 std::uint64_t hash_cell(std::uint64_t key_hash, std::string_view field);
 

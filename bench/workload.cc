@@ -18,11 +18,13 @@ constexpr std::int64_t max_count = 2'000'000'000;
 constexpr double max_rate = 1e9;
 constexpr double max_seconds = 86400;
 constexpr double max_zipf_exponent = 5;
+// Logins are random, so a run reserves more accounts than it expects to need.
+constexpr double login_count_margin = 1.1;
 
 // In the order of OperationType.
-constexpr std::array<std::string_view, 12> operation_names = {
-    "set",    "get",           "get_record", "append", "get_tail", "increment",
-    "expire", "get_inventory", "purchase",   "trade",  "claim",    "bid"};
+constexpr std::array<std::string_view, 13> operation_names = {
+    "set",           "get",      "get_record", "append", "get_tail", "increment", "expire",
+    "get_inventory", "purchase", "trade",      "claim",  "bid",      "log_in"};
 
 template <typename Named>
 std::optional<std::size_t> find_by_name(const std::vector<Named>& items, std::string_view name) {
@@ -59,6 +61,7 @@ class WorkloadParser {
     workload_.timeout = std::chrono::milliseconds(root.get_integer("timeout_ms", 1, 600'000, 2000));
     workload_.submit_interval =
         std::chrono::microseconds(root.get_integer("submit_interval_us", 0, 1'000'000, 0));
+    workload_.ticks_per_second = root.get_number("ticks_per_second", 0, 1e6, 0);
     if (root.find_node("reserved_shard") != nullptr) {
       workload_.reserved_shard = root.get_integer("reserved_shard", 0, max_count);
     }
@@ -77,6 +80,7 @@ class WorkloadParser {
     root.reject_unknown_keys();
     resolve_fields(record_sets);
     size_windowed_sets();
+    add_account_set(root);
     return std::move(workload_);
   }
 
@@ -130,6 +134,7 @@ class WorkloadParser {
     }
     workload_.initial_item_count = table.get_integer("item_count", 0, 1000, 0);
     workload_.has_items = workload_.initial_item_count > 0;
+    account_count_ = table.get_integer("account_count", 0, max_count, 0);
     parse_initial_fields(table, player_set_index);
   }
 
@@ -163,13 +168,17 @@ class WorkloadParser {
     if (set.is_persistent && set.can_expire) {
       table.reject_key("ttl_ms", "is not allowed in a persistent record set");
     }
+    if (table.get_boolean("subscribed") &&
+        std::exchange(workload_.subscribed_set_index, workload_.record_sets.size())) {
+      table.reject_key("subscribed", "is allowed in only one record set");
+    }
     workload_.record_sets.push_back(std::move(set));
     parse_initial_fields(table, workload_.record_sets.size() - 1);
   }
 
   void parse_target(WorkloadTable& table, OperationSpec& operation) const {
     using enum OperationType;
-    if (operation.type == Purchase || operation.type == GetInventory) {
+    if (operation.type == Purchase || operation.type == GetInventory || operation.type == LogIn) {
       operation.is_own_record = true;
       return;
     }
@@ -242,6 +251,7 @@ class WorkloadParser {
         return;
       case OperationType::GetRecord:
       case OperationType::GetInventory:
+      case OperationType::LogIn:
         return;
     }
   }
@@ -264,8 +274,9 @@ class WorkloadParser {
       table.reject_key("type", "trade requires player.item_count and an earlier get_inventory");
     }
     has_inventory |= operation.type == GetInventory;
+    step.is_login |= operation.type == LogIn;
     if (operation.type != Get && operation.type != GetRecord && operation.type != GetTail &&
-        operation.type != GetInventory) {
+        operation.type != GetInventory && operation.type != LogIn) {
       step.is_write = true;
       if (workload_.record_sets[operation.set_index].is_persistent) {
         table.reject_key("record", "is persistent, so it cannot be written");
@@ -284,7 +295,13 @@ class WorkloadParser {
       const bool is_flush = step_table.get_boolean("flush");
       std::vector<WorkloadTable> causal_operations = step_table.get_table_array("causal");
       std::vector<WorkloadTable> strong_operations = step_table.get_table_array("strong");
+      step.has_idempotency_key = step_table.get_boolean("idempotency_key");
+      step.names_decider = step_table.get_boolean("decider");
       step_table.reject_unknown_keys();
+      if (strong_operations.empty() && (step.has_idempotency_key || step.names_decider)) {
+        step_table.reject_key(step.names_decider ? "decider" : "idempotency_key",
+                              "requires a strong step");
+      }
       if (int{is_flush} + int{!causal_operations.empty()} + int{!strong_operations.empty()} != 1) {
         table.reject_key("steps", "must each have exactly one of causal, strong and flush");
       }
@@ -292,6 +309,9 @@ class WorkloadParser {
       for (WorkloadTable& operation :
            causal_operations.empty() ? strong_operations : causal_operations) {
         parse_operation(operation, step, has_inventory);
+      }
+      if (step.is_login && step.operations.size() > 1) {
+        step_table.reject_key("strong", "has a log_in, which must be its only operation");
       }
       if (step.consistency == Consistency::Causal && step.is_write && step.operations.size() > 1 &&
           !std::all_of(step.operations.begin(), step.operations.end(),
@@ -312,6 +332,10 @@ class WorkloadParser {
     double weighted_step_count = 0;
     for (const Action& action : workload_.actions) {
       const double weight = weights.get_number(action.name, 0, 1e9, 0);
+      if (weight > 0 && !group.uses_accounts &&
+          std::ranges::any_of(action.steps, &Step::is_login)) {
+        weights.reject_key(action.name, "has a log_in, which requires sessions with uses_accounts");
+      }
       group.action_choice.add_weight(weight);
       weighted_step_count += weight * static_cast<double>(action.steps.size());
     }
@@ -322,18 +346,47 @@ class WorkloadParser {
     return weighted_step_count / group.action_choice.get_total_weight();
   }
 
+  void parse_sessions(WorkloadTable& groups, WorkloadTable& table, Group& group) {
+    if (table.find_node("sessions") == nullptr) {
+      group.owner_index = workload_.groups.size();
+      group.session_count = table.get_integer("session_count", 2, max_count);
+      workload_.session_count += group.session_count;
+      group.is_on_reserved_shard = parse_placement(table);
+      group.uses_accounts = table.get_boolean("uses_accounts");
+      if (group.uses_accounts && (account_count_ == 0 || group.is_on_reserved_shard)) {
+        table.reject_key("uses_accounts",
+                         "requires player.account_count, and excludes on_reserved_shard");
+      }
+      return;
+    }
+    WorkloadTable sessions = table.get_table("sessions");
+    const std::vector<std::string> names = groups.get_keys();
+    const auto owner = std::ranges::find(names, sessions.get_string("group"));
+    if (owner == names.end() || groups.get_table(*owner).find_node("sessions") != nullptr) {
+      sessions.reject_key("group", "must name a group that has a session_count");
+    }
+    group.owner_index = owner - names.begin();
+    group.uses_accounts = groups.get_table(*owner).get_boolean("uses_accounts");
+    session_shares_[workload_.groups.size()] = sessions.get_number("share", 1e-9, 1, 1);
+    sessions.reject_unknown_keys();
+  }
+
   void parse_groups(WorkloadTable& root) {
     WorkloadTable groups = root.get_table("groups");
     for (const std::string& name : groups.get_keys()) {
       WorkloadTable table = groups.get_table(name);
       Group group{.name = name};
-      group.session_count = table.get_integer("session_count", 2, max_count);
-      workload_.session_count += group.session_count;
+      parse_sessions(groups, table, group);
       const double rate = table.get_number("rate", 1e-9, max_rate);
       total_rate_ += rate;
       group.actions_per_second = rate / parse_action_weights(table, group);
       group.zipf_exponent = table.get_number("zipf", 0, max_zipf_exponent, 0);
-      group.is_on_reserved_shard = parse_placement(table);
+      if (table.find_node("activity") != nullptr) {
+        WorkloadTable activity = table.get_table("activity");
+        group.active_session_count = rate / activity.get_number("rate", 1e-3, max_rate);
+        group.active_seconds = activity.get_number("seconds", 1e-3, max_seconds);
+        activity.reject_unknown_keys();
+      }
       if (table.find_node("burst") != nullptr) {
         WorkloadTable burst = table.get_table("burst");
         group.burst_period_seconds = burst.get_number("period_seconds", 1e-3, max_seconds);
@@ -349,14 +402,26 @@ class WorkloadParser {
   void scale_groups(const WorkloadTable& root, const WorkloadOverrides& overrides) {
     const std::uint64_t file_session_count = std::exchange(workload_.session_count, 0);
     for (Group& group : workload_.groups) {
-      group.actions_per_second *=
+      const double rate_factor =
           overrides.rate_factor * overrides.rate.value_or(total_rate_) / total_rate_;
+      group.actions_per_second *= rate_factor;
+      group.active_session_count *= rate_factor;
+      if (!workload_.owns_sessions(group)) {
+        continue;
+      }
       group.session_count = std::max<std::uint64_t>(
           group.session_count * overrides.session_count.value_or(file_session_count) /
               file_session_count,
           2);
       group.first_session = workload_.session_count;
       workload_.session_count += group.session_count;
+    }
+    for (const auto& [index, share] : session_shares_) {
+      Group& group = workload_.groups[index];
+      const Group& owner = workload_.groups[group.owner_index];
+      group.first_session = owner.first_session;
+      group.session_count =
+          std::llround(std::ceil(static_cast<double>(owner.session_count) * share));
     }
     if (workload_.groups.empty() || workload_.session_count > max_count) {
       root.reject_key("groups", fmt::format("must hold 2 to {} sessions in total", max_count));
@@ -442,7 +507,45 @@ class WorkloadParser {
     }
   }
 
+  [[nodiscard]] double estimate_login_count(std::size_t group_index) const {
+    const Group& group = workload_.groups[group_index];
+    double seconds = workload_.warmup_seconds * workload_.phases[0].rate_factors[group_index];
+    for (const Phase& phase : workload_.phases) {
+      seconds += (phase.end_seconds - phase.start_seconds) * phase.rate_factors[group_index];
+    }
+    double logins_per_action = 0;
+    for (std::size_t index = 0; index < workload_.actions.size(); ++index) {
+      for (const Step& step : workload_.actions[index].steps) {
+        logins_per_action += step.is_login ? group.action_choice.get_probability(index) : 0;
+      }
+    }
+    return logins_per_action * group.actions_per_second * std::max(group.burst_factor, 1.0) *
+           seconds;
+  }
+
+  void add_account_set(WorkloadTable& root) {
+    if (account_count_ == 0) {
+      return;
+    }
+    for (std::size_t index = 0; index < workload_.groups.size(); ++index) {
+      workload_.max_login_count += std::llround(estimate_login_count(index) * login_count_margin);
+    }
+    if (account_count_ < workload_.session_count + workload_.max_login_count) {
+      root.get_table("player").reject_key(
+          "account_count",
+          fmt::format("is {}, but must cover {} sessions and up to {} logins", account_count_,
+                      workload_.session_count, workload_.max_login_count));
+    }
+    RecordSet accounts = workload_.record_sets[player_set_index];
+    accounts.record_count = account_count_;
+    accounts.is_persistent = true;
+    workload_.account_set_index = workload_.record_sets.size();
+    workload_.record_sets.push_back(std::move(accounts));
+  }
+
   Workload workload_;
+  std::uint64_t account_count_ = 0;
+  std::map<std::size_t, double> session_shares_;  // By the index of a group that owns no sessions.
   double total_rate_ = 0;
   std::vector<Read> reads_;
   // Pairs of a set index and a field index.

@@ -42,7 +42,7 @@ struct RecordSet {
   // If not 0, accesses go to this many records, which advance through the set during the run.
   std::uint64_t window_size = 0;
   bool is_on_reserved_shard = false;
-  bool is_persistent = false;  // Read-only: loaded once, and shared by all runs.
+  bool is_persistent = false;  // Loaded once, and shared by all runs.
   bool can_expire = false;
   std::chrono::milliseconds initial_time_to_live{0};
   std::vector<FieldSpec> fields;
@@ -64,6 +64,7 @@ enum class OperationType : std::uint8_t {
   Trade,
   Claim,
   Bid,
+  LogIn,
 };
 
 struct OperationSpec {
@@ -82,6 +83,9 @@ struct Step {
   Consistency consistency = Consistency::Causal;
   std::vector<OperationSpec> operations;
   bool is_write = false;
+  bool has_idempotency_key = false;
+  bool names_decider = false;  // The record of the first operation.
+  bool is_login = false;
 };
 
 struct Action {
@@ -94,7 +98,13 @@ struct Group {
   std::string name;
   std::uint64_t first_session = 0;
   std::uint64_t session_count = 0;
+  // The group that has the sessions. If it is another one, this group uses the first of them.
+  std::size_t owner_index = 0;
+  bool uses_accounts = false;  // Its players are records of the account set.
   double actions_per_second = 0;
+  // If not 0, the actions go to a sliding window of sessions. Each stays in it for active_seconds.
+  double active_session_count = 0;
+  double active_seconds = 0;
   double zipf_exponent = 0;
   bool is_on_reserved_shard = false;
   WeightedChoice action_choice;  // Has one weight per action of the workload.
@@ -122,16 +132,27 @@ struct Workload {
   bool has_cold_clients = false;  // The clients connect under load, not before the warm-up.
   std::chrono::milliseconds timeout{0};
   std::chrono::microseconds submit_interval{0};
+  double ticks_per_second = 0;  // If not 0, a client's actions arrive only at its own ticks.
   // Only the groups and record sets that ask for it have keys on this shard.
   std::optional<std::uint32_t> reserved_shard;
   std::uint64_t initial_item_count = 0;  // Per player.
   bool has_items = false;
+  // A persistent set with the fields of the player set. Runs change it.
+  std::optional<std::size_t> account_set_index;
+  std::optional<std::size_t> subscribed_set_index;  // Each session subscribes to one record of it.
+  std::uint64_t max_login_count = 0;                // Without the first login of each session.
   std::size_t owned_field_count = 0;
   std::vector<RecordSet> record_sets;
   std::vector<Action> actions;
   std::vector<Group> groups;
   std::vector<Phase> phases;
 
+  [[nodiscard]] bool holds_players(std::size_t set_index) const {
+    return set_index == player_set_index || set_index == account_set_index;
+  }
+  [[nodiscard]] bool owns_sessions(const Group& group) const {
+    return &group == &groups[group.owner_index];
+  }
   [[nodiscard]] const FieldSpec& get_field(const OperationSpec& operation) const {
     return record_sets[operation.set_index].fields[operation.field_index];
   }

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "checker/model.h"
+#include "checker/notifications.h"
 #include "checker/order_graph.h"
 #include "checker/source_resolver.h"
 #include "checker/version_order.h"
@@ -73,9 +74,10 @@ void measure_coverage(Model& model) {
 }  // namespace
 
 std::string_view get_violation_name(ViolationKind kind) {
-  constexpr std::array<std::string_view, 9> names{
-      "malformed_history", "wrong_result",   "not_linearizable", "causal_order", "loss_report",
-      "lost_value_read",   "refused_effect", "no_majority",      "late_expiry"};
+  constexpr std::array<std::string_view, 12> names{
+      "malformed_history", "wrong_result",       "not_linearizable", "causal_order",
+      "loss_report",       "lost_value_read",    "refused_effect",   "no_majority",
+      "late_expiry",       "notification_order", "notification_gap", "stale_read"};
   return names.at(static_cast<std::size_t>(kind));
 }
 
@@ -84,7 +86,10 @@ CheckReport check_history(const History& history) {
   analyze_sessions(model);
   check_interruptions(model);
   extract_accesses(model);
+  NotificationChecker notification_checker(model);
+  notification_checker.resolve_writers();
   derive_orders(model);
+  notification_checker.check_orders();
   check_late_expiry(model);
   measure_coverage(model);
   return std::move(model.report);
@@ -107,6 +112,8 @@ std::string format_report(const CheckReport& report) {
            {"ambiguous_observation_count", coverage.ambiguous_observation_count},
            {"unchecked_observation_count", coverage.unchecked_observation_count},
            {"truncated_search_count", coverage.truncated_search_count},
+           {"notification_count", coverage.notification_count},
+           {"traced_change_count", coverage.traced_change_count},
            {"violation_count", report.violations.size()}}) {
     text += fmt::format("{}={}\n", name, count);
   }

@@ -11,15 +11,18 @@
 namespace tandemkv::checker {
 
 enum class ViolationKind : std::uint8_t {
-  MalformedHistory,  // For example, two replies to one request.
-  WrongResult,       // No request, or no single execution of each request, explains a result.
-  NotLinearizable,   // Strong requests and surviving causal writes have no order. P1.
-  CausalOrder,       // A read missed a write that causally precedes it. P2.
-  LossReport,        // A loss is not a suffix of the submitted writes, or is misreported. P3.
-  LostValueRead,     // A lost write was observed. P3 and P4.
-  RefusedEffect,     // A refused request was observed.
-  NoMajority,        // A strong request was answered without a majority. P5.
-  LateExpiry,        // A request that began after a deadline observed the record.
+  MalformedHistory,   // For example, two replies to one request.
+  WrongResult,        // No request, or no single execution of each request, explains a result.
+  NotLinearizable,    // Strong requests and surviving causal writes have no order. P1.
+  CausalOrder,        // A read missed a write that causally precedes it. P2.
+  LossReport,         // A loss is not a suffix of the submitted writes, or is misreported. P3.
+  LostValueRead,      // A lost write was observed. P3 and P4.
+  RefusedEffect,      // A refused request was observed.
+  NoMajority,         // A strong request was answered without a majority. P5.
+  LateExpiry,         // A request that began after a deadline observed the record.
+  NotificationOrder,  // A notification is repeated or out of order, or subscribers disagree.
+  NotificationGap,    // A subscription missed a write, and got no notice of a gap.
+  StaleRead,          // A read is older than a notification that its client had received.
 };
 
 // Returns the snake_case name of kind, such as "causal_order".
@@ -41,6 +44,8 @@ struct Coverage {
   std::size_t ambiguous_observation_count = 0;  // Several writes explain it.
   std::size_t unchecked_observation_count = 0;
   std::size_t truncated_search_count = 0;  // Searches of a causal past that reached their limit.
+  std::size_t notification_count = 0;
+  std::size_t traced_change_count = 0;  // Notified commits that only one request explains.
 };
 
 struct CheckReport {

@@ -53,6 +53,21 @@ inline const auto status_names = [] {
   return names;
 }();
 
+// For an enumeration whose values count from 1.
+template <auto last_value>
+auto make_name_table(std::string_view (*get_value_name)(decltype(last_value))) {
+  NameTable<decltype(last_value), static_cast<std::size_t>(last_value)> names;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    const auto value = static_cast<decltype(last_value)>(index + 1);
+    names[index] = {value, get_value_name(value)};
+  }
+  return names;
+}
+
+inline const auto notification_names =
+    make_name_table<NotificationKind::Failed>(get_notification_name);
+inline const auto change_names = make_name_table<ChangeKind::RemoveElement>(get_change_name);
+
 inline constexpr NameTable<OutcomeKind, 5> outcome_names{{
     {OutcomeKind::Completion, "complete"},
     {OutcomeKind::Resolution, "resolve"},

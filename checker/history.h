@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "tandemkv/notification.h"
 #include "tandemkv/reply.h"
 #include "tandemkv/request.h"
 
@@ -84,6 +85,15 @@ struct Outcome {
   std::vector<RequestNumber> lost_writes;
 };
 
+struct RecordedNotification {
+  Timestamp time{0};        // Taken in the callback or later. Equal times keep the recorded order.
+  SessionKey subscription;  // `session` is its number within the client.
+  NotificationKind kind = NotificationKind::Changed;
+  std::string key;
+  std::uint64_t index = 0;
+  std::vector<Change> changes;  // Values are results of abbreviate_value.
+};
+
 struct ClientCrash {
   Timestamp time{0};
   std::uint64_t client = 0;
@@ -103,6 +113,7 @@ struct History {
   std::vector<Outcome> outcomes;
   std::vector<ClientCrash> client_crashes;
   std::vector<MajorityLoss> majority_losses;
+  std::vector<RecordedNotification> notifications;
 };
 
 // Returns value, or "#SIZE:HASH" if it is longer than 48 bytes or starts with '#'.

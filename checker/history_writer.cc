@@ -145,6 +145,26 @@ void add_outcome(JsonWriter& writer, const Outcome& outcome) {
   writer.close_line();
 }
 
+void add_change(JsonWriter& writer, const Change& change) {
+  writer.open_scope('{');
+  writer.add_key("kind").add_bytes(get_change_name(change.kind));
+  writer.add_key("field").add_bytes(change.field);
+  writer.add_key("value").add_bytes(change.value);
+  writer.add_key("integer").add_scalar(change.integer);
+  writer.close_scope('}');
+}
+
+void add_notification(JsonWriter& writer, const RecordedNotification& notification) {
+  open_event(writer, "notification", notification.time);
+  writer.add_key("client").add_scalar(notification.subscription.client);
+  writer.add_key("subscription").add_scalar(notification.subscription.session);
+  writer.add_key("kind").add_bytes(get_notification_name(notification.kind));
+  writer.add_key("key").add_bytes(notification.key);
+  writer.add_key("index").add_scalar(notification.index);
+  writer.add_array("changes", notification.changes, add_change);
+  writer.close_line();
+}
+
 }  // namespace
 
 std::string format_header(const HistoryHeader& header) {
@@ -176,6 +196,9 @@ std::string format_events(const History& history) {
   }
   for (const Outcome& outcome : history.outcomes) {
     add_outcome(writer, outcome);
+  }
+  for (const RecordedNotification& notification : history.notifications) {
+    add_notification(writer, notification);
   }
   for (const ClientCrash& crash : history.client_crashes) {
     open_event(writer, "client_crash", crash.time);

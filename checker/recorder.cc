@@ -129,6 +129,18 @@ void HistoryRecorder::record_import(Timestamp time, SessionKey session, std::uin
       {.kind = OutcomeKind::Import, .time = time, .session = session, .handoff_id = handoff_id});
 }
 
+void HistoryRecorder::record_notification(Timestamp time, SessionKey subscription,
+                                          const Notification& notification) {
+  if (!history_.header.is_sampled(notification.key)) {
+    return;
+  }
+  history_.notifications.push_back({time, subscription, notification.kind, notification.key,
+                                    notification.index, notification.changes});
+  for (Change& change : history_.notifications.back().changes) {
+    change.value = abbreviate_value(change.value);
+  }
+}
+
 void HistoryRecorder::record_client_crash(Timestamp time, std::uint64_t client) {
   history_.client_crashes.push_back({time, client});
 }

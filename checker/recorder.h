@@ -28,6 +28,9 @@ class HistoryRecorder {
   void record_export(Timestamp time, SessionKey session, RequestNumber last_request_number,
                      ErrorCode code, std::uint64_t handoff_id);
   void record_import(Timestamp time, SessionKey session, std::uint64_t handoff_id);
+  // subscription.session numbers the subscriptions of its client.
+  void record_notification(Timestamp time, SessionKey subscription,
+                           const Notification& notification);
   void record_client_crash(Timestamp time, std::uint64_t client);
   void record_majority_loss(Timestamp start_time, Timestamp end_time,
                             std::optional<std::uint32_t> shard);

@@ -38,6 +38,25 @@ The time has the field and the meaning of the client's time in 0.1.0, so old wit
 A fast write that only the witnesses of 0.1.0 held was replayed after an upgrade, with its deadline.
 The price is one more encoding of the request per witness record, which has not been timed.
 
+## Suspensions and stalls
+
+A model-labelled check of release 0.2.0 on real processes found two wrong answers. A leader that resumed from a suspension, in which its clocks
+had stood still, served records 8 s after their deadline. A loop that stalled for 200 ms between reading its clock and `recv` expired 40 of 5,256
+records early, since it counted their time to live from before their submission.
+
+The second needs one more reading of the clocks per batch of requests and per heartbeat. The same stall between the readings of the monotonic and
+the wall clock looked like a jump of the latter, so the loop now repeats both when their difference changes. The first has no local sign:
+
+| Option | Verdict |
+|---|---|
+| `CLOCK_BOOTTIME`, or the wall clock | These advance after the operating system's own suspension, but not if a hypervisor stops the machine. The wall clock is kept as one sign |
+| Wait for the heartbeats in the sockets | Peers close the link after `failure_timeout`, so these are from the start of the suspension. Their echoes even look new, since the peer adds the time for which it has held them (`X7_trust_echo`) |
+| A round of heartbeats for each request to a record with a deadline | Exact, but such causal requests would take a round trip between nodes. Not built |
+| Use the client's time as the present | One wrong client would expire records |
+| The client's time only starts such a round | Chosen (X7). It costs 6 bytes per request, and one round per minute for a client whose clock is ahead |
+
+A client that was suspended together with the leader, or one of release 0.2.0, gives no such sign.
+
 ## Other findings
 
 - A causal read tested deadlines before it added the session's complete fast entries, so it could see an uncommitted record after its deadline.

@@ -58,3 +58,62 @@ of 128 KiB alone had no failure in six runs of 45 s, where 1 MiB had failures in
 because a thread writes synchronously, and 128 KiB would cap it at 128 MB/s on a disk with a latency of 1 ms.
 
 The longer spread costs WAL space and replay: up to 1.9 instead of 1.5 times `checkpoint_wal_bytes`.
+
+## The fill beside slow commits
+
+With paced checkpoints, runs of 25 s at 400,000 operations/s had a worse strong p99 than 0.2.0: 174 and 705 ms against 24 and 31, in episodes of about a second.
+The store had learned to pause while commits are slow, but the zero fill had not, and it now lasted for the whole of such a run.
+
+The guess was that a commit waited for a segment whose fill could not be interrupted. A log of every commit above 40 ms showed no such wait: the time was in the write itself.
+The episodes then stayed away for six runs, so the comparison used a preloaded library that limits all nodes' writes to 115 MB/s for 3 s in 10.
+At 110,000 operations/s on two 8-core VMs, 15 s each:
+
+| | Strong p99, ms | Highest causal latency, ms |
+|---|---|---|
+| 0.2.0 | 266 | 263 |
+| Before | 158; 184; 336; 385 | 193 to 738 |
+| A fill stops at once while commits are slow or the spare space is short | 37; 133; 160; 170 | 50 to 165 |
+
+Without the limit, latencies were equal within their noise, and the nodes wrote 8% fewer bytes. That the real episodes have this cause is not established.
+
+## The pause that stalled the checkpoints
+
+The fill was not the cause. A trace of every WAL write, with each thread's bytes, showed the cause on a 32-vCPU VM at 400,000 operations/s on 8 cores.
+The store [paused](even-checkpoints.md#the-disk) after a WAL write that took three times the lowest recent median plus 1 ms, for eight times its duration.
+Under this load a tenth of the writes took over 4 ms. So the store wrote under half of its share for tens of seconds, the five WALs grew from 6 to 17 GB of new blocks,
+and at the backlog's limit the store wrote at full speed. Those bursts prolonged the next pause. A WAL batch of tens of MB then took seconds, with a sync for each MiB.
+
+Three changes were made together, and not timed apart:
+
+- The detector is deleted. A store thread pauses for three times what its own transfer blocked beyond 2 ms, so it keeps a quarter of its speed.
+- A queued batch no longer ends the pacing of its predecessor. A late checkpoint speeds up by a third per batch, and runs at full speed when it is 0.6 cycles late.
+- Contiguous WAL fragments share a write and a sync, up to 4 MiB.
+
+| Build | Seconds | WAL at the end, GB | Causal; strong p99, ms | Failed | Stolen cores |
+|---|---|---|---|---|---|
+| Before | 60 | 17.0 | Timeout | 1,945,648 | 0.69 |
+| Before, never filling | 60 | 18.3 | Timeout | 1,999,815 | 0.68 |
+| Before, on tmpfs | 30 | 15.1 | Timeout | 153,351 | 0.25 |
+| After, on another VM | 54 | 13.4 | 15; 406 | 0 | 0 |
+| The same with [undecoded entries](frame-followers.md) | 60 | 10.7 | 3.3; 182 | 0 | 0 |
+
+The second host was faster, so these rows do not measure the gain. [release-comparison.md](release-comparison.md) has alternating runs.
+
+**What remains is the disk's sustained rate.** The run needs 580 MB/s: 310 for the WALs and the rest for tables. For about 20 s at a time the disk took only about 410 MB/s,
+and the median WAL write rose from 0.5 to 5 ms. Plain writers with the same bytes and syncs then had a p99 of 132 ms over 45 s. The earlier control
+had 4.5 ms over 15 s, and overwrote 1.5 GB. It now writes as many distinct blocks as the run.
+
+One process switched between these options every few seconds. The figures are the median strong p99 of 100 ms, in two runs at 250,000 operations/s. None was kept.
+
+| Option | With it, ms | Without | p99 of the WAL thread's wake-up, µs |
+|---|---|---|---|
+| The store's threads leave one of the three background cores to the WAL | 5.6; 9.2 | 6.1; 6.7 | 274; 246 against 299; 557 |
+| `SCHED_IDLE` for them | 6.1; 6.7 | 6.1; 6.7 | 446; 749 |
+| No pause between WAL writes | 6.1; 6.7 | 5.6; 7.2 | |
+
+Not done: a node's first checkpoint frees no WAL before its end. So for about 15 s after the bulk load, the nodes fill new segments at up to 220 MB/s while they also store the loaded data.
+
+## The pause and waits for a core
+
+The pause first counted all time in which the thread did not run. A store thread has a nice value, so on busy cores it waits for one: at 300,000 to 400,000 operations/s for 1.1 to 1.2 µs per operation,
+beside 2.4 to 2.7 µs of work. Each long wait then added three times as much sleep, in which the core could be idle. The pause now subtracts the scheduler's wait time. That follows from reasoning, and was not timed by itself.

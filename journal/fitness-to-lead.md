@@ -39,6 +39,4 @@ Real processes on 8 cores, one run each of the fault suite's scenarios:
 
 With 8 of 16 shards unavailable (`lost_majority.py`), the same sessions' reads of an available shard had a p50 of 79 µs, and none failed. Their p99 of 266 ms is the wait until the outage is known.
 
-## Not built
-
-A node that is only short of CPU keeps its leaderships. Under a general overload, moving them would pass the overload on.
+[leader-placement.md](leader-placement.md) later limited the probation to one node, and added a shortage of CPU.

@@ -468,7 +468,7 @@ leaderships, of two, of a majority and of all; reboots; pauses; one-way, two-way
 
 The servers and settings are those of the fifth check, on other VMs; the clients had 8 and 3 cores. Runs 6, 7 and 9 repeat its
 run 1, with the power loss 32 s into the load. Run 9 was added to profile the stall of run 6, on fresh VMs, with `perf` on every event loop.
-[scale.md](../docs/scale.md#faults) divides the outages. A transfer's end is not logged; it was inferred from `installed_snapshots_total`, sampled twice per second.
+[scale-runs](scale-runs.md#faults) divides the outages. A transfer's end is not logged; it was inferred from `installed_snapshots_total`, sampled twice per second.
 
 | Run | Seed | Faults | Completed/s | Longest outage | Mean outage of a shard | Transfers | Link failures |
 |---|---|---|---|---|---|---|---|
@@ -541,7 +541,7 @@ The changes since `7d979cb`, and T5, showed no way to give a wrong answer.
 The drivers are the sixth check's, with new seeds and fault orders. The main job offered 300,000 operations/s for 60 to 85 s, with one shard's history
 and a full audit. Beside it ran a fully recorded C++ workload (2,300 operations/s on 7 clients), Python and gateway sessions
 on 13 records with values of up to 40 KB, and the model sessions. Runs 1 to 4 had five nodes on one 32-core machine; runs 5 to 7 had the
-separate machines of [scale.md](../docs/scale.md#faults).
+separate machines of [scale-runs](scale-runs.md#faults).
 
 | Run | Seed | Settings, sessions of the main job, and faults | Faults | Transfers | Completed/s | Longest outage |
 |---|---|---|---|---|---|---|
@@ -637,6 +637,158 @@ None breaks P1 to P5.
    So `--overwrite` does not roll a cluster back.
 4. **In run 5, `status` showed an unavailable shard for 31 s after a wipe.** Two other nodes still needed snapshots of many shards after the kill of all, and some transfers started only 30 s later.
    This is the seventh check's second finding again.
+
+## Ninth check, from commit 2d2e4fb to 8543365
+
+Model-labelled, by a model that wrote none of the system before it fixed findings 1 to 3. No run showed a wrong answer, a lost strong write,
+an unreported loss or a repeated effect. **The lock queues made contended records unavailable without any fault**, in three ways.
+
+### Claims
+
+Each run but those of 0.1.0 had the recorded C++, Python and gateway sessions of the fault suite, and a *shop* with an audit of its own, which is not in the repository.
+Four asyncio processes, two pooled Redis clients and two gateways trade coins and 12 items among 48 accounts. Several send each idempotency key at once and
+repeat it later. A fifth of the native timeouts are 1 to 20 ms. About every 2 s one process is killed or paused, and two thirds have clocks that are off by 3 s to 26 hours.
+
+| Source | Claim | Check, beside `tandemkv-check` |
+|---|---|---|
+| P1, P4, P5 | Transactions are atomic and strictly serializable | Each increments a version of its accounts. Versions and real time form no cycle; each read of all accounts has all coins, and each item once |
+| P2, P3 | Only a reported suffix is lost | Pipelines of 60 writes to three records leave a prefix, also after their client's crash. It ends where the report begins |
+| guarantees | At most once; no effect after an error; one outcome per idempotency key | Each order counts itself in both accounts, and all of its replies agree with those counts |
+| guarantees | Deadlines follow no client's clock | Reads from 20 ms before a deadline to 50 ms after it |
+| guarantees | Strong writes survive a power loss of every machine | Runs 3, 4 and 6 |
+| backup | A backup is one instant | The same audit after a restore into 7 shards |
+| CHANGELOG | Data of both releases opens whole, and 0.2.0 upgrades under load | Runs 1, 2, 4 and 5; 1,000 records of up to 2.7 MB are compared |
+
+The audit rejected seven corruptions: an order applied twice, in part or never, a refused order's effect, a duplicated item, a gap in a pipeline and a stale read.
+
+### Runs
+
+Five nodes and 16 shards. Separate machines are VMs of 2 cores, with a `memory_bytes` of 512 MiB, checkpoints every 2 s and the main job at 12,000 to 15,000 operations/s.
+
+| Run | Commit | Faults |
+|---|---|---|
+| 1 | 2d2e4fb | Five upgrades from 0.2.0 with clients and gateways of both releases, and 74 kills, pauses, wipes and transfers. 15 backups were restored. In three of them a defect of the driver left the shop only its Redis clients. The upgrade without faults failed no request of the fault suite's sessions |
+| 2 | 2d2e4fb | A cluster of 0.1.0 is killed under load, and ten times more while the new release starts on its data. Its backup is restored |
+| 3 | f246981 | Separate machines: 8 total power losses, one during a rebuild; 3 of one or two machines; 3 partitions; a pause |
+| 4 | 07120ed with the fixes | Separate machines, upgraded through power losses: 5 total ones, 2 partitions, a pause and 179 snapshots |
+| 5 | 8543365 | Two more upgrades, one with 12 faults, and 6 restored backups. Run 2 again, also by way of 0.2.0 |
+| 6 | 8543365 | Separate machines: 5 total power losses, 2 of one or two machines, a partition, a pause and 113 snapshots |
+
+All 31 scenarios of the fault suite ran with seed 8101: 15 on f246981, and the others on 07120ed with two or all of the fixes. Only `limited_links` failed, with 25,523 failed
+causal requests during and after its recovery. The machine had a load average near 80 on 32 cores, and the generator's own delay had a p99 of 168 ms. One run of that seed on an idle VM had none.
+`all_faults`, `storage_churn` and `full_disk` also passed on 8543365, with seed 8102.
+
+Not checked: TLS, session tokens, nodes' clocks that differ by more than 35 ms, damaged bytes, the gateway's refusal of plain writes, and torn writes, which these VMs do not produce.
+
+### Findings
+
+1. **A queued prepare took its lock after its abort**, when its client had timed out. Only T4 freed it, after 0.5 to 1 s. The leader now drops such a prepare.
+   This was expected to be the whole cause of the shop's stalls, but alone it changed little (p90 of 1,375 and 1,142 ms, on a busy machine).
+2. **A read of many records deadlocked with the purchases on a hot one.** It locks the hot record and then queues for buyers, whose deciders wait for that lock.
+   Their waits doubled with each conflict, so the read held its lock until everything timed out. The table has simulated runs, three seeds each, of 700 trades/s beside 5 reads/s of 48 accounts.
+
+   | A decider that can deadlock waits | p99 of trades, ms | Failed, of about 7,000 |
+   |---|---|---|
+   | Always, doubled for each conflict (before) | 1,907 to 1,917 | 106 to 512 |
+   | Always, for 10 ms | 1,249 to 1,909 | 32 to 129 |
+   | In the first attempt and every fourth retry, for 10 ms | 645 to 1,189 | 0 to 5 |
+   | From the fourth retry, doubled every four | 30 to 160 | 0 |
+   | From the fourth retry, for 10 ms | 28 to 36 | 0 |
+
+   The last two still let a read time out in 3 of 16 seeds of `WideReadScenario`. Waiting only in every fourth retry, doubled each time, did in none, and was chosen.
+   Queueing for all parts at once with short waits was worse than no change. With real processes on an 8-core VM, one run each, the shop's p90 was 26 ms with 0.2.0,
+   278 ms with the first row and 14 ms with the last. `hot_item.toml` at 50,000/s had a p99 of 20 to 141 ms with the first, and 36 to 174 ms with the last, in three runs each.
+3. **New clients queued on leaders of 0.2.0**, which drop no waiter after an abort or a crash. They now queue only with feature level 2. On a busy machine, the shop's p90 fell from 1,921 to 36 ms.
+4. **In runs 4 and 6, 26 of 9,022 reads found a record 3 to 7 ms after its deadline**, each set while nodes were down or cut off. The machines' clocks differed by up to 35 ms,
+   so this is within the stated limit for wrong clocks. No record expired early.
+5. **Contended transactions can still end in `conflict`.** In run 5, their median rose from about 10 ms to 70 to 240 ms for 50 s, and 90 requests of the Python sessions failed so.
+   Both clusters slowed at the same time, at different stages of their upgrades, which suggests the shared machine. That was not confirmed.
+
+## Tenth check, up to commit c6cb2a4
+
+Model-labelled. Its drivers and files were lost with their machine, so this is only what it reported.
+
+| Fault | Fix |
+|---|---|
+| After a restart, a shard refused its first collection while one node was down | `9597777` |
+| A defective replica and its copy could reach a backup's marker first, and the backup saved their data | `adcf0d6` |
+| One node's wrong clock made `changes --since` omit writes without a gap | `698de50` |
+
+It then passed on five separate machines, for 150 s with 2 total and 4 single power losses, a wipe, a partition and a pause.
+Its own histories had 204,896 requests, and `tandemkv-check` judged 446,595. Porcupine accepted 1,711 partitions and timed out on 4.
+
+## Eleventh check, from commit 3e87702 to ca097ac
+
+Model-labelled, by a model that wrote none of the system before it fixed its findings. No run broke P1 to P5.
+**`changes` omitted writes in two ways, one of them silently.** The drivers are not in the repository.
+
+### Claims
+
+Beside the fault suite's recorded sessions, eight processes share records: C++ polled once per frame and with its thread, C, asyncio, the command line, redis-py, ioredis and node-redis.
+The last three use a default gateway and one with `--at-least-once`, and resend writes that have an idempotency key. Native sessions submit without waiting, and 3% of their timeouts are 1 to 20 ms.
+About every 3 s a client or gateway is killed or paused. Four fifths of the native clients and gateways have clocks that are off by 3 s to 26 hours.
+Each write also sets or increments a *marker* field of its own in each of its records.
+
+| Claim | Check, beside `tandemkv-check` |
+|---|---|
+| P1, P4; collections, `MULTI`, `EVAL` and `WATCH` | [Porcupine](https://github.com/anishathalye/porcupine) searches for one order of the strong requests and surviving causal writes, in groups of three records. After 0.5 s it checks that group's fields separately |
+| P3; at most once; no effect after an error; plain Redis writes are refused | The final markers against each reply and loss report |
+| P2 across clients; deadlines; `PUBLISH`; large collections | A token's importer reads the exporter's write. Reads surround each deadline. Messages are consecutive. A model predicts pages of a sorted set and a list |
+| `changes` and `subscribe` | Each surviving marker appears once and in order, unless a gap is near. Without a gap, a replay gives the final records |
+| A backup is one instant | Its markers are a prefix of each session, with whole transactions and all confirmed writes |
+
+Each verdict also corrupts an extract of its own history. `tandemkv-check` has no model of collections, and Porcupine gets neither error codes nor outages.
+
+| Corruption | Rejected by |
+|---|---|
+| A write applied twice, a lost strong write, a partial transaction | Markers, `tandemkv-check`, Porcupine |
+| A stale strong read | `tandemkv-check`, Porcupine |
+| The effect of a refused write | Markers, `tandemkv-check` |
+| An answer without a majority | `tandemkv-check` |
+| A sorted set out of order | Porcupine |
+| An omitted or a repeated change | Markers |
+
+### Runs
+
+Five nodes in network namespaces shared a 32-core machine with other work, at load averages of up to 100. To the fault suite's 14 faults, the drivers add a lost majority, pauses of four nodes in turn,
+a slow leader that falls silent together with a follower, a restart with a wrong clock, hung reads and writes, ENOSPC from a sync, 7.5 s without the gateways' packets, and a planned restart.
+Run 3 added a reboot of all during a replacement, and run 5 crashes during a rebuild.
+
+| Run | Commit | Faults | Requests of the eight processes | Groups that Porcupine accepted, whole and by field | Result |
+|---|---|---|---|---|---|
+| 1 | 3e87702 | 6 | 29,706 | 698 and 70 | **Finding 1** |
+| 2 | 3663b66 | 43 | 157,796 | 5,292 and 276 | Passed, but its gaps led to finding 2 |
+| 3 | bd98664 | 22, with default settings and the main job at 50,000 operations/s | 278,499 | 8,558 and 138 | Passed |
+| 4 | bd98664 | 39 | 134,473 | 4,793 and 120 | Passed |
+| 5 | 750a535 | 9, mostly rebuilds, with the main job at 20,000 operations/s | 178,987 | 5,123 and 93 | Passed at the third start |
+| 6 | ca097ac | 41 | 163,932 | 4,783 and 161 | Passed |
+
+The counts include the final reads. The first start of run 5 ended at the driver's timeouts while `changes` was still reading about 1 GiB of WAL per node, and its truncated output failed the replay.
+The second ended before any fault, since loading 2 million players took over 90 s. The third had longer timeouts for `changes`, and 500,000 players.
+In runs 3 and 5 every shard's history had gaps, which were not traced to retention or rebuilds. In runs 4 and 6 it had none.
+
+At 802277c, the drivers also passed on five separate machines, through 180 s with three power losses of all, four of single machines (two of them overlapping, and one with a wipe), a partition and a pause.
+The eight processes made 197,071 requests, and the benchmark 713,608. Porcupine accepted 5,813 groups whole and 10 by field, and the history had no gap.
+
+| Upgrade to ca097ac | Result |
+|---|---|
+| 0.1.0 with 2.8 GB on each of five nodes is killed under load. Four nodes are killed nine times while the new release starts, each once just after it has removed `CURRENT`. The fifth starts last | 64,000 accounts match byte for byte, with every acknowledged transaction. Coins and items of 100,000 players are intact, an old idempotency key counts, and the replicas agree |
+| Its backup, taken under load, is restored into 7 shards | The same |
+| The command-line, C++, C, Python, workload and backup examples of its documents | They run. The gateway's plain writes need `--at-least-once`, as the changelog says |
+| 0.2.0, one node at a time under load, with clients of both releases, two kills of each node and 15 other faults | 90,415 requests and the benchmark's 404,092 passed the checks. At 3663b66 without faults, none of the benchmark's failed |
+
+Not checked: TLS, a suspended machine, a full file system, damaged bytes, go-redis, the order of causal reads of collections, and the old examples for `pip`, systemd and the benchmark scripts.
+A reboot in these runs keeps the page cache.
+
+### Findings
+
+1. **A node that started with its clock behind made `changes --since` omit writes, with no gap and exit status 0**: 20 of them in run 1. `698de50` had covered a running node,
+   but until a quorum has answered, a starting node knows only its own clock. It stamped its catch-up and the index of its recovered WAL with that.
+   With its clock ahead by more than `history_retention`, it deleted its history. `3663b66` takes the latest time that the node knows, since a late stamp hides nothing, and expires history by the cluster time's lower bound.
+   Delaying WAL writes until the clock is confirmed was rejected, since writes would then depend on clocks.
+2. **`changes --follow` skipped 7,455 writes that a later reader got.** It printed gaps for them shortly after two nodes were wiped.
+   One rebuilt replica's gap sufficed if each other replica had failed to answer once. `bd98664` requires a majority.
+3. Not changed: `--since now` and an age count from the command's own clock. On the busy machine, a reader that was killed every 2 to 9 s fell about 20 s behind.
 
 ## Open questions
 

@@ -19,7 +19,7 @@ One test failed once: `test_silent_resend_does_not_repeat_a_purchase` got no `RE
 Stopping the gateway with SIGSTOP for longer than the client's timeout of 0.2 s gave the same failure
 in six of six runs. The gateway then handles the node's reply or the resend before the old
 connection's close, and applies `HINCRBY` twice. That is a stated limit of `RESENT`, so
-[gateway.md](../docs/gateway.md#reconnects-and-resends) now names the stall, and the test lets the
+the manual of 0.2.0 now names the stall, and the test lets the
 gateway read the close first.
 
 ## Not run

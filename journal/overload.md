@@ -54,7 +54,7 @@ seconds, so longer timeouts alone only postponed the election. Socket priority f
 snapshots use them too, and would starve the replies to clients.
 
 `uplink_overload` later proved intermittent, and is probably worse than in the release. On the same seven 8-core VMs it failed 6 of 28 runs at
-`b04776d`, and 1 of 28 at `701bbb9`. The test is unchanged, and the fault is open.
+`b04776d`, and 1 of 28 at `701bbb9`.
 
 - Three runs had 10 to 14 elections, and lost 1,500 to 5,100 causal writes, which their sessions were told. In the two that were read, node 1's
   links began to close 10 s after the limit began. The suspect is `TCP_USER_TIMEOUT` on a queue that stays full.
@@ -64,6 +64,40 @@ snapshots use them too, and would starve the replies to clients.
 The cost: an election had moved the load off the slow node. With 2.5% of a core, 34,213 requests now
 failed instead of 215, and as timeouts, since clients with few requests each do not detect the queue.
 A failure during congestion is detected up to 2.7 s later. Handing over leaderships was not tried.
+
+### The causes
+
+The test stayed unchanged. These runs had three at a time on one 8-core VM, which makes failures more frequent.
+
+| Change, each on top of the last | Failed runs |
+|---|---|
+| None (`bd0ad7b`) | 10 of 15 |
+| No `TCP_USER_TIMEOUT` on links, and H4 needs a report from after its pings | 8 of 15 |
+| The changes to the timeout below | 4 of 30 |
+| H4 waits longer if TCP acknowledges a ping, and exempts a node with congested links | 3 of 14 |
+| A report counts only once its client has answered a ping | 3 of 18 |
+| A report ages while its heartbeat queues (`9d3b4e8`) | 0 of 30 |
+
+So both suspects explained little, although links had closed 10 s after the limit began. `ss` and `tc` showed the cause: the queue dropped 70% of the packets, round trips
+were 0.6 to 1.4 s, and TCP's retransmission timeout reached 3.6 s. The extension was limited to 2.7 s. Reading its code found three ways to lose it, which were not measured apart:
+
+- A heartbeat from a peer that no longer heard this node set it to 0.
+- A new connection took the congested round trip for the link's latency. It also got only 0.9 s to open, less than one retransmitted SYN.
+- After 30 s any delay counted as latency. Now only a constant one does.
+
+The limit now grows to 30 s while congestion lasts. Raising it at once would be wrong: heartbeats that wait through a pause of 2 s look like congestion, and would hide a dead leader for 24 s.
+The cost is that a silent failure during lasting congestion is detected after twelve times the queueing delay.
+
+Every later failure had a false verdict of H4, and none reported a lost write. In one the whole VM had stalled, and one came as the queue filled. The others hit a healthy node after the load.
+I first blamed a slow generator, and then reports that TCP had delayed. File times showed that the verdicts came after the generator had exited, so no client could answer.
+The reports had waited in node 1's backlog of heartbeats, which state an age and so made them look current. The two wrong guesses' changes stay, since scenarios show that both faults can occur.
+
+One run delivered a signal to campaign 4.5 s late, after the transfer's deadline. The shard was idle; a busy one could lose causal writes that way. This is open.
+
+The rollbacks on a saturated disk were not reproduced. With five nodes on one simulated device of 85 MB/s and 120,000 operations/s, a quarter of the requests failed, and neither
+`bd0ad7b` nor `5714ade` had an election or a lost write (one run each).
+
+A node with 2.5% of a core now [hands over](leader-placement.md) after 1.6 s, and no request failed in that run.
 
 ## Slow recovery
 
@@ -107,3 +141,31 @@ In five alternating runs at 900,000, `b67c143` had failures in two and `7d979cb`
 It also ran at `1f57e09`, one small fix before the published run, on a host whose vCPUs waited up to 75 s per run. At 900,000 operations/s, failures were 221,000, 28,000 and 708,000,
 against the baseline's 1,270,000, 380,000 and 966,000. At 700,000 on 16 shards they were 437,000, 0 and 304,000, against 1.6 to 2.3 million.
 At `662c2fe` those counts had been 24,000 at most, on a faster host. The two commits were not run alternately there, so the cost of draining at the edge of capacity may be a part of that.
+
+## A growing queue, not a long one
+
+The client's gauge took a VM's stall of 100 to 200 ms for an overload, needed 256 queued requests on a connection, and left a p99 near 300 ms.
+It now waits until the minima of the queue's length and of its delay have both risen for 1 s, and then adjusts a window by the minimum delay of each 50 ms.
+
+| Option | Verdict |
+|---|---|
+| The node refuses | Not built. With one request per packet, a refusal should cost nearly as much as an answer |
+| The node announces a share that all clients apply | Not built. One importer's standing queue would refuse players |
+| A window per connection that may be below 1, with a longer target delay for a smaller one | Chosen. It needs no message |
+
+Five nodes shared two cores of an 8-core VM, with `peak.toml`, 100,000 sessions and six clients. Each row is one run, and they did not alternate.
+The host's speed varied: rates of 218,000 to 359,000/s completed, so these runs do not show the share of the capacity.
+
+| Rule, each on top of the last | Offered; completed, thousands/s | p99 of completed causal requests, ms | In single seconds |
+|---|---|---|---|
+| The old gauge, 12 s | 555; 256 | 303 | 122 to 491 |
+| The window alone, 12 s | 555; 262 | 1,196 | 196 to 1,572 |
+| A limit of 20 ms on the wait in a session, and a quick return of the window, 12 s | 634; 222 | 95 | 81 to 114 after the first |
+| Intervals of 50 ms, and 10 ms in a session, 30 s | 635; 285 | 139 | 61 to 393 after the first; median 106 |
+
+- **The p99 came from the sessions' own queues.** The busiest sessions send faster than requests return under overload. The old gauge hid that, since each refused write also fails those queued behind it.
+- **Windows ended in every lull**, and each return cost another second of growth. Within 5 s, three intervals now suffice. The last row ended a window after 900 ms, which is now 700.
+- **A burst looked like growth** while the length was that at each request's start. It is now that at the reply. The runs above precede this.
+- **A reply without a call does not prove a timeout.** Taking each for one gave samples of 2 s on short queues.
+- **2,000 clients are not solved.** In the unit test's model they get 95% of the capacity within 100 ms. On the VM at 190,000/s, the p50 fell only after 12 s and the p99 stayed at the timeout.
+  The generator was itself 1.1 s late at its p99, so that run needs more machines. In the model, 10,000 clients with 4 requests/s each lose about 5 s before their windows hold.

@@ -16,7 +16,7 @@ A failed operation counts as a timeout of 2 s.
 | 900,000 operations/s for 5 minutes, with causal 150 µs / 1 ms and strong p99 5 ms | Over 60 s, 859,000 complete, and 4% fail. The p50 limit holds to 450,000 in short runs; no long run kept the p99 limits | **Missed** |
 | Multiplexed: 2x Valkey's durable mix per core, above its asynchronous mode, 30x etcd | 2.3x, 1.3x, 122x | Met; the aim of 4x is **missed** |
 | Fan-in: 2x Valkey's durable mix | 1.4x; saturated, 1.2x. An [earlier profile](fan-in.md) reached about 80% of the kernel's limit | **Missed** |
-| Fast path with a round trip of 2 ms: 0.6x | 0.58x; 0.55x; 0.56x | Met; **missed** on [separate machines](../docs/scale.md#the-fast-path) |
+| Fast path with a round trip of 2 ms: 0.6x | 0.58x; 0.55x; 0.56x | Met; **missed** on [separate machines](scale-runs.md#the-fast-path) |
 | Fast path on loopback no worse than without witnesses | p50 1.33x; 0.99x; 0.87x. p99 1.53x; 1.05x; 0.82x | **Missed** at p50 in one run of three, and at p99 in two |
 | Hot auction: 100,000 bids/s, or 30,000 with escrow, at a p99 of 10 ms | Both rates; p99 at most 3.7 and 8.1 ms | Met |
 | Other records' p99 within 1.5x meanwhile | 1.9x; 2.9x; 0.8x. With escrow 2.0x; 0.7x; 0.6x | **Missed** in three runs of six; always below 0.8 ms |
@@ -60,7 +60,7 @@ than the one disk writes in its slow periods, and requests then time out ([journ
 With a SIGKILL and a restart in 60 s at 200,000 operations/s, on 5 nodes and 16 shards, the longest outage was
 103 ms, and 85 causal writes were lost and reported.
 
-These runs load 2 million players of about 1 KB each. The largest data sets are in [scale.md](../docs/scale.md#data-beyond-memory):
+These runs load 2 million players of about 1 KB each. The largest data sets are in [scale-runs](scale-runs.md#data-beyond-memory):
 8.5 and 13.6 GB per node. No test came near 3 TB.
 
 ## Against the baseline

@@ -40,8 +40,8 @@ Nodes poll, with a conditional read that returns nothing unless the map is newer
 node list is 57 KB and the placement 4 KB, so they are separate fields and a move sends only the
 second. The interval grows with the node count, to 4 s at 2,000 nodes. That size has not been run.
 
-A new leader with an old map moves its view back toward the old placement. That is safe under V5 but
-wasteful, so a replica whose view disagrees with its map polls at the shortest interval.
+A new leader with an old map moved its view back toward the old placement. That seemed merely wasteful, and
+[stopped shards](simulator-findings.md#undone-moves).
 
 ## Measured
 

@@ -52,7 +52,7 @@ carried mostly second copies, which no shard was waiting for.
 
 The builds ran in mixed order, beside other work on the machine. The three parts of the second line were not timed separately. About
 2.5 s of each outage is the nodes' start. In the last line, the checkpoint's cells probably overflow the small queue of forwarded cells, so
-that many transfers start again; they do so on a link that would be idle. [scale.md](../docs/scale.md#faults) has the result on separate machines.
+that many transfers start again; they do so on a link that would be idle. [scale-runs](scale-runs.md#faults) has the result on separate machines.
 
 The scenario test for the receiver's priority failed at first, and I blamed its setup twice. A trace showed a second fault. When
 `snapshot_bytes_per_second` is the limit, a running transfer takes each new allowance on its acknowledgement, and a new transfer sends nothing

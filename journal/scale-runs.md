@@ -43,7 +43,7 @@ and ended with equal state hashes. At most 18 writes of a run were undecided, an
 | 3 | The same with other seeds and two other servers | 4,957,636 | 244,000 | 452 | **19.7 s** |
 
 In the measured version, a shard needed four of its five replicas to commit after a power loss of all servers, and waited for a snapshot if two were
-behind the retained log. Replicas now [catch up from the WAL](../docs/performance.md), which has not been measured on separate machines. In runs 2 and 3, four and six of the 16 shards
+behind the retained log. Replicas now [catch up from the WAL](performance-0.2.md), which has not been measured on separate machines. In runs 2 and 3, four and six of the 16 shards
 were unavailable for more than 14 s. The slowest shard's outage divides as follows, in seconds.
 The end of its transfer is inferred from `installed_snapshots_total`, to about 1 s.
 
@@ -168,3 +168,56 @@ submitted every 2 ms. Every audit passed.
 | Its history of 2 shards | No violation in 378,698 requests; 4 writes undecided | No violation in 758,719 requests; 463 writes undecided |
 
 On 1,000 machines (`f799bae`), all of the auction's bids were answered, with a p99 of 184 ms.
+
+## The peak on 25 servers, with the batching rule
+
+The shape is in [scale.md](../docs/scale.md#the-peak-on-25-servers), and the short runs that chose the rule are in [batching-rule](batching-rule.md).
+These are all runs of 5 minutes. Every audit passed.
+
+| Build | Clients per generator | Refused | Causal p50; p99, ms | Note |
+|---|---|---|---|---|
+| An early one with the rule | 2 | 61,231 | 6.2; 29 | All in one episode of 20 s. Echo: 3.9 to 4.7; 19 to 21 ms |
+| `4cdd78d` | 2 | 398,407 | 7.4; 172 | Two generators lost 16 to 25% of their CPU time to their hosts, and were then replaced |
+| `fd7bc81` | 3 | 19; 0; 4 | 7.4 to 8.2; 29 to 34 | |
+
+The build, the client count and two machines changed together, so the last row does not tell which of them removed the refusals.
+Its remaining ones come from the client's own gauge (`input_queue`). Their requests had most of their 2 s left, and single
+intervals had a p99 of 160 to 210 ms. The gauge must act within 100 ms to hold the p99 under a real overload, and so probably cannot tell
+one from a stall of that length. It was left as it is.
+
+The restart and the loss of a zone ran twice at 450,000 operations/s. In the first run the script failed to restart the node: 467 `rolled_back`, a
+longest outage of 727 ms, and at most 28 leaders on each of 19 nodes. The second is in the manual.
+
+## Rehearsals of the full run on 25 machines
+
+`scale_run.py` at `4b0a957`: 10 servers of 2 cores, 13 generators of 1 core and 2 observers, with 250,000 accounts. The hottest shard took 11,500 operations/s,
+as at full size, and its machine led no other. Both runs passed the audit, and had no election without a fault.
+
+| Clients | Failed in the steady minute, of 1.9 million | Players' causal p50; p99, ms | Echo p50; p99, ms | Failed in all six phases |
+|---|---|---|---|---|
+| 4,800 | 122,696 | 20; 2,032 | 3.0 to 7.2; 141 to 266 | 1.39 million |
+| 598 | 271, all in its first 4 s | 4.6; 86 | 2.4 to 7.3; 25 to 109 | 1,310, of which 418 `rolled_back` |
+
+With 4,800 clients the hot machine had no idle time: the tunnel took 89% of a core, the host 54% and the node 41%. The generators had none either, so the run does not show
+which limit came first. With 598, that machine received 17,400 packets/s and the others about 8,600, over three per request. The 271 failures were timeouts of a few
+sessions, mostly fighters, and the requests queued behind them. Their cause was not found. The second run's history of one shard had no violation in 957,214 requests.
+
+A wrong guess: `/proc/net/snmp` showed ten segments per request, which looked like chatter of idle clients. It also counts the tunnel's own TCP connections.
+
+## The peak on 25 servers, with the new overload rule
+
+At `1cd776f`, on hosts whose echo p50 was 7 to 9 ms instead of 5 to 7, three runs had 348,379, 0 and 0 failures. The refusals after short stalls are gone.
+In the first run a shard was out of a client's reach for 10 s, while the echo probes never waited over 0.4 s. A TCP connection in retransmission backoff would fit, but no counter
+was kept, so a regression is not excluded. The second run's latencies were lost to a truncated output.
+
+| Three runs at `1cd776f` | Failed, of 270 million | Causal p50; p99, ms | Echo p50; p99, ms | Strong p50; p99, ms | Operations per server core-second |
+|---|---|---|---|---|---|
+| 1 | 348,379, nearly all `overloaded` | 13; 85 | 7.6 to 9.1; 29 to 54 | 25; 156 | 61,800 |
+| 2 | 0 | Not kept | 7.4 to 8.3; 28 to 42 | Not kept | Not kept |
+| 3 | 0 | 12; 48 | 6.4 to 8.3; 26 to 34 | 24; 126 | 61,300 |
+
+At 450,000 operations/s, one run had a node's restart and, 13 s later, the loss of a zone for 30 s. Its only failures were 96 `rolled_back`, and its longest
+outage was 0.6 s. Each node led 20 shards without the zone, and 16 after its return.
+
+At `63f3831`, one run had no failure, a causal p50 of 11.8 ms and a p99 of 66 ms. The five probes had 5.8, 7.7, 7.9, 8.1 and 13.1 ms, and 23, 32, 28, 28 and 56 ms.
+At its end one node, whose host took 45% of its time, had handed over all of its shards. Machine time was left for no second run.

@@ -182,3 +182,60 @@ when it became necessary.
 
 With that change, 4 of the 400,000 seeds from 2,000,000 failed, none with a wrong answer. By their traces, 2066501 is an undone move, and
 in 2161112 an emptied node cannot join. In 2203308 and 2263213 a replica still lacks the cell of a result record. None was traced to its root.
+
+## Undone moves
+
+| Option | Verdict |
+|---|---|
+| The map's version in each view entry | Not built. It changes two formats, and blocks all moves if the map is ever set back |
+| A leader changes members only after a strong read of the map in its own term (V9) | Chosen. It needs no format, and a move cannot finish without the metadata shard anyway |
+
+That was not the whole kind. A move whose target is drained is cancelled without a reverse move, so the view can rightly lack a placed node, and a reboot of all nodes
+at that moment stopped the shard too. V8 now also accepts a candidate to which the missing placed nodes have granted a pre-vote. Both are scenarios.
+
+Seeds without a metadata shard get their maps from the harness, which now confirms a leader's placement whenever its node has the latest map.
+The check of a lost cell no longer picks a result record, which a later entry may delete before any scrub.
+
+With these rules and the new placement of leaders, the 40,000 seeds from 100,000 passed, and those from 200,000 at `5714ade`.
+At `d7c57f3`, 2 of the 60,000 from 300,000 stalled: in 329219 a node's write rate stayed 0 with no batch written, and 342166 had `backlog` refusals on an idle cluster. Both look like
+the fault that `c53422f` fixed, which was not verified. Seed 207554 kept a removed replica in an uncommitted build, and passes at the neighboring commits.
+At `9d3b4e8`, the 100,000 seeds from 700,000 passed, in 13 minutes on an 8-core VM.
+
+## Sweeps of 1.7 million seeds
+
+Two sweeps of 360,000 seeds ran on earlier commits, and one of 1,008,000 at `71cf189`, on 90 cores. Four seeds failed.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 10006730 | Exceeded 120 s | It passes in 159 s. Its stack samples were in the merges of simulated tables |
+| 10371798, at `5a5b4ef` | A replica stayed unconfirmed | The scrub had hashed 6.7 MB at the seed's 100 kB/s when the harness's 60 s ended |
+| 30219227 | `unavailable` after the faults had ended, with a node that belonged to no cluster | The harness: it cut off two nodes while its operator was about to wipe a third, whose disk was a copy from before the upgrade. Convergence now includes that replacement |
+| 28014362 | A transaction found a record 1.4 s after its deadline | A defect: a witness resumed from a suspension, and stamped a buffered request with its old time. The leader had lost power, and the replay used that time. X7 covered only leaders |
+
+The sanitizers found what no seed did: a cancellation kept the decoded operations of an earlier request, and the cost estimate read their freed keys.
+
+For seed 28014362, witness requests now carry the client's time. The options for a witness that may have been suspended:
+
+| Option | Result |
+|---|---|
+| Reject the request | Built. Three scenarios failed: the first request of a client with a wrong clock lost the fast path, and the leader's own witness rejected too |
+| Stamp the request with the client's time | Not built. A replay would count a time to live from a wrong clock |
+| Compare with the client's estimate of the cluster time | Not built. The resumed node itself can set that estimate back |
+| Wait for the peers' heartbeats, as a leader does | Chosen. The seed passes, and fails again with the mutation `X7_witness_ignores_client_time` |
+
+`SnapshotKeepsOnlyItsRange` timed out once under ThreadSanitizer, which looked like a slow machine. The test was wrong: it expected a snapshot of a quarter of the data to
+pin under 27% of it. With delays between the batches, 3 of 42 snapshots fell into a merge and pinned 29 to 42%. It now expects exactly the snapshot's files.
+
+## A million seeds with collections and subscriptions
+
+| Commit | Seeds | Exceeded 120 s | Other failures |
+|---|---|---|---|
+| `3663b66`, with a draft of `bd98664` | 563,600 from 40,000,000 | 40140222 | 0 |
+| `971b796` | 169,000 from 50,000,000 | | 0 |
+| `802277c` | 332,900 from 60,000,000 | 63001748 | 0 |
+
+Both slow seeds spent their time in the real store on simulated files, whose tables can have as little as 64 bytes. In the first, each sync of the simulated directory copied all of its entries; it now passes in 8 s.
+The second still exceeds the timeout, and passes in 830 s without it. Its profile has the planning of merges and the search for a spare file, which visit every file.
+
+The mutation check missed two rules. `H4_ignore_age_of_heartbeat` was masked by the clients' new backoff, so its scenario now injects the reports. `S1_accept_unverified` no longer changed the outcome of its scenario,
+for a reason that was not traced, so that now also checks the witness's verdict. `D1_send_partial_snapshot` needed 5,454 seeds: in its scenario, a scrub found the damage before any snapshot did. A new one damages a cell during the transfer.

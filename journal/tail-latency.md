@@ -82,7 +82,7 @@ and the script now starts a thread per 90,000/s. From then on a VM was used only
 
 ## Final runs
 
-[performance.md](../docs/performance.md) has their ranges. The three at 250,000/s had a causal p99 of 1.33, 0.92 and 0.87 ms and a strong p99 of 47, 6.5 and 24 ms.
+[performance-0.2.md](performance-0.2.md) has their ranges. The three at 250,000/s had a causal p99 of 1.33, 0.92 and 0.87 ms and a strong p99 of 47, 6.5 and 24 ms.
 The alternating runs against `701bbb9` at 900,000/s completed 787,000, 774,000 and 835,000 a second before, and 866,000, 888,000 and 743,000 after.
 
 ## What remains

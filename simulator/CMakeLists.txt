@@ -28,7 +28,7 @@ add_dependencies(tandemkv_simulator mutated_sources)
 target_compile_definitions(tandemkv_simulator PUBLIC TANDEMKV_SIMULATION)
 target_include_directories(tandemkv_simulator BEFORE PUBLIC ${copy_directory})
 get_target_property(third_party_libraries tandemkv_common INTERFACE_LINK_LIBRARIES)
-target_link_libraries(tandemkv_simulator PUBLIC tandemkv_checker ${third_party_libraries})
+target_link_libraries(tandemkv_simulator PUBLIC tandemkv_checker PkgConfig::lz4 ${third_party_libraries})
 
 add_executable(tandemkv-simulator main.cc)
 target_link_libraries(tandemkv-simulator PRIVATE tandemkv_simulator CLI11::CLI11)

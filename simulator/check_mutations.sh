@@ -7,6 +7,8 @@ build_directory=${1:?usage: check_mutations.sh BUILD_DIRECTORY [MUTATION...]}
 shift
 simulator=$build_directory/bin/tandemkv-simulator
 scenarios=$build_directory/test_bin/simulator_test
+# Lines of MUTATION SCENARIO. That scenario runs first, which only saves time.
+hints_path=$(dirname "$0")/mutations/hints.txt
 seed_count=${SEED_COUNT:-10000}
 job_count=${JOBS:-$(nproc)}
 
@@ -33,13 +35,14 @@ done
 find_failing_scenario() {
   local output scenario=""
   export TANDEMKV_MUTATION=$1
-  if ! output=$(run_scenarios "*Scenario*-$slow_scenarios" && run_scenarios "$slow_scenarios"); then
+  if ! output=$(run_scenarios "$(sed -n "s/^$1 //p" "$hints_path")" &&
+    run_scenarios "*Scenario*-$slow_scenarios" && run_scenarios "$slow_scenarios"); then
     scenario=$(sed -n '/^\[  FAILED/q; s/^\[ RUN *\] //p' <<<"$output" | tail -n 1)
   fi
   echo "$1 $scenario"
 }
 export -f run_scenarios find_failing_scenario
-export scenarios slow_scenarios
+export scenarios slow_scenarios hints_path
 # shellcheck disable=SC2016
 mapfile -t results < <(printf '%s\n' "${mutations[@]}" |
   xargs --max-args=1 --max-procs="$job_count" bash -c 'find_failing_scenario "$1"' - | sort)

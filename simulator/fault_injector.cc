@@ -207,7 +207,11 @@ void FaultInjector::depose_leader() {
 
 void FaultInjector::pause_process() {
   Process& process = draw_process();
-  process.set_paused(true);
+  if (random_.draw_boolean(0.5)) {
+    process.stall_loop();
+  } else {
+    process.set_paused(true);
+  }
   schedule_action(draw_fault_duration(), [&process] { process.set_paused(false); });
 }
 
@@ -227,7 +231,13 @@ void FaultInjector::disturb_clock() {
   Process& process = is_node_allowed && random_.draw_boolean(0.7)
                          ? node_process
                          : random_.draw_item(workload_.get_clients())->get_process();
-  if (random_.draw_boolean(0.5)) {
+  if (&process == &node_process && random_.draw_boolean(0.3)) {
+    process.suspend_machine();
+    schedule_action(3 * draw_fault_duration(), [this, &process] {
+      workload_.start_burst();
+      process.set_paused(false);
+    });
+  } else if (random_.draw_boolean(0.5)) {
     process.set_clock_rate(random_.draw_item({5, 50, 90, 110, 300}));
     schedule_action(3 * draw_fault_duration(), [&process] { process.set_clock_rate(100); });
   } else {
@@ -280,6 +290,17 @@ void FaultInjector::fail_disk() {
 
 void FaultInjector::fill_disk() {
   SimulatedNode& node = draw_node();
+  if (node.is_running() && random_.draw_boolean(0.5)) {
+    // The disk is close to full or to almost full, so a second copy of a shard may not fit.
+    const std::uint64_t capacity = random_.draw_item({16, 16, 28}) * mebibyte +
+                                   node.count_stored_bytes() * random_.draw_integer(8, 20) / 10;
+    cluster_.get_scheduler().write_trace("fault: the disk of {} has capacity={}", node.get_name(),
+                                         capacity);
+    node.set_disk_capacity(capacity);
+    crash_node(node, draw_failure());  // It may need snapshots afterwards.
+    schedule_action(6 * draw_fault_duration(), [&node] { node.set_disk_budget({}); });
+    return;
+  }
   const DiskBudget budget{.free_bytes = random_.draw_item({0, 5, 20}) * mebibyte,
                           .other_bytes = random_.draw_item({0, 100, 100}) * mebibyte};
   cluster_.get_scheduler().write_trace("fault: the disk of {} is {}", node.get_name(),

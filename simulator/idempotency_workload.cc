@@ -32,17 +32,7 @@ IdempotencyWorkload::IdempotencyWorkload(SimulatedCluster& cluster,
       clients_(clients),
       max_interval_(max_interval),
       request_timeout_(request_timeout) {
-  schedule_order();
-}
-
-void IdempotencyWorkload::schedule_order() {
-  const Duration delay(random_.draw_integer(1, max_interval_.count()));
-  cluster_.get_scheduler().schedule_action(delay, [this] {
-    if (is_active_) {
-      start_order();
-      schedule_order();
-    }
-  });
+  cluster.get_scheduler().repeat_action(max_interval, is_active_, [this] { start_order(); });
 }
 
 void IdempotencyWorkload::start_order() {
@@ -83,6 +73,11 @@ void IdempotencyWorkload::submit_attempt(Order& order, std::int64_t amount, Dura
   }
   request.set_idempotency_key(order.key, key_time_to_live)
       .set_timeout(std::chrono::ceil<std::chrono::milliseconds>(timeout));
+  if (random_.draw_boolean(0.3)) {
+    request.set_decider(random_.draw_item(order.wallets));
+  }
+  // Without retries, the key's shard is the decider (I2), as for a client of release 0.2.0.
+  request.set_conflict_retry(random_.draw_boolean(0.8));
   SimulatedClient* const client = random_.draw_item(clients_);
   const SessionId session = client->open_unrecorded_session();
   client->submit_request(

@@ -38,7 +38,6 @@ class IdempotencyWorkload {
     bool has_original_reply = false;
   };
 
-  void schedule_order();
   // Attempts with different amounts have different operations.
   void submit_attempt(Order& order, std::int64_t amount, Duration timeout, StepCallback callback);
   // Returns how reply contradicts the earlier replies for order, or "".

@@ -112,11 +112,15 @@ class LatencyModel {
     } else if (name == "keyed" || name == "keyed_with_tag") {
       const std::string prefix = name == "keyed" ? own_key : '{' + own_key + '}';
       steps = {make_write(Strong, own_key).set_idempotency_key(prefix + ":order")};
-    } else if (name == "trade" || name == "trade_and_read") {
+    } else if (name.find("trade") != std::string::npos) {
       const std::string other_key = draw_key();
       steps = {make_write(Strong, own_key).set_field(other_key, "state", own_key)};
       if (name == "trade_and_read") {
         steps.push_back(Request(Causal).get_field(own_key, "state").get_field(other_key, "state"));
+      } else if (name == "keyed_trade") {
+        steps.front().set_idempotency_key(own_key + ":order");
+      } else if (name == "write_and_trade") {
+        steps.insert(steps.begin(), Request(Causal).set_field(own_key, "position", other_key));
       }
     } else {
       steps = {make_write(name == "strong" ? Strong : Causal,
@@ -223,7 +227,7 @@ int main(int argument_count, char** argument_values) try {
   app.option_defaults()->always_capture_default();
   app.add_option("--workload", arguments.workload, "The action that each arrival starts")
       ->check(CLI::IsMember({"game", "write", "read", "strong", "hop", "trade", "trade_and_read",
-                             "keyed", "keyed_with_tag"}));
+                             "write_and_trade", "keyed", "keyed_with_tag", "keyed_trade"}));
   app.add_option("--rate", arguments.rate, "Actions per second")->check(CLI::Range(1, 500'000));
   app.add_option("--duration-ms", arguments.duration_ms)->check(CLI::Range(1, 600'000));
   app.add_option("--round-trip-us", arguments.round_trip_us)->check(CLI::Range(2, 100'000));

@@ -110,7 +110,7 @@ Request RequestGenerator::generate_request(ShardId preferred_shard) {
           add_write(request, draw_any_record());
         }
       }
-      if (random_.draw_boolean(0.5)) {
+      if (random_.draw_boolean(0.3)) {
         request.set_decider(random_.draw_item(request.get_operations()).key);
       }
       return request;
@@ -163,6 +163,16 @@ std::optional<std::string> RequestGenerator::process_reply(const Request& reques
   const bool is_audit = request.get_consistency() == Consistency::Strong &&
                         request.get_encoded_operations() == audit_.get_encoded_operations();
   return is_audit ? check_totals(reply) : std::nullopt;
+}
+
+std::vector<std::string> RequestGenerator::list_keys() const {
+  std::vector<std::string> keys;
+  for (const std::vector<RecordKey>& records : records_by_shard_) {
+    for (const RecordKey& record : records) {
+      keys.push_back(record.key);
+    }
+  }
+  return keys;
 }
 
 const RequestGenerator::RecordKey& RequestGenerator::draw_record(ShardId shard) {
@@ -261,6 +271,30 @@ void RequestGenerator::add_operation(Request& request, OperationKind kind, const
     case RequireUnclaimed:
     case TrimList:
     case StoreOutcome:
+    case ScanKeys:
+    case GetVersion:
+    case RequireVersion:
+    case Preview:
+    case RequireType:
+    case RequireMember:
+    case RequireNoMember:
+    case AddMember:
+    case SetScore:
+    case RemoveMember:
+    case PushFront:
+    case PushBack:
+    case SetElement:
+    case RemoveElements:
+    case SetNextSequenceNumber:
+    case RemoveRange:
+    case PopRange:
+    case KeepRange:
+    case GetType:
+    case GetMember:
+    case GetRank:
+    case GetRange:
+    case CountRange:
+    case GetFieldRange:
     case GetTimeToLive:
       break;
   }
@@ -329,7 +363,8 @@ Request RequestGenerator::generate_transfer(RequestType type) {
   if (fee > 0) {
     request.increment_field(random_.draw_item(account_keys_), coins_field, fee);
   }
-  return request.set_decider(random_.draw_item({source, target}));
+  return random_.draw_boolean(0.3) ? request.set_decider(random_.draw_item({source, target}))
+                                   : request;
 }
 
 std::optional<std::string> RequestGenerator::check_totals(const Reply& audit_reply) {

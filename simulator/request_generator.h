@@ -33,6 +33,7 @@ class RequestGenerator {
   // Returns a description of the violation if request is an audit and its totals are wrong.
   // Also remembers the values in reply, for later conditions.
   std::optional<std::string> process_reply(const Request& request, const Reply& reply);
+  [[nodiscard]] std::vector<std::string> list_keys() const;
 
  private:
   enum class RequestType {

@@ -42,20 +42,17 @@ Settings draw_settings(Random& random) {
     settings.commit_notice_delay = Duration::zero();
   }
   settings.confirm_epochs_ahead = random.draw_boolean(0.5);
-  vary_size(settings.follower_window_bytes, {1, 300, 4096});
   vary_size(settings.min_link_window_bytes, {16, 128});
   vary_size(settings.retained_log_bytes, {1, 1, 2048, 16384});
   // Not in proportion to probability, so that half of the lagging followers still need a snapshot.
   settings.retained_wal_bytes =
       random.draw_item<std::size_t>({0, 0, 32768, settings.retained_wal_bytes});
+  settings.history_bytes = random.draw_item<std::size_t>({0, 65536, settings.history_bytes});
   vary_size(settings.expiry_step_cells, {1, 3});
   vary_size(settings.slice_cell_count, {1, 3, 8, 32});
   vary_size(settings.snapshot_chunk_bytes, {1, 200, 2048});
-  vary_size(settings.max_shard_pending_entries, {4, 16, 64});
-  vary_size(settings.max_shard_pending_bytes, {1024, 32768});
-  vary_size(settings.max_pending_bytes, {2048, 65536});
-  vary_size(settings.max_shard_waiting_requests, {2, 8});
-  vary_size(settings.max_waiting_bytes, {2048, 65536});
+  vary_size(settings.max_pending_bytes, {2048, 4096, 16384, 65536});
+  vary_size(settings.max_waiting_bytes, {2048, 16384, 65536});
   vary_size(settings.max_shard_witness_records, {1, 2, 8});
   vary_size(settings.memory_bytes, {256 * kibibyte, mebibyte});  // For client tables and witnesses.
   vary_size(settings.cache_bytes, {1024, 4096, 32768});
@@ -86,6 +83,7 @@ ClusterOptions draw_options(std::uint64_t seed) {
   if (random.draw_boolean(0.05)) {
     options.strong_only_fields = {"coins", "item:*"};
   }
+  options.has_table_store = random.draw_boolean(0.25);
   return options;
 }
 
@@ -141,6 +139,7 @@ SimulationResult run_simulation(std::uint64_t seed, bool is_tracing) {
   if (cluster.has_frequent_scrubs() && !cluster.has_violation() && random.draw_boolean(0.5)) {
     check_repair_of_lost_cell(cluster, liveness_timeout);
   }
+  workload.record_change_history(10 * liveness_timeout);
   cluster.check_history();
   return {cluster.get_violation(), cluster.get_scheduler().get_fingerprint(),
           cluster.get_history().invocations.size()};

@@ -56,8 +56,10 @@ void check_repair_of_lost_cell(SimulatedCluster& cluster, Duration timeout) {
     cluster.run_for(cluster.get_config().settings.tick_interval);
   }
   std::vector<std::string> keys = storage.list_keys(get_prefix(node, shard) + cell_section);
+  // A later entry may delete a result record, or a record with a deadline, before any scrub.
   std::erase_if(keys, [&](const std::string& key) {
-    return !storage.list_keys(key.substr(0, get_record_prefix_size(key)).append(deadline_cell_name))
+    return key.find(result_record_prefix) != std::string::npos ||
+           !storage.list_keys(key.substr(0, get_record_prefix_size(key)).append(deadline_cell_name))
                 .empty();
   });
   if (keys.empty()) {

@@ -42,6 +42,15 @@ Workload::Workload(SimulatedCluster& cluster, Duration period)
   if (random_.draw_boolean(0.25)) {
     orders_.emplace(cluster, clients_, period / 8, request_timeout_);
   }
+  if (random_.draw_boolean(0.25)) {
+    collections_.emplace(cluster, clients_, period / 50, request_timeout_);
+  }
+  if (random_.draw_boolean(0.2)) {
+    scans_.emplace(cluster, clients_, period / 20);
+  }
+  if (random_.draw_boolean(0.3)) {
+    subscriptions_.emplace(cluster, clients_, generator_.list_keys(), period / 4);
+  }
 }
 
 void Workload::start_burst() {
@@ -50,6 +59,9 @@ void Workload::start_burst() {
   }
   if (orders_) {
     orders_->start_order();
+  }
+  if (scans_) {
+    scans_->start_step();
   }
   for (Player& player : players_) {
     player.burst_request_count =
@@ -79,8 +91,17 @@ void Workload::crash_client() {
 
 void Workload::check_liveness(Duration timeout) {
   is_active_ = false;
+  if (scans_) {
+    scans_->stop_traffic();
+  }
+  if (subscriptions_) {
+    subscriptions_->stop_traffic();
+  }
   if (orders_) {
     orders_->check_orders(timeout);
+  }
+  if (collections_) {
+    collections_->check_results(timeout);
   }
   for (const SimulatedClient* client : clients_) {
     const auto is_resolved = [&] { return client->get_unresolved_count() == 0; };
@@ -95,9 +116,13 @@ void Workload::check_liveness(Duration timeout) {
   for (SimulatedClient* client : clients_) {
     client->flush_sessions();
   }
-  for (const Request& request : generator_.generate_liveness_requests()) {
+  const auto run_request = [&](const Request& request) {
     require_success(players_[random_.draw_index(players_.size())], request, timeout);
+  };
+  if (subscriptions_) {
+    subscriptions_->check_liveness(run_request, timeout);
   }
+  std::ranges::for_each(generator_.generate_liveness_requests(), run_request);
 }
 
 SimulatedClient* Workload::create_client() {

@@ -6,8 +6,11 @@
 #include <vector>
 
 #include "simulator/cluster/simulated_cluster.h"
+#include "simulator/collection_workload.h"
 #include "simulator/idempotency_workload.h"
 #include "simulator/request_generator.h"
+#include "simulator/scan_workload.h"
+#include "simulator/subscription_workload.h"
 
 namespace tandemkv::simulator {
 
@@ -30,6 +33,11 @@ class Workload {
   // Stops the traffic, then requires that every request is resolved, every kind of request
   // succeeds, and the audit passes. Reports a violation to the cluster otherwise.
   void check_liveness(Duration timeout);
+  void record_change_history(Duration timeout) {
+    if (subscriptions_) {
+      subscriptions_->record_change_history(timeout);
+    }
+  }
 
  private:
   struct Player {
@@ -61,6 +69,9 @@ class Workload {
   std::vector<SimulatedClient*> clients_;
   std::deque<Player> players_;
   std::optional<IdempotencyWorkload> orders_;
+  std::optional<CollectionWorkload> collections_;
+  std::optional<ScanWorkload> scans_;
+  std::optional<SubscriptionWorkload> subscriptions_;
   Duration max_background_interval_;
   Duration max_burst_interval_;
   Duration request_timeout_;

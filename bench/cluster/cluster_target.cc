@@ -40,6 +40,11 @@ class ClusterBackend final : public Backend {
     return sessions_[session_index].submit_flush(std::move(callback));
   }
   void poll_events(std::chrono::microseconds timeout) override { clients_[0].poll_events(timeout); }
+  void subscribe_key(std::size_t session_index, const std::string& key,
+                     const NotificationCallback& callback) override {
+    subscriptions_.push_back(
+        clients_[session_index % clients_.size()].subscribe_key(key, callback));
+  }
   void prefetch_session(std::size_t session_index) const override {
     __builtin_prefetch(&sessions_[session_index]);
   }
@@ -72,6 +77,7 @@ class ClusterBackend final : public Backend {
   bool is_closing_ = false;
   std::vector<Client> clients_;
   std::vector<Session> sessions_;
+  std::vector<Subscription> subscriptions_;
 };
 
 class ClusterTarget final : public Target {

@@ -197,6 +197,28 @@ void expire_huge_record(CaseRunner& runner, Key key) {
   runner.execute_request(Request().count_prefix(key, ""), expect_integer(0));
 }
 
+// 36,000 records a second, on all shards. Only the nodes' background expiry deletes them.
+void create_expiring_records(CaseRunner& runner, Key key) {
+  using namespace std::chrono_literals;
+  constexpr std::size_t records_per_request = 72;
+  constexpr std::chrono::milliseconds request_interval = 2ms;
+  const auto make_key = [&](std::size_t request_index, std::size_t index) {
+    return fmt::format("{{{}{}{}", request_index, key.substr(1), index);
+  };
+  const auto start_time = std::chrono::steady_clock::now();
+  for (int request_index = 0; request_index < 10s / request_interval; ++request_index) {
+    Request request(Causal);
+    for (std::size_t index = 0; index < records_per_request; ++index) {
+      const std::string record_key = make_key(request_index, index);
+      request.set_field(record_key, "secret", std::string(64, 's')).set_expiry(record_key, 2s);
+    }
+    runner.wait_for(std::chrono::ceil<std::chrono::milliseconds>(
+        start_time + request_index * request_interval - std::chrono::steady_clock::now()));
+    runner.execute_request(request);
+  }
+  runner.execute_request(Request().count_prefix(make_key(0, 0), ""), expect_integer(0));
+}
+
 constexpr std::array extreme_cases = {
     ExtremeCase{"tenfold_accounts", use_tenfold_accounts},
     ExtremeCase{"largest_values", use_largest_values},
@@ -210,6 +232,7 @@ constexpr std::array extreme_cases = {
     ExtremeCase{"full_lists", delete_full_lists<50, 8>},
     ExtremeCase{"huge_record", expire_huge_record},
     ExtremeCase{"repeated_prefix", read_prefix_repeatedly},
+    ExtremeCase{"expiring_records", create_expiring_records},
 };
 
 }  // namespace

@@ -28,6 +28,11 @@ class PeerTarget final : public Target {
         std::move(options), options_.addresses,
         [&](TcpStreams& streams, const std::string& address, Consistency consistency) {
           const bool is_strong = consistency == Consistency::Strong;
+          // Only WAITAOF blocks a connection to Valkey.
+          if (is_strong && options_.system_name == "valkey" &&
+              options_.durable_replica_count == 0) {
+            return std::unique_ptr<PeerConnection>();
+          }
           return options_.system_name == "etcd"
                      ? connect_to_etcd(streams, address, is_strong)
                      : connect_to_valkey(streams, address,

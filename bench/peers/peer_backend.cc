@@ -91,9 +91,11 @@ class PeerBackend final : public Backend {
       if (operation.kind != OperationKind::Set && operation.kind != OperationKind::Get) {
         throw std::runtime_error("a peer runs only set and get operations, and no --run-id");
       }
-      Link& link =
-          links_[2 * (first_shard_index + to_integer(get_key_shard(operation.key, shard_count_))) +
-                 to_integer(call.request.get_consistency())];
+      const std::size_t causal_index =
+          2 * (first_shard_index + to_integer(get_key_shard(operation.key, shard_count_)));
+      const bool uses_strong_link = call.request.get_consistency() == Consistency::Strong &&
+                                    links_[causal_index + 1].connection != nullptr;
+      Link& link = links_[causal_index + (uses_strong_link ? 1 : 0)];
       if (!std::exchange(link.has_new_commands, true)) {
         active_links_.push_back(&link);
       }
@@ -136,7 +138,8 @@ class PeerBackend final : public Backend {
   std::uint32_t shard_count_;
   EventLoop loop_;
   TcpStreams streams_;
-  std::vector<Link> links_;  // For each client and shard, the causal one and the strong one.
+  // For each client and shard, the causal one and the strong one, which may have no connection.
+  std::vector<Link> links_;
   std::vector<Link*> active_links_;
   std::vector<SessionState> sessions_;
   std::vector<std::size_t> ready_sessions_;

@@ -1,18 +1,65 @@
 #!/usr/bin/env python3
 """Runs peak.toml alone and then beside each case of tandemkv-extreme, and compares the causal p99.
 
-Exits 1 if that grows by more than 2x, if another player's operation fails, if a node starts an
-election, or if its resident memory exceeds memory_bytes.
+Each case runs to its end. Exits 1 if the p99 grows by more than 2x, if another player's operation
+fails, if a node starts an election, or if its resident memory exceeds memory_bytes.
 """
 
 import argparse
-import functools
+import collections
 import subprocess
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import harness
+from machine_counters import read_machine_counters
 
 MAX_RATIO = 2.0
-ALL_CASES = "all"
+TIMELINE_BUCKET_SECONDS = 0.1
+
+# The start and the end of a case, in seconds of the benchmark's window.
+Intervals = dict[str, tuple[float, float]]
+
+
+def get_causal_p99_us(report: harness.Report, start_seconds: float, end_seconds: float) -> int:
+    counts: collections.Counter[int] = collections.Counter()
+    for bucket in report["timeline"]:
+        if start_seconds <= bucket["time_seconds"] + TIMELINE_BUCKET_SECONDS / 2 < end_seconds:
+            counts.update(dict(bucket["causal_histogram"]))
+    remaining_count = counts.total() // 100
+    for latency_us in sorted(counts, reverse=True):
+        remaining_count -= counts[latency_us]
+        if remaining_count < 0:
+            return latency_us
+    raise RuntimeError(f"no causal request ended between {start_seconds} and {end_seconds} s")
+
+
+def print_failures(report: harness.Report, intervals: Intervals) -> None:
+    for code, error in report["errors"].items():
+        print(f"{error['count']:9} failed with {code}, such as: {error['example']}")
+    counts: collections.Counter[int] = collections.Counter()
+    for bucket in report["timeline"]:
+        if bucket["failed_count"] > 0:
+            counts[int(bucket["time_seconds"])] += bucket["failed_count"]
+    for second, count in counts.items():
+        cases = [case for case, (start, end) in intervals.items() if start - 1 < second < end]
+        print(f"{count:9} failed at {second} s, beside {' and '.join(cases) or 'no case'}")
+
+
+def run_cases(cluster: harness.LocalCluster, start_time: float) -> Intervals:
+    options = cluster.options
+    program = options.bin_directory / "tandemkv-extreme"
+    intervals: Intervals = {}
+    time.sleep(options.seconds)
+    for case in options.case or harness.run_command([program, "--list-cases"]).split():
+        start_seconds = time.monotonic() - start_time
+        with harness.restrict_cores(harness.list_background_cores(options)):
+            subprocess.run(
+                [program, "--config", cluster.get_config_path(), f"--case={case}",
+                 f"--seconds={options.seconds}", f"--pause-ms={options.pause_ms}"],
+                timeout=options.total_seconds - start_seconds, check=True)
+        intervals[case] = (start_seconds, time.monotonic() - start_time)
+    return intervals
 
 
 def main() -> int:
@@ -20,64 +67,54 @@ def main() -> int:
     harness.add_cluster_options(parser)
     parser.add_argument("--rate", type=int, default=100_000, help="operations per second")
     parser.add_argument("--sessions", type=int, default=200_000)
-    parser.add_argument("--seconds", type=int, default=10, help="alone, and beside each case")
+    parser.add_argument("--clients", type=int, help="default: that of tandemkv-bench")
     parser.add_argument(
-        "--case", action="append", default=[],
-        help=f"default: each one. `{ALL_CASES}` runs one after another, each to its end")
+        "--threads", type=int, default=4, help="of the generator, which must not be the bottleneck")
+    parser.add_argument(
+        "--seconds", type=int, default=10, help="alone. A case is repeated until it took as long")
+    parser.add_argument(
+        "--total-seconds", type=int, default=1200, help="of the load, in which all cases must end")
+    parser.add_argument("--case", action="append", default=[], help="default: each one")
     parser.add_argument("--pause-ms", type=int, default=0, help="before each extreme request")
     parser.add_argument("--memory-mebibytes", type=int, default=4096, help="of each node")
     options = parser.parse_args()
     options.cluster_set.append(f"settings.memory_bytes={options.memory_mebibytes}MiB")
-    program = options.bin_directory / "tandemkv-extreme"
-    cases: list[str] = options.case or harness.run_command([program, "--list-cases"]).split()
-    generators: list[subprocess.Popen[bytes]] = []
     term_sums: list[int] = []
-    failed_cases: list[str] = []
+    runs: list[Future[Intervals]] = []
 
-    def stop_generator() -> None:
-        if generators and generators[-1].returncode is None:
-            if generators[-1].poll() is not None:
-                failed_cases.append(cases[len(generators) - 1])
-            generators[-1].kill()
-            generators[-1].wait()
-
-    with harness.start_cluster(options) as cluster:
+    with harness.start_cluster(options) as cluster, ThreadPoolExecutor() as executor:
         def record_terms() -> None:
             term_sums.append(sum(shard["term"] for shard in cluster.get_shard_statuses()))
 
-        def start_generator(case: str) -> None:
-            stop_generator()
-            with harness.restrict_cores(harness.list_background_cores(options)):
-                generators.append(subprocess.Popen(
-                    [program, "--config", cluster.get_config_path(), "--seconds=86400",
-                     f"--pause-ms={options.pause_ms}",
-                     *([] if case == ALL_CASES else [f"--case={case}"])]))
-
-        phases = ",".join(f"{{name='{name}',weight=1}}" for name in ["before", *cases])
-        try:
-            report = harness.run_benchmark(
-                [*cluster.get_benchmark_command(), "--workload",
-                 harness.WORKLOAD_DIRECTORY / "peak.toml", "--rate", options.rate,
-                 "--sessions", options.sessions, "--duration", options.seconds * (len(cases) + 1),
-                 f"--set=phases=[{phases}]"],
-                {"before": record_terms,
-                 **{case: functools.partial(start_generator, case) for case in cases}})
+        def start_cases() -> None:
+            runs.append(executor.submit(run_cases, cluster, time.monotonic()))
             record_terms()
-            peak_mebibytes = cluster.get_peak_mebibytes()
-        finally:
-            stop_generator()
-    before_us, *case_p99s_us = (
-        report["phases"][name]["players"]["causal"]["p99_us"] for name in ["before", *cases])
-    print(f"\ncausal p99 {before_us} us alone")
-    for case, p99_us in zip(cases, case_p99s_us):
-        print(f"{p99_us:9} us beside {case}: {p99_us / before_us:.2f}x (limit {MAX_RATIO}x)")
+
+        steal_seconds = -read_machine_counters(cluster.directory)["steal_seconds"]
+        report = harness.run_benchmark(
+            [*cluster.get_benchmark_command(), "--workload",
+             harness.WORKLOAD_DIRECTORY / "peak.toml", "--rate", options.rate,
+             "--sessions", options.sessions, "--duration", options.total_seconds,
+             "--threads", options.threads, f"--set=warmup_seconds={options.seconds}",
+             *([f"--set=client_count={options.clients}"] if options.clients else [])],
+            {"": start_cases})
+        steal_seconds += read_machine_counters(cluster.directory)["steal_seconds"]
+        intervals = runs[0].result()
+        record_terms()
+        peak_mebibytes = cluster.get_peak_mebibytes()
+    alone_us = get_causal_p99_us(report, 0, options.seconds)
+    print(f"\ncausal p99 {alone_us} us alone")
+    p99s_us = {case: get_causal_p99_us(report, *interval) for case, interval in intervals.items()}
+    for case, p99_us in p99s_us.items():
+        print(f"{p99_us:9} us beside {case}: {p99_us / alone_us:.2f}x (limit {MAX_RATIO}x)")
     election_count = term_sums[1] - term_sums[0]
     print(f"elections {election_count} (limit 0); failed operations of other players"
           f" {report['failed_operation_count']} (limit 0)")
+    print_failures(report, intervals)
     print(f"peak resident memory {peak_mebibytes} MiB (limit {options.memory_mebibytes} MiB)")
-    if failed_cases:
-        raise RuntimeError(f"tandemkv-extreme failed in {failed_cases}")
-    return int(max(case_p99s_us) > MAX_RATIO * before_us or election_count > 0
+    print(f"stolen CPU time {steal_seconds:.0f} s;"
+          f" the generator's delay has a p99 of {report['generator_delay_p99_us']} us")
+    return int(max(p99s_us.values()) > MAX_RATIO * alone_us or election_count > 0
                or report["failed_operation_count"] > 0 or peak_mebibytes > options.memory_mebibytes)
 
 

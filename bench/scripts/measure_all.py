@@ -304,7 +304,10 @@ def measure_overload(section: Section) -> str:
     offered_rate = (paths["causal"]["count"] + paths["strong"]["count"]) / 5
     completed_rate = get_completed_rate(get_buckets(report, 5, 10))
     errors = {code: error["count"] for code, error in report["errors"].items()}
-    return (f"capacity {format_rate(capacity)}; offered {offered_rate / capacity:.1f}x; completed"
+    sustained = run_at_rate("peak", round(2 * capacity), 60)
+    return (f"at 2x for 60 s: {sustained['completed_ops_per_second'] / capacity:.0%} completed,"
+            f" with a causal p99 of {format_ms(sustained['causal_completed_p99_us'])};"
+            f" capacity {format_rate(capacity)}; offered {offered_rate / capacity:.1f}x; completed"
             f" {completed_rate / capacity:.0%}; generator p99 delay"
             f" {format_ms(report['generator_delay_p99_us'])};"
             f" {format_latency_recovery(report, 10, get_buckets(report, 0, 5))}; errors {errors}")

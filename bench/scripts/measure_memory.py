@@ -120,7 +120,8 @@ def start_gateway(run: Run) -> Iterator[Callable[[], socket.socket]]:
     with contextlib.ExitStack() as stack:
         process = stack.enter_context(subprocess.Popen(
             [run.cluster.options.bin_directory / "tandemkv", "gateway", "--port=0", "--config",
-             run.cluster.get_config_path(), f"--timeout-ms={TIMEOUT_SECONDS * 1000}"],
+             run.cluster.get_config_path(), f"--timeout-ms={TIMEOUT_SECONDS * 1000}",
+             "--at-least-once"],
             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
         stack.callback(process.kill)
         line = process.stdout.readline() if process.stdout else ""
@@ -170,9 +171,15 @@ def write_through_gateway(run: Run) -> None:
                     lambda index: set_large_value(connections[index], b"save:%d" % (index % 32)))
 
 
+def use_long_lists(run: Run) -> None:
+    """One record of 400 MB is written, read and deleted."""
+    harness.run_command([run.cluster.options.bin_directory / "tandemkv-extreme", "--config",
+                         run.cluster.get_config_path(), "--case=long_list_names"])
+
+
 LOADS = {load.__name__: load for load in (
     write_large_values, read_large_values, store_large_results, close_many_clients,
-    stall_gateway_readers, write_through_gateway)}
+    stall_gateway_readers, write_through_gateway, use_long_lists)}
 
 
 def measure_load(options: argparse.Namespace, name: str) -> bool:

@@ -23,29 +23,43 @@ from machine_counters import (
     Counters, read_machine_counters, read_thread_counters, subtract_counters)
 
 METRICS_PORT_OFFSET = 100
+LEADER_RETURN_DELAY_SECONDS = 5
 TOTAL_MEMORY_GIBIBYTES = 80
 # Below the default of tandemkv-bench, at which a generator thread saturates on a slow host.
 OPERATIONS_PER_GENERATOR_THREAD = 90_000
+# The defaults of each shape's options, and its arguments for tandemkv-bench.
+SHAPES: dict[str, tuple[dict[str, int], list[str]]] = {
+    "reference": ({"server_cores": 12, "shards": 400, "rate": 900_000}, []),
+    "dense": ({"server_cores": 10, "shards": 40, "rate": 90_000, "threads": 8},
+              ["--sessions=200000", "--set=client_count=2000"]),
+    "small": ({"server_cores": 10, "shards": 5, "rate": 11_250, "threads": 1},
+              ["--sessions=25000", "--set=client_count=2000"]),
+}
 
 
 def parse_options() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     harness.add_cluster_options(parser)
-    parser.set_defaults(shards=400, nodes=5)
-    parser.add_argument("--server-cores", type=int, default=12)
-    parser.add_argument("--rate", type=int, default=900_000, help="operations per second")
+    parser.add_argument("--shape", choices=SHAPES, default="reference",
+                        help="sets the defaults of the other options")
+    parser.add_argument("--server-cores", type=int)
+    parser.add_argument("--rate", type=int, help="operations per second")
+    parser.add_argument("--threads", type=int, help="of the generator")
     parser.add_argument("--duration", type=float, default=180, help="seconds")
     parser.add_argument("--workload", default=harness.WORKLOAD_DIRECTORY / "peak.toml")
     parser.add_argument(
         "--control-seconds", type=float, default=0,
         help="afterwards, runs plain writers with the same bytes and syncs for this long")
+    defaults, shape_arguments = SHAPES[parser.parse_known_args()[0].shape]
+    parser.set_defaults(**defaults)
     options, benchmark_arguments = parser.parse_known_args()
+    options.threads = options.threads or math.ceil(options.rate / OPERATIONS_PER_GENERATOR_THREAD)
     if not 0 < options.server_cores < len(os.sched_getaffinity(0)):
         parser.error(f"--server-cores={options.server_cores} must be positive, and leave a core"
                      " for the generator")
     options.cluster_set.insert(
         0, f"settings.memory_bytes={TOTAL_MEMORY_GIBIBYTES * 1024 // options.nodes}MiB")
-    return options, benchmark_arguments
+    return options, shape_arguments + benchmark_arguments
 
 
 @contextlib.contextmanager
@@ -60,6 +74,7 @@ def start_monitored_cluster(options: argparse.Namespace) -> Iterator[harness.Loc
             lambda match: f'{match[0]}\nmetrics_address = '
                           f'"{match[1]}:{int(match[2]) + METRICS_PORT_OFFSET}"', text))
         cluster.start_nodes()
+        wait_until_leaders_settle(options)
         yield cluster
 
 
@@ -68,6 +83,17 @@ def read_metrics(port: int) -> dict[str, float]:
     with opener.open(f"http://127.0.0.1:{port}/metrics", timeout=30) as response:
         samples = re.findall(r"(?m)^tandemkv_(\S+) (\S+)$", response.read().decode())
     return {name: float(value) for name, value in samples}
+
+
+def wait_until_leaders_settle(options: argparse.Namespace) -> None:
+    """After a restart, the first nodes lead most shards until leader_return_delay has passed."""
+    time.sleep(LEADER_RETURN_DELAY_SECONDS)
+    first_port = options.base_port + METRICS_PORT_OFFSET
+    previous_count, election_count = -1.0, 0.0
+    while election_count != previous_count:
+        time.sleep(0.5)
+        previous_count, election_count = election_count, sum(
+            read_metrics(first_port + index)["elections_total"] for index in range(options.nodes))
 
 
 def read_counters(cluster: harness.LocalCluster) -> Counters:
@@ -119,11 +145,11 @@ def print_intervals(report: harness.Report) -> None:
               " ".join(f"{p99_us}@{seconds:.1f}s" for p99_us, seconds in intervals[:4]))
 
 
-def print_disk_control(options: argparse.Namespace, usage: Counters) -> None:
+def print_disk_control(options: argparse.Namespace, usage: Counters, file_bytes: int) -> None:
     seconds, wal_bytes = usage["seconds"], usage["bytes/wal-commit"]
     latencies = disk_control.measure_sync_latencies(
         options.temporary_directory, options.nodes, usage["syncs"] / seconds, wal_bytes / seconds,
-        (usage["disk_bytes"] - wal_bytes) / seconds, options.control_seconds)
+        (usage["disk_bytes"] - wal_bytes) / seconds, file_bytes, options.control_seconds)
     print("plain writers: sync p50/p99/p99.9, us:", "/".join(
         f"{1e6 * latencies[int(share * len(latencies))]:.0f}" for share in (0.5, 0.99, 0.999)))
 
@@ -143,7 +169,7 @@ def run_workload(cluster: harness.LocalCluster,
     report = harness.run_benchmark(
         [*cluster.get_benchmark_command(), "--workload", options.workload, "--rate", options.rate,
          "--duration", options.duration, "--first-core", cores[0],
-         "--threads", math.ceil(options.rate / OPERATIONS_PER_GENERATOR_THREAD), *arguments],
+         "--threads", options.threads, *arguments],
         {"": sample_window})
     return report, subtract_counters(samples[1], samples[0])
 
@@ -162,10 +188,14 @@ def main() -> int:
               f" {used_bytes / 1e9:.1f} GB of files")
         print(harness.format_summary(report),
               *(f"{code}={error['count']}" for code, error in report["errors"].items()))
+        if notifications := report.get("notifications"):
+            print("notifications:", *(f"{key} {value:.0f}" for key, value in notifications.items()))
+        if commits := report["steps"].get("time_commit.1"):
+            print(f"commit p50/p99 {commits['p50_us']}/{commits['p99_us']} us")
         print_costs(report, usage)
         print_intervals(report)
         if options.control_seconds > 0:
-            print_disk_control(options, usage)
+            print_disk_control(options, usage, used_bytes)
     return int(report["failed_operation_count"] > 0 or any(
         report[f"{path}_p99_us"] > limit_us for path, limit_us in harness.P99_LIMITS_US.items()))
 

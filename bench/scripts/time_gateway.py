@@ -2,7 +2,9 @@
 """Times the Redis gateway with redis-benchmark, and prints a Markdown table.
 
 Each cell has the median commands/s of the runs, their range, and the median CPU microseconds per
-command of the gateway and of the nodes. The runs alternate between the builds.
+command of the gateway and of the nodes. The runs alternate between the builds. They are short,
+since a disk's latency drifts, and the last column is the median ratio of the last build's rate to
+that of the first in the same round.
 """
 
 import argparse
@@ -10,6 +12,7 @@ import contextlib
 import copy
 import csv
 import re
+import secrets
 import statistics
 import subprocess
 from collections.abc import Iterator
@@ -19,16 +22,19 @@ from pathlib import Path
 import harness
 
 # The options of redis-benchmark, which uses 50 connections by default, and the commands per run.
+SHAPES = (("-c 1", 500), ("-c 50", 15000), ("-P 16", 48000), ("-c 1 -P 64", 6400),
+          ("-k 0", 3000), ("-c 1 -k 0", 500))
+COMMANDS = ("set key:__rand_int__ value", "hset player:__rand_int__ position 1",
+            "causal hset player:__rand_int__ position 1", "get key:__rand_int__",
+            "causal get key:__rand_int__")
 WORKLOADS = (
-    ("-c 1 -r 100000 -t set", 1000),
-    ("-r 100000 -t set", 30000),
-    ("-t incr", 30000),
-    ("-c 1000 -t incr", 80000),
-    ("-P 16 -r 1000000 -t set", 100000),
-    ("-r 100000 -t get", 50000),
-    ("-r 100000 causal get key:__rand_int__", 50000),
-    ("-r 100000 causal hset player:__rand_int__ position 1", 30000),
-    ("-P 16 causal hset player position 1", 400000),
+    *((f"{shape} -r 1000000 {command}", count) for shape, count in SHAPES for command in COMMANDS),
+    ("-t incr", 15000),
+    ("-c 1000 -t incr", 30000),
+    ("-P 16 hset player position 1", 160000),
+    ("-P 16 causal hset player position 1", 160000),
+    *((f"{shape} -r 100000000 apply id {{shop}}:RUN:__rand_int__:__rand_int__ increment shop n 1",
+       count) for shape, count in SHAPES[:2]),
 )
 
 
@@ -44,6 +50,8 @@ class Gateway:
         return int(schedstat.split()[0]) / 1e9, self.cluster.get_cpu_seconds()
 
     def measure_workload(self, arguments: str, command_count: int) -> tuple[float, ...]:
+        # Two runs of redis-benchmark can draw the same random numbers.
+        arguments = arguments.replace("RUN", secrets.token_hex(4))
         start_seconds = self.get_cpu_seconds()
         output = harness.run_command(
             ["redis-benchmark", "-h", "127.0.0.1", "-p", self.port, "--csv", "-n", command_count,
@@ -55,10 +63,12 @@ class Gateway:
 
 @contextlib.contextmanager
 def start_gateway(options: argparse.Namespace) -> Iterator[Gateway]:
+    command = [options.bin_directory / "tandemkv", "gateway", "--port", "0"]
+    if "--at-least-once" in harness.run_command([*command, "--help"]):
+        command.append("--at-least-once")
     with harness.start_cluster(options) as cluster, subprocess.Popen(
-            [options.bin_directory / "tandemkv", "gateway", "--config", cluster.get_config_path(),
-             "--port", "0"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
-            text=True) as process:
+            [*command, "--config", cluster.get_config_path()], stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT, text=True) as process:
         try:
             line = process.stdout.readline() if process.stdout else ""
             match = re.search(r"listens on 127.0.0.1:(\d+)", line)
@@ -80,7 +90,7 @@ def main() -> int:
     harness.add_cluster_options(parser)
     parser.add_argument("--compare", type=Path, action="append", default=[], metavar="DIRECTORY",
                         help="the bin directory of another build")
-    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--runs", type=int, default=15)
     parser.add_argument("--filter", default="", help="a regular expression for the workloads")
     options = parser.parse_args()
     bin_directories = [*options.compare, options.bin_directory]
@@ -91,14 +101,15 @@ def main() -> int:
             build_options.bin_directory = bin_directory
             build_options.base_port += index * 200
             gateways.append(stack.enter_context(start_gateway(build_options)))
-        print("| Options |", " | ".join(map(str, bin_directories)), "|")
-        print("|---" * (len(gateways) + 1) + "|")
+        print("| Options |", " | ".join(map(str, bin_directories)), "| Ratio |")
+        print("|---" * (len(gateways) + 2) + "|")
         for arguments, command_count in WORKLOADS:
             if re.search(options.filter, arguments):
                 runs = [[gateway.measure_workload(arguments, command_count) for gateway in gateways]
                         for _ in range(options.runs)]
                 cells = [format_cell(list(build_runs)) for build_runs in zip(*runs)]
-                print(f"| `{arguments}` |", " | ".join(cells), "|", flush=True)
+                ratio = statistics.median(run[-1][0] / run[0][0] for run in runs)
+                print(f"| `{arguments}` |", " | ".join(cells), f"| {ratio:.2f} |", flush=True)
     return 0
 
 

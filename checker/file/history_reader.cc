@@ -119,6 +119,11 @@ OperationResult parse_result(Json object) {
           get_optional<bool>(object, "skipped")};
 }
 
+Change parse_change(Json object) {
+  return {get_enumeration(object, "kind", change_names), get_bytes(object, "field"),
+          get_bytes(object, "value"), get_optional<std::int64_t>(object, "integer")};
+}
+
 HistoryHeader parse_header(Json object) {
   if (get_required<std::string_view>(object, "type") != "tandemkv_history" ||
       get_required<std::int64_t>(object, "version") != history_format_version) {
@@ -170,6 +175,14 @@ void parse_event(Json object, std::uint64_t file_index, History& history) {
     history.invocations.push_back({time, session, request_number,
                                    get_enumeration(object, "consistency", consistency_names),
                                    get_array(object, "operations", parse_operation)});
+  } else if (type == "notification") {
+    history.notifications.push_back(
+        {time,
+         {session.client, get_required<std::uint64_t>(object, "subscription")},
+         get_enumeration(object, "kind", notification_names),
+         get_bytes(object, "key"),
+         get_optional<std::uint64_t>(object, "index"),
+         get_array(object, "changes", parse_change)});
   } else if (type == "client_crash") {
     history.client_crashes.push_back({time, session.client});
   } else if (type == "majority_loss") {

@@ -3,7 +3,8 @@
 
 Each session alternates a causal write and a checked causal read of its key timing:N, in a closed
 loop. One session uses the blocking calls, and more use the asynchronous ones. Each cell is the
-median and the range of three runs, which alternate between the interfaces.
+median and the range of three runs, which alternate between the interfaces. In the rows with items,
+each request instead reads that many members of a sorted set.
 """
 
 import argparse
@@ -13,10 +14,12 @@ import subprocess
 import time
 from collections.abc import Generator
 
-from tandemkv import AsyncClient, AsyncSession, Client, Reply, Request
+from tandemkv import AsyncClient, AsyncSession, Client, Range, Reply, Request
 
 INTERFACES = ("C++ polled", "C++", "C", "Python")
-WORKLOADS = ((100, 1), (100, 1000), (65536, 1), (65536, 16), (1048576, 1))  # Bytes, sessions.
+# Bytes, sessions, items.
+WORKLOADS = ((100, 1, 0), (100, 1000, 0), (65536, 1, 0), (65536, 16, 0), (1048576, 1, 0),
+             (0, 1, 1), (0, 1, 100), (0, 1, 4000))
 
 
 class Workload:
@@ -41,6 +44,15 @@ class Workload:
             for request in self.generate_requests("timing:0"):
                 self.check_reply(session.execute_request(request))
 
+    def read_items(self, config_path: str, item_count: int) -> None:
+        with Client(config_path) as client:
+            session = client.open_session()
+            while time.monotonic() < self.deadline:
+                request = Request("causal").get_range("timing:0", "board", Range(limit=item_count))
+                if len(session.execute_request(request).results[0].items) != item_count:
+                    raise RuntimeError(f"a range lacks some of its {item_count} items")
+                self.reply_count += 1
+
     async def run_asyncio(self, config_path: str, session_count: int) -> None:
         async def run_session(session: AsyncSession) -> None:
             for request in self.generate_requests(f"timing:{session.id - 1}"):
@@ -52,13 +64,15 @@ class Workload:
 
 
 def measure_rate(options: argparse.Namespace, interface: str, value_bytes: int,
-                 session_count: int) -> float:
+                 session_count: int, item_count: int) -> float:
     start_time = time.monotonic()
     workload = Workload(value_bytes, options.seconds)
     if interface != "Python":
         workload.reply_count = int(subprocess.check_output(
             [options.program, options.config, interface, str(value_bytes), str(session_count),
-             str(options.seconds)]))
+             str(options.seconds), str(item_count)]))
+    elif item_count:
+        workload.read_items(options.config, item_count)
     elif session_count == 1:
         workload.run_blocking(options.config)
     else:
@@ -72,14 +86,19 @@ def main() -> None:
     parser.add_argument("--program", default="build/bin/time_native")
     parser.add_argument("--seconds", type=int, default=1)
     options = parser.parse_args()
-    print("| Value bytes | Sessions |", " | ".join(INTERFACES), "|")
-    print("|---" * (len(INTERFACES) + 2) + "|")
+    with Client(options.config) as client:
+        request = Request()
+        for index in range(max(workload[2] for workload in WORKLOADS)):
+            request.set_score("timing:0", "board", f"player:{index}", index)
+        client.open_session().execute_request(request)
+    print("| Value bytes | Sessions | Items |", " | ".join(INTERFACES), "|")
+    print("|---" * (len(INTERFACES) + 3) + "|")
     for workload in WORKLOADS:
         runs = [[measure_rate(options, interface, *workload) for interface in INTERFACES]
                 for _ in range(3)]
         cells = [f"{statistics.median(rates):,.0f} ({min(rates):,.0f} to {max(rates):,.0f})"
                  for rates in zip(*runs)]
-        print(f"| {workload[0]:,} | {workload[1]:,} |", " | ".join(cells), "|", flush=True)
+        print("|", " | ".join([*(f"{number:,}" for number in workload), *cells]), "|", flush=True)
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <array>
 #include <atomic>
 #include <chrono>
 #include <string>
@@ -21,6 +22,7 @@ struct Workload {
   std::string value;
   std::vector<std::string> keys;  // One per session.
   std::chrono::steady_clock::time_point deadline;
+  std::uint32_t item_count = 0;  // If not 0, every request instead reads this many items of a set.
 
   [[nodiscard]] bool is_running() const { return std::chrono::steady_clock::now() < deadline; }
 };
@@ -38,13 +40,19 @@ std::uint64_t time_cpp(const Workload& workload, bool use_io_thread) {
   std::uint64_t reply_count = 0;
   const auto make_request = [&](std::size_t index, RequestNumber number) {
     Request request(Consistency::Causal);
+    if (workload.item_count != 0) {
+      request.get_range(workload.keys[index], "board", Range::select_first(workload.item_count));
+      return request;
+    }
     is_write(number) ? request.set_field(workload.keys[index], "value", workload.value)
                      : request.get_field(workload.keys[index], "value");
     return request;
   };
   const auto check_reply = [&](const Reply& reply) {
-    CHECK_INVARIANT(reply.is_ok() && (is_write(reply.request_number) ||
-                                      reply.results[0].value == workload.value),
+    CHECK_INVARIANT(reply.is_ok() && (workload.item_count != 0
+                                          ? reply.results[0].items.size() == workload.item_count
+                                          : is_write(reply.request_number) ||
+                                                reply.results[0].value == workload.value),
                     "wrong reply: {}", reply.status.message);
     ++reply_count;
   };
@@ -76,11 +84,18 @@ std::uint64_t time_c(const Workload& workload) {
   std::vector<TandemkvSession*> sessions;
   TandemkvEvent* event = nullptr;
   const auto submit = [&](std::size_t index, RequestNumber number) {
-    const TandemkvOperation operation{
+    TandemkvOperation operation{
         static_cast<std::uint8_t>(is_write(number) ? TANDEMKV_SET : TANDEMKV_GET),
         {workload.keys[index].data(), workload.keys[index].size()},
         {"value", 5},
         {workload.value.data(), is_write(number) ? workload.value.size() : 0}};
+    std::array<char, 64> buffer{};
+    if (const TandemkvRange range{.limit = workload.item_count}; range.limit != 0) {
+      operation = {TANDEMKV_GET_RANGE,
+                   operation.key,
+                   {"board", 5},
+                   {buffer.data(), tandemkv_encode_range(&range, buffer.data(), buffer.size())}};
+    }
     const TandemkvRequest request{&operation, 1, true};
     if (workload.keys.size() == 1) {
       event = tandemkv_execute_request(sessions[index], &request);
@@ -96,9 +111,11 @@ std::uint64_t time_c(const Workload& workload) {
   for (std::size_t active_count = sessions.size(); active_count != 0; ++reply_count) {
     TandemkvEvent* reply = sessions.size() == 1 ? event : tandemkv_take_event(client, -1);
     CHECK_INVARIANT(reply->code == TANDEMKV_OK &&
-                        (is_write(reply->request_number) ||
-                         workload.value == std::string_view(reply->results->value.data,
-                                                            reply->results->value.size)),
+                        (workload.item_count != 0
+                             ? reply->results->item_count == workload.item_count
+                             : is_write(reply->request_number) ||
+                                   workload.value == std::string_view(reply->results->value.data,
+                                                                      reply->results->value.size)),
                     "wrong reply: {}", reply->message.data);
     workload.is_running() ? submit(reply->user_data, reply->request_number + 1)
                           : void(--active_count);
@@ -126,6 +143,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("value_bytes", value_bytes);
   app.add_option("session_count", session_count)->check(CLI::PositiveNumber);
   app.add_option("seconds", seconds)->required();
+  app.add_option("item_count", workload.item_count);
   CLI11_PARSE(app, argument_count, arguments);
   workload.value.assign(value_bytes, 'x');
   for (std::size_t index = 0; index < session_count; ++index) {

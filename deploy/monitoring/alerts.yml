@@ -98,7 +98,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} avoids leaderships: {{ $labels.reason }}."
-          runbook: "`tandemkv status` says why. Repair its disk or the network between it and the clients, or run `tandemkv node drain`."
+          runbook: "`tandemkv status` says why. Repair its disk or the network between it and the clients, give it more CPU time, or run `tandemkv node drain`."
       # A single probation lasts at most 320 s.
       - alert: TandemKVNodeFlapping
         expr: >-
@@ -108,6 +108,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} fails repeatedly, and so leads no shard."
           runbook: "Find the cause of the pauses, crashes or link failures in its log, or run `tandemkv node drain`."
+      - alert: TandemKVLoopSaturated
+        expr: >-
+          avg_over_time(tandemkv_loop_busy_ratio[1m]) >= 0.95
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The event loop of {{ $labels.instance }} is saturated, so its clients queue or refuse requests."
+          runbook: "If `loop_cpu_wait_ratio` is high, give the node a core of its own. Otherwise look for hot keys in `tandemkv status`, or add nodes."
       - alert: TandemKVLinksLimited
         expr: >-
           tandemkv_limited_links > 0

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "tandemkv/notification.h"
 #include "tandemkv/reply.h"
 #include "tandemkv/request.h"
 #include "tandemkv/status.h"
@@ -46,9 +47,9 @@ struct ClientOptions {
   // Gets one line about a slow request, a certificate that expires soon, or a reload of the
   // credentials. It is a callback like the others. If empty, the lines go to standard error.
   std::function<void(std::string_view)> on_warning;
-  // A busy client sends new requests at most this often, so that they share packets. A client that
-  // pauses, or waits for replies before it submits more, sends at once. 0: never wait.
-  std::chrono::microseconds batch_interval{100};
+  // Concurrent requests to one node wait for up to half of its round trip, so that they share
+  // packets, but never longer than this. A lone request does not wait. 0: never wait.
+  std::chrono::microseconds batch_interval{10000};
   // For an operator's tools: nodes accept the connections even while clients are at their limit.
   // With TLS, that needs operator credentials.
   bool uses_reserved_connections = false;
@@ -94,6 +95,24 @@ class Session {
   RequestNumber last_request_number_ = 0;
 };
 
+// Destroying it ends the subscription. Its callback is then neither called again nor running on
+// another thread, so do not destroy it while holding a lock that the callback takes.
+class Subscription {
+ public:
+  Subscription();  // Subscribes to nothing.
+  Subscription(Subscription&& other) noexcept;
+  Subscription& operator=(Subscription&& other) noexcept;
+  ~Subscription();
+
+ private:
+  friend class Client;
+  struct State;
+
+  std::shared_ptr<ClientRuntime> runtime_;
+  std::shared_ptr<State> state_;  // Only with an I/O thread.
+  SubscriptionId id_ = 0;
+};
+
 // The connection of one process to a cluster. It connects to nodes on demand.
 class Client {
  public:
@@ -115,8 +134,13 @@ class Client {
   Session open_session();
   Result<Session> import_session(std::string_view token);
 
+  // Passes the committed changes of the record to callback, in order. It continues through
+  // failovers and outages. callback is called like those of requests, and must not be empty.
+  [[nodiscard]] Subscription subscribe_key(std::string key, NotificationCallback callback);
+
   // Without use_io_thread: sends, receives and runs callbacks. Waits at most timeout for an event.
-  // Must not be called from a callback.
+  // While requests queue behind others of their session, it may go on for an eighth of the time
+  // since the previous call, up to 4 ms. Must not be called from a callback.
   void poll_events(std::chrono::microseconds timeout);
 
   // Returns this client's metrics in the Prometheus text format. Waits for the I/O thread, so it

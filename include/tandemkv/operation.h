@@ -43,6 +43,35 @@ enum class OperationKind : std::uint8_t {
   CountPrefix = 36,    // Returns the number of fields that start with `field`.
   GetExpiry = 37,      // Returns the deadline in Unix ms, if the record has one.
   GetTimeToLive = 38,  // Returns the ms until the deadline, if the record has one.
+  // Collections and ranges: see the functions of Request, which also encode `value` where it holds
+  // a Range or a score.
+  RequireType = 64,    // The field is absent or has the FieldType `integer`.
+  RequireMember = 65,  // In this and the other operations on a member, that is `value`.
+  RequireNoMember = 66,
+  AddMember = 72,
+  SetScore = 73,  // `value` is a score and a member, and `integer` has ScoreFlags.
+  RemoveMember = 74,
+  PushFront = 75,  // `value` is the element, and `integer` the capacity or 0.
+  PushBack = 76,
+  SetElement = 77,             // `integer` is the index.
+  RemoveElements = 78,         // `integer` is the signed count.
+  SetNextSequenceNumber = 79,  // To `integer`.
+  RemoveRange = 80,            // In this and the other operations on a Range, that is `value`.
+  PopRange = 81,
+  KeepRange = 82,
+  GetType = 96,
+  GetMember = 97,
+  GetRank = 98,  // `integer` is a Direction.
+  GetRange = 99,
+  CountRange = 100,
+  GetFieldRange = 101,  // `field` is a prefix.
+  // The only operation of its request. Returns up to `integer` keys that start with `field`, from
+  // the cursor `value` on. `key` is unused.
+  ScanKeys = 119,
+  // Internal, for the gateway's optimistic transactions.
+  GetVersion = 120,      // Returns opaque bytes that change with every write to the record.
+  RequireVersion = 121,  // GetVersion returns `value`.
+  Preview = 122,         // As the first operation, makes a read of the request: it has no effect.
 };
 
 struct OperationTraits {
@@ -52,10 +81,11 @@ struct OperationTraits {
   // What Operation::integer holds, which determines its valid range.
   enum class Integer : std::uint8_t { AnyValue, Capacity, ElementCount, ExpiryTime };
   enum Flag : std::uint8_t {
-    UsesTime = 1,  // It sets, reads or tests a time to live.
-    Internal = 2,  // Only the client library sends it, for idempotency keys.
-    Blind = 4,     // It replaces its field, and its result does not depend on the old value.
-    AddsData = 8,  // A full disk refuses it.
+    UsesTime = 1,      // It sets, reads or tests a time to live.
+    Internal = 2,      // Only the client library or the gateway sends it.
+    Blind = 4,         // It replaces its field, and its result does not depend on the old value.
+    AddsData = 8,      // A full disk refuses it.
+    Collection = 128,  // It needs feature level 2, and wire/collection_arguments.h validates it.
   };
 
   constexpr OperationTraits(Role role, Footprint footprint, Integer integer = Integer::AnyValue,
@@ -73,7 +103,7 @@ struct OperationTraits {
 // The table of operations. A kind that it lacks fails to compile.
 #pragma GCC diagnostic push
 #pragma GCC diagnostic error "-Wswitch"
-constexpr OperationTraits get_traits(OperationKind kind) {
+[[gnu::always_inline]] constexpr OperationTraits get_traits(OperationKind kind) {
   using enum OperationKind;
   using enum OperationTraits::Role;
   using enum OperationTraits::Footprint;
@@ -97,6 +127,12 @@ constexpr OperationTraits get_traits(OperationKind kind) {
       return {Condition, Deadline, AnyValue, OperationTraits::UsesTime};
     case RequireUnclaimed:
       return {Condition, Field, AnyValue, OperationTraits::Internal};
+    case GetVersion:
+      return {Read, Prefix, AnyValue, OperationTraits::Internal};
+    case RequireVersion:
+      return {Condition, Prefix, AnyValue, OperationTraits::Internal};
+    case Preview:
+      return {Read, Deadline, AnyValue, OperationTraits::Internal};
     case Set:
       return {Mutation, Field, AnyValue, OperationTraits::Blind | OperationTraits::AddsData};
     case DeleteField:
@@ -122,11 +158,37 @@ constexpr OperationTraits get_traits(OperationKind kind) {
       return {Read, Field, ElementCount};
     case GetPrefix:
     case CountPrefix:
+    case ScanKeys:
       return {Read, Prefix};
     case GetExpiry:
       return {Read, Deadline};
     case GetTimeToLive:
       return {Read, Deadline, AnyValue, OperationTraits::UsesTime};
+    case RequireType:
+    case RequireMember:
+    case RequireNoMember:
+      return {Condition, Field, AnyValue, OperationTraits::Collection};
+    case AddMember:
+    case SetScore:
+    case PushFront:
+    case PushBack:
+    case SetElement:
+    case SetNextSequenceNumber:
+      return {Mutation, Field, AnyValue, OperationTraits::Collection | OperationTraits::AddsData};
+    case RemoveMember:
+    case RemoveElements:
+    case RemoveRange:
+    case PopRange:
+    case KeepRange:
+      return {Mutation, Field, AnyValue, OperationTraits::Collection};
+    case GetType:
+    case GetMember:
+    case GetRank:
+    case GetRange:
+    case CountRange:
+      return {Read, Field, AnyValue, OperationTraits::Collection};
+    case GetFieldRange:
+      return {Read, Prefix, AnyValue, OperationTraits::Collection};
   }
   return {Unknown, WholeRecord};  // A byte from the wire or the C API that names no kind.
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "tandemkv/range.h"
 #include "tandemkv/status.h"
 
 namespace tandemkv {
@@ -18,8 +19,19 @@ struct Field {
   bool is_list = false;
   std::string value;                  // Unless is_list.
   std::vector<std::string> elements;  // If is_list; oldest first.
+  // Of a set or sorted set, `value` is the number of members. Request::get_range reads them.
+  FieldType type = is_list ? FieldType::List : FieldType::Bytes;
 
   bool operator==(const Field&) const = default;
+};
+
+// A member of a set or sorted set, or an element of a list.
+struct CollectionItem {
+  std::string value;
+  double score = 0;                  // In a sorted set.
+  std::int64_t sequence_number = 0;  // In a list, unless only append_element has written it.
+
+  bool operator==(const CollectionItem&) const = default;
 };
 
 struct OperationResult {
@@ -29,6 +41,8 @@ struct OperationResult {
   std::vector<std::string> elements;  // Set by GetListTail, and by Get of a list.
   std::vector<Field> fields;          // Set by GetPrefix.
   bool is_skipped = false;            // A condition with skip_count was false, or skipped this one.
+  std::vector<CollectionItem>
+      items{};  // Set by the operations on collections, and by Get of a set.
 
   // Returns value as an integer, or nothing if it is absent or not canonical decimal text.
   [[nodiscard]] std::optional<std::int64_t> get_integer() const;

@@ -29,7 +29,7 @@ enum TandemkvErrorCode {
   TANDEMKV_DUPLICATE = 10
 };
 
-/* As in tandemkv/request.h. */
+/* As in tandemkv/operation.h. */
 enum TandemkvOperationKind {
   TANDEMKV_REQUIRE_EXISTS = 1,
   TANDEMKV_REQUIRE_ABSENT = 2,
@@ -51,23 +51,70 @@ enum TandemkvOperationKind {
   TANDEMKV_EXPIRE_AT = 21,
   TANDEMKV_EXPIRE_AFTER = 22,
   TANDEMKV_TRIM_LIST = 23,
+  TANDEMKV_REQUIRE_TYPE = 64,
+  TANDEMKV_REQUIRE_MEMBER = 65,
+  TANDEMKV_REQUIRE_NO_MEMBER = 66,
+  TANDEMKV_ADD_MEMBER = 72,
+  TANDEMKV_SET_SCORE = 73,
+  TANDEMKV_REMOVE_MEMBER = 74,
+  TANDEMKV_PUSH_FRONT = 75,
+  TANDEMKV_PUSH_BACK = 76,
+  TANDEMKV_SET_ELEMENT = 77,
+  TANDEMKV_REMOVE_ELEMENTS = 78,
+  TANDEMKV_SET_NEXT_SEQUENCE_NUMBER = 79,
+  TANDEMKV_REMOVE_RANGE = 80,
+  TANDEMKV_POP_RANGE = 81,
+  TANDEMKV_KEEP_RANGE = 82,
+  TANDEMKV_GET_TYPE = 96,
+  TANDEMKV_GET_MEMBER = 97,
+  TANDEMKV_GET_RANK = 98,
+  TANDEMKV_GET_RANGE = 99,
+  TANDEMKV_COUNT_RANGE = 100,
+  TANDEMKV_GET_FIELD_RANGE = 101,
   TANDEMKV_GET = 32,
   TANDEMKV_GET_PREFIX = 33,
   TANDEMKV_GET_LIST_TAIL = 34,
   TANDEMKV_GET_SIZE = 35,
   TANDEMKV_COUNT_PREFIX = 36,
+  TANDEMKV_SCAN_KEYS = 119,
   TANDEMKV_GET_EXPIRY = 37,
   TANDEMKV_GET_TIME_TO_LIVE = 38
 };
 
 enum TandemkvEventKind {
-  TANDEMKV_EVENT_REPLY = 0,       /* The answer to a request, a flush or an export. */
-  TANDEMKV_EVENT_LOST_WRITES = 1, /* A failover lost the session's lost_writes. */
-  TANDEMKV_EVENT_RESOLVED = 2     /* The outcome of a request that was indeterminate. */
+  TANDEMKV_EVENT_REPLY = 0,        /* The answer to a request, a flush or an export. */
+  TANDEMKV_EVENT_LOST_WRITES = 1,  /* A failover lost the session's lost_writes. */
+  TANDEMKV_EVENT_RESOLVED = 2,     /* The outcome of a request that was indeterminate. */
+  TANDEMKV_EVENT_WARNING = 3,      /* Only message is set. */
+  TANDEMKV_EVENT_NOTIFICATIONS = 4 /* The subscription with user_data has notifications. */
+};
+
+/* These two are as in tandemkv/notification.h. */
+enum TandemkvNotificationKind {
+  TANDEMKV_NOTIFICATION_SUBSCRIBED = 1,
+  TANDEMKV_NOTIFICATION_CHANGED = 2,
+  TANDEMKV_NOTIFICATION_GAP = 3,
+  TANDEMKV_NOTIFICATION_FAILED = 4
+};
+
+enum TandemkvChangeKind {
+  TANDEMKV_CHANGE_SET = 1,
+  TANDEMKV_CHANGE_DELETE_FIELD = 2,
+  TANDEMKV_CHANGE_DELETE_RECORD = 3,
+  TANDEMKV_CHANGE_EXPIRE_RECORD = 4,
+  TANDEMKV_CHANGE_SET_EXPIRY = 5,
+  TANDEMKV_CHANGE_APPEND = 6,
+  TANDEMKV_CHANGE_TRIM_LIST = 7,
+  TANDEMKV_CHANGE_ADD_MEMBER = 8,
+  TANDEMKV_CHANGE_SET_SCORE = 9,
+  TANDEMKV_CHANGE_REMOVE_MEMBER = 10,
+  TANDEMKV_CHANGE_SET_ELEMENT = 11,
+  TANDEMKV_CHANGE_REMOVE_ELEMENT = 12
 };
 
 typedef struct TandemkvClient TandemkvClient;
 typedef struct TandemkvSession TandemkvSession;
+typedef struct TandemkvSubscription TandemkvSubscription;
 
 /* data may be NULL if size is 0. In an event, a zero byte follows the data. */
 typedef struct TandemkvBytes {
@@ -88,6 +135,16 @@ typedef struct TandemkvOptions {
   bool defers_delivery;
 } TandemkvOptions;
 
+/* Further options, which are apart so that TandemkvOptions keeps its size. A field that is zero
+ * selects the default. */
+typedef struct TandemkvExtendedOptions {
+  int64_t slow_request_threshold_us;
+  int64_t batch_interval_us; /* Negative: requests never wait for a batch. */
+  /* Queue TANDEMKV_EVENT_WARNING, which the caller must take, instead of using standard error. */
+  bool report_warnings;
+  bool uses_reserved_connections;
+} TandemkvExtendedOptions;
+
 typedef struct TandemkvOperation {
   uint8_t kind; /* A TandemkvOperationKind. */
   TandemkvBytes key;
@@ -102,7 +159,7 @@ typedef struct TandemkvRequest {
   size_t operation_count;
   bool is_causal;        /* Otherwise strong. */
   int64_t timeout_ms;    /* 0: the client's default. */
-  TandemkvBytes decider; /* A key on the decider's shard. Empty: that of the first operation. */
+  TandemkvBytes decider; /* A key on the decider's shard. Empty: the client chooses. */
 } TandemkvRequest;
 
 /* As Request::set_idempotency_key in tandemkv/request.h. */
@@ -125,7 +182,60 @@ typedef struct TandemkvResult {
   const TandemkvField* fields;
   size_t field_count;
   bool is_skipped;
+  uint32_t item_count; /* See tandemkv_get_items. */
 } TandemkvResult;
+
+/* As CollectionItem in tandemkv/reply.h. */
+typedef struct TandemkvItem {
+  TandemkvBytes value;
+  double score;
+  int64_t sequence_number;
+} TandemkvItem;
+
+/* These six are as in tandemkv/range.h. */
+enum TandemkvFieldType {
+  TANDEMKV_TYPE_ABSENT = 0,
+  TANDEMKV_TYPE_BYTES = 1,
+  TANDEMKV_TYPE_LIST = 2,
+  TANDEMKV_TYPE_SET = 3,
+  TANDEMKV_TYPE_SORTED_SET = 4
+};
+
+enum TandemkvDirection { TANDEMKV_ASCENDING = 0, TANDEMKV_DESCENDING = 1 };
+
+enum TandemkvScoreFlag {
+  TANDEMKV_SCORE_IF_ABSENT = 1,
+  TANDEMKV_SCORE_IF_PRESENT = 2,
+  TANDEMKV_SCORE_IF_GREATER = 4,
+  TANDEMKV_SCORE_IF_LESS = 8,
+  TANDEMKV_SCORE_INCREMENT = 16
+};
+
+enum TandemkvRangeUnit {
+  TANDEMKV_BY_INDEX = 0,
+  TANDEMKV_BY_SCORE = 1,
+  TANDEMKV_BY_NAME = 2,
+  TANDEMKV_BY_SEQUENCE_NUMBER = 3
+};
+
+typedef struct TandemkvBound {
+  int64_t integer;
+  double score;
+  TandemkvBytes name;
+  bool is_exclusive;
+} TandemkvBound;
+
+/* Selects everything if all fields are zero. */
+typedef struct TandemkvRange {
+  uint8_t unit;                 /* A TandemkvRangeUnit. */
+  const TandemkvBound* minimum; /* These two may be NULL. */
+  const TandemkvBound* maximum;
+  bool is_descending;
+  TandemkvBytes cursor;
+  int64_t offset;
+  int64_t limit; /* 0: none. */
+  bool deletes_empty_list;
+} TandemkvRange;
 
 /* Owns everything that it points to, until tandemkv_free_event. */
 typedef struct TandemkvEvent {
@@ -147,8 +257,27 @@ typedef struct TandemkvEvent {
   uint64_t interrupted_by;
 } TandemkvEvent;
 
-/* The error of this thread's last call that returned a NULL client or session. The message is valid
- * until the next such call. */
+typedef struct TandemkvChange {
+  uint8_t kind; /* A TandemkvChangeKind. */
+  TandemkvBytes field;
+  TandemkvBytes value;
+  int64_t integer;
+  double score;
+} TandemkvChange;
+
+/* Owns everything that it points to, until tandemkv_free_notification. */
+typedef struct TandemkvNotification {
+  uint8_t kind; /* A TandemkvNotificationKind. */
+  uint8_t code; /* With message, the reason of TANDEMKV_NOTIFICATION_FAILED. */
+  TandemkvBytes message;
+  TandemkvBytes key;
+  uint64_t index;
+  const TandemkvChange* changes;
+  size_t change_count;
+} TandemkvNotification;
+
+/* The error of this thread's last call that returned a NULL client, session or subscription. The
+ * message is valid until the next such call. */
 uint8_t tandemkv_get_last_error_code(void);
 const char* tandemkv_get_last_error_message(void);
 
@@ -156,6 +285,9 @@ const char* tandemkv_get_last_error_message(void);
  * configuration file. With addresses, the call waits up to the default timeout for a node to
  * answer. options may be NULL. Returns NULL on failure. */
 TandemkvClient* tandemkv_open_client(const char* config, const TandemkvOptions* options);
+/* The same. extended_options may be NULL. */
+TandemkvClient* tandemkv_open_extended_client(const char* config, const TandemkvOptions* options,
+                                              const TandemkvExtendedOptions* extended_options);
 /* Fails unanswered and later requests, and closes the connections. Queued events remain. */
 void tandemkv_close_client(TandemkvClient* client);
 /* Closes client and frees it. Its sessions must still be freed. Accepts NULL. */
@@ -174,6 +306,14 @@ TandemkvEvent* tandemkv_take_matching_event(TandemkvClient* client, uint64_t use
 int tandemkv_get_event_descriptor(const TandemkvClient* client);
 /* Accepts NULL. */
 void tandemkv_free_event(TandemkvEvent* event);
+
+/* Returns the items of a result, which event owns. NULL if result_index has none. */
+const TandemkvItem* tandemkv_get_items(const TandemkvEvent* event, size_t result_index);
+/* These two encode the value of an operation on a range, and of TANDEMKV_SET_SCORE. They return its
+ * size, and write it to buffer unless it exceeds capacity. */
+size_t tandemkv_encode_range(const TandemkvRange* range, char* buffer, size_t capacity);
+size_t tandemkv_encode_scored_member(TandemkvBytes member, double score, char* buffer,
+                                     size_t capacity);
 
 /* Continues the session that exported token, or if token is NULL, begins a new one. Returns NULL on
  * failure. */
@@ -203,6 +343,23 @@ uint64_t tandemkv_submit_idempotent_request(TandemkvSession* session,
 TandemkvEvent* tandemkv_execute_idempotent_request(TandemkvSession* session,
                                                    const TandemkvRequest* request,
                                                    const TandemkvIdempotencyKey* key);
+
+/* Subscribes to the committed changes of key. Returns NULL if the client is closed.
+ * Unless user_data is 0, the client queues one TANDEMKV_EVENT_NOTIFICATIONS, which the caller must
+ * take, for the first notification, and for the first after each NULL of
+ * tandemkv_take_notification. Such an event may remain after the subscription is freed. */
+TandemkvSubscription* tandemkv_subscribe_key(TandemkvClient* client, const char* key,
+                                             size_t key_size, uint64_t user_data);
+/* Returns the oldest notification. Returns NULL if none arrives within timeout_ms, which is
+ * unlimited if negative, or after TANDEMKV_NOTIFICATION_FAILED. Beyond 4 MiB per subscription or
+ * 64 MiB per client, one TANDEMKV_NOTIFICATION_GAP replaces the queued changes. */
+TandemkvNotification* tandemkv_take_notification(TandemkvSubscription* subscription,
+                                                 int64_t timeout_ms);
+/* Ends the subscription with a TANDEMKV_NOTIFICATION_FAILED, which wakes a thread that waits. */
+void tandemkv_close_subscription(TandemkvSubscription* subscription);
+/* These two accept NULL. */
+void tandemkv_free_subscription(TandemkvSubscription* subscription);
+void tandemkv_free_notification(TandemkvNotification* notification);
 
 #ifdef __cplusplus
 }

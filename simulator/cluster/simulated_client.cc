@@ -121,6 +121,29 @@ void SimulatedClient::submit_export(SessionId session,
   });
 }
 
+SubscriptionId SimulatedClient::subscribe_key(std::string key, NotificationCallback callback,
+                                              bool is_recorded) {
+  const SubscriptionId id = ++last_subscription_id_;
+  const auto handle_notification =
+      [this, id, is_recorded, callback = std::move(callback)](const Notification& notification) {
+        scheduler_.write_trace("{} subscription {} gets {} {} index={}", process_.get_name(), id,
+                               get_notification_name(notification.kind), notification.key,
+                               notification.index);
+        if (is_recorded) {
+          recorder_.record_notification(scheduler_.take_timestamp(), {number_, id}, notification);
+        }
+        callback(notification);
+      };
+  process_.post_event([this, id, key = std::move(key), handle_notification] {
+    core_->subscribe_key(id, key, handle_notification);
+  });
+  return id;
+}
+
+void SimulatedClient::cancel_subscription(SubscriptionId id) {
+  process_.post_event([this, id] { core_->cancel_subscription(id); });
+}
+
 void SimulatedClient::flush_sessions() {
   for (const auto& [session, state] : sessions_) {
     if (!state.is_exported && state.is_recorded) {

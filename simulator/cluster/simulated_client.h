@@ -42,6 +42,9 @@ class SimulatedClient {
   void submit_flush(SessionId session, ReplyCallback callback);
   // callback gets nothing if the export fails.
   void submit_export(SessionId session, std::function<void(std::optional<SessionToken>)> callback);
+  SubscriptionId subscribe_key(std::string key, NotificationCallback callback,
+                               bool is_recorded = true);
+  void cancel_subscription(SubscriptionId id);
   void flush_sessions();
   void close_client_ids();
   void crash_process(Failure failure);
@@ -52,6 +55,7 @@ class SimulatedClient {
   // The requests that have no reply, or the reply Indeterminate and no resolution.
   [[nodiscard]] std::size_t get_unresolved_count() const { return unresolved_count_; }
   Process& get_process() { return process_; }
+  [[nodiscard]] const Process& get_process() const { return process_; }
   [[nodiscard]] const Host& get_host() const { return host_; }
 
  private:
@@ -77,6 +81,7 @@ class SimulatedClient {
   Host& host_;
   std::map<SessionId, SessionState> sessions_;
   std::size_t unresolved_count_ = 0;
+  SubscriptionId last_subscription_id_ = 0;
   std::unique_ptr<ClientCore> core_;
 };
 

@@ -45,6 +45,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
   map_.cluster_id = initial_cluster_id_;
   for (const NodeConfig& node_config : config_.nodes) {
     nodes_.emplace_back(scheduler_, network_, config_, node_config, has_admin_service_,
+                        options.has_table_store,
                         [this](SimulatedNode& node) { observe_node(node); });
   }
   for (SimulatedNode& node : nodes_) {
@@ -215,7 +216,7 @@ std::string SimulatedCluster::find_divergence(ShardId shard) {
   }
   const RaftState& leader_state = leader->get_raft_state(shard);
   const ControlState& committed = leader->get_state(shard).get_committed();
-  if (!committed.get_locks().is_empty() || !committed.get_kept_results().empty()) {
+  if (!committed.get_locks().is_empty() || !committed.list_kept_results().empty()) {
     return "a lock or a kept result remains";
   }
   for (const FollowerLink& link :
@@ -225,6 +226,9 @@ std::string SimulatedCluster::find_divergence(ShardId shard) {
     }
   }
   for (SimulatedNode& node : nodes_) {
+    if (replaces_foreign_disks_ && has_foreign_disk(node)) {
+      return fmt::format("the operator has yet to replace the disk of node {}", node.get_id());
+    }
     const Replica* const replica = node.find_replica(shard);
     const Worker& worker = node.get_node().get_worker();
     const std::size_t pending_bytes =
@@ -268,7 +272,8 @@ std::string SimulatedCluster::compare_state_hashes(ShardId shard) {
   });
   const std::vector<NodeId> placement = map_.placement[to_integer(shard)];
   const auto has_hash = [&](NodeId id) { return get_node(id).get_state_hashes().contains(label); };
-  if (!wait_until([&] { return absl::c_all_of(placement, has_hash); }, 200ms)) {
+  if (!wait_until([&] { return absl::c_all_of(placement, has_hash); },
+                  std::max<Duration>(200ms, 4 * config_.settings.tick_interval))) {
     return "a replica reports no state hash";
   }
   for (const NodeId id : placement) {
@@ -296,10 +301,17 @@ std::optional<checker::Timestamp> SimulatedCluster::get_max_expiry_error() const
   }
   // Deadlines are whole milliseconds. A node that cannot use its own clock errs by the delay of its
   // heartbeats, up to X2's limit, and by its drift since they arrived.
+  // X7 finds a suspension with the clocks of a client and of a peer.
+  const bool finds_suspensions =
+      config_.replica_count > 1 && absl::c_none_of(clients_, [](const SimulatedClient& client) {
+        return client.get_process().has_had_clock_fault();
+      });
   Duration max_error = 1ms;
   for (const SimulatedNode& node : nodes_) {
-    if (node.get_process().has_had_clock_fault()) {
-      max_error = std::max(max_error, 1s + node.get_process().get_total_drift());
+    if (const Process& process = node.get_process(); process.has_had_clock_fault()) {
+      max_error =
+          std::max(max_error, 1s + process.get_total_drift() +
+                                  (finds_suspensions ? 0s : process.get_total_suspension()));
     }
   }
   return max_error;
@@ -332,6 +344,14 @@ void SimulatedCluster::observe_node(SimulatedNode& node) {
         map.version > map_.version &&
         (map.cluster_id == map_.cluster_id || map_.cluster_id == ClusterId::Legacy)) {
       map_ = map;
+    }
+    // V9. Without a metadata shard, a strong read of the map is a moment at which it is the latest.
+    if (!has_admin_service_ && node.get_node().get_cluster_map().version == map_.version) {
+      for (const Replica* replica : node.get_node().get_replicas()) {
+        if (RaftLeader* leader = replica->get_raft_leader()) {
+          leader->confirm_placement();
+        }
+      }
     }
     if (!has_foreign_disk(node)) {
       report_violation(invariants_.check_node(node.get_node()));

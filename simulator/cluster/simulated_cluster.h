@@ -26,6 +26,7 @@ struct ClusterOptions {
   bool has_admin_service = false;
   // The cluster starts without an id, as after an upgrade (N5). Needs has_admin_service.
   bool is_legacy = false;
+  bool has_table_store = false;  // See SimulatedStorageOptions.
   std::vector<std::string> strong_only_fields;
   Settings settings;
 };
@@ -84,6 +85,7 @@ class SimulatedCluster {
   // Negative if too many have been.
   [[nodiscard]] std::ptrdiff_t get_clock_fault_budget() const;
   [[nodiscard]] const checker::History& get_history() const { return recorder_.get_history(); }
+  checker::HistoryRecorder& get_recorder() { return recorder_; }
   // Keeps the first violation only.
   void report_violation(std::string description);
   [[nodiscard]] bool has_violation() const { return !violation_.empty(); }

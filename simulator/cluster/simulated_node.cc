@@ -7,7 +7,7 @@ namespace tandemkv::simulator {
 
 SimulatedNode::SimulatedNode(Scheduler& scheduler, Network& network, const ClusterConfig& config,
                              const NodeConfig& node_config, bool has_admin_service,
-                             Observer observer)
+                             bool has_table_store, Observer observer)
     : scheduler_(scheduler),
       config_(config),
       id_(node_config.id),
@@ -21,7 +21,8 @@ SimulatedNode::SimulatedNode(Scheduler& scheduler, Network& network, const Clust
                       process_.schedule_event(delay, std::move(completion));
                     },
                 .handle_failure = [this] { schedule_exit(); },
-                .segment_bytes = config.settings.wal_segment_bytes}) {
+                .segment_bytes = config.settings.wal_segment_bytes,
+                .has_table_store = has_table_store}) {
   set_disk_latency(normal_disk_latency);
 }
 
@@ -37,7 +38,18 @@ void SimulatedNode::start_process() {
       {process_, host_, *wal_, *store_, memory_budget_, scheduler_.get_random().draw_bits()});
   CHECK_INVARIANT(node.is_ok(), "{} cannot start: {}", get_name(), node.get_status().message);
   node_ = std::move(*node);
-  node_->get_worker().get_disk_limiter().set_budget_source([this] { return disk_budget_; });
+  node_->get_worker().get_disk_limiter().set_budget_source([this] {
+    DiskBudget budget = disk_budget_;
+    if (disk_capacity_) {
+      budget.own_bytes = count_stored_bytes();
+      budget.free_bytes =
+          *disk_capacity_ - std::min(*disk_capacity_, budget.own_bytes) + wal_->get_live_bytes();
+    }
+    return DiskLimiter::Budgets{budget, budget};
+  });
+  node_->get_fitness_monitor().set_loop_time_source([this] {
+    return LoopTimes{process_.get_idle_time(), process_.get_cpu_time(), stolen_share_};
+  });
   if (has_admin_service_) {
     admin_service_.emplace(*node_);
   }
@@ -120,6 +132,8 @@ void SimulatedNode::request_checkpoint() {
 void SimulatedNode::set_disk_latency(Duration max_latency) {
   storage_.set_latency(max_latency / 5, max_latency);
 }
+
+std::uint64_t SimulatedNode::count_stored_bytes() const { return store_->count_group_bytes({}); }
 
 Replica* SimulatedNode::find_replica(ShardId shard) const {
   return is_running() ? node_->find_replica(shard) : nullptr;

@@ -24,7 +24,8 @@ class SimulatedNode {
 
   // observer runs after each iteration of the event loop, and when the process starts or stops.
   SimulatedNode(Scheduler& scheduler, Network& network, const ClusterConfig& config,
-                const NodeConfig& node_config, bool has_admin_service, Observer observer);
+                const NodeConfig& node_config, bool has_admin_service, bool has_table_store,
+                Observer observer);
 
   // These do nothing if the process is in that state already. A power loss also affects a machine
   // whose process has stopped.
@@ -40,11 +41,20 @@ class SimulatedNode {
   void submit_map_change(const MapChange& change);
   void set_disk_latency(Duration max_latency);
   // What the node measures. Its writes succeed regardless.
-  void set_disk_budget(const DiskBudget& budget) { disk_budget_ = budget; }
+  void set_disk_budget(const DiskBudget& budget) {
+    disk_budget_ = budget;
+    disk_capacity_.reset();
+  }
+  // The same, for a disk with byte_count for the store, and more for the checkpoint of the WAL.
+  void set_disk_capacity(std::uint64_t byte_count) { disk_capacity_ = byte_count; }
+  // Precondition: is_running().
+  [[nodiscard]] std::uint64_t count_stored_bytes() const;
 
   [[nodiscard]] NodeId get_id() const { return id_; }
   [[nodiscard]] const std::string& get_name() const { return process_.get_name(); }
   [[nodiscard]] const Host& get_host() const { return host_; }
+  // Only what the node measures; it does not slow the process.
+  void set_stolen_share(double share) { stolen_share_ = share; }
   Process& get_process() { return process_; }
   [[nodiscard]] const Process& get_process() const { return process_; }
   MemoryBudget& get_memory_budget() { return memory_budget_; }
@@ -64,6 +74,7 @@ class SimulatedNode {
 
   // Precondition of these: is_running().
   void request_checkpoint();
+  Node& get_node() { return *node_; }
   [[nodiscard]] const Node& get_node() const { return *node_; }
   [[nodiscard]] const Counters& get_counters() const { return node_->get_counters(); }
   [[nodiscard]] const ShardState& get_state(ShardId shard) const;
@@ -81,11 +92,13 @@ class SimulatedNode {
   const ClusterConfig& config_;
   const NodeId id_;
   const bool has_admin_service_;
+  double stolen_share_ = 0;
   const Observer observer_;
   Process process_;
   Host& host_;
   SimulatedStorage storage_;
   DiskBudget disk_budget_;
+  std::optional<std::uint64_t> disk_capacity_;
   ClusterMap map_;
   bool is_exiting_ = false;
   std::uint64_t iteration_count_ = 0;

@@ -14,6 +14,8 @@
 #include "shard/entry.h"
 #include "wire/frame.h"
 #include "wire/operations.h"
+#include "wire/subscriptions.h"
+#include "worker/cache_warmer.h"
 #include "worker/scrub_messages.h"
 
 namespace tandemkv::simulator {
@@ -22,9 +24,10 @@ namespace {
 constexpr std::size_t max_value_characters = 24;
 
 // Each table starts with the enumerator whose value is 1.
-constexpr std::array request_names = {
-    "CausalRead", "CausalWrite", "StrongRead", "StrongWrite", "Witness",        "Probe",  "Flush",
-    "Cancel",     "Prepare",     "Commit",     "Abort",       "ConfirmRelease", "Discard"};
+constexpr std::array request_names = {"CausalRead", "CausalWrite", "StrongRead", "StrongWrite",
+                                      "Witness",    "Probe",       "Flush",      "Cancel",
+                                      "Prepare",    "Commit",      "Abort",      "ConfirmRelease",
+                                      "Discard",    "CloseClient", "Subscribe"};
 constexpr std::array reply_names = {"Executed",  "Fast",       "Committed",   "Cancelled",
                                     "Forgotten", "Expired",    "RolledBack",  "Invalid",
                                     "NotLeader", "Overloaded", "TimedOut",    "Interrupted",
@@ -52,6 +55,7 @@ class FieldPrinter {
 
   void operator()(const auto&... fields) { (print_field(fields), ...); }
   void visit_added(const auto&... fields) { (*this)(fields...); }
+  void visit_added_if(bool /*is_used*/, const auto&... fields) { (*this)(fields...); }
   void visit_fixed(std::uint64_t /*value*/) {}
 
  private:
@@ -86,7 +90,7 @@ class FieldPrinter {
       } else if (entry.kind == EntryKind::View) {
         print_field(decode_trusted<View>(entry.detail).members);
       } else if (entry.kind == EntryKind::Decision) {
-        print_field(decode_trusted<TransactionId>(entry.detail));
+        print_field(decode_trusted<DecisionDetail>(entry.detail));
       }
       text_ += ']';
     }
@@ -179,6 +183,16 @@ std::string describe_frame(std::string_view payload) {
       return FieldPrinter::describe_message<IdentityLookup>("IdentityLookup", body);
     case MessageType::IdentityReply:
       return FieldPrinter::describe_message<IdentityReply>("IdentityReply", body);
+    case MessageType::WarmRequest:
+      return FieldPrinter::describe_message<WarmRequest>("WarmRequest", body);
+    case MessageType::WarmReply:
+      return FieldPrinter::describe_message<WarmReply>("WarmReply", body);
+    case MessageType::MissingEntries:
+      return FieldPrinter::describe_message<MissingEntries>("MissingEntries", body);
+    case MessageType::ChangeNotice:
+      return FieldPrinter::describe_message<ChangeNotice>("ChangeNotice", body);
+    case MessageType::RetentionNotice:
+      return FieldPrinter::describe_message<RetentionNotice>("RetentionNotice", body);
     case MessageType::ClusterDescription:
     case MessageType::AdminRequest:
     case MessageType::AdminReply:

@@ -83,6 +83,12 @@ std::size_t Host::get_queued_bytes(ConnectionId connection) const {
   return socket.handler == nullptr ? 0 : socket.output.get_size() + socket.peer->inbound_bytes;
 }
 
+bool Host::is_output_delivered(ConnectionId connection) const {
+  const Network::Socket& socket = network_.get_socket(connection);
+  return socket.peer->handler != nullptr && get_queued_bytes(connection) == 0 &&
+         !network_.is_blocked(socket);
+}
+
 void Host::set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) {
   network_.get_socket(connection).frame_limit = max_payload_bytes;
 }

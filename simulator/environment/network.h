@@ -48,6 +48,7 @@ class Host final : public Transport {
   void close_connection(ConnectionId connection) override;
   ByteBuffer* get_output(ConnectionId connection) override;
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const override;
+  [[nodiscard]] bool is_output_delivered(ConnectionId connection) const override;
   [[nodiscard]] Rights get_rights(ConnectionId /*connection*/) const override { return {}; }
   void set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) override;
   bool admit_client(ConnectionId connection) override;

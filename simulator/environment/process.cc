@@ -24,6 +24,9 @@ Process::Process(Scheduler& scheduler, std::string name)
       boot_time_(initial_wall_time + (true_origin_ - clock_origin_)) {}
 
 Instant Process::get_time() const {
+  if (suspension_time_ || cached_time_) {
+    return suspension_time_ ? *suspension_time_ : *cached_time_;
+  }
   return clock_origin_ + (scheduler_.get_time() - true_origin_) * rate_percent_ / 100;
 }
 
@@ -36,7 +39,34 @@ void Process::set_wall_clock_offset(Duration offset) {
 }
 
 Duration Process::get_total_drift() const {
+  if (suspension_time_) {
+    return past_drift_;
+  }
   return past_drift_ + abs((get_time() - clock_origin_) - (scheduler_.get_time() - true_origin_));
+}
+
+void Process::suspend_machine() {
+  if (is_running() && !is_paused_) {
+    set_clock_rate(rate_percent_);  // Moves both origins to the present.
+    scheduler_.write_trace("fault: {} is suspended", name_);
+    has_had_clock_fault_ = true;
+    suspension_time_ = get_time();
+    set_paused(true);
+  }
+}
+
+void Process::end_suspension() {
+  if (std::exchange(suspension_time_, std::nullopt)) {
+    total_suspension_ += scheduler_.get_time() - std::exchange(true_origin_, scheduler_.get_time());
+  }
+}
+
+void Process::stall_loop() {
+  if (is_running() && !is_paused_) {
+    scheduler_.write_trace("fault: the loop of {} stalls", name_);
+    stall_time_ = get_time();
+    set_paused(true);
+  }
 }
 
 void Process::reset_monotonic_clock() {
@@ -48,6 +78,7 @@ void Process::reset_monotonic_clock() {
 void Process::set_clock_rate(std::int64_t rate_percent) {
   scheduler_.write_trace("fault: {} rate_percent={}", name_, rate_percent);
   has_had_clock_fault_ |= rate_percent != 100;
+  end_suspension();
   past_drift_ = get_total_drift();
   clock_origin_ = get_time();
   true_origin_ = scheduler_.get_time();
@@ -64,12 +95,17 @@ void Process::stop_loop() {
   loop_body_ = nullptr;
   ++stop_count_;
   is_paused_ = false;
+  end_suspension();
+  stall_time_.reset();
   events_.clear();
 }
 
 void Process::set_paused(bool is_paused) {
   scheduler_.write_trace("fault: {} is_paused={}", name_, is_paused);
   is_paused_ = is_paused && is_running();
+  if (!is_paused_) {
+    end_suspension();
+  }
   request_iteration(scheduler_.get_time());
 }
 
@@ -107,16 +143,21 @@ void Process::run_iteration() {
   if (!is_running() || is_paused_) {
     return;
   }
+  cached_time_ = std::exchange(stall_time_, std::nullopt);
   std::swap(events_, running_events_);
   for (const Action& event : running_events_) {
     event();
   }
   running_events_.clear();
+  const Instant deadline = loop_body_();
+  refresh_time();
   const Instant now = get_time();
-  const Duration sleep_time = std::clamp(loop_body_(), now, now + max_sleep_time) - now;
-  if (rate_percent_ > 0 || sleep_time == Duration::zero()) {
+  idle_time_ += std::clamp(now - std::exchange(sleep_start_time_, now), Duration(0), sleep_time_);
+  cpu_time_ += min_iteration_time;
+  sleep_time_ = std::clamp(deadline, now, now + max_sleep_time) - now;
+  if (rate_percent_ > 0 || sleep_time_ == Duration::zero()) {
     request_iteration(scheduler_.get_time() + min_iteration_time +
-                      sleep_time * 100 / std::max<std::int64_t>(rate_percent_, 1));
+                      sleep_time_ * 100 / std::max<std::int64_t>(rate_percent_, 1));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,7 @@ class Process final : public Clock {
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] Instant get_time() const override;
   [[nodiscard]] Duration get_wall_time() const override;
+  void refresh_time() const override { cached_time_.reset(); }
   // Both clocks advance by rate_percent for each 100 units of true time. 0 stops them.
   void set_clock_rate(std::int64_t rate_percent);
   // As a reboot does. The wall clock keeps its value.
@@ -28,8 +30,13 @@ class Process final : public Clock {
   // Makes the wall clock jump to the true time plus offset.
   void set_wall_clock_offset(Duration offset);
   [[nodiscard]] bool has_had_clock_fault() const { return has_had_clock_fault_; }
-  // The sum of what the monotonic clock has gained and lost.
+  // The sum of what the monotonic clock has gained and lost while the machine was not suspended.
   [[nodiscard]] Duration get_total_drift() const;
+  [[nodiscard]] Duration get_total_suspension() const { return total_suspension_; }
+
+  // As EventLoop::get_idle_time. Each iteration counts as a fixed CPU time.
+  [[nodiscard]] Duration get_idle_time() const { return idle_time_; }
+  [[nodiscard]] Duration get_cpu_time() const { return cpu_time_; }
 
   void start_loop(LoopBody loop_body);
   // Discards every queued and scheduled event. Must not be called from this process's loop.
@@ -37,6 +44,10 @@ class Process final : public Clock {
   [[nodiscard]] bool is_running() const { return loop_body_ != nullptr; }
   // Events accumulate while the process is paused.
   void set_paused(bool is_paused);
+  // A pause during which both clocks stand still, as in a suspended virtual machine.
+  void suspend_machine();
+  // A pause that begins just after the loop has cached its time, and before it receives input.
+  void stall_loop();
   [[nodiscard]] bool is_paused() const { return is_paused_; }
 
   // Runs event in the next iteration of the loop.
@@ -47,6 +58,7 @@ class Process final : public Clock {
  private:
   void request_iteration(Instant true_time);
   void run_iteration();
+  void end_suspension();
 
   Scheduler& scheduler_;
   std::string name_;
@@ -56,6 +68,10 @@ class Process final : public Clock {
   std::vector<Action> events_;
   std::vector<Action> running_events_;
   Instant next_iteration_time_ = Instant::max();
+  Instant sleep_start_time_;
+  Duration sleep_time_{};  // That the last iteration asked for.
+  Duration idle_time_{};
+  Duration cpu_time_{};
 
   // The monotonic clock read clock_origin_ at the true time true_origin_.
   Instant clock_origin_;
@@ -64,6 +80,10 @@ class Process final : public Clock {
   Duration boot_time_;     // The wall time at which the monotonic clock read 0.
   Duration past_drift_{};  // Before true_origin_.
   bool has_had_clock_fault_ = false;
+  std::optional<Instant> suspension_time_;  // These three are of the monotonic clock.
+  std::optional<Instant> stall_time_;
+  mutable std::optional<Instant> cached_time_;
+  Duration total_suspension_{};
 };
 
 }  // namespace tandemkv::simulator

@@ -19,6 +19,16 @@ void Scheduler::schedule_action(Duration delay, Action action) {
   std::push_heap(queue_.begin(), queue_.end(), std::greater<>());
 }
 
+void Scheduler::repeat_action(Duration max_interval, const bool& is_active, Action action) {
+  schedule_action(Duration(random_.draw_integer(1, max_interval.count())),
+                  [this, max_interval, &is_active, action = std::move(action)] {
+                    if (is_active) {
+                      action();
+                      repeat_action(max_interval, is_active, action);
+                    }
+                  });
+}
+
 bool Scheduler::run_next_action(Instant deadline) {
   if (queue_.empty() || queue_.front().time > deadline) {
     time_ = std::max(time_, deadline);

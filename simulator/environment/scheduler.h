@@ -32,6 +32,8 @@ class Scheduler {
 
   // Actions with equal times run in the order of these calls.
   void schedule_action(Duration delay, Action action);
+  // Runs action at random intervals of up to max_interval, until is_active is false.
+  void repeat_action(Duration max_interval, const bool& is_active, Action action);
   // Runs the next action. If there is none up to deadline, advances to deadline and returns false.
   bool run_next_action(Instant deadline);
 

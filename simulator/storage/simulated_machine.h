@@ -14,6 +14,7 @@
 #include <variant>
 #include <vector>
 
+#include "simulator/storage/simulated_files.h"
 #include "simulator/storage/simulated_storage.h"
 #include "wal/wal_disk.h"
 
@@ -31,6 +32,10 @@ struct DiskImage {
   StoreContents store;
   DamagedKeys damaged_keys;
   bool has_lost_store = false;
+  // With has_table_store: its files, and a batch that they may have although store does not.
+  SimulatedFiles table_files;
+  std::shared_ptr<const StoreBatch> interrupted_batch;
+  bool has_table_files = false;  // Otherwise the table store starts with a copy of store.
 };
 
 struct BlockWrite {
@@ -49,6 +54,8 @@ struct SegmentRemoval {
   SegmentNumber segment = 0;
 };
 using DiskChange = std::variant<BlockWrite, SegmentCreation, SegmentRename, SegmentRemoval>;
+
+class SimulatedTables;
 
 struct SimulatedMachine {
   explicit SimulatedMachine(SimulatedStorageOptions machine_options)
@@ -84,8 +91,8 @@ struct SimulatedMachine {
   std::map<DiskQueue, std::vector<DiskChange>> job_changes;
   // Changes of crashed processes that a read sees and a power loss may undo.
   std::vector<DiskChange> unsynced_changes;
-  // Applies any part of the batch in progress that a crash permits.
-  std::function<void()> interrupt_store_write;
+  std::shared_ptr<const StoreBatch> unfinished_batch;
+  std::shared_ptr<SimulatedTables> tables;  // Of the running process, with has_table_store.
 };
 
 }  // namespace tandemkv

@@ -5,8 +5,10 @@
 
 #include "simulator/storage/simulated_machine.h"
 #include "simulator/storage/simulated_store.h"
+#include "simulator/storage/simulated_tables.h"
 #include "simulator/storage/simulated_wal_disk.h"
 #include "wal/segmented_wal.h"
+#include "wire/codec.h"
 
 namespace tandemkv {
 namespace {
@@ -62,14 +64,13 @@ void SimulatedStorage::crash_process() {
     }
     std::move(changes.begin(), changes.end(), std::back_inserter(machine.unsynced_changes));
   }
-  if (machine.interrupt_store_write) {
-    std::exchange(machine.interrupt_store_write, nullptr)();
-  }
+  crash_store(machine);
 }
 
 void SimulatedStorage::lose_power() {
   crash_process();
   machine_->marker.reset();
+  machine_->durable.table_files.lose_power(machine_->random);
   for (const DiskChange& change : std::exchange(machine_->unsynced_changes, {})) {
     if (const auto* write = std::get_if<BlockWrite>(&change)) {
       apply_torn_write(*machine_, *write);
@@ -104,6 +105,8 @@ void SimulatedStorage::corrupt_wal() {
 
 void SimulatedStorage::corrupt_store() {
   machine_->durable.store.clear();
+  machine_->durable.table_files = {};
+  machine_->durable.interrupted_batch = nullptr;
   machine_->durable.has_lost_store = true;
 }
 
@@ -128,7 +131,15 @@ bool SimulatedStorage::has_damaged_key(std::string_view prefix) const {
 
 void SimulatedStorage::clear_damage() { machine_->durable.damaged_keys.clear(); }
 
-void SimulatedStorage::lose_key(const std::string& key) { machine_->durable.store.erase(key); }
+void SimulatedStorage::lose_key(const std::string& key) {
+  machine_->durable.store.erase(key);
+  if (machine_->options.has_table_store) {
+    CHECK_INVARIANT(machine_->tables != nullptr, "no process can lose {}", quote_bytes(key));
+    StoreBatch batch;
+    encode_fields(batch.pairs, StorePair{key, ""});
+    machine_->tables->write_batch(batch);
+  }
+}
 
 void SimulatedStorage::set_compaction_percent(std::uint64_t percent) {
   machine_->compaction_percent = percent;

@@ -22,6 +22,8 @@ struct SimulatedStorageOptions {
   // May be empty. Call crash_process in it or later.
   std::function<void()> handle_failure;
   std::size_t segment_bytes = 4096;
+  // Runs the production table store on simulated files, and checks each of its results.
+  bool has_table_store = false;
   // Each operation takes a uniformly distributed time in this range.
   Duration min_latency = std::chrono::microseconds(100);
   Duration max_latency = std::chrono::milliseconds(1);

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "simulator/storage/simulated_tables.h"
 #include "store/store_batch.h"
 #include "store/store_keys.h"
 #include "store/table_format.h"
+#include "store/tables/store_reads.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
@@ -17,10 +19,11 @@ struct SimulatedSnapshot final : StoreSnapshot {
                .damaged_keys = disk.damaged_keys} {}
 
   DiskImage frozen;
+  std::optional<TableSnapshot> tables;
 };
 
-Result<ScanResult> read_range(const DiskImage& disk, const KeyRange& range, std::size_t max_bytes,
-                              std::size_t max_pair_count = SIZE_MAX) {
+ScanResult read_pairs(const DiskImage& disk, const KeyRange& range, std::size_t max_bytes,
+                      std::size_t max_pair_count, bool needs_values = true) {
   ScanResult result;
   for (auto pair = disk.store.lower_bound(range.begin);
        pair != disk.store.end() && pair->first < range.end; ++pair) {
@@ -29,8 +32,15 @@ Result<ScanResult> read_range(const DiskImage& disk, const KeyRange& range, std:
       result.next_key = pair->first;
       break;
     }
-    encode_fields(result.pairs, StorePair{pair->first, pair->second});
+    encode_fields(result.pairs,
+                  StorePair{pair->first, needs_values ? pair->second : std::string_view()});
   }
+  return result;
+}
+
+Result<ScanResult> read_range(const DiskImage& disk, const KeyRange& range, std::size_t max_bytes,
+                              std::size_t max_pair_count = SIZE_MAX, bool needs_values = true) {
+  ScanResult result = read_pairs(disk, range, max_bytes, max_pair_count, needs_values);
   if (const auto key = disk.damaged_keys.lower_bound(range.begin);
       key != disk.damaged_keys.end() &&
       *key < (result.next_key.empty() ? range.end : result.next_key)) {
@@ -61,8 +71,62 @@ void apply_batch(DiskImage& disk, const StoreBatch& batch) {
   }
 }
 
-std::uint32_t find_highest_generation(const DiskImage& disk) {
-  std::uint32_t generation = 0;
+bool is_equal(const ScanResult& left, const ScanResult& right) {
+  return left.pairs.get_view() == right.pairs.get_view() && left.next_key == right.next_key;
+}
+bool is_equal(const std::string& left, const std::string& right) { return left == right; }
+
+// Returns expected, which read_tables must give too. Damage exists only in the model.
+template <typename Value>
+Result<Value> check_tables(SimulatedMachine& machine, std::string_view key, Result<Value> expected,
+                           const auto& read_tables) {
+  if (machine.tables != nullptr && expected.is_ok()) {
+    OpenedStore& store = machine.tables->get_store();
+    // Merges continue while a read holds its state.
+    const std::shared_ptr<const GroupList> groups = store.catalog.get_groups();
+    machine.tables->run_background_work();
+    const Result<Value> result = read_tables(store.files, *groups);
+    CHECK_INVARIANT(result.is_ok() && is_equal(*result, *expected),
+                    "the table store differs from its model in a read from {}: {}",
+                    quote_bytes(key), result.is_ok() ? "other pairs" : result.get_status().message);
+  }
+  return expected;
+}
+
+// Returns the highest generation of the table store.
+std::uint32_t open_tables(SimulatedMachine& machine) {
+  DiskImage& disk = machine.durable;
+  machine.tables = std::make_shared<SimulatedTables>(disk.table_files, machine.random());
+  if (!std::exchange(disk.has_table_files, true)) {
+    StoreBatch batch;
+    for (const auto& [key, value] : disk.store) {
+      encode_fields(batch.pairs, StorePair{key, value});
+    }
+    machine.tables->write_batch(batch);
+  }
+  OpenedStore& store = machine.tables->get_store();
+  const KeyRange all_keys{"", get_group_end(std::string(metadata_prefix))};
+  const Result<ScanResult> contents =
+      read_range(store.files, *store.catalog.get_groups(), nullptr, all_keys, SIZE_MAX);
+  CHECK_INVARIANT(contents.is_ok(), "the table store is unreadable after a restart: {}",
+                  contents.get_status().message);
+  const auto matches_model = [&] {
+    return is_equal(*contents, read_pairs(disk, all_keys, SIZE_MAX, SIZE_MAX));
+  };
+  if (const auto batch = std::exchange(disk.interrupted_batch, nullptr);
+      batch && !matches_model()) {
+    apply_batch(disk, *batch);
+  }
+  CHECK_INVARIANT(matches_model(),
+                  "the table store's {} bytes differ from its model after a restart",
+                  contents->pairs.get_size());
+  return store.catalog.get_highest_generation();
+}
+
+// Returns the highest generation in use.
+std::uint32_t recover_store(SimulatedMachine& machine) {
+  const DiskImage& disk = machine.durable;
+  std::uint32_t generation = machine.options.has_table_store ? open_tables(machine) : 0;
   const auto add_key = [&](std::string_view key) {
     generation =
         std::max(generation, find_key_owner(key).value_or(KeyOwner{}).generation.value_or(0));
@@ -77,7 +141,7 @@ std::uint32_t find_highest_generation(const DiskImage& disk) {
 }  // namespace
 
 SimulatedStore::SimulatedStore(std::shared_ptr<SimulatedMachine> machine)
-    : RecordStore(find_highest_generation(machine->durable)), machine_(std::move(machine)) {
+    : RecordStore(recover_store(*machine)), machine_(std::move(machine)) {
   // The real store reads these from their second copy.
   std::erase_if(machine_->durable.damaged_keys,
                 [](const std::string& key) { return key.starts_with(metadata_prefix); });
@@ -102,7 +166,12 @@ void SimulatedStore::schedule_read(std::string key, auto read_keys,
 std::optional<std::string> SimulatedStore::read_value(std::string_view key) {
   const StoreContents& contents = machine_->durable.store;
   const auto pair = contents.find(key);
-  return pair == contents.end() ? std::nullopt : std::optional(pair->second);
+  const Result<std::string> value = check_tables<std::string>(
+      *machine_, key, pair == contents.end() ? std::string() : pair->second,
+      [&](StoreFiles& files, const GroupList& groups) {
+        return read_newest_value(files, groups, key);
+      });
+  return value->empty() ? std::nullopt : std::optional(*value);
 }
 
 void SimulatedStore::load_value(std::string key, ValueCallback callback) {
@@ -122,7 +191,25 @@ void SimulatedStore::load_cells(KeyRange range, std::size_t max_pair_count, Scan
   schedule_read(
       range.begin,
       [this, range, max_pair_count] {
-        return read_range(machine_->durable, range, max_load_bytes, max_pair_count);
+        return check_tables(*machine_, range.begin,
+                            read_range(machine_->durable, range, max_load_bytes, max_pair_count),
+                            [&](StoreFiles& files, const GroupList& groups) {
+                              return read_cells(files, groups, range, max_pair_count);
+                            });
+      },
+      std::move(callback));
+}
+
+void SimulatedStore::scan_keys(KeyRange range, std::size_t max_bytes, ScanCallback callback) {
+  schedule_read(
+      range.begin,
+      [this, range, max_bytes] {
+        return check_tables(
+            *machine_, range.begin,
+            read_range(machine_->durable, range, max_bytes, SIZE_MAX, /*needs_values=*/false),
+            [&](StoreFiles& files, const GroupList& groups) {
+              return read_keys(files, groups, range, max_bytes);
+            });
       },
       std::move(callback));
 }
@@ -133,25 +220,33 @@ void SimulatedStore::scan_range(KeyRange range, std::size_t max_bytes,
   schedule_read(
       range.begin,
       [this, range, max_bytes, snapshot = std::move(snapshot)] {
-        return read_range(
-            snapshot ? static_cast<const SimulatedSnapshot&>(*snapshot).frozen : machine_->durable,
-            range, max_bytes);
+        const auto* const view = static_cast<const SimulatedSnapshot*>(snapshot.get());
+        return check_tables(
+            *machine_, range.begin,
+            read_range(view != nullptr ? view->frozen : machine_->durable, range, max_bytes),
+            [&](StoreFiles& files, const GroupList& groups) {
+              return read_range(files, groups, view != nullptr ? &view->tables.value() : nullptr,
+                                range, max_bytes);
+            });
       },
       std::move(callback));
 }
 
 void SimulatedStore::write_batch(StoreBatch batch, std::function<void()> callback) {
+  for (const auto complete_pairs = std::exchange(batch.complete_pairs, nullptr);
+       complete_pairs && !complete_pairs(batch.pairs);) {
+    write_batch({.pairs = std::exchange(batch.pairs, {})}, [] {});
+  }
   add_ordered_operation([this, batch = std::make_shared<StoreBatch>(std::move(batch)),
                          callback = std::move(callback)] {
     SimulatedMachine& machine = *machine_;
-    machine.interrupt_store_write = [&machine, batch] {
-      if (machine.draw_below(2) == 0) {
-        apply_batch(machine.durable, *batch);
-      }
-    };
+    machine.unfinished_batch = batch;
     machine.schedule_write_completion(
         DiskOperation::StoreWrite, guard_lifetime([this, batch, callback] {
-          machine_->interrupt_store_write = nullptr;
+          machine_->unfinished_batch = nullptr;
+          if (machine_->tables != nullptr) {
+            machine_->tables->write_batch(*batch);
+          }
           apply_batch(machine_->durable, *batch);
           if (batch->returned_buffer) {
             *batch->returned_buffer = std::move(batch->pairs);
@@ -178,9 +273,24 @@ void SimulatedStore::open_snapshot(KeyRange range, SnapshotCallback callback) {
     machine_->schedule_completion(
         DiskOperation::StoreWrite, guard_lifetime([this, range, callback] {
           finish_ordered_operation();
-          callback(std::make_shared<SimulatedSnapshot>(machine_->durable, range));
+          const auto snapshot = std::make_shared<SimulatedSnapshot>(machine_->durable, range);
+          if (machine_->tables != nullptr) {
+            OpenedStore& store = machine_->tables->get_store();
+            snapshot->tables.emplace(store.files, *store.catalog.get_groups(), range);
+          }
+          callback(snapshot);
         }));
   });
+}
+
+std::uint64_t SimulatedStore::count_group_bytes(std::string_view generation_prefix) const {
+  const StoreContents& contents = machine_->durable.store;
+  std::uint64_t byte_count = 0;
+  for (auto pair = contents.lower_bound(generation_prefix);
+       pair != contents.end() && pair->first.starts_with(generation_prefix); ++pair) {
+    byte_count += pair->first.size() + pair->second.size();
+  }
+  return byte_count;
 }
 
 std::function<void()> SimulatedStore::guard_lifetime(std::function<void()> function) {
@@ -193,15 +303,27 @@ std::function<void()> SimulatedStore::guard_lifetime(std::function<void()> funct
 
 void SimulatedStore::add_ordered_operation(std::function<void()> start) {
   ordered_operations_.push_back(std::move(start));
-  if (ordered_operations_.size() == 1) {
-    ordered_operations_.front()();
+  start_ordered_operation();
+}
+
+void SimulatedStore::start_ordered_operation() {
+  if (!ordered_operations_.empty() && ordered_operations_.front()) {
+    std::exchange(ordered_operations_.front(), nullptr)();
   }
 }
 
 void SimulatedStore::finish_ordered_operation() {
   ordered_operations_.pop_front();
-  if (!ordered_operations_.empty()) {
-    ordered_operations_.front()();
+  start_ordered_operation();
+}
+
+void crash_store(SimulatedMachine& machine) {
+  const std::shared_ptr<const StoreBatch> batch = std::exchange(machine.unfinished_batch, nullptr);
+  if (const std::shared_ptr<SimulatedTables> tables = std::exchange(machine.tables, nullptr)) {
+    tables->crash_process(batch.get());
+    machine.durable.interrupted_batch = batch;
+  } else if (batch != nullptr && machine.draw_below(2) == 0) {
+    apply_batch(machine.durable, *batch);
   }
 }
 

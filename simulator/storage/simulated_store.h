@@ -10,7 +10,8 @@
 namespace tandemkv {
 
 // A record store on the machine's DiskImage. Each operation takes effect at a random time between
-// its call and its callback, and reads complete in any order.
+// its call and its callback, and reads complete in any order. With has_table_store, the image's map
+// is the model that the table store must match.
 class SimulatedStore final : public RecordStore {
  public:
   explicit SimulatedStore(std::shared_ptr<SimulatedMachine> machine);
@@ -20,10 +21,12 @@ class SimulatedStore final : public RecordStore {
   std::optional<std::string> read_value(std::string_view key) override;
   void load_value(std::string key, ValueCallback callback) override;
   void load_cells(KeyRange range, std::size_t max_pair_count, ScanCallback callback) override;
+  void scan_keys(KeyRange range, std::size_t max_bytes, ScanCallback callback) override;
   void scan_range(KeyRange range, std::size_t max_bytes,
                   std::shared_ptr<const StoreSnapshot> snapshot, ScanCallback callback) override;
   void write_batch(StoreBatch batch, std::function<void()> callback) override;
   void open_snapshot(KeyRange range, SnapshotCallback callback) override;
+  [[nodiscard]] std::uint64_t count_group_bytes(std::string_view generation_prefix) const override;
 
  private:
   // Runs read_keys now or just before callback.
@@ -33,12 +36,16 @@ class SimulatedStore final : public RecordStore {
   std::function<void()> guard_lifetime(std::function<void()> function);
   // Queues the start of a write or snapshot, which must end with finish_ordered_operation.
   void add_ordered_operation(std::function<void()> start);
+  void start_ordered_operation();
   void finish_ordered_operation();
 
   const std::shared_ptr<SimulatedMachine> machine_;
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
   std::set<std::string> unmergeable_groups_;
-  std::deque<std::function<void()>> ordered_operations_;  // The first is in progress.
+  std::deque<std::function<void()>> ordered_operations_;  // The first is null once it has started.
 };
+
+// Applies any part of the work in progress that a crash permits.
+void crash_store(SimulatedMachine& machine);
 
 }  // namespace tandemkv

@@ -21,8 +21,7 @@ class SimulatedWalDisk : public WalDisk {
   void write_blocks(WalPosition position, std::string_view blocks) override {
     add_change(BlockWrite{position, std::string(blocks)});
   }
-  std::uint32_t create_segment(SegmentNumber segment, std::uint32_t byte_count,
-                               bool /*is_urgent*/) override {
+  std::uint32_t create_segment(SegmentNumber segment, std::uint32_t byte_count) override {
     ++machine_->created_segment_count;
     add_change(SegmentCreation{segment, byte_count});
     return byte_count;
@@ -32,6 +31,7 @@ class SimulatedWalDisk : public WalDisk {
   }
   void remove_segment(SegmentNumber segment) override { add_change(SegmentRemoval{segment}); }
   void sync_directory() override { is_directory_synced_ = true; }
+  void set_creation_urgent(bool /*is_urgent*/) override {}
   void start_job(DiskQueue queue, std::function<void()> job,
                  std::function<void()> completion) override;
   std::optional<WalMarker> read_marker() override { return machine_->marker; }

@@ -1,2 +1,2 @@
 tandemkv_add_library(backup DEPENDS
-  tandemkv_client_runtime tandemkv_cluster_admin tandemkv_data)
+  tandemkv_client_runtime tandemkv_cluster_admin tandemkv_data PkgConfig::zstd simdjson::simdjson)

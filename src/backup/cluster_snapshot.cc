@@ -1,15 +1,11 @@
 #include "backup/cluster_snapshot.h"
 
-#include <absl/strings/escaping.h>
-
 #include <algorithm>
-#include <random>
 #include <thread>
 
 #include "common/check.h"
-#include "common/hash_tally.h"
 #include "common/keys.h"
-#include "store/pair_hash.h"
+#include "runtime/random_seed.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
@@ -19,53 +15,13 @@ using namespace std::chrono_literals;
 using SteadyClock = std::chrono::steady_clock;
 
 constexpr int max_attempt_count = 5;
-constexpr std::size_t max_parallel_shards = 16;
 // A replica writes its dirty cells to the store before it holds the snapshot.
 constexpr Duration holder_timeout = 30s;
-constexpr Duration read_timeout = 15s;
+// Covers a late start of the process that takes the cut, and all of its attempts.
+constexpr std::chrono::seconds join_timeout = 300s;
 constexpr Duration failover_timeout = 10s;
 
 Position parse_position(const nlohmann::json& item) { return {item.at("term"), item.at("index")}; }
-
-std::string encode_hex(std::string_view bytes) {
-  return absl::BytesToHexString({bytes.data(), bytes.size()});
-}
-
-Status choose_hashes(ShardId shard, ClusterSnapshot::ShardSnapshot& snapshot,
-                     std::size_t required_count) {
-  HashTally tally;
-  for (const auto& [node, hashes] : snapshot.hashes) {
-    tally.add_hash(hash_bytes(hashes.state_hash), hashes.is_intact);
-  }
-  const std::optional<std::uint64_t> agreed_hash = tally.find_agreed_hash(required_count);
-  std::vector<std::string> details;
-  for (const auto& [node, hashes] : snapshot.hashes) {
-    if (hash_bytes(hashes.state_hash) == agreed_hash) {
-      snapshot.agreed_hashes = hashes;
-      return {};
-    }
-    details.push_back(fmt::format("node {}: state hash {}", node, hashes.state_hash));
-  }
-  for (const auto& [node, defect] : snapshot.defects) {
-    details.push_back(fmt::format("node {}: damaged ({})", node, defect));
-  }
-  return make_error(ErrorCode::Unavailable,
-                    "cannot verify shard {}, which needs {} readable replicas that agree; {}",
-                    shard, required_count, fmt::join(details, "; "));
-}
-
-bool is_usable(const ClusterSnapshot::ShardSnapshot& snapshot, NodeId node) {
-  const auto item = snapshot.hashes.find(node);
-  return !snapshot.defects.contains(node) &&
-         (!snapshot.agreed_hashes || item == snapshot.hashes.end() ||
-          item->second.state_hash == snapshot.agreed_hashes->state_hash);
-}
-
-Status make_mismatch_error(ShardId shard) {
-  return make_error(ErrorCode::IoError,
-                    "the data received for shard {} differs from what its replicas have hashed",
-                    shard);
-}
 
 }  // namespace
 
@@ -75,6 +31,20 @@ std::vector<ShardId> get_data_shards(const ClusterConfig& config) {
     shards.push_back(ShardId{shard});
   }
   return shards;
+}
+
+ClusterSnapshot::~ClusterSnapshot() {
+  if (!is_shared_) {
+    release_snapshots();
+  }
+}
+
+void ClusterSnapshot::select_all_nodes() {
+  nodes_.clear();
+  node_errors_.clear();
+  for (const auto& [node, address] : admin_.get_addresses()) {
+    nodes_.push_back(node);
+  }
 }
 
 Status ClusterSnapshot::mark_shards(const std::vector<ShardId>& shards, Duration max_pause) {
@@ -90,11 +60,8 @@ Status ClusterSnapshot::mark_shards(const std::vector<ShardId>& shards, Duration
 
 // This also opens the connections and finds the silent nodes before any write is paused.
 std::vector<NodeId> ClusterSnapshot::prepare_nodes() {
-  std::random_device random;
-  label_ = fmt::format("{:08x}{:08x}", random(), random());
-  for (const auto& [node, address] : admin_.get_addresses()) {
-    nodes_.push_back(node);
-  }
+  label_ = fmt::format("{:016x}", make_random_seed());
+  select_all_nodes();
   for (const auto deadline = SteadyClock::now() + holder_timeout;;
        std::this_thread::sleep_for(20ms)) {
     std::vector<NodeId> leaders;
@@ -113,7 +80,6 @@ std::vector<NodeId> ClusterSnapshot::prepare_nodes() {
 
 Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, Duration max_pause) {
   shards_.clear();
-  node_errors_.clear();
   std::vector<AdminCall> calls;
   for (const NodeId node : prepare_nodes()) {
     calls.push_back({node, "pause_writes", {{"label", label_}, {"timeout_us", max_pause.count()}}});
@@ -175,6 +141,51 @@ void ClusterSnapshot::record_markers(const std::vector<AdminCall>& calls,
   }
 }
 
+Status ClusterSnapshot::share_cut(const std::string& name) {
+  nlohmann::json cut = {{"label", label_}, {"time_ms", cut_time_ms_}};
+  for (const auto& [shard, snapshot] : shards_) {
+    cut["markers"].push_back({{"shard", shard},
+                              {"term", snapshot.position.term},
+                              {"index", snapshot.position.index},
+                              {"leader", snapshot.leader}});
+  }
+  execute_on_nodes("share_snapshots", [](NodeId, const nlohmann::json&) {},
+                   {{"name", name}, {"cut", cut}});
+  for (const auto& [node, error] : node_errors_) {
+    if (error.code == ErrorCode::InvalidArgument) {
+      return error;
+    }
+  }
+  is_shared_ = true;
+  return {};
+}
+
+Status ClusterSnapshot::join_cut(const std::string& name) {
+  is_shared_ = true;
+  const auto adopt_cut = [&](NodeId, const nlohmann::json& cut) {
+    if (!cut.empty() && cut.at("time_ms") >= cut_time_ms_) {
+      label_ = cut.at("label");
+      cut_time_ms_ = cut.at("time_ms");
+      for (const nlohmann::json& marker : cut.at("markers")) {
+        shards_[marker.at("shard")] = {parse_position(marker), marker.at("leader")};
+      }
+    }
+  };
+  for (const auto deadline = SteadyClock::now() + join_timeout; SteadyClock::now() < deadline;
+       std::this_thread::sleep_for(200ms)) {
+    select_all_nodes();
+    execute_on_nodes("find_snapshots", adopt_cut, {{"name", name}});
+    if (!shards_.empty()) {
+      return {};
+    }
+    if (nodes_.empty()) {
+      break;
+    }
+  }
+  return make_node_error(
+      fmt::format("no node knows part 1 of a backup named {}", quote_bytes(name)));
+}
+
 std::optional<ShardId> ClusterSnapshot::wait_for_holders(
     const std::function<std::size_t(ShardId)>& get_min_count, Duration stall_timeout) {
   auto progress_time = SteadyClock::now();
@@ -197,10 +208,12 @@ std::optional<ShardId> ClusterSnapshot::wait_for_holders(
 
 void ClusterSnapshot::execute_on_nodes(
     const std::string& command,
-    const std::function<void(NodeId, const nlohmann::json&)>& handle_reply) {
+    const std::function<void(NodeId, const nlohmann::json&)>& handle_reply,
+    nlohmann::json arguments) {
+  arguments["label"] = label_;
   std::vector<AdminCall> calls;
   for (const NodeId node : std::exchange(nodes_, {})) {
-    calls.push_back({node, command, {{"label", label_}}});
+    calls.push_back({node, command, arguments});
   }
   const std::vector<Result<std::string>> replies = admin_.execute_calls(calls);
   for (std::size_t index = 0; index < calls.size(); ++index) {
@@ -232,15 +245,17 @@ void ClusterSnapshot::refresh_holders() {
     for (const nlohmann::json& item : reply.at("snapshots")) {
       const auto found = shards_.find(item.at("shard"));
       if (found != shards_.end() && found->second.position == parse_position(item) &&
-          is_usable(found->second, node)) {
-        found->second.holders.push_back(node);
+          !found->second.defects.contains(node)) {
+        found->second.holders.push_back({node, item.value("is_intact", false),
+                                         item.value("transaction_hash", std::uint64_t{0})});
       }
     }
   });
   for (auto& item : shards_) {
-    std::vector<NodeId>& holders = item.second.holders;
+    std::vector<Holder>& holders = item.second.holders;
     const auto followers_end = std::stable_partition(
-        holders.begin(), holders.end(), [&](NodeId node) { return node != item.second.leader; });
+        holders.begin(), holders.end(),
+        [&](const Holder& holder) { return holder.node != item.second.leader; });
     if (const std::size_t follower_count = followers_end - holders.begin(); follower_count > 0) {
       std::rotate(holders.begin(), holders.begin() + to_integer(item.first) % follower_count,
                   followers_end);
@@ -257,25 +272,50 @@ AdminCall ClusterSnapshot::make_call(NodeId node, std::string command, ShardId s
   return {node, std::move(command), {{"label", label_}, {"shard", shard}}};
 }
 
-NodeId ClusterSnapshot::get_reader(ShardId shard) const {
-  const std::vector<NodeId>& holders = shards_.at(shard).holders;
-  return holders.empty() ? NodeId::None : holders.front();
+std::vector<ClusterSnapshot::Holder> ClusterSnapshot::list_holders(ShardId shard,
+                                                                   std::size_t min_count) {
+  const std::scoped_lock lock(mutex_);
+  const ShardSnapshot& snapshot = shards_.at(shard);
+  const auto get_min_count = [&](ShardId other) -> std::size_t {
+    const std::size_t max_count = admin_.get_config().replica_count;
+    return other != shard ? 0
+                          : std::min({min_count, nodes_.size(),
+                                      max_count - std::min(max_count, snapshot.defects.size())});
+  };
+  // A follower may not have applied the marker yet, and may need a new leader for that.
+  if (snapshot.holders.size() < get_min_count(shard) || SteadyClock::now() > refresh_time_ + 2s) {
+    wait_for_holders(get_min_count, failover_timeout);
+  }
+  return snapshot.holders;
 }
 
-Status ClusterSnapshot::discard_holder(NodeId node, ShardId shard, const Status& error) {
-  if (error.code == ErrorCode::IoError) {
-    shards_.at(shard).defects[node] = error.message;  // Its other replicas are unaffected.
-  } else {
+void ClusterSnapshot::discard_holder(NodeId node, ShardId shard, const Status& error) {
+  const std::scoped_lock lock(mutex_);
+  shards_.at(shard).defects[node] = error.message;
+  // After an IoError, the node's other replicas are unaffected.
+  if (error.code != ErrorCode::IoError) {
     std::erase(nodes_, node);
+    node_errors_[node] = error;
   }
-  // A follower may not have applied the marker yet, and may need a new leader for that.
-  if (wait_for_holders([&](ShardId other) { return other == shard ? 1 : 0; }, failover_timeout)) {
-    if (node != NodeId::None) {
-      node_errors_[node] = error;
-    }
-    return make_node_error(fmt::format("no replica holds the snapshot of shard {}", shard));
+  refresh_time_ = {};
+}
+
+Status ClusterSnapshot::make_shard_error(ShardId shard, std::string text) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [node, defect] : shards_.at(shard).defects) {
+    text += node_errors_.contains(node) ? "" : "; " + defect;
   }
-  return {};
+  return make_node_error(std::move(text));
+}
+
+void ClusterSnapshot::release_shard(ShardId shard) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<AdminCall> calls;
+  for (const Holder& holder : shards_.at(shard).holders) {
+    calls.push_back(make_call(holder.node, "release_cells", shard));
+  }
+  // A node that misses this call frees the space at the end of the cut.
+  admin_.execute_calls(calls);
 }
 
 ClusterSnapshot::Hashes ClusterSnapshot::compute_hashes(const ProgressHandler& report_progress) {
@@ -296,8 +336,6 @@ ClusterSnapshot::Hashes ClusterSnapshot::compute_hashes(const ProgressHandler& r
           found->second.defects[node] = item["error"];
         } else {
           hashes[found->first][item["hash"]].insert(node);
-          found->second.hashes[node] = {item["hash"], item.at("cell_hash"),
-                                        item.at("transaction_hash"), item.at("is_intact")};
         }
       }
     });
@@ -308,87 +346,28 @@ ClusterSnapshot::Hashes ClusterSnapshot::compute_hashes(const ProgressHandler& r
   }
 }
 
-Status ClusterSnapshot::agree_on_hashes(const ProgressHandler& report_progress) {
-  const std::size_t required_count = std::min<std::size_t>(admin_.get_config().replica_count, 2);
-  compute_hashes(report_progress);
-  // Further replicas may still reach the marker.
-  const auto deadline = SteadyClock::now() + failover_timeout;
-  for (auto& [shard, snapshot] : shards_) {
-    for (Status status; !(status = choose_hashes(shard, snapshot, required_count)).is_ok();) {
-      if (SteadyClock::now() > deadline ||
-          snapshot.hashes.size() + snapshot.defects.size() >= admin_.get_config().replica_count) {
-        return status;
-      }
-      std::this_thread::sleep_for(50ms);
-      compute_hashes(report_progress);
-    }
-  }
-  refresh_holders();
-  return {};
-}
-
 Result<TransactionsReply> ClusterSnapshot::read_transactions(ShardId shard) {
-  while (true) {
-    const AdminCall call = make_call(get_reader(shard), "read_transactions", shard);
-    const Result<std::string> body = admin_.execute_calls({call}, read_timeout).front();
-    if (TransactionsReply reply; body.is_ok() && decode_fields(*body, reply)) {
-      if (const auto& agreed = shards_.at(shard).agreed_hashes;
-          agreed && agreed->transaction_hash != hash_bytes(*body)) {
-        return make_mismatch_error(shard);
-      }
+  for (std::vector<Holder> holders; !(holders = list_holders(shard, 1)).empty();) {
+    const AdminCall call = make_call(holders.front().node, "read_transactions", shard);
+    const Result<std::string> body = admin_.execute_calls({call}, snapshot_read_timeout).front();
+    const auto has_other_hash = [&](const Holder& holder) {
+      return holder.transaction_hash != 0 && holder.transaction_hash != hash_bytes(*body);
+    };
+    if (!body.is_ok()) {
+      discard_holder(call.node, shard, body.get_status());
+      continue;
+    }
+    holders = list_holders(shard, 2);  // D5.
+    if (TransactionsReply reply;
+        2 * std::ranges::count_if(holders, has_other_hash) < std::ssize(holders) &&
+        decode_fields(*body, reply)) {
       return reply;
     }
-    if (Status status = discard_holder(call.node, shard, body.get_status()); !status.is_ok()) {
-      return status;
-    }
+    discard_holder(call.node, shard,
+                   make_error(ErrorCode::IoError, "node {}: its locks differ from those of others",
+                              call.node));
   }
-}
-
-Status ClusterSnapshot::stream_cells(std::string_view key_prefix,
-                                     const PairsHandler& handle_pairs) {
-  std::map<ShardId, std::string> cursors;
-  std::map<ShardId, PairHash> received;
-  for (auto next_shard = shards_.begin(); next_shard != shards_.end() || !cursors.empty();) {
-    for (; next_shard != shards_.end() && cursors.size() < max_parallel_shards; ++next_shard) {
-      cursors.try_emplace(next_shard->first);
-    }
-    if (SteadyClock::now() > refresh_time_ + 10s) {
-      refresh_holders();
-    }
-    std::vector<AdminCall> calls;
-    for (const auto& [shard, cursor] : cursors) {
-      calls.push_back(make_call(get_reader(shard), "read_cells", shard));
-      calls.back().arguments.update(
-          {{"key_prefix", encode_hex(key_prefix)}, {"cursor", encode_hex(cursor)}});
-    }
-    const std::vector<Result<std::string>> bodies = admin_.execute_calls(calls, read_timeout);
-    for (std::size_t index = 0; index < calls.size(); ++index) {
-      const ShardId shard = calls[index].arguments["shard"];
-      CellsReply reply;
-      if (!bodies[index].is_ok() || !decode_fields(*bodies[index], reply)) {
-        Status status = discard_holder(calls[index].node, shard, bodies[index].get_status());
-        if (!status.is_ok()) {
-          return status;
-        }
-        continue;
-      }
-      if (const auto& agreed = shards_.at(shard).agreed_hashes) {
-        received[shard].add_pairs(reply.pairs);
-        if (reply.cursor.empty() && received[shard].cell_hash != agreed->cell_hash) {
-          return make_mismatch_error(shard);
-        }
-      }
-      if (!handle_pairs(shard, reply.pairs, reply.cursor.empty())) {
-        return {};
-      }
-      if (reply.cursor.empty()) {
-        cursors.erase(shard);
-      } else {
-        cursors[shard] = reply.cursor;
-      }
-    }
-  }
-  return {};
+  return make_shard_error(shard, fmt::format("no replica holds the snapshot of shard {}", shard));
 }
 
 }  // namespace tandemkv

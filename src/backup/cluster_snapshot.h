@@ -3,52 +3,54 @@
 #include <chrono>
 #include <functional>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "backup/record_stream.h"
 #include "cluster/admin/admin_client.h"
 #include "cluster/snapshot_replies.h"
 
 namespace tandemkv {
 
-// Receives one line of text, many times per second.
-using ProgressHandler = std::function<void(std::string_view)>;
+// A node reports a disk read that hangs well before this.
+inline constexpr Duration snapshot_read_timeout = std::chrono::seconds(15);
 
-// The states of shards at marker entries. The replicas hold them until this object is destroyed,
-// its connection closes, or it has made no call for a minute. Reads prefer followers, and fail over
-// between replicas.
+// The states of shards at marker entries, and the replicas that hold them. They do so until no
+// process has made a call for a minute. Unless the cut is shared, they stop earlier when this
+// object is destroyed or its connection closes.
 class ClusterSnapshot {
  public:
-  // What one holder has computed from its own copy.
-  struct HolderHashes {
-    std::string state_hash;
-    std::uint64_t cell_hash = 0;
-    std::uint64_t transaction_hash = 0;
+  struct Holder {
+    NodeId node = NodeId::None;
     bool is_intact = false;
+    std::uint64_t transaction_hash = 0;  // Of its TransactionsReply. 0 from release 0.2.0.
   };
   struct ShardSnapshot {
     Position position;
     NodeId leader = NodeId::None;
-    std::vector<NodeId> holders;  // The leader is last.
-    std::map<NodeId, HolderHashes> hashes;
+    std::vector<Holder> holders;            // The leader is last.
     std::map<NodeId, std::string> defects;  // The nodes whose copies are unusable, and why.
-    std::optional<HolderHashes> agreed_hashes;
   };
-  // Receives encoded StorePairs. Returning false ends the stream of all shards.
-  using PairsHandler = std::function<bool(ShardId, std::string_view pairs, bool is_last)>;
   // For each shard, the nodes that have each state hash.
   using Hashes = std::map<ShardId, std::map<std::string, std::set<NodeId>>>;
 
   explicit ClusterSnapshot(AdminClient& admin) : admin_(admin) {}
   ClusterSnapshot(const ClusterSnapshot&) = delete;
-  ~ClusterSnapshot() { release_snapshots(); }
+  ~ClusterSnapshot();
 
   // Marks one shard, or all data shards. With a max_pause other than 0, writes pause until all are
   // marked, which makes the states one cut of the causal order.
   Status mark_shards(const std::vector<ShardId>& shards, Duration max_pause = {});
+  // Lets other processes find the marked states under name.
+  Status share_cut(const std::string& name);
+  // Takes the place of mark_shards. It waits for another process to call share_cut.
+  Status join_cut(const std::string& name);
+  // Unique to the cut.
+  [[nodiscard]] const std::string& get_label() const { return label_; }
   [[nodiscard]] const std::map<ShardId, ShardSnapshot>& get_shards() const { return shards_; }
   // The time for which the successful attempt of mark_shards paused writes, at most.
   [[nodiscard]] Duration get_pause_duration() const { return pause_duration_; }
@@ -61,15 +63,20 @@ class ClusterSnapshot {
                                           Duration stall_timeout);
   // Each holder hashes its own copy.
   Hashes compute_hashes(const ProgressHandler& report_progress);
-  // D5. Fails unless two replicas of each shard agree, or its only one is readable. Afterwards the
-  // reads use only those that agree, and fail unless the bytes that they received have that hash.
-  Status agree_on_hashes(const ProgressHandler& report_progress);
   Result<TransactionsReply> read_transactions(ShardId shard);
-  // Precondition: key_prefix is empty after agree_on_hashes.
-  Status stream_cells(std::string_view key_prefix, const PairsHandler& handle_pairs);
+
+  // The remaining functions are thread-safe.
+  [[nodiscard]] AdminCall make_call(NodeId node, std::string command, ShardId shard) const;
+  // Waits for min_count holders while more may arrive. Also extends the lifetime of the snapshots.
+  std::vector<Holder> list_holders(ShardId shard, std::size_t min_count);
+  // Call after a read at node has failed with error.
+  void discard_holder(NodeId node, ShardId shard, const Status& error);
+  // Returns an error with text, and the reasons for which holders were discarded.
+  Status make_shard_error(ShardId shard, std::string text);
+  // Frees the disk space of the shard's snapshots. Its transactions stay readable.
+  void release_shard(ShardId shard);
 
  private:
-  [[nodiscard]] AdminCall make_call(NodeId node, std::string command, ShardId shard) const;
   // Chooses a new label, and returns the nodes that lead a shard.
   std::vector<NodeId> prepare_nodes();
   Status attempt_marking(const std::vector<ShardId>& shards, Duration max_pause);
@@ -77,16 +84,17 @@ class ClusterSnapshot {
                       const std::vector<Result<std::string>>& replies);
   // Also extends the lifetime of the snapshots.
   void refresh_holders();
-  [[nodiscard]] NodeId get_reader(ShardId shard) const;
-  // Call after a read at node has failed with error. Fails if shard has no other holder.
-  Status discard_holder(NodeId node, ShardId shard, const Status& error);
   // Returns an error with text, and the failures of the nodes, which may be its cause.
   [[nodiscard]] Status make_node_error(std::string text) const;
   void release_snapshots();
   void execute_on_nodes(const std::string& command,
-                        const std::function<void(NodeId, const nlohmann::json&)>& handle_reply);
+                        const std::function<void(NodeId, const nlohmann::json&)>& handle_reply,
+                        nlohmann::json arguments = nlohmann::json::object());
+  void select_all_nodes();
 
+  std::mutex mutex_;
   AdminClient& admin_;
+  bool is_shared_ = false;
   std::string label_;
   std::vector<NodeId> nodes_;             // Those that have answered every call for this label.
   std::map<NodeId, Status> node_errors_;  // Why the others have not.

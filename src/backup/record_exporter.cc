@@ -1,91 +1,196 @@
 #include "backup/record_exporter.h"
 
-#include <algorithm>
-
 #include "data/cells.h"
 #include "data/effects.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {
 
-void RecordExporter::add_effects(std::string_view effects) {
+void RecordExporter::add_effects(std::string_view effects, std::string_view key_prefix) {
   visit_effects(effects, [&](const Effect& effect, bool /*is_new_record*/) {
-    if (!effect.is_slot_range()) {
+    if (!effect.is_slot_range() && effect.key.starts_with(key_prefix)) {
       overrides_[std::string(effect.key)][std::string(effect.cell_name)] = effect.value;
     }
   });
 }
 
-void RecordExporter::add_pairs(std::string_view pairs) {
-  for (Decoder decoder(pairs); !decoder.is_at_end();) {
+Status RecordExporter::add_pairs(std::string_view pairs) {
+  for (Decoder decoder(pairs); !decoder.is_at_end() && status_.is_ok();) {
     StorePair pair;
     decoder(pair);
     const std::size_t prefix_size = get_record_prefix_size(pair.key);
     CHECK_INVARIANT(prefix_size > 0, "store key {} is not a cell", quote_bytes(pair.key));
-    if (std::string key = get_record_key(pair.key); key != key_) {
-      export_record();
-      key_ = std::move(key);
+    if (const auto prefix = pair.key.substr(0, prefix_size).substr(generation_prefix_bytes);
+        prefix != store_prefix_) {
+      store_prefix_ = prefix;
+      start_record(get_record_key(pair.key));
     }
-    cells_.emplace_hint(cells_.end(), pair.key.substr(prefix_size), pair.value);
-  }
-}
-
-void RecordExporter::finish_shard() {
-  export_record();
-  while (!overrides_.empty()) {
-    key_ = overrides_.begin()->first;
-    export_record();
-  }
-}
-
-void RecordExporter::apply_overrides() {
-  if (auto record = overrides_.extract(key_)) {
-    record.mapped().merge(cells_);
-    cells_ = std::move(record.mapped());
-    std::erase_if(cells_, [](const auto& cell) { return cell.second.empty(); });
-  }
-}
-
-void RecordExporter::export_record() {
-  apply_overrides();
-  // X4: a request has deleted the record and written it anew.
-  if (const auto replacement = cells_.find(replacement_cell_name); replacement != cells_.end()) {
-    add_effects(replacement->second);
-    cells_.clear();
-    apply_overrides();
-  }
-  if (is_internal_record(key_)) {
-    cells_.clear();
-  }
-  const auto first_field = cells_.lower_bound(std::string_view(&field_cell_tag, 1));
-  const auto deadline_cell = cells_.find(deadline_cell_name);
-  const std::optional<std::int64_t> deadline =
-      deadline_cell != cells_.end() ? parse_deadline(deadline_cell->second) : std::nullopt;
-  if (first_field != cells_.end() && deadline != removal_deadline) {
-    handle_operation_({OperationKind::DeleteRecord, key_});
-    std::for_each(first_field, cells_.end(), [&](const auto& cell) {
-      const std::string_view field = std::string_view(cell.first).substr(1);
-      const std::string_view value = std::string_view(cell.second).substr(1);
-      if (cell.second.front() == list_value_tag) {
-        export_list(field, value);
-      } else {
-        handle_operation_({OperationKind::Set, key_, field, value});
-      }
-    });
-    if (deadline) {
-      handle_operation_({.kind = OperationKind::ExpireAt, .key = key_, .integer = *deadline});
+    if (const std::string_view name = pair.key.substr(prefix_size); !apply_overrides(name)) {
+      add_cell(name, pair.value);
     }
   }
-  cells_.clear();
+  return status_;
 }
 
-void RecordExporter::export_list(std::string_view field, std::string_view encoded_header) {
-  const auto header = decode_trusted<ListHeader>(encoded_header);
+Status RecordExporter::finish_shard() {
+  start_record("");
+  return status_;
+}
+
+void RecordExporter::start_record(std::string key) {
+  finish_record();
+  while (!overrides_.empty() && (key.empty() || overrides_.begin()->first < key)) {
+    load_overrides(overrides_.begin()->first);
+    finish_record();
+  }
+  load_overrides(std::move(key));
+}
+
+void RecordExporter::load_overrides(std::string key) {
+  record_ = {std::move(key)};
+  if (auto item = overrides_.extract(record_.key)) {
+    record_.overrides = std::move(item.mapped());
+  }
+}
+
+void RecordExporter::finish_record() {
+  apply_overrides(cell_name_end);
+  if (!record_.replacement.empty()) {
+    add_effects(record_.replacement, "");
+    load_overrides(record_.key);
+    apply_overrides(cell_name_end);
+  }
+  while (!record_.collections.empty()) {
+    finish_first_collection();
+  }
+  if (record_.has_field && record_.deadline) {
+    emit_operation(
+        {.kind = OperationKind::ExpireAt, .key = record_.key, .integer = *record_.deadline});
+  }
+}
+
+bool RecordExporter::apply_overrides(std::string_view name) {
+  bool is_overridden = false;
+  while (!record_.overrides.empty() && record_.overrides.begin()->first <= name) {
+    const auto cell = record_.overrides.extract(record_.overrides.begin());
+    add_cell(cell.key(), cell.mapped());
+    is_overridden = cell.key() == name;
+  }
+  return is_overridden;
+}
+
+void RecordExporter::add_cell(std::string_view name, std::string_view value) {
+  if (value.empty() || is_internal_record(record_.key)) {
+    return;
+  }
+  if (name == deadline_cell_name) {
+    record_.deadline = parse_deadline(value);
+  } else if (name == replacement_cell_name) {
+    record_.replacement = value;
+  } else if (record_.deadline == removal_deadline || !record_.replacement.empty() ||
+             name.starts_with(node_cell_tag)) {
+    return;
+  } else if (name.starts_with(item_cell_tag)) {
+    add_item(name, value);
+  } else if (!name.starts_with(field_cell_tag)) {
+    record_.elements.emplace_hint(record_.elements.end(), name, value);
+  } else {
+    if (!std::exchange(record_.has_field, true)) {
+      emit_operation({OperationKind::DeleteRecord, record_.key});
+    }
+    if (is_list(value)) {
+      export_list(name.substr(1), value);
+    } else if (is_collection(value)) {
+      std::string prefix;
+      make_item_cell_name(prefix, {name.substr(1)});
+      record_.collections[prefix] = {std::string(name.substr(1)), get_field_type(value),
+                                     decode_collection_header(value)};
+    } else {
+      emit_operation({OperationKind::Set, record_.key, name.substr(1), value.substr(1)});
+    }
+  }
+}
+
+void RecordExporter::export_list(std::string_view field, std::string_view header_cell) {
+  const ListHeader header = decode_list_header(header_cell);
   std::string name;
   for (std::uint32_t index = 0; index < header.length; ++index) {
     make_element_cell_name(name, field, header.get_slot(index));
-    handle_operation_({OperationKind::Append, key_, field,
-                       std::string_view(cells_.at(name)).substr(1), header.capacity});
+    emit_operation({OperationKind::Append, record_.key, field,
+                    std::string_view(record_.elements.at(name)).substr(1), header.capacity});
+  }
+}
+
+void RecordExporter::add_item(std::string_view name, std::string_view value) {
+  auto& collections = record_.collections;
+  while (!collections.empty() && !name.starts_with(collections.begin()->first)) {
+    if (name < collections.begin()->first) {
+      return;
+    }
+    finish_first_collection();
+  }
+  if (collections.empty()) {
+    return;
+  }
+  Collection& collection = collections.begin()->second;
+  const std::string_view id = name.substr(collections.begin()->first.size());
+  if (collection.type == FieldType::List) {
+    push_ring_elements(collection, decode_sequence_number(id));
+    push_element(collection, decode_sequence_number(id), value);
+    return;
+  }
+  // The score of a sorted set precedes the member.
+  ++collection.item_count;
+  emit_operation(
+      {collection.type == FieldType::Set ? OperationKind::AddMember : OperationKind::SetScore,
+       record_.key, collection.field, std::string(value.substr(1)).append(id)});
+}
+
+void RecordExporter::push_element(Collection& list, std::int64_t number,
+                                  std::string_view cell_value) {
+  if (std::exchange(list.next_number, number + 1) != number) {
+    emit_operation({OperationKind::SetNextSequenceNumber, record_.key, list.field, {}, number});
+  }
+  ++list.item_count;
+  emit_operation({OperationKind::PushBack, record_.key, list.field, cell_value.substr(1)});
+}
+
+void RecordExporter::push_ring_elements(Collection& list, std::int64_t end_number) {
+  const ListHeader& ring = list.header.ring;
+  std::string name;
+  for (std::uint32_t& number = list.next_ring_number; number <= ring.length && number < end_number;
+       ++number) {
+    make_element_cell_name(name, list.field, ring.get_slot(number - 1));
+    if (const auto cell = record_.elements.find(name); cell != record_.elements.end()) {
+      push_element(list, number, cell->second);
+    }
+  }
+}
+
+void RecordExporter::finish_first_collection() {
+  Collection collection =
+      std::move(record_.collections.extract(record_.collections.begin()).mapped());
+  const CollectionHeader& header = collection.header;
+  if (collection.type == FieldType::List) {
+    push_ring_elements(collection, INT64_MAX);
+    if (collection.item_count == 0 || collection.next_number != header.next_sequence_number) {
+      emit_operation({OperationKind::SetNextSequenceNumber,
+                      record_.key,
+                      collection.field,
+                      {},
+                      header.next_sequence_number});
+    }
+  }
+  if (collection.item_count != header.item_count && status_.is_ok()) {
+    status_ = make_error(ErrorCode::IoError, "field {} of key {} has {} items, but item_count={}",
+                         quote_bytes(collection.field), quote_bytes(record_.key),
+                         collection.item_count, header.item_count);
+  }
+}
+
+void RecordExporter::emit_operation(const Operation& operation) {
+  if (status_.is_ok()) {
+    status_ = handle_operation_(operation);
   }
 }
 

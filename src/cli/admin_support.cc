@@ -5,22 +5,25 @@
 
 namespace tandemkv {
 
+Status run_admin_action(const ConnectionOptions& options, const AdminAction& action) {
+  Result<LocatedCluster> cluster =
+      locate_cluster(options.config_path, {.role = Role::Operator,
+                                           .credentials_directory = options.credentials_directory,
+                                           .load_file = load_config});
+  if (!cluster.is_ok()) {
+    return cluster.get_status();
+  }
+  AdminClient admin(std::move(cluster->config), std::move(cluster->security));
+  return action(admin, options);
+}
+
 CLI::App& add_admin_command(CLI::App& parent, const std::string& name,
                             const std::string& description, AdminAction action) {
   auto options = std::make_shared<ConnectionOptions>();
   CLI::App& command = *parent.add_subcommand(name, description);
   add_connection_options(command, *options);
-  set_action(command, [options, action = std::move(action)] {
-    Result<LocatedCluster> cluster = locate_cluster(
-        options->config_path, {.role = Role::Operator,
-                               .credentials_directory = options->credentials_directory,
-                               .load_file = load_config});
-    if (!cluster.is_ok()) {
-      return cluster.get_status();
-    }
-    AdminClient admin(std::move(cluster->config), std::move(cluster->security));
-    return action(admin, *options);
-  });
+  set_action(command,
+             [options, action = std::move(action)] { return run_admin_action(*options, action); });
   return command;
 }
 

@@ -14,6 +14,8 @@ namespace tandemkv {
 
 using AdminAction = std::function<Status(AdminClient&, const ConnectionOptions&)>;
 
+Status run_admin_action(const ConnectionOptions& options, const AdminAction& action);
+
 // Adds a subcommand with the connection options, whose action gets an AdminClient.
 CLI::App& add_admin_command(CLI::App& parent, const std::string& name,
                             const std::string& description, AdminAction action);

@@ -1,25 +1,33 @@
 #include <algorithm>
+#include <array>
 #include <cstdio>
 #include <memory>
 
 #include "cli/command.h"
+#include "cli/range_syntax.h"
 #include "common/check.h"
 #include "common/files.h"
 #include "common/keys.h"
 #include "tandemkv/client.h"
+#include "wire/collection_arguments.h"
 
 namespace tandemkv {
 namespace {
 
 constexpr int absent_value_exit_status = 2;
 constexpr std::string_view value_parameter = "VALUE";
+// In the order of FieldType.
+constexpr std::array<std::string_view, 5> type_names = {"absent", "bytes", "list", "set",
+                                                        "sorted-set"};
 
-// KEY, FIELD, PREFIX and VALUE are bytes. Any other parameter is the operation's integer.
+// KEY, FIELD, PREFIX, MEMBER and VALUE are bytes. SCORE and RANGE are as in cli/range_syntax.h, and
+// TYPE is one of type_names. Any other parameter is the operation's integer.
 struct OperationSyntax {
   std::string name;
   OperationKind kind;
   std::vector<std::string> parameters;
   std::string description;  // Empty for a condition, which is not a command of its own.
+  std::int64_t integer = 0;
 };
 
 const std::vector<OperationSyntax>& get_operation_table() {
@@ -40,6 +48,63 @@ const std::vector<OperationSyntax>& get_operation_table() {
       {"get-expiry", Kind::GetExpiry, {"KEY"}, "Print a record's deadline in Unix milliseconds"},
       {"get-time-to-live", Kind::GetTimeToLive, {"KEY"}, "Print the milliseconds until expiry"},
       {"clear-expiry", Kind::ExpireAt, {"KEY"}, "Remove a record's deadline"},
+      {"get-field-range",
+       Kind::GetFieldRange,
+       {"KEY", "PREFIX", "RANGE"},
+       "Print a page of the fields with a prefix"},
+      {"get-range",
+       Kind::GetRange,
+       {"KEY", "FIELD", "RANGE"},
+       "Print items of a list, set or sorted set"},
+      {"count-range", Kind::CountRange, {"KEY", "FIELD", "RANGE"}, "Count items"},
+      {"remove-range",
+       Kind::RemoveRange,
+       {"KEY", "FIELD", "RANGE"},
+       "Remove items; print their number"},
+      {"pop-range", Kind::PopRange, {"KEY", "FIELD", "RANGE"}, "Remove items and print them"},
+      {"keep-range", Kind::KeepRange, {"KEY", "FIELD", "RANGE"}, "Remove all other items"},
+      {"add-member", Kind::AddMember, {"KEY", "FIELD", "MEMBER"}, "Add a member to a set"},
+      {"set-score",
+       Kind::SetScore,
+       {"KEY", "FIELD", "MEMBER", "SCORE"},
+       "Set a score in a sorted set"},
+      {"increment-score",
+       Kind::SetScore,
+       {"KEY", "FIELD", "MEMBER", "SCORE"},
+       "Add to a score",
+       ScoreFlags::increment},
+      {"remove-member", Kind::RemoveMember, {"KEY", "FIELD", "MEMBER"}, "Remove a member"},
+      {"get-member", Kind::GetMember, {"KEY", "FIELD", "MEMBER"}, "Print a member and its score"},
+      {"get-rank",
+       Kind::GetRank,
+       {"KEY", "FIELD", "MEMBER"},
+       "Print a member's rank from the lowest"},
+      {"get-reverse-rank",
+       Kind::GetRank,
+       {"KEY", "FIELD", "MEMBER"},
+       "Print a member's rank from the highest",
+       static_cast<std::int64_t>(Direction::Descending)},
+      {"push-front",
+       Kind::PushFront,
+       {"KEY", "FIELD", "VALUE", "CAPACITY"},
+       "Prepend to a list; capacity 0 is unlimited"},
+      {"push-back",
+       Kind::PushBack,
+       {"KEY", "FIELD", "VALUE", "CAPACITY"},
+       "Append to a list; capacity 0 is unlimited"},
+      {"set-element", Kind::SetElement, {"KEY", "FIELD", "INDEX", "VALUE"}, "Replace an element"},
+      {"remove-elements",
+       Kind::RemoveElements,
+       {"KEY", "FIELD", "VALUE", "COUNT"},
+       "Remove elements that equal a value"},
+      {"set-next-sequence-number",
+       Kind::SetNextSequenceNumber,
+       {"KEY", "FIELD", "NUMBER"},
+       "Set the number of a list's next push-back"},
+      {"get-type", Kind::GetType, {"KEY", "FIELD"}, "Print a field's type"},
+      {"require-type", Kind::RequireType, {"KEY", "FIELD", "TYPE"}},
+      {"require-member", Kind::RequireMember, {"KEY", "FIELD", "MEMBER"}},
+      {"require-no-member", Kind::RequireNoMember, {"KEY", "FIELD", "MEMBER"}},
       {"require-exists", Kind::RequireExists, {"KEY", "FIELD"}},
       {"require-absent", Kind::RequireAbsent, {"KEY", "FIELD"}},
       {"require-equal", Kind::RequireEqual, {"KEY", "FIELD", "VALUE"}},
@@ -72,8 +137,8 @@ Status parse_operation(const DataArguments& arguments, std::size_t& index, Reque
     return make_error(ErrorCode::InvalidArgument, "unknown operation {}; see --help",
                       quote_bytes(name));
   }
-  Operation operation{.kind = syntax->kind};
-  Result<std::string> file_contents = std::string();
+  Operation operation{.kind = syntax->kind, .integer = syntax->integer};
+  Result<std::string> value = std::string();
   for (const std::string& parameter : syntax->parameters) {
     if (index == arguments.words.size()) {
       return make_error(ErrorCode::InvalidArgument, "{} lacks its {}", name, parameter);
@@ -84,11 +149,34 @@ Status parse_operation(const DataArguments& arguments, std::size_t& index, Reque
     } else if (parameter == "FIELD" || parameter == "PREFIX") {
       operation.field = word;
     } else if (parameter == value_parameter) {
-      file_contents = arguments.is_value_a_path ? read_file(word, max_value_bytes) : word;
-      if (!file_contents.is_ok()) {
-        return file_contents.get_status();
+      value = arguments.is_value_a_path ? read_file(word, max_value_bytes) : word;
+      if (!value.is_ok()) {
+        return value.get_status();
       }
-      operation.value = *file_contents;
+      operation.value = *value;
+    } else if (parameter == "MEMBER") {
+      operation.value = word;
+    } else if (parameter == "SCORE") {
+      const Result<ScoreArgument> score = parse_score_argument(word);
+      if (!score.is_ok()) {
+        return score.get_status();
+      }
+      value = encode_score(score->score).append(operation.value);
+      operation.value = *value;
+      operation.integer |= score->flags;
+    } else if (parameter == "RANGE") {
+      const Result<Range> range = parse_range(word);
+      if (!range.is_ok()) {
+        return range.get_status();
+      }
+      value = encode_range(*range);
+      operation.value = *value;
+    } else if (parameter == "TYPE") {
+      operation.integer = std::ranges::find(type_names, word) - type_names.begin();
+      if (operation.integer == std::ssize(type_names)) {
+        return make_error(ErrorCode::InvalidArgument, "TYPE of {} is {}, not one of {}", name,
+                          quote_bytes(word), fmt::join(type_names, ", "));
+      }
     } else if (const std::optional<std::int64_t> integer = parse_integer(word)) {
       operation.integer = *integer;
     } else {
@@ -110,8 +198,31 @@ std::string escape_separators(std::string_view bytes) {
   return text;
 }
 
-std::string format_result(const OperationResult& result) {
-  std::string text = result.value ? *result.value + '\n' : "";
+std::string format_result(OperationKind kind, const OperationResult& result) {
+  using enum OperationKind;
+  if (kind == SetScore) {
+    return result.items.empty() ? "\n" : fmt::format("{}\n", result.items.front().score);
+  }
+  if (kind == GetType) {
+    // A later release may have more types, which are printed as numbers.
+    if (const auto index = static_cast<std::size_t>(result.get_integer().value_or(0));
+        index < type_names.size()) {
+      return fmt::format("{}\n", type_names[index]);
+    }
+  }
+  const bool has_cursor = result.value && (kind == GetRange || kind == GetFieldRange);
+  if (has_cursor) {
+    fmt::print(stderr, "tandemkv: more follows; add {} to the range\n",
+               format_cursor(*result.value));
+  } else if (result.value && kind != PopRange) {
+    return *result.value + '\n';
+  }
+  std::string text;
+  for (const CollectionItem& item : result.items) {
+    text += escape_separators(item.value) + (item.sequence_number != 0
+                                                 ? fmt::format("\t{}\n", item.sequence_number)
+                                                 : fmt::format("\t{}\n", item.score));
+  }
   for (const std::string& element : result.elements) {
     text += escape_separators(element) + '\n';
   }
@@ -128,9 +239,10 @@ void print_results(const DataArguments& arguments, const Request& request, const
   std::string output;
   for (std::size_t index = 0; index < operations.size(); ++index) {
     const OperationKind kind = operations[index].kind;
-    const std::string text = format_result(reply.results[index]);
+    const std::string text = format_result(kind, reply.results[index]);
     const bool is_absent =
         text.empty() && (kind == OperationKind::Get || kind == OperationKind::GetSize ||
+                         kind == OperationKind::GetMember || kind == OperationKind::GetRank ||
                          kind == OperationKind::GetExpiry || kind == OperationKind::GetTimeToLive);
     if (is_absent && operations.size() == 1) {
       fmt::print(stderr, "tandemkv: no such value\n");

@@ -9,6 +9,7 @@
 #include "common/logging.h"
 #include "common/memory_plan.h"
 #include "gateway/gateway.h"
+#include "gateway/script_worker.h"
 #include "net/signal_watcher.h"
 #include "net/tcp_transport.h"
 #include "runtime/random_seed.h"
@@ -56,8 +57,7 @@ Status run_gateway(const GatewayArguments& arguments) {
   const SignalWatcher signals(loop, security.credentials);
   MemoryBudget budget;
   budget.set_gateway_limits(
-      std::min(config.settings.memory_bytes,
-               get_usable_bytes(find_cgroup_memory_limit().value_or(SIZE_MAX))));
+      std::min(config.settings.memory_bytes, get_usable_bytes(find_memory_limit())));
   TcpTransport transport(loop, security);
   ClientCore client(config, cluster->make_placement(),
                     {.default_timeout = std::chrono::milliseconds(arguments.timeout_ms),
@@ -98,9 +98,9 @@ Status run_gateway(const GatewayArguments& arguments) {
   while (!gateway.is_drained() && loop.get_time() < deadline) {
     loop.run_iteration(deadline - loop.get_time());
   }
-  return gateway.is_drained() ? Status()
-                              : Status{ErrorCode::Indeterminate,
-                                       "stopped before all replies were delivered and recorded"};
+  return gateway.is_drained()
+             ? Status()
+             : Status{ErrorCode::Indeterminate, "stopped before all replies were delivered"};
 }
 
 void add_gateway_command(CLI::App& program) {
@@ -125,9 +125,19 @@ void add_gateway_command(CLI::App& program) {
                    "Further connections are refused")
       ->check(CLI::Range(1U, UINT32_MAX))
       ->capture_default_str();
-  command->add_flag("--require-idempotency-key", arguments->gateway.requires_idempotency_key,
-                    "Refuse increments, pushes and APPLY writes that have no idempotency key");
+  command
+      ->add_option("--script-timeout-ms", arguments->gateway.script_timeout_ms,
+                   "A script that runs longer fails and has no effect")
+      ->check(CLI::Range(1, 600000))
+      ->capture_default_str();
+  command->add_flag("--at-least-once", arguments->gateway.accepts_plain_writes,
+                    "Also accept writes without an idempotency key, except to strong_only_fields. "
+                    "One that a client library resends runs twice");
   set_action(*command, [arguments] { return run_gateway(*arguments); });
+  program.add_subcommand(gateway::script_worker_subcommand, "Started by the gateway")
+      ->group("")
+      ->add_option_function<std::size_t>("memory_bytes", gateway::run_script_worker)
+      ->required();
 }
 
 const CommandFamily gateway_family(add_gateway_command);

@@ -100,6 +100,10 @@ class NodeCommand {
     for (ProgressPrinter report_progress; map.is_ok(); map = map_client_.fetch_map()) {
       if (map->version >= version && map->moves.empty()) {
         fmt::print("No replica is moving (cluster map version {}).\n", map->version);
+        if (!map->full_nodes.empty()) {
+          fmt::print("Node {} has no disk space for another replica.\n",
+                     fmt::join(map->full_nodes, ", "));
+        }
         return check_drained(*map);
       }
       const std::string progress =

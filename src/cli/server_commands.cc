@@ -42,8 +42,9 @@ void add_server_command(CLI::App& program) {
     ignore_nonfatal_signals();
     start_background_logging();
     Result<ClusterConfig> config = load_config(arguments->connection.config_path);
-    if (const auto cgroup_bytes = find_cgroup_memory_limit(); cgroup_bytes && config.is_ok()) {
-      if (Status status = fit_to_cgroup_limit(config->settings, *cgroup_bytes); !status.is_ok()) {
+    if (config.is_ok()) {
+      if (Status status = fit_to_memory_limit(config->settings, find_memory_limit());
+          !status.is_ok()) {
         return status;
       }
     }

@@ -78,11 +78,14 @@ std::string format_summary(const ClusterStatus& status) {
     pending_count += shard.pending_entry_count;
     max_lag = std::max(max_lag, shard.max_follower_lag);
   }
+  const auto is_saturated = [](const NodeStatus& node) { return !node.load_problem.empty(); };
+  const char* healthy_name =
+      std::ranges::any_of(status.nodes, is_saturated) ? "OVERLOADED" : "healthy";
   const char* fault_name = available_count < status.shards.size() ? "UNAVAILABLE" : "DEGRADED";
   return fmt::format(
       "Cluster  {}, map version {}, id {}\nNodes    {} of {} up, each leading {} to {} shards\n"
       "Shards   {} of {} available\nLag      {} pending entries, slowest follower {} behind\n",
-      status.is_healthy ? "healthy" : fault_name, status.map_version,
+      status.is_healthy ? healthy_name : fault_name, status.map_version,
       format_cluster_id(status.cluster_id), leader_counts.size(), status.nodes.size(),
       leader_counts.empty() ? 0 : leader_counts.front(),
       leader_counts.empty() ? 0 : leader_counts.back(), available_count, status.shards.size(),
@@ -180,6 +183,7 @@ std::string format_status(const ClusterStatus& status) {
   std::string text = format_summary(status) + format_scrub_line(status);
   append_section(text, "Wrong clocks", list_node_problems(status, &NodeStatus::clock_problem));
   append_section(text, "Unfit to lead", list_node_problems(status, &NodeStatus::fitness_problem));
+  append_section(text, "Saturated nodes", list_node_problems(status, &NodeStatus::load_problem));
   text += fmt::format("Version  {}\n", fmt::join(group_nodes(status, &NodeStatus::version), ", "));
   append_section(text, "Nodes down", down_nodes);
   append_section(text, "Unavailable shards", list_shard_problems(status, false));

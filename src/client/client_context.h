@@ -8,12 +8,12 @@
 #include <string>
 
 #include "client/client_metrics.h"
-#include "client/closed_loop_detector.h"
 #include "client/interruption.h"
 #include "client/timer_queue.h"
 #include "common/rate_limited_log.h"
 #include "common/types.h"
 #include "tandemkv/client.h"
+#include "wire/messages.h"
 
 namespace tandemkv {
 
@@ -35,13 +35,11 @@ struct ClientContext {
   std::atomic<ClusterId> cluster_id = ClusterId::None;
   Status replacement_error;   // Set while another cluster answers in the place of that one.
   Epoch epoch = Epoch::None;  // E1: the highest that this client has seen.
-  Instant retry_budget_time;  // The earliest time at which the retry budget admits a retry.
   bool is_closed = false;     // No further request may start.
-  bool has_strong_only_fields = false;
+  StrongOnlyFields strong_only_fields;
   bool is_in_node = false;  // It serves a node, and no application.
   ClientMetrics metrics;
   InterruptionHandler interruption_handler;
-  ClosedLoopDetector closed_loop_detector;
 
   [[nodiscard]] Instant get_time() const { return clock.get_time(); }
 
@@ -54,15 +52,8 @@ struct ClientContext {
   Duration draw_backoff(Duration initial, std::uint32_t failure_count, Duration maximum) {
     return add_jitter(std::min(initial * (1 << std::min(failure_count, 16U)), maximum));
   }
-
-  // B2: returns the time for a retry. Retries that no failover caused share one rate limit.
-  Instant reserve_retry_time(std::uint32_t retry_count) {
-    constexpr Duration retry_cost{10};
-    constexpr Duration max_delay = std::chrono::milliseconds(128);
-    const Instant now = get_time();
-    retry_budget_time = std::clamp(retry_budget_time + retry_cost, now, now + 8 * max_delay);
-    return std::max(retry_budget_time,
-                    now + draw_backoff(std::chrono::milliseconds(1), retry_count, max_delay));
+  Duration draw_retry_delay(std::uint32_t retry_count) {
+    return draw_backoff(std::chrono::milliseconds(1), retry_count, std::chrono::milliseconds(128));
   }
 };
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/session_scheduler.h"
+#include "client/subscription_table.h"
 #include "common/check.h"
 
 namespace tandemkv {
@@ -25,8 +26,8 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
         router(context, links, *this, placement),
         ids(context, router),
         caller(context, links, router, ids),
-        scheduler(context, links, router, caller, ids) {
-    context.has_strong_only_fields = !config.strong_only_fields.empty();
+        scheduler(context, router, caller, ids) {
+    context.strong_only_fields.patterns = config.strong_only_fields;
     context.metrics.slow_requests = SlowRequestLog(context.options.slow_request_threshold,
                                                    get_warning_handler(context.options));
     for (const NodeConfig& node : config.nodes) {
@@ -40,6 +41,7 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
   RequestIds ids;
   ShardCaller caller;
   SessionScheduler scheduler;
+  std::unique_ptr<SubscriptionTable> subscriptions;  // Null before the first one.
 
  private:
   bool decode_message(std::string_view payload, auto& message) const {
@@ -50,6 +52,11 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
   bool handle_message(NodeLink& link, std::string_view payload) override {
     if (ClientReply reply; decode_message(payload, reply)) {
       context.epoch = std::max(context.epoch, reply.epoch);
+      if (StrongOnlyFields fields;
+          reply.kind == ReplyKind::OutdatedSettings && decode_fields(reply.result, fields) &&
+          fields.settings_version > context.strong_only_fields.settings_version) [[unlikely]] {
+        context.strong_only_fields = std::move(fields);
+      }
       caller.handle_reply(link, reply);
       scheduler.get_write_tracker().confirm_writes(reply.shard, {reply.term, reply.commit_index});
       router.observe_reply(link, reply);
@@ -57,8 +64,14 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
       scheduler.get_write_tracker().confirm_writes(notice.shard, notice.commit);
     } else if (ShardInfo info; decode_message(payload, info)) {
       context.client_expiry = Duration(info.client_expiry_us);
-      context.has_strong_only_fields = info.has_strong_only_fields;
+      // A node of release 0.2 never names the fields, so any field may be one of them.
+      if (StrongOnlyFields& fields = context.strong_only_fields;
+          info.has_strong_only_fields && fields.settings_version == 0 && fields.patterns.empty()) {
+        fields.patterns = {"*"};
+      }
       router.handle_shard_info(link, links.learn_cluster_id(link, std::move(info)));
+    } else if (subscriptions && decode_message(payload, change_notice_)) {
+      subscriptions->handle_notice(change_notice_);
     } else {
       return false;
     }
@@ -71,11 +84,16 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
   void handle_leader_loss(ShardId shard) override {
     caller.hold_sent_calls(shard);
     scheduler.get_write_tracker().handle_leader_loss(shard);
+    if (subscriptions) {
+      subscriptions->break_stream(shard);
+    }
   }
   void handle_leader_ready(ShardId shard) override { caller.send_held_calls(shard); }
   void handle_shard_outage(ShardId shard, Duration outage, const Status& reason) override {
     caller.fail_held_calls(shard, outage, reason);
   }
+
+  ChangeNotice change_notice_;  // Keeps its memory between messages.
 };
 
 ClientCore::ClientCore(const ClusterConfig& config,
@@ -94,6 +112,19 @@ void ClientCore::submit_request(SessionId session, RequestNumber number, Request
                                 ReplyCallback callback, Delivery delivery) {
   implementation_->scheduler.submit_request(session, number, std::move(request), std::nullopt,
                                             std::move(callback), delivery);
+}
+
+void ClientCore::submit_bounded_request(SessionId session, RequestNumber number, Request request,
+                                        std::uint64_t settings_version_bound,
+                                        ReplyCallback callback) {
+  implementation_->scheduler.submit_request(session, number, std::move(request), std::nullopt,
+                                            std::move(callback), Delivery::AtCallback,
+                                            settings_version_bound);
+}
+
+void ClientCore::record_submission(bool is_independent) {
+  implementation_->links.record_submission(is_independent &&
+                                           implementation_->scheduler.get_running_count() > 1);
 }
 
 void ClientCore::submit_metadata_request(SessionId session, RequestNumber number, Request request,
@@ -135,6 +166,21 @@ void ClientCore::import_token(const SessionToken& token, std::optional<SessionId
   implementation_->scheduler.require_cluster(token.cluster_id, session);
 }
 
+void ClientCore::subscribe_key(SubscriptionId id, std::string key, NotificationCallback callback) {
+  std::unique_ptr<SubscriptionTable>& subscriptions = implementation_->subscriptions;
+  if (!subscriptions) {
+    subscriptions =
+        std::make_unique<SubscriptionTable>(implementation_->context, implementation_->caller);
+  }
+  subscriptions->subscribe_key(id, std::move(key), std::move(callback));
+}
+
+void ClientCore::cancel_subscription(SubscriptionId id) {
+  if (implementation_->subscriptions) {
+    implementation_->subscriptions->cancel_subscription(id);
+  }
+}
+
 void ClientCore::raise_epoch(Epoch epoch) {
   implementation_->context.epoch = std::max(implementation_->context.epoch, epoch);
 }
@@ -157,8 +203,8 @@ void ClientCore::set_cluster_id(ClusterId cluster_id) {
   implementation_->context.is_in_node = true;
 }
 
-bool ClientCore::has_strong_only_fields() const {
-  return implementation_->context.has_strong_only_fields;
+const StrongOnlyFields& ClientCore::get_strong_only_fields() const {
+  return implementation_->context.strong_only_fields;
 }
 
 void ClientCore::set_node_address(NodeId node, const std::string& address) {
@@ -169,14 +215,18 @@ void ClientCore::add_metrics(MetricList& list) const {
   implementation_->context.metrics.add_metrics(list);
   list.add_gauge("client_pending_requests", "Submitted and not answered",
                  implementation_->scheduler.get_unanswered_count());
+  const SubscriptionTable* const subscriptions = implementation_->subscriptions.get();
+  list.add_gauge("client_subscriptions", "Subscriptions that have not ended",
+                 subscriptions != nullptr ? subscriptions->get_subscription_count() : 0);
 }
 
-Duration ClientCore::get_batch_interval() const {
-  return implementation_->scheduler.get_batch_interval();
+bool ClientCore::has_queued_request() const {
+  return implementation_->scheduler.has_queued_request();
 }
 
 Instant ClientCore::run_pending_work() {
-  implementation_->scheduler.begin_iteration();
+  implementation_->links.set_concurrent_requests(implementation_->scheduler.get_running_count() >
+                                                 1);
   return implementation_->context.timers.run_due_timers(implementation_->context.get_time());
 }
 
@@ -188,6 +238,9 @@ void ClientCore::fail_unanswered_requests() {
   implementation_->context.is_closed = true;
   implementation_->scheduler.wake_waiting_tasks();
   implementation_->caller.expire_calls();
+  if (implementation_->subscriptions) {
+    implementation_->subscriptions->close_subscriptions();
+  }
   while (implementation_->scheduler.has_unanswered_request()) {
     run_pending_work();
   }

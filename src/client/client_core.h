@@ -34,6 +34,13 @@ class ClientCore {
   void close_session(SessionId session);
   void submit_request(SessionId session, RequestNumber number, Request request,
                       ReplyCallback callback, Delivery delivery = Delivery::AtCallback);
+  // Like submit_request, for a write that was built from get_strong_only_fields. Unless
+  // settings_version_bound is 0, it fails with Unavailable if the stored settings have reached it.
+  void submit_bounded_request(SessionId session, RequestNumber number, Request request,
+                              std::uint64_t settings_version_bound, ReplyCallback callback);
+  // May precede submit_request. is_independent says that the program has so many other sessions
+  // that a short wait of this request would not delay its next submission.
+  void record_submission(bool is_independent);
   // Like submit_request, but every key is in the metadata shard.
   void submit_metadata_request(SessionId session, RequestNumber number, Request request,
                                ReplyCallback callback);
@@ -47,6 +54,11 @@ class ClientCore {
   void acknowledge_reply(SessionId session, RequestNumber number);
   // Needed for Delivery::ByHandler.
   void set_interruption_handler(InterruptionHandler handler);
+
+  // See Client::subscribe_key. The caller chooses ids, which it never reuses.
+  void subscribe_key(SubscriptionId id, std::string key, NotificationCallback callback);
+  // No later call of the subscription's callback follows.
+  void cancel_subscription(SubscriptionId id);
 
   void raise_epoch(Epoch epoch);
   // E4. Valid for a session after its flush.
@@ -64,13 +76,13 @@ class ClientCore {
                             std::function<void(const ClientReply&)> callback);
   // For a node's own client. Any other learns the id from the nodes (N4).
   void set_cluster_id(ClusterId cluster_id);
-  // As a node last reported it, or else as in the configuration.
-  [[nodiscard]] bool has_strong_only_fields() const;
+  // As a node last reported them in refusing a bounded request, or else as in the configuration.
+  [[nodiscard]] const StrongOnlyFields& get_strong_only_fields() const;
   void set_node_address(NodeId node, const std::string& address);
   void add_metrics(MetricList& list) const;
 
-  // ClientOptions::batch_interval while the client is busy, and otherwise zero.
-  [[nodiscard]] Duration get_batch_interval() const;
+  // Whether a request waits for an earlier one of its session.
+  [[nodiscard]] bool has_queued_request() const;
   // Call after each batch of events and submissions. Returns the latest time for the next call:
   // the current time if work remains, and Instant::max() if the client is idle.
   Instant run_pending_work();

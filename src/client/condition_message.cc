@@ -36,6 +36,29 @@ std::string describe_expectation(const Operation& condition) {
       return fmt::format("{} to have at least {} ms to live", key, condition.integer);
     case OperationKind::RequireTimeToLiveAtMost:
       return fmt::format("{} to have at most {} ms to live", key, condition.integer);
+    case OperationKind::RequireType:
+      return fmt::format("{} to be absent or have type={}", field, condition.integer);
+    case OperationKind::RequireMember:
+      return fmt::format("{} to have member {}", field, quote_bytes(condition.value));
+    case OperationKind::RequireNoMember:
+      return fmt::format("{} to lack member {}", field, quote_bytes(condition.value));
+    case OperationKind::AddMember:
+    case OperationKind::SetScore:
+    case OperationKind::RemoveMember:
+    case OperationKind::PushFront:
+    case OperationKind::PushBack:
+    case OperationKind::SetElement:
+    case OperationKind::RemoveElements:
+    case OperationKind::SetNextSequenceNumber:
+    case OperationKind::RemoveRange:
+    case OperationKind::PopRange:
+    case OperationKind::KeepRange:
+    case OperationKind::GetType:
+    case OperationKind::GetMember:
+    case OperationKind::GetRank:
+    case OperationKind::GetRange:
+    case OperationKind::CountRange:
+    case OperationKind::GetFieldRange:
     case OperationKind::Set:
     case OperationKind::DeleteField:
     case OperationKind::Increment:
@@ -45,11 +68,15 @@ std::string describe_expectation(const Operation& condition) {
     case OperationKind::ExpireAfter:
     case OperationKind::TrimList:
     case OperationKind::StoreOutcome:
+    case OperationKind::GetVersion:
+    case OperationKind::RequireVersion:
+    case OperationKind::Preview:
     case OperationKind::Get:
     case OperationKind::GetPrefix:
     case OperationKind::GetListTail:
     case OperationKind::GetSize:
     case OperationKind::CountPrefix:
+    case OperationKind::ScanKeys:
     case OperationKind::GetExpiry:
     case OperationKind::GetTimeToLive:
       break;

@@ -16,7 +16,9 @@ using enum OperationKind;
 
 constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
 
-Status validate_key(const IdempotencyKey& key) {
+}  // namespace
+
+Status validate_idempotency_key(const IdempotencyKey& key) {
   if (key.key.empty() || key.key.size() > max_idempotency_key_bytes) {
     return make_error(invalid, "the idempotency key has {} bytes; expected 1 to {}", key.key.size(),
                       max_idempotency_key_bytes);
@@ -27,8 +29,6 @@ Status validate_key(const IdempotencyKey& key) {
   }
   return {};
 }
-
-}  // namespace
 
 Status IdempotencyPlanner::insert_operations(const Request& request,
                                              std::vector<Operation>& operations) {
@@ -43,7 +43,7 @@ Status IdempotencyPlanner::insert_operations(const Request& request,
   std::vector<Operation> checks;
   std::vector<Operation> claims;
   for (const IdempotencyKey& key : request.get_idempotency_keys()) {
-    if (Status status = validate_key(key); !status.is_ok()) {
+    if (Status status = validate_idempotency_key(key); !status.is_ok()) {
       return status;
     }
     const std::string& record = record_keys_.emplace_back(make_idempotency_record_key(key.key));

@@ -1,9 +1,9 @@
 #pragma once
 
-// The client's side of idempotency keys (I1 to I4). A request with keys is sent as:
+// The client's side of idempotency keys (I1 to I5). A request with keys is sent as:
 //
 //   RequireUnclaimed        on the record of each key, and on its version 1 record
-//   Set, ExpireAfter        on the record of the first key, whose shard is the decider
+//   Set, ExpireAfter        on the record of the first key
 //   StoreOutcome            on that record
 //   Set, ExpireAfter        on the record of each further key
 //   the request's own operations
@@ -18,6 +18,8 @@
 #include "tandemkv/request.h"
 
 namespace tandemkv {
+
+Status validate_idempotency_key(const IdempotencyKey& key);
 
 // Adds the operations that test and claim the idempotency keys of a request.
 class IdempotencyPlanner {

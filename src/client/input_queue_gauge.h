@@ -1,64 +1,73 @@
 #pragma once
 
-#include <algorithm>
-#include <chrono>
 #include <cstdint>
 
 #include "common/types.h"
 
 namespace tandemkv {
 
-// B2: estimates how long a new request would wait before the node reads it. A connection is
-// ordered, so a reply proves that the node has read every earlier request, whatever those wait for.
+// B2: limits the requests that wait for an overloaded node to read them. A connection is ordered,
+// so a reply proves that the node has read every earlier request, whatever those wait for.
+//
+// The queue after a stall or a burst shrinks, and that of a program that waits for its replies
+// stays. Only that of an overload keeps growing. A window then holds it at a short delay.
 class InputQueueGauge {
  public:
-  // No shorter delay counts as a queue.
-  static constexpr Duration min_delay = std::chrono::milliseconds(50);
-
   struct Stamp {
     std::uint64_t sequence = 0;
     Instant time;
   };
 
-  Stamp stamp_request(Instant now) { return {++sent_count_, now}; }
-
-  void record_reply(Stamp stamp, Instant now) {
-    if (stamp.sequence <= read_stamp_.sequence) {
-      return;
+  Stamp stamp_request(Instant now) {
+    if (get_queue_length() == 0) {
+      progress_time_ = now;
     }
-    read_stamp_ = stamp;
-    reply_time_ = now;
-    if (has_queue()) {
-      peak_delay_ =
-          std::max(now - queue_time_ < overload_gap ? peak_delay_ : Duration(0), now - stamp.time);
-      queue_time_ = now;
+    return {++sent_count_, now};
+  }
+  void record_reply(Stamp stamp, Instant now);
+  // For a reply whose stamp is gone. Behind a long queue, its request has timed out.
+  void record_late_reply(Duration timeout, Instant now) {
+    if (delay_ + (now - progress_time_) >= timeout / 2) {
+      record_reply({std::min(read_sequence_ + 1, sent_count_), now - timeout}, now);
     }
   }
-
-  // True if the node works through a queue that has been longer than max_delay in this overload.
-  // Holding the queue at max_delay instead would let requests pile up in their sessions, and
-  // prolong the recovery (journal/overload.md). A silent node is a case for failover.
-  [[nodiscard]] bool is_congested(Instant now, Duration max_delay) const {
-    return has_queue() && reply_time_ - queue_time_ < overload_gap && peak_delay_ > max_delay &&
-           now - reply_time_ < max_delay;
+  // False if a new request with this timeout must be refused. It has waited for session_delay
+  // behind earlier requests of its session.
+  [[nodiscard]] bool admit_request(Instant now, Duration timeout, Duration session_delay = {}) {
+    return (window_ == 0 && standing_duration_ == Duration::zero()) ||
+           admit_to_window(now, timeout, session_delay);
   }
 
  private:
-  // An overload ends after this time without a queue.
-  static constexpr Duration overload_gap = std::chrono::milliseconds(500);
+  // Its minima ignore whatever delays only some of the replies.
+  struct Interval {
+    Instant start_time;
+    Duration min_delay = Duration::max();
+    std::uint64_t min_length = UINT64_MAX;
+  };
 
-  // A few unanswered requests may be waiting for a lock or a commit.
-  [[nodiscard]] bool has_queue() const {
-    constexpr std::uint64_t min_queued_count = 256;
-    return sent_count_ - read_stamp_.sequence >= min_queued_count &&
-           reply_time_ - read_stamp_.time > min_delay;
-  }
+  [[nodiscard]] std::uint64_t get_queue_length() const { return sent_count_ - read_sequence_; }
+  bool admit_to_window(Instant now, Duration timeout, Duration session_delay);
+  void measure_growth(Duration elapsed_time);
+  void adjust_window(Instant now);
 
   std::uint64_t sent_count_ = 0;
-  Stamp read_stamp_;  // Of the latest request that has been answered.
-  Instant reply_time_;
-  Instant queue_time_;  // Of the last reply that showed a queue.
-  Duration peak_delay_{};
+  std::uint64_t read_sequence_ = 0;  // Of the latest request that has been answered.
+  Duration delay_{};                 // Of that request.
+  Instant progress_time_;            // Of the last reply, or of a later request to an empty queue.
+  Interval interval_;
+  Duration base_delay_ = std::chrono::milliseconds(100);  // The round trip without a queue.
+
+  // These four count from when the queue was last short.
+  std::uint64_t peak_length_ = 0;  // The highest min_length.
+  Duration peak_delay_{};          // The highest min_delay.
+  Duration growth_duration_{};     // Of the intervals that raised both.
+  Duration standing_duration_{};   // Of all intervals.
+  Duration overload_delay_{};      // The highest min_delay of the current or a recent overload.
+
+  double window_ = 0;  // The permitted mean of the queue's length. 0: no limit.
+  Instant refusal_time_;
+  std::uint64_t refusal_sequence_ = 0;  // sent_count_ at refusal_time_.
 };
 
 }  // namespace tandemkv

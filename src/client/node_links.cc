@@ -15,6 +15,8 @@ constexpr Duration initial_silence_timeout = milliseconds(2000);
 // frame can be the cause. It returns to the initial value after this long without a failure.
 constexpr Duration max_silence_timeout = milliseconds(64000);
 constexpr std::size_t max_responsive_queued_bytes = std::size_t{4} << 20;
+// A quarter of the latency that the causal path allows. A packet costs a node a fiftieth of it.
+constexpr Duration short_wait{250};
 constexpr Duration min_silence = milliseconds(250);
 // A failed connection says nothing about the node for longer than this.
 constexpr Duration max_failure_age = UnreachableNode::repeat_interval + max_reconnect_delay;
@@ -84,16 +86,34 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
 }
 
 void NodeLinks::send_request(NodeLink& link, const ClientRequest& request) {
-  if (const Instant now = context_.get_time(); context_.closed_loop_detector.is_closed_loop(now) &&
-                                               now >= link.next_closed_loop_notice_time &&
-                                               !context_.is_in_node) {
-    link.next_closed_loop_notice_time = now + ClosedLoopNotice::repeat_interval;
-    transport_.send_message(link.connection, ClosedLoopNotice{});
+  // BatchTimer would take a decision and the caller's next request for concurrent requests.
+  if (has_concurrent_requests_ || short_wait_credit_ > 0) {
+    transport_.send_message(link.connection, request);
+  } else {
+    transport_.send_within(link.connection, Duration::zero(), request);
   }
-  transport_.send_message(link.connection, request);
   if (has_reply(request.kind)) {
     expect_answer(link);
   }
+}
+
+void NodeLinks::record_round_trip(NodeLink& link, Instant send_time) {
+  const Instant now = context_.get_time();
+  // One sample per batch of replies, since a stall delays many at once.
+  if (std::exchange(link.round_trip_time, now) == now) {
+    return;
+  }
+  link.round_trip.add_sample(now - send_time);
+  // The first request of a batch has waited for most of the interval, so a third of its round trip
+  // is about half of the rest.
+  const Duration round_trip = link.round_trip.get_median();
+  BatchTiming timing{round_trip, round_trip / 3};
+  if (short_wait_credit_ > 0) {
+    timing = {std::max(round_trip, short_wait * 4 / 3), std::max(timing.interval, short_wait),
+              short_wait};
+  }
+  timing.interval = std::min(timing.interval, context_.options.batch_interval);
+  transport_.set_batch_timing(link.connection, timing);
 }
 
 void NodeLinks::expect_answer(NodeLink& link) {
@@ -144,6 +164,7 @@ void NodeLinks::handle_frame(ConnectionId connection, std::string_view payload) 
                 std::string(refusal.message)},
                refusal.code != ErrorCode::Unavailable && !refusal.is_other_cluster);
   } else if (get_frame_type<MessageType>(payload) == Ping::type) {
+    link.ping_time = context_.get_time();
     transport_.send_message(connection, PingReply{});
   } else if (!listener_.handle_message(link, payload)) {
     close_link(link, {ErrorCode::Unavailable, "received a malformed frame"}, false);

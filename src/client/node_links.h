@@ -33,15 +33,17 @@ struct NodeLink {
   Status last_error;
   Instant reconnect_time;
   Instant frame_time;  // Of the last frame from the node.
+  Instant ping_time;   // Of its last Ping.
   // When the first message after the node's last frame was sent, or Instant::max().
   Instant unanswered_time = Instant::max();
   Instant lookup_time = Instant::max();  // Like unanswered_time, but only for lookups.
   // Like unanswered_time, but it lasts over failed connections that follow each other.
   Instant silence_time = Instant::max();
   Duration silence_timeout{};
-  Instant next_closed_loop_notice_time;
   QueuedTimer silence_timer;
   InputQueueGauge input_queue;
+  RoundTripMedian round_trip;  // Of causal requests, with their wait for a batch.
+  Instant round_trip_time;     // Of its last sample.
 
   // True if recent attempts to reach the node have had no answer for longer than a delay explains.
   [[nodiscard]] bool is_silent(Instant now) const;
@@ -66,7 +68,6 @@ class NodeLinks final : private TransportHandler {
 
   // The reference stays valid. address may be empty, and becomes the alternate if one is known.
   NodeLink& add_node(NodeId node, const std::string& address);
-  [[nodiscard]] std::size_t get_connection_count() const { return links_by_connection_.size(); }
   // Precondition: a node was added.
   NodeLink& pick_random_link();
 
@@ -79,6 +80,15 @@ class NodeLinks final : private TransportHandler {
   bool send_lookup(NodeLink& link, ShardId shard);
   // Precondition: link has a connection.
   void send_request(NodeLink& link, const ClientRequest& request);
+  // The node has answered a request of send_time, which waited for no sync or commit.
+  void record_round_trip(NodeLink& link, Instant send_time);
+  // On a very fast network, a share of the round trip collects few requests. Batches then take a
+  // fixed short time, while any of the last submissions has tolerated that.
+  void record_submission(bool tolerates_short_wait) {
+    short_wait_credit_ = tolerates_short_wait ? 8 : std::max(short_wait_credit_ - 1, 0);
+  }
+  // Without them, requests wait for no batch.
+  void set_concurrent_requests(bool has_any) { has_concurrent_requests_ = has_any; }
   void send_unanswered_message(const NodeLink& link, const auto& message) {
     transport_.send_message(link.connection, message);
   }
@@ -103,6 +113,8 @@ class NodeLinks final : private TransportHandler {
   ClientContext& context_;
   Transport& transport_;
   LinkListener& listener_;
+  int short_wait_credit_ = 0;
+  bool has_concurrent_requests_ = false;
   bool has_unchecked_links_ = false;  // A link may have reported another cluster.
   std::vector<std::unique_ptr<NodeLink>> links_;
   absl::flat_hash_map<NodeId, NodeLink*> links_by_node_;

@@ -1,5 +1,6 @@
 #include "client/reachability_reporter.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/instrumentation.h"
@@ -29,7 +30,18 @@ void ReachabilityReporter::report_leader(NodeLink& leader, ShardId shard,
   node.shard = shard;
   node.replicas = std::move(replicas);
   node.request_time = context_.get_time();
-  if (node.request_time >= node.next_report_time) {
+  // A receiver that runs and sends no ping has enough reports of other clients.
+  const bool is_redundant = node.receiver != nullptr &&
+                            node.receiver->ping_time < node.report_time &&
+                            node.receiver->is_ready && !node.receiver->is_silent(node.request_time);
+  // Those clients may stop waiting, so the interval grows in steps, which restart with each outage.
+  const Duration report_age = node.request_time - node.report_time;
+  const Duration interval =
+      is_redundant && report_age < 3 * UnreachableNode::repeat_interval
+          ? std::min(4 * node.report_interval, UnreachableNode::repeat_interval)
+          : min_report_interval;
+  if (node.receiver == nullptr || report_age >= interval) {
+    node.report_interval = interval;
     send_report(leader, node);
   }
 }
@@ -42,7 +54,8 @@ void ReachabilityReporter::send_report(NodeLink& link, SilentNode& node) {
     if (&receiver != &link && receiver.is_ready && !receiver.is_silent(now)) {
       COVER_BRANCH("H4_client_reports_leader");
       links_.send_unanswered_message(receiver, UnreachableNode{link.node});
-      node.next_report_time = now + min_report_interval;
+      node.report_time = now;
+      node.receiver = &receiver;
       return;
     }
   }

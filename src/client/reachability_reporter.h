@@ -23,7 +23,9 @@ class ReachabilityReporter {
     ShardId shard{};
     std::vector<NodeLink*> replicas;
     Instant request_time;  // Of the last report_leader.
-    Instant next_report_time;
+    Instant report_time;
+    Duration report_interval{};  // The minimum that applied to the last report of a request.
+    const NodeLink* receiver = nullptr;  // Of the last report.
     QueuedTimer timer;
   };
 

@@ -5,10 +5,6 @@
 
 namespace tandemkv {
 
-bool RequestIds::can_allocate_id(ShardId shard) const {
-  return router_.get_route(shard).has_ready_leader() || router_.get_cluster_time();
-}
-
 RequestId RequestIds::allocate_id(ShardId shard) {
   Identity& identity = identities_[to_integer(shard)];
   const Instant now = context_.get_time();

@@ -16,8 +16,6 @@ class RequestIds {
   RequestIds(ClientContext& context, const ShardRouter& router)
       : context_(context), router_(router), identities_(context.shard_count + 1) {}
 
-  // False while the client knows neither the cluster time nor the shard's floor.
-  [[nodiscard]] bool can_allocate_id(ShardId shard) const;
   // The id holds the watermark back until release_id.
   RequestId allocate_id(ShardId shard);
   // Returns true once the watermark has passed every id so far that has a large result (R9).

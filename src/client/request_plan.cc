@@ -7,11 +7,15 @@
 #include "common/instrumentation.h"
 #include "common/keys.h"
 #include "wire/idempotency_record.h"
+#include "wire/key_scan.h"
 #include "wire/operations.h"
 #include "wire/results.h"
 
 namespace tandemkv {
 namespace {
+
+// One large transaction must not fill the client's table of contended records.
+constexpr std::size_t max_record_hash_count = 8;
 
 auto find_part(auto& parts, ShardId shard) {
   return std::find_if(parts.begin(), parts.end(),
@@ -46,7 +50,7 @@ std::pair<int, std::size_t> rank_outcome(const RequestPlan& plan, ErrorCode code
 Status check_reserved_operations(Operations operations, bool permits_reserved_keys) {
   for (const Operation& operation : operations) {
     const auto index = &operation - operations.data();
-    if (get_traits(operation.kind).has_flag(OperationTraits::Internal)) {
+    if (get_traits(operation.kind).has_flag(OperationTraits::Internal) && !permits_reserved_keys) {
       return make_error(ErrorCode::InvalidArgument, "operation {}: kind={} is internal", index,
                         operation.kind);
     }
@@ -121,6 +125,13 @@ Status RequestPlanner::plan_request(const Request& request, std::optional<ShardI
   }
   plan.operation_count = operations_.size();
   plan.has_idempotency_key = !request.get_idempotency_keys().empty();
+  if (operations_.front().kind == OperationKind::ScanKeys) [[unlikely]] {
+    if (plan.has_idempotency_key) {
+      return {ErrorCode::InvalidArgument, "a key scan cannot have an idempotency key"};
+    }
+    const Result<ScanCursor> start = find_scan_start(operations_.front(), context_.shard_count);
+    return start.is_ok() ? assign_shards(request, start->shard, plan) : start.get_status();
+  }
   if (!plan.has_idempotency_key) {
     return assign_shards(request, fixed_shard, plan);
   }
@@ -129,8 +140,8 @@ Status RequestPlanner::plan_request(const Request& request, std::optional<ShardI
   if (status.is_ok()) {
     status = assign_shards(request, fixed_shard, plan);
   }
-  if (status.is_ok() && !plan.is_transaction()) {
-    plan.parts.front().operations = encode_decider_part(plan, "", /*has_failed=*/false);
+  if (status.is_ok()) {
+    plan.parts.front().operations = encode_key_part(plan, "", /*has_failed=*/false);
   }
   return status;
 }
@@ -146,12 +157,16 @@ Status RequestPlanner::assign_shards(const Request& request, std::optional<Shard
     shards_.push_back(get_shard(operation.key));
     has_many_shards |= shards_.back() != shards_.front();
   }
-  const std::string& decider = request.get_decider();
-  plan.shard = decider.empty() || plan.has_idempotency_key ? shards_.front() : get_shard(decider);
+  plan.shard = shards_.front();
   plan.has_mutation = has_mutation(operations_);
-  if (std::find(shards_.begin(), shards_.end(), plan.shard) == shards_.end()) {
-    return make_error(ErrorCode::InvalidArgument, "no operation is on the shard of decider={}",
-                      quote_bytes(decider));
+  plan.retries_conflicts = request.get_conflict_retry();
+  if (const std::string& decider = request.get_decider(); !decider.empty()) {
+    if (std::ranges::find(shards_, get_shard(decider)) != shards_.end()) {
+      plan.named_decider = get_shard(decider);
+    } else if (!plan.has_idempotency_key) {  // Release 0.2.0 accepts any decider with a key.
+      return make_error(ErrorCode::InvalidArgument, "no operation is on the shard of decider={}",
+                        quote_bytes(decider));
+    }
   }
   if (request.get_consistency() == Consistency::Strong) {
     plan.kind =
@@ -167,6 +182,7 @@ Status RequestPlanner::assign_shards(const Request& request, std::optional<Shard
 
 Status RequestPlanner::split_operations(RequestPlan& plan) {
   const auto inserted_count = static_cast<std::uint32_t>(operations_.size() - plan.operation_count);
+  plan.parts.reserve(plan.has_idempotency_key ? 3 : 2);
   plan.parts.push_back({plan.shard});
   for (std::uint32_t index = 0; index < operations_.size(); ++index) {
     const Operation& operation = operations_[index];
@@ -183,6 +199,13 @@ Status RequestPlanner::split_operations(RequestPlan& plan) {
         found_part != plan.parts.end() ? *found_part : plan.parts.emplace_back(RequestPart{shard});
     append_operation(part.operations, operation);
     part.operation_indexes.push_back(index - std::min(index, inserted_count));
+    if (plan.kind == RequestKind::StrongWrite && index >= inserted_count &&
+        part.record_hashes.size() < max_record_hash_count) {
+      if (const std::uint64_t hash = hash_bytes(operation.key);
+          std::ranges::count(part.record_hashes, hash) == 0) {
+        part.record_hashes.push_back(hash);
+      }
+    }
   }
   return {};
 }
@@ -207,7 +230,7 @@ void merge_part_result(const RequestPlan& plan, const CallResult& result,
   }
 }
 
-std::string encode_decider_part(const RequestPlan& plan, std::string_view votes, bool has_failed) {
+std::string encode_key_part(const RequestPlan& plan, std::string_view votes, bool has_failed) {
   const RequestPart& part = plan.parts.front();
   const std::string outcome_prefix = encode_to_string(plan.fingerprint) + std::string(votes) +
                                      encode_to_string(part.operation_indexes);

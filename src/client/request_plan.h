@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -19,6 +21,8 @@ struct RequestPart {
   std::string operations;
   // In the whole request. The operations of an idempotency key have no result, and index 0.
   std::vector<std::uint32_t> operation_indexes;
+  // In a transaction: of the first few keys, without those of idempotency keys.
+  absl::InlinedVector<std::uint64_t, 2> record_hashes;
 };
 
 // A validated request, divided by shard.
@@ -29,7 +33,11 @@ struct RequestPlan {
   bool has_idempotency_key = false;
   std::uint64_t fingerprint = 0;  // If has_idempotency_key.
   std::size_t operation_count = 0;
-  // The decider's part is first. Empty if the request's own encoding goes to shard unchanged.
+  std::uint64_t settings_version_bound = 0;  // For the ClientRequest of each part.
+  std::optional<ShardId> named_decider;      // From Request::set_decider.
+  bool retries_conflicts = true;
+  // The part of the first idempotency key is first. Empty if the request's own encoding goes to
+  // shard unchanged.
   std::vector<RequestPart> parts;
 
   [[nodiscard]] bool is_transaction() const {
@@ -61,8 +69,8 @@ class RequestPlanner {
 };
 
 // For a request with idempotency keys. votes holds the encoded PartOutcomes of the other parts. If
-// they have failed, the decider only stores them.
-std::string encode_decider_part(const RequestPlan& plan, std::string_view votes, bool has_failed);
+// they have failed, the part only stores them.
+std::string encode_key_part(const RequestPlan& plan, std::string_view votes, bool has_failed);
 
 // Adds the result of one part to reply, whose results has one item per operation. Of several
 // errors, it keeps the most informative. operation_indexes is empty for an undivided request.

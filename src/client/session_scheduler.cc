@@ -9,16 +9,14 @@
 
 namespace tandemkv {
 
-SessionScheduler::SessionScheduler(ClientContext& context, const NodeLinks& links,
-                                   const ShardRouter& router, ShardCaller& caller, RequestIds& ids)
+SessionScheduler::SessionScheduler(ClientContext& context, const ShardRouter& router,
+                                   ShardCaller& caller, RequestIds& ids)
     : context_(context),
-      links_(links),
       router_(router),
       caller_(caller),
-      batcher_(context.options.batch_interval),
       planner_(context),
       tracker_(context, router, caller, *this),
-      coordinator_(context, caller, ids) {}
+      coordinator_(context, router, caller, ids) {}
 
 SessionScheduler::SessionState& SessionScheduler::get_session(SessionId id) {
   SessionState*& session = sessions_[id];
@@ -85,12 +83,13 @@ void SessionScheduler::wake_waiting_tasks() {
 
 void SessionScheduler::submit_request(SessionId session, RequestNumber number, Request request,
                                       std::optional<ShardId> fixed_shard, ReplyCallback callback,
-                                      Delivery delivery) {
+                                      Delivery delivery, std::uint64_t settings_version_bound) {
   Task& task = create_task(session, number, std::move(callback), delivery,
                            request.get_timeout().value_or(context_.options.default_timeout));
   if (!request.get_conflict_retry()) {
     task.retry_deadline = {};
   }
+  task.plan.settings_version_bound = settings_version_bound;
   // A refused request needs its plan too, which says whether it is a write (L2).
   if (Status status = planner_.plan_request(request, fixed_shard, task.plan); !status.is_ok()) {
     task.reply.status = std::move(status);
@@ -122,12 +121,12 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
   Task& task = task_pool_.acquire_slot([this](Task& slot, std::size_t /*index*/) {
     slot.timer.callback = [this, &slot] { advance_task(slot); };
   });
-  context_.closed_loop_detector.record_submission(session, ++unanswered_count_,
-                                                  context_.get_time());
+  ++unanswered_count_;
   task.session = &get_session(session);
   task.number = number;
   task.callback = callback ? std::move(callback) : [](const Reply& /*reply*/) {};
-  task.retry_count = 0;
+  task.is_admitted = false;
+  task.attempts = {};
   task.delivery = delivery;
   if (timeout.count() <= 0 || timeout > max_request_timeout) {
     task.reply.status = make_error(ErrorCode::InvalidArgument, "timeout is {} ms; expected 1 to {}",
@@ -144,26 +143,14 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
   return task;
 }
 
-bool SessionScheduler::permits_batching() const {
-  return !context_.is_in_node && !context_.closed_loop_detector.is_closed_loop(context_.get_time());
-}
-
-Duration SessionScheduler::get_batch_interval() const {
-  return permits_batching() ? batcher_.get_active_interval(context_.get_time()) : Duration::zero();
-}
-
 void SessionScheduler::enqueue_task(Task& task) {
-  const Instant now = context_.get_time();
-  const Instant start_time =
-      permits_batching() ? batcher_.schedule_submission(now, links_.get_connection_count()) : now;
-  if (task.session->tasks.empty() && start_time > now && !context_.is_closed) {
-    context_.timers.schedule_exactly(task.timer, start_time);
-  } else if (task.session->tasks.empty() || task.reply.status.code == ErrorCode::Overloaded ||
-             context_.is_closed) {
+  if (task.session->tasks.empty() || task.reply.status.code == ErrorCode::Overloaded ||
+      context_.is_closed) {
     context_.timers.schedule_now(task.timer);
   } else {
     context_.timers.schedule_at(task.timer, task.deadline);
   }
+  queued_count_ += task.session->tasks.empty() ? 0 : 1;
   task.session->tasks.push_back(task);
   for (const Interruption& interruption : task.session->undelivered_interruptions) {
     COVER_BRANCH("L2_submitted_before_delivery");
@@ -196,6 +183,8 @@ void SessionScheduler::advance_task(Task& task) {
     await_resolution(task);
   } else if (has_imported_token_ && context_.cluster_id == ClusterId::None) {
     wait_for_cluster_id(task);
+  } else if (!admit_task(task)) {
+    finish_task(task);
   } else if (needs_barrier(task)) {
     start_barrier(task);
   } else if (task.plan.kind == RequestKind::Flush) {
@@ -203,6 +192,23 @@ void SessionScheduler::advance_task(Task& task) {
   } else {
     start_calls(task);
   }
+}
+
+// B2: once per request, and before its barrier and all of its parts, so a refusal wastes no work.
+bool SessionScheduler::admit_task(Task& task) {
+  if (task.plan.kind == RequestKind::Flush || std::exchange(task.is_admitted, true)) {
+    return true;
+  }
+  const auto admit_to_shard = [&](ShardId shard) {
+    Status status = caller_.admit_request(shard, task.submission_time, task.deadline);
+    if (!status.is_ok()) [[unlikely]] {
+      task.reply.status = std::move(status);
+    }
+    return task.reply.is_ok();
+  };
+  return task.plan.parts.empty()
+             ? admit_to_shard(task.plan.shard)
+             : std::ranges::all_of(task.plan.parts, admit_to_shard, &RequestPart::shard);
 }
 
 // N4. A write whose cluster is gone is never resolved, so waiting for it would hide the cause.
@@ -232,13 +238,20 @@ bool SessionScheduler::needs_resolution(const Task& task) {
     return false;
   }
   return task.plan.kind != RequestKind::CausalRead ||
-         task.plan.uses_shard(unresolved_task->plan.shard);
+         task.plan.uses_shard(unresolved_task->plan.shard) ||
+         std::ranges::any_of(unresolved_task->plan.parts, [&](const RequestPart& part) {
+           return task.plan.uses_shard(part.shard);
+         });
 }
 
 // H6. The cancellation of the write keeps the router's knowledge of its shard current.
 void SessionScheduler::await_resolution(Task& task) {
   constexpr Duration check_interval = std::chrono::milliseconds(100);
-  const ShardId shard = task.session->unresolved_task->plan.shard;
+  const RequestPlan& plan = task.session->unresolved_task->plan;
+  ShardId shard = plan.shard;
+  for (const RequestPart& part : plan.parts) {
+    shard = router_.get_outage(part.shard) > router_.get_outage(shard) ? part.shard : shard;
+  }
   if (router_.get_outage(shard) >= get_max_outage(task.deadline - task.submission_time)) {
     fail_task(task, make_error(ErrorCode::Unavailable,
                                "the request follows an indeterminate write of its session, and {}",
@@ -250,12 +263,16 @@ void SessionScheduler::await_resolution(Task& task) {
 }
 
 // R4, T1, E4: only its own shard can tell that an uncommitted dependency has been lost.
-bool SessionScheduler::needs_barrier(const Task& task) {
+bool SessionScheduler::needs_barrier(const Task& task) const {
   if (!task.session->dependency.is_set() || task.plan.kind == RequestKind::CausalRead) {
     return false;
   }
-  if (task.plan.kind == RequestKind::Flush || task.plan.is_transaction()) {
+  if (task.plan.kind == RequestKind::Flush) {
     return true;
+  }
+  if (task.plan.is_transaction()) {
+    return !coordinator_.can_carry_dependency(task.plan, task.attempts,
+                                              task.session->dependency_shard);
   }
   return task.plan.shard != task.session->dependency_shard;
 }
@@ -276,12 +293,10 @@ void SessionScheduler::start_calls(Task& task) {
   task.dependency = task.session->dependency;
   if (plan.is_transaction()) {
     task.call_count = 1;
-    // Backoff alone starves a transaction whose rival locks again right after each decision.
-    const bool waits_for_locks = task.retry_count >= 2;
-    coordinator_.start_transaction(plan, task.reply, task.deadline, waits_for_locks,
-                                   [this, &task](const CallResult& result) {
-                                     handle_result(task, &task.plan.parts.front(), result);
-                                   });
+    coordinator_.start_transaction(
+        {plan, task.reply, task.attempts, task.deadline, task.session->dependency_shard,
+         task.dependency},
+        [this, &task](const CallResult& result) { handle_result(task, nullptr, result); });
   } else if (plan.parts.empty()) {
     start_part(task, plan.shard, task.request.get_encoded_operations(), nullptr);
   } else {
@@ -295,6 +310,7 @@ void SessionScheduler::start_part(Task& task, ShardId shard, std::string_view op
                                   const RequestPart* part) {
   SessionState& session = *task.session;
   ClientRequest request{.kind = task.plan.kind, .shard = shard, .operations = operations};
+  request.settings_version_bound = task.plan.settings_version_bound;
   if (session.dependency_shard == shard) {
     request.dependency = session.dependency;
   }
@@ -328,9 +344,11 @@ void SessionScheduler::handle_result(Task& task, const RequestPart* part,
   } else if (result.status.is_ok() && task.callback && task.plan.has_mutation) {
     track_write(task, result.reply);
   }
-  merge_part_result(task.plan, result,
-                    part != nullptr ? part->operation_indexes : std::span<const std::uint32_t>(),
-                    task.reply);
+  if (!task.plan.is_transaction()) {
+    merge_part_result(task.plan, result,
+                      part != nullptr ? part->operation_indexes : std::span<const std::uint32_t>(),
+                      task.reply);
+  }
   if (--task.call_count == 0 && !retry_transaction(task)) {
     finish_task(task);
   }
@@ -360,7 +378,8 @@ bool SessionScheduler::retry_transaction(Task& task) {
     task.reply.status.code = ErrorCode::Unavailable;  // The resolution of an attempt that failed.
     return false;
   }
-  const Instant retry_time = context_.reserve_retry_time(task.retry_count++);
+  const Instant retry_time =
+      context_.get_time() + context_.draw_retry_delay(task.attempts.conflict_count++);
   if (retry_time >= task.retry_deadline || context_.is_closed) {
     return false;
   }
@@ -449,11 +468,12 @@ void SessionScheduler::answer_caller(Task& task, Reply reply) {
   }
   const bool is_first = &session.tasks.front() == &task;
   task.unlink();
+  queued_count_ -= session.tasks.empty() ? 0 : 1;
   if (is_first) {
     wake_first_task(session);
   }
   const SessionId id = session.id;
-  context_.closed_loop_detector.record_answer(id, --unanswered_count_, context_.get_time());
+  --unanswered_count_;
   release_if_idle(session);
   record_reply(task, reply);
   const ReplyCallback callback = std::exchange(task.callback, nullptr);

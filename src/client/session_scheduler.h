@@ -8,7 +8,6 @@
 #include "client/interruption.h"
 #include "client/request_plan.h"
 #include "client/slot_pool.h"
-#include "client/submission_batcher.h"
 #include "client/transaction_coordinator.h"
 #include "client/write_tracker.h"
 
@@ -19,15 +18,15 @@ namespace tandemkv {
 // unreported loss or an undelivered interruption, so idle sessions cost no memory.
 class SessionScheduler final : private WriteListener {
  public:
-  SessionScheduler(ClientContext& context, const NodeLinks& links, const ShardRouter& router,
-                   ShardCaller& caller, RequestIds& ids);
+  SessionScheduler(ClientContext& context, const ShardRouter& router, ShardCaller& caller,
+                   RequestIds& ids);
 
   WriteTracker& get_write_tracker() { return tracker_; }
 
   // fixed_shard, if set, is the shard of every key.
   void submit_request(SessionId session, RequestNumber number, Request request,
-                      std::optional<ShardId> fixed_shard, ReplyCallback callback,
-                      Delivery delivery);
+                      std::optional<ShardId> fixed_shard, ReplyCallback callback, Delivery delivery,
+                      std::uint64_t settings_version_bound = 0);
   void submit_flush(SessionId session, RequestNumber number, ReplyCallback callback,
                     Delivery delivery);
   void refuse_request(SessionId session, RequestNumber number, Status error, ReplyCallback callback,
@@ -39,10 +38,9 @@ class SessionScheduler final : private WriteListener {
   // Makes every request that has no call in flight run at the next opportunity.
   void wake_waiting_tasks();
   [[nodiscard]] bool has_unanswered_request() const { return unanswered_count_ != 0; }
+  [[nodiscard]] std::size_t get_running_count() const { return unanswered_count_ - queued_count_; }
+  [[nodiscard]] bool has_queued_request() const { return queued_count_ != 0; }
   [[nodiscard]] std::size_t get_unanswered_count() const { return unanswered_count_; }
-  [[nodiscard]] Duration get_batch_interval() const;
-  // Call it before the timers run.
-  void begin_iteration() { batcher_.record_iteration(context_.get_time()); }
 
  private:
   struct SessionState;
@@ -60,7 +58,8 @@ class SessionScheduler final : private WriteListener {
     Instant retry_deadline;  // A later transaction attempt would risk an indeterminate outcome.
     Position dependency;     // As sent to the session's dependency_shard.
     std::uint32_t call_count = 0;  // Calls in flight. With none, timer is scheduled.
-    std::uint32_t retry_count = 0;
+    bool is_admitted = false;
+    AttemptHistory attempts;
     Delivery delivery = Delivery::AtCallback;
     QueuedTimer timer;
   };
@@ -85,11 +84,11 @@ class SessionScheduler final : private WriteListener {
 
   Task& create_task(SessionId session, RequestNumber number, ReplyCallback callback,
                     Delivery delivery, std::chrono::milliseconds timeout);
-  [[nodiscard]] bool permits_batching() const;
   void enqueue_task(Task& task);
   void advance_task(Task& task);
+  bool admit_task(Task& task);
   [[nodiscard]] static bool needs_resolution(const Task& task);
-  [[nodiscard]] static bool needs_barrier(const Task& task);
+  [[nodiscard]] bool needs_barrier(const Task& task) const;
   void wait_for_cluster_id(Task& task);
   [[nodiscard]] Status check_cluster(const Task& task);
   void await_resolution(Task& task);
@@ -112,10 +111,8 @@ class SessionScheduler final : private WriteListener {
   void handle_lost_writes(SessionId id, const std::vector<RequestNumber>& numbers) override;
 
   ClientContext& context_;
-  const NodeLinks& links_;
   const ShardRouter& router_;
   ShardCaller& caller_;
-  SubmissionBatcher batcher_;
   RequestPlanner planner_;
   WriteTracker tracker_;
   TransactionCoordinator coordinator_;
@@ -123,6 +120,7 @@ class SessionScheduler final : private WriteListener {
   SlotPool<SessionState> session_pool_;
   SlotPool<Task> task_pool_;
   std::size_t unanswered_count_ = 0;
+  std::size_t queued_count_ = 0;  // Tasks that are not the first of their session.
   bool has_imported_token_ = false;
 };
 

@@ -17,8 +17,6 @@ constexpr std::uint64_t unused_tag = ~std::uint64_t{0};
 constexpr Duration background_server_timeout = std::chrono::seconds(5);
 // The leader's refusal, and a cancellation after it, should arrive before the deadline.
 constexpr Duration max_timeout_margin = milliseconds(100);
-constexpr std::uint32_t max_lock_wait_ms = 10;
-constexpr Duration max_shed_delay = std::chrono::seconds(5);
 constexpr Duration initial_probe_interval = milliseconds(20);
 constexpr Duration max_probe_interval = milliseconds(250);
 
@@ -26,10 +24,21 @@ bool is_write(RequestKind kind) {
   return kind == RequestKind::CausalWrite || kind == RequestKind::StrongWrite;
 }
 
+// R5, T6: the request can commit a change without a further message of this client.
+bool is_decisive(const ClientRequest& request) {
+  return is_write(request.kind) || request.is_parallel_prepare();
+}
+
 bool is_numbered(RequestKind kind) { return is_write(kind) || kind == RequestKind::Prepare; }
 
 bool is_witnessed(RequestKind kind) {
   return kind == RequestKind::StrongWrite || kind == RequestKind::Prepare;
+}
+
+// B2. The other kinds come from followers, or follow a wait that is no sign of an overload.
+bool measures_input_queue(ReplyKind kind) {
+  return kind == ReplyKind::Executed || kind == ReplyKind::Fast || kind == ReplyKind::Committed ||
+         kind == ReplyKind::Overloaded || kind == ReplyKind::Cancelled;
 }
 
 // A control request is idempotent, and is retried after every refusal.
@@ -66,13 +75,15 @@ ShardCaller::ShardCaller(ClientContext& context, NodeLinks& links, ShardRouter& 
       witness_policy_(context, links),
       shards_(context.shard_count + 1) {}
 
-void ShardCaller::start_call(ClientRequest request, Instant deadline, CallCallback callback) {
+void ShardCaller::start_call(ClientRequest request, Instant deadline, CallCallback callback,
+                             CallOptions options) {
   Call& call = calls_.acquire_slot([this](Call& slot, std::size_t index) {
     CHECK_INVARIANT(index < tag_generation_step, "call index={} does not fit in a tag", index);
     slot.request.tag = index;
     slot.timer.callback = [this, &slot] { handle_timer(slot); };
   });
-  static_cast<CallProgress&>(call) = {.has_caller_id = request.id.sequence != 0};
+  static_cast<CallProgress&>(call) = {.has_caller_id = request.id.sequence != 0,
+                                      .options = options};
   request.tag = call.request.tag;
   call.request = std::move(request);
   call.start_time = context_.get_time();
@@ -84,6 +95,18 @@ void ShardCaller::start_call(ClientRequest request, Instant deadline, CallCallba
 
 void ShardCaller::await_leader(ShardId shard, Instant deadline, CallCallback callback) {
   start_call({.kind = RequestKind::Probe, .shard = shard}, deadline, std::move(callback));
+}
+
+// A request that would mostly wait in the node's socket takes capacity and then times out.
+Status ShardCaller::admit_request(ShardId shard, Instant submission_time, Instant deadline) {
+  const Instant now = context_.get_time();
+  const ShardRoute& route = router_.get_route(shard);
+  if (route.has_ready_leader() && !route.leader->input_queue.admit_request(
+                                      now, deadline - submission_time, now - submission_time))
+      [[unlikely]] {
+    return make_refusal_error(RefusalReason::InputQueue, shard);
+  }
+  return {};
 }
 
 // Precondition: call is in no list.
@@ -99,17 +122,7 @@ void ShardCaller::dispatch_call(Call& call) {
     finish_call(call, {});
     return;
   }
-  // A request that would mostly wait in the node's socket takes capacity and then times out.
-  const Instant now = context_.get_time();
-  if (call.stamp.sequence == 0 && !call.has_caller_id && !is_control(call.request.kind) &&
-      route.leader->input_queue.is_congested(
-          now, std::clamp<Duration>((call.deadline - now) / 8, InputQueueGauge::min_delay,
-                                    max_shed_delay))) {
-    call.state = CallState::Shed;
-    context_.timers.schedule_now(call.timer);
-    return;
-  }
-  call.stamp = route.leader->input_queue.stamp_request(now);
+  call.stamp = route.leader->input_queue.stamp_request(context_.get_time());
   call.state = CallState::Sent;
   shard.sent_calls.push_back(call);
   send_attempt(call, route);
@@ -124,8 +137,8 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
   request.term = route.term;
   request.epoch = context_.epoch;
   request.timeout_ms = get_server_timeout_ms(context_.get_time(), call.deadline);
-  if (request.waits_for_lock) {
-    request.timeout_ms = std::min(request.timeout_ms, max_lock_wait_ms);
+  if (call.options.max_wait_ms != 0) {
+    request.timeout_ms = std::min(request.timeout_ms, call.options.max_wait_ms);
   }
   if (is_numbered(request.kind)) {
     if (request.id.sequence == 0) {
@@ -135,9 +148,10 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
   }
   // A retry skips the witnesses, which may hold the records of the earlier attempt.
   call.has_witness_records = is_witnessed(request.kind) && !call.has_uncertain_attempt &&
-                             !request.waits_for_lock &&
+                             !request.waits_for_lock && call.options.uses_witnesses &&
                              witness_policy_.is_fast_path_possible(route, request);
   request.view = call.has_witness_records ? route.view : Position{};
+  request.client_time_ms = router_.get_latest_time_ms();
   links_.send_request(*route.leader, request);
   if (call.has_witness_records || request.kind == RequestKind::StrongRead) {
     call.poll.reset_poll(route.view, route.voters);
@@ -181,7 +195,7 @@ void ShardCaller::schedule_timer(Call& call, Instant time) {
 
 // Precondition: end_attempt was called.
 void ShardCaller::retry_later(Call& call) {
-  schedule_timer(call, context_.reserve_retry_time(call.retry_count++));
+  schedule_timer(call, context_.get_time() + context_.draw_retry_delay(call.retry_count++));
 }
 
 void ShardCaller::hold_call(Call& call) {
@@ -257,10 +271,15 @@ void ShardCaller::handle_reply(NodeLink& sender, const ClientReply& reply) {
   Call& call = calls_.get_slot(index);
   if (call.request.tag == reply.tag &&
       (call.state == CallState::Sent || call.state == CallState::Probing)) {
-    if (reply.kind == ReplyKind::Executed || reply.kind == ReplyKind::Committed) {
+    if (measures_input_queue(reply.kind)) {
       sender.input_queue.record_reply(call.stamp, context_.get_time());
     }
+    if (reply.kind == ReplyKind::Executed) {
+      links_.record_round_trip(sender, call.stamp.time);
+    }
     handle_call_reply(call, sender, reply);
+  } else if (measures_input_queue(reply.kind) && reply.kind != ReplyKind::Committed) {
+    sender.input_queue.record_late_reply(context_.options.default_timeout, context_.get_time());
   }
 }
 
@@ -285,7 +304,12 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
       finish_call(call, {{ErrorCode::RolledBack, {}}, reply});
       break;
     case ReplyKind::Invalid:
-      finish_call(call, {{reply.outcome, std::string(reply.result)}, reply});
+      // R5: the settings or the credentials may have permitted an earlier attempt.
+      if (is_decisive(call.request) && call.has_uncertain_attempt) {
+        handle_refusal(call, reply);
+      } else {
+        finish_call(call, {{reply.outcome, std::string(reply.result)}, reply});
+      }
       break;
     case ReplyKind::NotLeader:
     case ReplyKind::Interrupted:
@@ -296,6 +320,7 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
     case ReplyKind::Overloaded:
     case ReplyKind::TimedOut:
     case ReplyKind::Damaged:
+    case ReplyKind::OutdatedSettings:
       handle_refusal(call, reply);
       break;
     case ReplyKind::Accepted:
@@ -380,7 +405,7 @@ void ShardCaller::handle_unusable_id(Call& call, const ClientReply& reply) {
   } else if (call.is_cancelling) {
     finish_call(call, {make_refusal_error(call.refusal_reason, request.shard)});
   } else if (call.has_caller_id) {
-    finish_call(call, {{ErrorCode::Conflict, "a lock of the transaction timed out"}});
+    finish_call(call, {{ErrorCode::Conflict, "a lock of the transaction timed out"}, reply});
   } else {
     COVER_BRANCH("client_retries_under_new_id");
     end_attempt(call, true);
@@ -397,7 +422,7 @@ void ShardCaller::handle_refusal(Call& call, const ClientReply& reply) {
   if (is_control(call.request.kind) ||
       (reply.kind == ReplyKind::TimedOut && call.request.timeout_ms > max_leader_wait_ms)) {
     retry_later(call);
-  } else if (is_write(call.request.kind) && call.has_uncertain_attempt) {
+  } else if (is_decisive(call.request) && call.has_uncertain_attempt) {
     COVER_BRANCH("client_cancels_refused_write");
     call.refusal_reason = reason;
     start_cancellation(call);
@@ -419,8 +444,6 @@ void ShardCaller::handle_timer(Call& call) {
   if (now >= call.deadline) {
     abandon_call(call, make_error(ErrorCode::Unavailable, "the request timed out: {}",
                                   router_.describe_outage(call.request.shard)));
-  } else if (call.state == CallState::Shed) {
-    finish_call(call, {make_refusal_error(RefusalReason::InputQueue, call.request.shard)});
   } else if (call.state == CallState::Backoff) {
     dispatch_call(call);
   } else if (router_.get_route(call.request.shard).view != call.poll.get_view()) {
@@ -434,11 +457,12 @@ void ShardCaller::handle_timer(Call& call) {
   }
 }
 
-// A prepare needs no cancellation: without its decider's part, its lock ends in an abort (T4).
+// Another prepare needs no cancellation: without its decider's part, its lock ends in an abort
+// (T4).
 void ShardCaller::abandon_call(Call& call, const Status& reason) {
   end_attempt(call, false);
   const bool is_uncertain =
-      (is_write(call.request.kind) || call.is_cancelling) && call.has_uncertain_attempt;
+      (is_decisive(call.request) || call.is_cancelling) && call.has_uncertain_attempt;
   if (!is_uncertain) {
     finish_call(call, {reason});
     return;

@@ -17,10 +17,16 @@ struct CallResult {
   // Ok if reply holds a result, or is the answer to a control request. Conflict if the id that the
   // caller supplied can never execute.
   Status status;
-  // Of kind TimedOut unless status is Ok or RolledBack. Its views are valid during the callback.
+  // Of kind TimedOut unless the leader has sent a result or a final verdict. Its views are valid
+  // during the callback.
   ClientReply reply{.kind = ReplyKind::TimedOut};
   // False if status is Indeterminate and a second result will follow the cancellation (R5).
   bool is_final = true;
+};
+
+struct CallOptions {
+  std::uint32_t max_wait_ms = 0;  // Unless it is 0, limits the wait of each attempt at the leader.
+  bool uses_witnesses = true;
 };
 
 using CallCallback = std::function<void(const CallResult&)>;
@@ -30,10 +36,13 @@ class ShardCaller {
  public:
   ShardCaller(ClientContext& context, NodeLinks& links, ShardRouter& router, RequestIds& ids);
 
+  // B2: returns Overloaded if the leader of shard can take no new request.
+  Status admit_request(ShardId shard, Instant submission_time, Instant deadline);
   // Fills in tag, term, epoch, timeout_ms, watermark and view, and the id of a write or a prepare
   // that has none. Releases the id of a write or a prepare. request.operations must stay valid
   // until the first result. callback may be empty, and never runs inside this function.
-  void start_call(ClientRequest request, Instant deadline, CallCallback callback);
+  void start_call(ClientRequest request, Instant deadline, CallCallback callback,
+                  CallOptions options = {});
   // Like start_call, but sends nothing, and succeeds once the shard has a reachable leader.
   // Precondition: it has none yet.
   void await_leader(ShardId shard, Instant deadline, CallCallback callback);
@@ -57,12 +66,12 @@ class ShardCaller {
     Sent,     // Waits for the leader's final reply.
     Probing,  // A strong read that has the leader's reply, and waits for a quorum of probes.
     Backoff,
-    Shed,  // Fails with Overloaded when its timer runs.
   };
 
   struct CallProgress {
     CallState state = CallState::Free;
     bool has_caller_id = false;
+    CallOptions options;
     bool is_cancelling = false;  // request has become the Cancel of this client's own write.
     // R6: an attempt before the current one may take effect.
     bool has_uncertain_attempt = false;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "common/check.h"
 #include "common/instrumentation.h"
@@ -19,6 +20,8 @@ constexpr Duration node_silence_timeout = milliseconds(100);
 constexpr Duration shard_silence_timeout = milliseconds(500);
 constexpr Duration min_lookup_interval = milliseconds(20);
 constexpr Duration max_lookup_interval = milliseconds(250);
+// H8. It bounds the delay if the watched replica fails silently together with the leader.
+constexpr Duration watched_lookup_interval = milliseconds(1000);
 
 bool has_connected_leader(const ShardRoute& route) {
   return route.leader != nullptr && route.leader->connection != ConnectionId::None &&
@@ -64,6 +67,11 @@ std::optional<Duration> ShardRouter::get_cluster_time() const {
     return std::nullopt;
   }
   return context_.get_time().time_since_epoch() + *cluster_time_offset_;
+}
+
+std::uint64_t ShardRouter::get_latest_time_ms() const {
+  return std::max(context_.clock.get_wall_time(), get_cluster_time().value_or(Duration(0))) /
+         std::chrono::milliseconds(1);
 }
 
 std::string ShardRouter::describe_outage(ShardId shard) const {
@@ -140,8 +148,19 @@ void ShardRouter::add_call(ShardId shard) {
 
 void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   ShardRoute& route = routes_[to_integer(info.shard)];
+  const bool confirms_leader =
+      route.leader != nullptr && route.leader->node == info.leader && route.term == info.term;
+  if (!confirms_leader) {
+    end_watch(route);
+  }
   if (route.lookup_target == &sender) {
     route.lookup_target = nullptr;
+    // A connection's first lookup starts no watch, and a node of feature level 1 has none.
+    if (confirms_leader && &sender != route.leader && sender.is_ready && info.feature_level >= 2) {
+      COVER_BRANCH("H8_leader_watched");
+      route.watched_replica = &sender;
+      route.next_lookup_time = context_.get_time() + watched_lookup_interval;
+    }
   }
   route.client_floor = std::max(route.client_floor, info.client_floor);
   if (info.time_ms > 0) {
@@ -168,6 +187,9 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
     return;
   }
   route.outage_detector.clear_reports();
+  if (info.view == route.view) {
+    route.feature_level = std::max(route.feature_level, info.feature_level);
+  }
   const bool is_new_leader =
       info.term > route.term || (info.term == route.term && route.leader == nullptr);
   if (!is_new_leader) {
@@ -188,13 +210,14 @@ void ShardRouter::observe_reply(NodeLink& sender, const ClientReply& reply) {
   const Instant now = context_.get_time();
   if (&sender == route.leader) {
     route.progress_time = now;
+    route.feature_level = std::max(route.feature_level, reply.feature_level);
     // The refusal of a DiscardResults, for which no call waits.
     if (reply.kind == ReplyKind::NotLeader && route.call_count == 0) {
       route.leader = nullptr;
     }
   }
   // The sender can describe its view at once, but it may not know the leader of its term yet.
-  const bool is_lookup_due = now >= route.next_lookup_time;
+  const bool is_lookup_due = now >= route.next_lookup_time || route.watched_replica != nullptr;
   if ((reply.term > route.term && is_lookup_due) ||
       (reply.view > route.view && (is_lookup_due || route.lookup_target == nullptr))) {
     COVER_BRANCH("client_refreshes_stale_route");
@@ -202,8 +225,16 @@ void ShardRouter::observe_reply(NodeLink& sender, const ClientReply& reply) {
   }
 }
 
+void ShardRouter::end_watch(ShardRoute& route) {
+  if (std::exchange(route.watched_replica, nullptr) != nullptr) {
+    route.next_lookup_time = {};
+    context_.timers.schedule_now(route.lookup_timer);
+  }
+}
+
 void ShardRouter::forget_leader(ShardId shard) {
   ShardRoute& route = routes_[to_integer(shard)];
+  end_watch(route);
   route.leader = nullptr;
   context_.timers.schedule_now(route.lookup_timer);
   listener_.handle_leader_loss(shard);
@@ -220,6 +251,9 @@ void ShardRouter::handle_link_ready(NodeLink& link) {
 void ShardRouter::handle_link_failure(NodeLink& link) {
   for (std::uint32_t index = 0; index < routes_.size(); ++index) {
     ShardRoute& route = routes_[index];
+    if (route.watched_replica == &link) {
+      end_watch(route);
+    }
     if (route.lookup_target == &link) {
       route.lookup_target = nullptr;
       route.next_lookup_time = {};
@@ -241,7 +275,7 @@ void ShardRouter::check_route(ShardId shard) {
   if (route.call_count == 0) {
     return;
   }
-  Instant due_time = route.next_lookup_time;
+  Instant due_time = route.watched_replica == nullptr ? route.next_lookup_time : Instant();
   if (has_connected_leader(route)) {
     const Instant frame_time = std::max(route.progress_time, route.leader->frame_time);
     due_time = std::max(due_time, std::min(frame_time + node_silence_timeout,
@@ -255,7 +289,7 @@ void ShardRouter::check_route(ShardId shard) {
   if (route.leader != nullptr) {
     links_.connect_link(*route.leader, shard);
   }
-  const bool is_sent = send_next_lookup(shard);
+  const bool is_sent = now >= route.next_lookup_time && send_next_lookup(shard);
   context_.timers.schedule_at(
       route.lookup_timer, is_sent ? route.next_lookup_time : now + get_lookup_interval(route, now));
   report_refusal(shard);
@@ -287,7 +321,13 @@ bool ShardRouter::send_lookup(ShardId shard, NodeLink& target) {
   ShardRoute& route = routes_[to_integer(shard)];
   const Instant now = context_.get_time();
   route.lookup_target = &target;
+  route.watched_replica = nullptr;
   route.next_lookup_time = now + context_.add_jitter(get_lookup_interval(route, now));
+  // H6: the answer to a lookup ends the waiting requests, so one is due when the outage suffices.
+  if (const Duration outage = get_outage(shard); outage < get_max_outage({})) {
+    route.next_lookup_time =
+        std::min(route.next_lookup_time, now + get_max_outage({}) - outage + min_lookup_interval);
+  }
   return true;
 }
 

@@ -23,11 +23,14 @@ struct ShardRoute {
   std::vector<NodeLink*> voters;     // Of view. Empty while view is unset.
   std::vector<NodeLink*> placement;  // From a cluster map; only a target of lookups.
   ClientId client_floor;
+  std::uint32_t feature_level = 0;  // The highest that all members were reported to have.
 
   std::uint32_t call_count = 0;  // Calls that need the leader. With none, there are no lookups.
   Instant progress_time;         // The leader's last reply, or when call_count left 0.
   Instant next_lookup_time;
   NodeLink* lookup_target = nullptr;  // Of the unanswered lookup, if there is one.
+  // H8: the replica that will announce a change of the leader until next_lookup_time.
+  NodeLink* watched_replica = nullptr;
   std::uint32_t lookup_count = 0;
   QueuedTimer lookup_timer;
   OutageDetector outage_detector;
@@ -60,6 +63,8 @@ class ShardRouter {
   }
   // R7: an estimate from the last ShardInfo with a time. Absent before the first.
   [[nodiscard]] std::optional<Duration> get_cluster_time() const;
+  // X7: the later of that and the wall clock.
+  [[nodiscard]] std::uint64_t get_latest_time_ms() const;
   // Returns why shard has not answered, for an error message.
   [[nodiscard]] std::string describe_outage(ShardId shard) const;
 
@@ -79,6 +84,7 @@ class ShardRouter {
   void handle_link_failure(NodeLink& link);
 
  private:
+  void end_watch(ShardRoute& route);
   void check_route(ShardId shard);
   bool send_next_lookup(ShardId shard);
   bool send_lookup(ShardId shard, NodeLink& target);

@@ -14,151 +14,352 @@ constexpr std::size_t max_discard_batch_size = 1024;
 
 }  // namespace
 
-TransactionCoordinator::TransactionCoordinator(ClientContext& context, ShardCaller& caller,
-                                               RequestIds& ids)
-    : context_(context), caller_(caller), ids_(ids) {
+TransactionCoordinator::TransactionCoordinator(ClientContext& context, const ShardRouter& router,
+                                               ShardCaller& caller, RequestIds& ids)
+    : context_(context), router_(router), caller_(caller), ids_(ids), planner_(context, router) {
   discard_timer_.callback = [this] { send_discards(); };
 }
 
-void TransactionCoordinator::start_transaction(const RequestPlan& plan, Reply& reply,
-                                               Instant deadline, bool waits_for_locks,
+// The plan and the ids need the route of each shard, and no lock should be held during an election.
+void TransactionCoordinator::start_transaction(const TransactionAttempt& attempt,
                                                CallCallback callback) {
-  if (!ids_.can_allocate_id(plan.shard)) {
-    caller_.await_leader(plan.shard, deadline, [=, this, &plan, &reply](const CallResult& result) {
-      if (result.status.is_ok()) {
-        start_transaction(plan, reply, deadline, waits_for_locks, callback);
-      } else {
-        callback(result);
-      }
-    });
-    return;
+  const auto transaction = std::make_shared<Transaction>(Transaction{attempt, std::move(callback)});
+  transaction->parts.resize(attempt.plan.parts.size());
+  for (const RequestPart& part : attempt.plan.parts) {
+    if (router_.get_route(part.shard).has_ready_leader()) {
+      continue;
+    }
+    ++transaction->unanswered_count;
+    caller_.await_leader(part.shard, attempt.deadline,
+                         [this, transaction](const CallResult& result) {
+                           if (!result.status.is_ok()) {
+                             transaction->reply.status = result.status;
+                             transaction->votes.add_vote(result, {});
+                           }
+                           if (--transaction->unanswered_count == 0) {
+                             begin_attempt(transaction);
+                           }
+                         });
   }
-  const TransactionId id{plan.shard, ids_.allocate_id(plan.shard)};
-  const auto transaction = std::make_shared<Transaction>(Transaction{
-      plan, reply, deadline, std::move(callback), id, {}, plan.parts.size() - 1, waits_for_locks});
-  for (const RequestPart& part : std::span(plan.parts).subspan(1)) {
-    caller_.start_call({.kind = RequestKind::Prepare,
-                        .shard = part.shard,
-                        .operations = part.operations,
-                        .transactions = {id},
-                        .waits_for_lock = waits_for_locks,
-                        .is_read_only = !plan.has_mutation},
-                       deadline, [this, transaction, &part](const CallResult& result) {
-                         handle_vote(transaction, part, result);
-                       });
+  if (transaction->unanswered_count == 0) {
+    begin_attempt(transaction);
   }
 }
 
-void TransactionCoordinator::handle_vote(const std::shared_ptr<Transaction>& transaction,
-                                         const RequestPart& part, const CallResult& result) {
+void TransactionCoordinator::begin_attempt(const TransactionPointer& transaction) {
+  if (transaction->reply.is_ok()) {
+    const RequestPlan& plan = transaction->plan;
+    const AttemptPlan& order = transaction->order =
+        planner_.plan_attempt(plan, transaction->history);
+    CHECK_INVARIANT(!order.has_decider || !transaction->dependency.is_set(),
+                    "the dependency on shard={} needs a barrier", transaction->dependency_shard);
+    for (std::size_t count = 0; count < (order.has_decider ? 1 : plan.parts.size()); ++count) {
+      const std::size_t index = order.part_indexes[plan.parts.size() - 1 - count];
+      const ShardId shard = plan.parts[index].shard;
+      transaction->parts[index].id = ids_.allocate_id(shard);
+      transaction->listed_parts.push_back({shard, transaction->parts[index].id});
+    }
+  }
+  advance_attempt(transaction);
+}
+
+// Precondition: no vote is awaited.
+void TransactionCoordinator::advance_attempt(const TransactionPointer& transaction) {
+  const AttemptPlan& order = transaction->order;
+  const std::size_t part_count = transaction->parts.size();
+  const std::size_t prepare_count = part_count - (order.has_decider ? 1 : 0);
+  std::size_t& sent_count = transaction->sent_count;
   Reply& reply = transaction->reply;
+  if (sent_count < part_count && reply.is_ok()) {
+    if (context_.is_closed) {
+      reply.status = {ErrorCode::Unavailable, "the client was closed"};
+    } else if (sent_count == prepare_count && transaction->plan.has_idempotency_key) {
+      reply.status = transaction->votes.enforce_size_limit(transaction->plan);
+    }
+  }
+  if (sent_count == part_count || !reply.is_ok() || transaction->has_vote(Vote::No)) {
+    decide_attempt(transaction);
+    return;
+  }
+  do {
+    send_part(transaction, sent_count++);
+  } while (sent_count > order.queued_count && sent_count < prepare_count);
+}
+
+void TransactionCoordinator::send_part(const TransactionPointer& transaction,
+                                       std::size_t position) {
   const RequestPlan& plan = transaction->plan;
-  merge_part_result(plan, result, part.operation_indexes, reply);
-  if (plan.has_idempotency_key) {
-    transaction->votes.add_vote(result, part.operation_indexes);
+  const AttemptPlan& order = transaction->order;
+  const std::size_t index = order.part_indexes[position];
+  const RequestPart& part = plan.parts[index];
+  ClientRequest request{.shard = part.shard,
+                        .operations = part.operations,
+                        .id = transaction->parts[index].id,
+                        .is_read_only = !plan.has_mutation,
+                        .settings_version_bound = plan.settings_version_bound,
+                        .collects_outcomes = transaction->prepares_key() && index == 0};
+  CallOptions options{.uses_witnesses = order.uses_witnesses};
+  if (part.shard == transaction->dependency_shard) {
+    request.dependency = transaction->dependency;
   }
-  if (result.reply.outcome == ErrorCode::Ok) {  // A yes, or no vote at all.
-    transaction->participants.push_back(part.shard);
-  }
-  if (--transaction->unanswered_count != 0) {
-    return;
-  }
-  if ((reply.is_ok() || plan.has_idempotency_key) && context_.is_closed) {
-    reply.status = {ErrorCode::Unavailable, "the client was closed"};
-  }
-  if (reply.is_ok() && plan.has_idempotency_key) {
-    reply.status = transaction->votes.enforce_size_limit(plan);
-  }
-  if (reply.is_ok()) {
-    send_decider_part(transaction);
-    return;
-  }
-  COVER_BRANCH("client_aborts_after_vote");
-  if (reply.status.code == ErrorCode::Indeterminate) {
-    reply.status.code = ErrorCode::Unavailable;  // Only the decider's part can commit it.
-  }
-  caller_.release_id(transaction->id.decider, transaction->id.request);
-  send_decision(transaction, RequestKind::AbortTransaction);
-  if (!plan.has_idempotency_key || context_.is_closed) {
-    transaction->callback({reply.status});
-  } else if (transaction->votes.is_complete()) {
-    store_failure(transaction);
+  if (transaction->is_decider(index)) {
+    request.kind = RequestKind::StrongWrite;
+    for (const std::size_t participant : std::span(order.part_indexes).first(position)) {
+      request.participants.push_back(plan.parts[participant].shard);
+    }
+    request.waits_for_lock = order.is_decider_queued;
+    options.max_wait_ms = order.max_decider_wait_ms;
   } else {
-    fetch_stored_outcome(transaction);
+    request.kind = RequestKind::Prepare;
+    request.transactions = transaction->listed_parts;
+    request.waits_for_lock = position < order.queued_count;
+  }
+  if (transaction->prepares_key() && index != 0 && transaction->is_decisive(index)) {
+    COVER_BRANCH("I5_outcome_shared");
+    // The part fails with larger votes, which might not fit in its frame.
+    request.part_outcomes = transaction->parts[index].part_outcomes =
+        std::string(transaction->votes.get_successes().substr(0, max_shared_outcome_bytes)) +
+        encode_to_string(part.operation_indexes);
+  } else if (plan.has_idempotency_key && !transaction->prepares_key() && index == 0) {
+    request.operations = transaction->key_operations =
+        transaction->votes.encode_key_operations(plan);
+  }
+  transaction->parts[index].vote = Vote::Awaited;
+  caller_.start_call(
+      std::move(request), transaction->deadline,
+      [this, transaction, index](const CallResult& result) {
+        handle_vote(transaction, index, result);
+      },
+      options);
+}
+
+void TransactionCoordinator::handle_vote(const TransactionPointer& transaction,
+                                         std::size_t part_index, const CallResult& result) {
+  Part& part = transaction->parts[part_index];
+  if (transaction->is_decided || part.vote == Vote::No) {
+    return;  // The answer to a cancellation, which the decision does not need.
+  }
+  const bool is_decider = transaction->is_decider(part_index);
+  if (result.status.is_ok() && result.reply.outcome == ErrorCode::Ok) {
+    part.vote = Vote::Yes;
+  } else if (result.status.code == ErrorCode::Indeterminate &&
+             transaction->is_decisive(part_index)) {
+    part.vote = result.is_final ? Vote::Unknowable : Vote::Cancelling;
+  } else {
+    part.vote = Vote::No;
+  }
+  part.may_hold_lock =
+      !is_decider && result.reply.outcome == ErrorCode::Ok;  // Also without a vote.
+  if (is_decider || (transaction->dependency.is_set() &&
+                     transaction->plan.parts[part_index].shard == transaction->dependency_shard)) {
+    transaction->result = {result.status, result.reply};
+    transaction->result.reply.result = {};
+  }
+  if (part.vote == Vote::Cancelling) {
+    transaction->timeout_status = result.status;
+  } else {
+    record_contention(*transaction, part_index, result);
+    merge_vote(*transaction, part_index, result);
+  }
+  if (!transaction->has_vote(Vote::Awaited)) {
+    advance_attempt(transaction);
   }
 }
 
-void TransactionCoordinator::send_decider_part(const std::shared_ptr<Transaction>& transaction) {
-  const RequestPlan& plan = transaction->plan;
-  std::string_view operations = plan.parts.front().operations;
-  if (plan.has_idempotency_key) {
-    operations = transaction->decider_operations =
-        transaction->votes.encode_decider_operations(plan);
+void TransactionCoordinator::record_contention(Transaction& transaction, std::size_t part_index,
+                                               const CallResult& result) {
+  const RequestPart& part = transaction.plan.parts[part_index];
+  if (result.reply.outcome == ErrorCode::Conflict && !result.reply.result.empty()) {
+    transaction.history.has_large_result = true;
+  } else if (result.reply.outcome == ErrorCode::Conflict ||
+             (result.status.code == ErrorCode::Conflict &&
+              result.reply.kind == ReplyKind::TimedOut)) {
+    planner_.record_conflict(part);
+    transaction.history.may_have_deadlocked |=
+        transaction.is_decider(part_index) && transaction.order.queued_count > 0;
+  } else if (result.reply.is_contended && transaction.is_decider(part_index)) {
+    planner_.record_contention(part);
+  } else if (result.reply.is_contended && transaction.order.is_queued(part_index)) {
+    // A queue hides the contention of the later parts. Unequal scores would reverse their order.
+    for (const RequestPart& other : transaction.plan.parts) {
+      planner_.record_contention(other);
+    }
   }
+}
+
+void TransactionCoordinator::merge_vote(Transaction& transaction, std::size_t part_index,
+                                        const CallResult& result) {
+  const RequestPlan& plan = transaction.plan;
+  const std::vector<std::uint32_t>& operation_indexes = plan.parts[part_index].operation_indexes;
+  transaction.fast_count += result.reply.kind == ReplyKind::Fast ? 1 : 0;
+  if (part_index == 0 && result.reply.outcome == ErrorCode::Duplicate) {
+    // I1: it replaces the answers of all other parts, so it is merged last.
+    transaction.stored_outcome = result.reply.result;
+    transaction.reply.status = {ErrorCode::Duplicate, {}};
+    return;
+  }
+  merge_part_result(plan, result, operation_indexes, transaction.reply);
+  // The key's shard stores its own success.
+  if (plan.has_idempotency_key && (part_index != 0 || transaction.parts[0].vote != Vote::Yes)) {
+    transaction.votes.add_vote(result, operation_indexes);
+  }
+}
+
+// The decisions precede the callback, so that the caller's next request finds no stale lock.
+void TransactionCoordinator::decide_attempt(const TransactionPointer& transaction) {
+  const bool is_aborted = transaction->has_vote(Vote::No) || transaction->has_vote(Vote::Unsent);
+  if (!is_aborted && transaction->has_vote(Vote::Cancelling)) {
+    if (!std::exchange(transaction->is_indeterminate, true)) {
+      transaction->callback({.status = transaction->timeout_status, .is_final = false});
+    }
+    return;
+  }
+  transaction->is_decided = true;
+  if (!transaction->order.has_decider) {
+    transaction->reply.used_fast_path =
+        transaction->plan.has_mutation && transaction->fast_count == transaction->parts.size();
+    // C3: a read that was told of a complete prepare would not wait for its decision.
+    transaction->result.reply.kind = ReplyKind::Committed;
+  }
+  if (is_aborted) {
+    abort_attempt(transaction);
+    return;
+  }
+  if (!transaction->has_vote(Vote::Unknowable)) {
+    send_decision(transaction, RequestKind::CommitTransaction);
+  }
+  transaction->callback(transaction->result);
+}
+
+void TransactionCoordinator::abort_attempt(const TransactionPointer& transaction) {
+  COVER_BRANCH("client_aborts_after_vote");
+  const RequestPlan& plan = transaction->plan;
+  Reply& reply = transaction->reply;
+  for (std::size_t index = 0; index < plan.parts.size(); ++index) {
+    if (const Part& part = transaction->parts[index]; part.vote == Vote::Cancelling) {
+      merge_vote(*transaction, index, {transaction->timeout_status});
+    } else if (part.vote == Vote::Unsent && part.id.sequence != 0) {
+      caller_.release_id(plan.parts[index].shard, part.id);
+    }
+  }
+  send_decision(transaction, RequestKind::AbortTransaction);
+  // T1: an outcome would confirm the session's causal writes, which can still be lost.
+  const bool has_unconfirmed_dependency =
+      transaction->dependency.is_set() && !transaction->result.status.is_ok();
+  if (has_unconfirmed_dependency) {
+    reply = {.status = transaction->result.status};
+  }
+  if (reply.status.code == ErrorCode::Indeterminate) {
+    reply.status.code = ErrorCode::Unavailable;
+  }
+  const bool has_key_decided =
+      transaction->is_decider(0) && transaction->parts[0].vote != Vote::Unsent;
+  if (plan.has_idempotency_key && !has_unconfirmed_dependency) {
+    if (transaction->stored_outcome) {
+      merge_part_result(
+          plan,
+          {.reply = {.outcome = ErrorCode::Duplicate, .result = *transaction->stored_outcome}}, {},
+          reply);
+    } else if (!has_key_decided && (context_.is_closed || transaction->is_indeterminate)) {
+      reply = {.status = {ErrorCode::Unavailable,
+                          "the transaction was aborted, and no outcome is stored"}};
+    } else if (!has_key_decided) {
+      reply.used_fast_path = false;
+      test_unsent_keys(transaction, 1);
+      return;
+    }
+  }
+  transaction->callback(transaction->result);
+}
+
+// I3: a failure may be the effect of a request whose key only an unsent part would have found.
+void TransactionCoordinator::test_unsent_keys(const TransactionPointer& transaction,
+                                              std::size_t first_part_index) {
+  if (!transaction->votes.has_final_failure()) {
+    fetch_stored_outcome(transaction);
+    return;
+  }
+  for (std::size_t index = first_part_index; index < transaction->parts.size(); ++index) {
+    const RequestPart& part = transaction->plan.parts[index];
+    transaction->key_operations = VoteCollector::encode_lookup_operations(part);
+    if (transaction->parts[index].vote != Vote::Unsent || transaction->key_operations.empty()) {
+      continue;
+    }
+    caller_.start_call({.kind = RequestKind::StrongRead,
+                        .shard = part.shard,
+                        .operations = transaction->key_operations},
+                       transaction->deadline, [this, transaction, index](const CallResult& result) {
+                         if (!result.status.is_ok() || result.reply.outcome != ErrorCode::Ok) {
+                           merge_vote(*transaction, index, result);
+                         }
+                         test_unsent_keys(transaction, index + 1);
+                       });
+    return;
+  }
+  store_failure(transaction);
+}
+
+// I3. The write has an id of its own, since a success under the id of a part would be a vote (T4).
+void TransactionCoordinator::store_failure(const TransactionPointer& transaction) {
+  COVER_BRANCH("I3_failed_vote_stored");
+  transaction->key_operations = transaction->votes.encode_key_operations(transaction->plan);
   caller_.start_call({.kind = RequestKind::StrongWrite,
-                      .shard = transaction->id.decider,
-                      .operations = operations,
-                      .id = transaction->id.request,
-                      .participants = transaction->participants,
-                      .waits_for_lock = transaction->waits_for_locks,
-                      .is_read_only = !plan.has_mutation},
-                     transaction->deadline, [this, transaction](const CallResult& outcome) {
-                       handle_decider_result(transaction, outcome);
+                      .shard = transaction->plan.shard,
+                      .operations = transaction->key_operations},
+                     transaction->deadline, [transaction](const CallResult& result) {
+                       if (result.is_final) {
+                         merge_part_result(transaction->plan, result,
+                                           transaction->plan.parts.front().operation_indexes,
+                                           transaction->reply);
+                       }
+                       transaction->callback(result);
                      });
 }
 
-// I3. The write has an id of its own, since a success under the transaction's id would commit (T4).
-void TransactionCoordinator::store_failure(const std::shared_ptr<Transaction>& transaction) {
-  COVER_BRANCH("I3_failed_vote_stored");
-  transaction->decider_operations = transaction->votes.encode_decider_operations(transaction->plan);
-  caller_.start_call({.kind = RequestKind::StrongWrite,
-                      .shard = transaction->id.decider,
-                      .operations = transaction->decider_operations},
-                     transaction->deadline,
-                     [transaction](const CallResult& result) { transaction->callback(result); });
-}
-
-// I4. Without this, a repeat would wait for the locks of a client that crashed after its commit.
-void TransactionCoordinator::fetch_stored_outcome(const std::shared_ptr<Transaction>& transaction) {
-  transaction->decider_operations = VoteCollector::encode_lookup_operations(transaction->plan);
+// I4. The read also waits for the decision of another attempt that has locked the key.
+void TransactionCoordinator::fetch_stored_outcome(const TransactionPointer& transaction) {
+  if (transaction->parts[0].vote == Vote::Yes || context_.is_closed) {
+    transaction->callback({});
+    return;
+  }
+  transaction->key_operations =
+      VoteCollector::encode_lookup_operations(transaction->plan.parts.front());
   caller_.start_call({.kind = RequestKind::StrongRead,
-                      .shard = transaction->id.decider,
-                      .operations = transaction->decider_operations},
+                      .shard = transaction->plan.shard,
+                      .operations = transaction->key_operations},
                      transaction->deadline, [transaction](const CallResult& result) {
                        if (result.reply.outcome == ErrorCode::Duplicate) {
                          COVER_BRANCH("I4_outcome_found");
                          merge_part_result(transaction->plan, result, {}, transaction->reply);
                        }
-                       transaction->callback({transaction->reply.status});
+                       transaction->callback({});
                      });
 }
 
-// The decisions precede the callback, so that the caller's next request finds no stale lock.
-void TransactionCoordinator::handle_decider_result(const std::shared_ptr<Transaction>& transaction,
-                                                   const CallResult& result) {
-  if (result.status.is_ok() && result.reply.outcome == ErrorCode::Ok) {
-    send_decision(transaction, RequestKind::CommitTransaction);
-  } else if (result.status.code != ErrorCode::Indeterminate) {
-    send_decision(transaction, RequestKind::AbortTransaction);
-  }
-  transaction->callback(result);
-}
-
-void TransactionCoordinator::send_decision(const std::shared_ptr<Transaction>& transaction,
+void TransactionCoordinator::send_decision(const TransactionPointer& transaction,
                                            RequestKind decision) {
+  const bool is_commit = decision == RequestKind::CommitTransaction;
   CallCallback callback;
-  if (decision == RequestKind::CommitTransaction) {
-    transaction->unanswered_count = transaction->participants.size();
+  if (is_commit) {
     callback = [this, transaction](const CallResult& result) {
       const bool is_released = result.reply.kind == ReplyKind::Committed;
       if (is_released && --transaction->unanswered_count == 0) {
-        queue_discard(transaction->id);
+        for (const TransactionId& part : transaction->listed_parts) {
+          queue_discard(part);
+        }
       }
     };
   }
-  for (const ShardId shard : transaction->participants) {
-    caller_.start_call({.kind = decision, .shard = shard, .transactions = {transaction->id}},
-                       context_.get_time() + cleanup_timeout, callback);
+  for (std::size_t index = 0; index < transaction->parts.size(); ++index) {
+    if (transaction->parts[index].may_hold_lock) {
+      ++transaction->unanswered_count;
+      caller_.start_call(
+          {.kind = decision,
+           .shard = transaction->plan.parts[index].shard,
+           .transactions = {transaction->listed_parts.front()},
+           .part_outcomes = is_commit && index == 0 ? transaction->votes.get_successes() : ""},
+          context_.get_time() + cleanup_timeout, callback);
+    }
   }
 }
 

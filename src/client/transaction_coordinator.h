@@ -1,55 +1,120 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
-#include "client/request_plan.h"
 #include "client/shard_caller.h"
+#include "client/transaction_planner.h"
 #include "client/vote_collector.h"
 
 namespace tandemkv {
 
-// Runs single attempts of cross-shard transactions (T1, T2), and releases their locks and results.
+// The references must stay valid until the attempt's final result.
+struct TransactionAttempt {
+  const RequestPlan& plan;
+  Reply& reply;
+  AttemptHistory& history;
+  Instant deadline;
+  ShardId dependency_shard{};
+  Position dependency;  // Unset, unless TransactionCoordinator::can_carry_dependency holds.
+};
+
+// Runs single attempts of cross-shard transactions (T1, T2, T6, I1 to I5), and releases their locks
+// and results.
 class TransactionCoordinator {
  public:
-  TransactionCoordinator(ClientContext& context, ShardCaller& caller, RequestIds& ids);
+  TransactionCoordinator(ClientContext& context, const ShardRouter& router, ShardCaller& caller,
+                         RequestIds& ids);
 
-  // Merges the participants' votes into reply. If a write to the decider follows, callback gets its
-  // results. Otherwise it gets the status in reply. plan and reply must stay valid until the first
-  // result. Precondition: the session has no dependency.
-  void start_transaction(const RequestPlan& plan, Reply& reply, Instant deadline,
-                         bool waits_for_locks, CallCallback callback);
+  // T1: true if an attempt that starts now needs no barrier for a dependency on shard.
+  [[nodiscard]] bool can_carry_dependency(const RequestPlan& plan, const AttemptHistory& history,
+                                          ShardId shard) const {
+    return plan.uses_shard(shard) && planner_.is_parallel(plan, history);
+  }
+  // Merges the results of all parts into attempt.reply. callback gets the status and position of
+  // the write that ends the attempt, or the failure of the part with the dependency, or else no
+  // position. As with a call, an indeterminate result can precede the final one.
+  void start_transaction(const TransactionAttempt& attempt, CallCallback callback);
 
  private:
-  struct Transaction {
-    const RequestPlan& plan;
-    Reply& reply;
-    Instant deadline;
-    CallCallback callback;
-    TransactionId id;
-    std::vector<ShardId> participants;  // Those that may hold a lock.
-    std::size_t unanswered_count = 0;   // Of prepares, and later of decisions.
-    bool waits_for_locks = false;
-    // These two are used only with an idempotency key.
-    VoteCollector votes;
-    std::string decider_operations;
+  enum class Vote : std::uint8_t {
+    Unsent,
+    Awaited,
+    Yes,
+    No,          // Or any other answer after which the transaction cannot commit.
+    Cancelling,  // R5.
+    Unknowable,  // R7.
   };
 
-  void handle_vote(const std::shared_ptr<Transaction>& transaction, const RequestPart& part,
+  struct Part {
+    RequestId id;  // Unset if no other request names it.
+    Vote vote = Vote::Unsent;
+    bool may_hold_lock = false;
+    std::string part_outcomes;  // Of its request.
+  };
+
+  struct Transaction : TransactionAttempt {
+    CallCallback callback;
+    AttemptPlan order;
+    absl::InlinedVector<Part, 4> parts;  // As in plan.
+    // The parts that keep their results (T4): the decider's, or all. The first is the transaction's
+    // id.
+    std::vector<TransactionId> listed_parts;
+    std::size_t sent_count = 0;
+    std::size_t unanswered_count = 0;  // Of the waits for leaders, and later of decisions.
+    std::size_t fast_count = 0;
+    bool is_decided = false;
+    bool is_indeterminate = false;  // callback has been told so.
+    Status timeout_status;          // Of a part that is Cancelling.
+    CallResult result;              // For callback, without the reply's result.
+    // These three are used only with an idempotency key.
+    VoteCollector votes;
+    std::string key_operations;                 // Of the latest call that tests or stores a key.
+    std::optional<std::string> stored_outcome;  // I1: the result of the key's part, if a Duplicate.
+
+    [[nodiscard]] bool has_vote(Vote vote) const {
+      return std::ranges::count(parts, vote, &Part::vote) > 0;
+    }
+    [[nodiscard]] bool is_decider(std::size_t part_index) const {
+      return order.has_decider && part_index == order.part_indexes.back();
+    }
+    // T2, T6: the outcome of the part can commit the transaction.
+    [[nodiscard]] bool is_decisive(std::size_t part_index) const {
+      return is_decider(part_index) || !order.has_decider;
+    }
+    [[nodiscard]] bool prepares_key() const { return plan.has_idempotency_key && !is_decider(0); }
+  };
+  using TransactionPointer = std::shared_ptr<Transaction>;
+
+  void begin_attempt(const TransactionPointer& transaction);
+  void advance_attempt(const TransactionPointer& transaction);
+  void send_part(const TransactionPointer& transaction, std::size_t position);
+  void handle_vote(const TransactionPointer& transaction, std::size_t part_index,
                    const CallResult& result);
-  void send_decider_part(const std::shared_ptr<Transaction>& transaction);
-  void store_failure(const std::shared_ptr<Transaction>& transaction);
-  void fetch_stored_outcome(const std::shared_ptr<Transaction>& transaction);
-  void handle_decider_result(const std::shared_ptr<Transaction>& transaction,
-                             const CallResult& result);
-  void send_decision(const std::shared_ptr<Transaction>& transaction, RequestKind decision);
+  void record_contention(Transaction& transaction, std::size_t part_index,
+                         const CallResult& result);
+  static void merge_vote(Transaction& transaction, std::size_t part_index,
+                         const CallResult& result);
+  void decide_attempt(const TransactionPointer& transaction);
+  void abort_attempt(const TransactionPointer& transaction);
+
+  void test_unsent_keys(const TransactionPointer& transaction, std::size_t first_part_index);
+  void store_failure(const TransactionPointer& transaction);
+  void fetch_stored_outcome(const TransactionPointer& transaction);
+
+  void send_decision(const TransactionPointer& transaction, RequestKind decision);
   void queue_discard(const TransactionId& id);
   void send_discards();
 
   ClientContext& context_;
+  const ShardRouter& router_;
   ShardCaller& caller_;
   RequestIds& ids_;
+  TransactionPlanner planner_;
   std::map<ShardId, std::vector<TransactionId>> queued_discards_;
   QueuedTimer discard_timer_;
 };

@@ -41,14 +41,17 @@ Status VoteCollector::enforce_size_limit(const RequestPlan& plan) {
   return make_error(invalid, "operation 0: {}", message);
 }
 
-std::string VoteCollector::encode_decider_operations(const RequestPlan& plan) const {
-  return encode_decider_part(plan, failures_.empty() ? successes_ : failures_, !failures_.empty());
+std::string VoteCollector::encode_key_operations(const RequestPlan& plan) const {
+  return encode_key_part(plan, failures_.empty() ? successes_ : failures_, !failures_.empty());
 }
 
-std::string VoteCollector::encode_lookup_operations(const RequestPlan& plan) {
+std::string VoteCollector::encode_lookup_operations(const RequestPart& part) {
   std::string encoded_operations;
-  append_operation(encoded_operations,
-                   decode_unchecked_operations(plan.parts.front().operations).front());
+  for (const Operation& operation : decode_unchecked_operations(part.operations)) {
+    if (operation.kind == OperationKind::RequireUnclaimed) {
+      append_operation(encoded_operations, operation);
+    }
+  }
   return encoded_operations;
 }
 

@@ -67,6 +67,8 @@ struct ClusterMap {
   std::vector<NodeId> legacy_nodes;
   // In a node's map they may be newer than the rest, since peers also exchange them directly.
   StoredSettings settings;
+  // W4: they get no new replica, since the last one did not fit.
+  std::vector<NodeId> full_nodes;
 
   // These return null if there is no such item.
   [[nodiscard]] const MapNode* find_node(NodeId id) const;
@@ -81,6 +83,7 @@ struct ClusterMap {
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.nodes, self.placement, self.evacuations, self.moves);
     visit.visit_added(self.cluster_id, self.founding_disks, self.legacy_nodes, self.settings);
+    visit.visit_added(self.full_nodes);
   }
 };
 

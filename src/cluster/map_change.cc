@@ -60,6 +60,7 @@ Status remove_node(ClusterMap& map, NodeId node) {
   }
   erase_evacuation(map, node);
   std::erase(map.legacy_nodes, node);
+  std::erase(map.full_nodes, node);
   std::erase_if(map.nodes, [&](const MapNode& item) { return item.id == node; });
   return {};
 }
@@ -108,6 +109,7 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
     case MapChangeKind::PreferLeader:
       return prefer_leader(map, change.shard, change.node);
     case MapChangeKind::Rebalance:
+      map.full_nodes.clear();
       balance_leaders(map);
       break;
     case MapChangeKind::ReportLost:
@@ -128,6 +130,17 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
       return change_stored_settings(map.settings, change.assignments);
     case MapChangeKind::ReportUpgraded:
       std::erase(map.legacy_nodes, change.node);
+      break;
+    case MapChangeKind::ReportFull:
+      if (const ReplicaMove* move = map.find_move(change.shard);
+          move != nullptr && move->target == change.node) {
+        cancel_move(map, *move);
+        std::erase(map.full_nodes, change.node);
+        map.full_nodes.push_back(change.node);
+      }
+      break;
+    case MapChangeKind::ReportSpace:
+      std::erase(map.full_nodes, change.node);
       break;
     case MapChangeKind::CompleteMove:
       if (map.find_move(change.shard) != nullptr &&
@@ -168,6 +181,10 @@ const char* get_map_change_name(MapChangeKind kind) {
       return "assign_id";
     case MapChangeKind::ReportUpgraded:
       return "report_upgraded";
+    case MapChangeKind::ReportFull:
+      return "report_full";
+    case MapChangeKind::ReportSpace:
+      return "report_space";
   }
   return "";
 }

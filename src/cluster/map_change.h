@@ -14,7 +14,7 @@ enum class MapChangeKind : std::uint8_t {
   UndrainNode,     // Revokes any evacuation of node.
   RemoveNode,      // Deletes node, which must have no replica.
   PreferLeader,    // Makes node the preferred leader of shard.
-  Rebalance,       // Restores even preferred leaders.
+  Rebalance,       // Restores even preferred leaders, and tries full nodes again.
   ChangeSettings,  // Applies assignments to the stored settings.
   // Reports from nodes.
   ReportLost,      // node has been silent for repair_delay.
@@ -22,6 +22,8 @@ enum class MapChangeKind : std::uint8_t {
   CompleteMove,    // The voters of shard are members.
   AssignId,        // N5: gives cluster_id and assignments to a cluster that has no id.
   ReportUpgraded,  // node has stored the id.
+  ReportFull,      // The move of shard does not fit on node.
+  ReportSpace,     // node has space for a move again.
 };
 
 // Returns an empty string for a value that is no kind.

@@ -67,7 +67,7 @@ class MovePlanner {
       }
       if (map_.find_node(evacuation.successor) != nullptr) {
         const NodeIndex successor = model_.get_node_index(evacuation.successor);
-        if (model_.is_active(successor) && !model_.is_member(shard, successor) &&
+        if (model_.accepts_replicas(successor) && !model_.is_member(shard, successor) &&
             model_.get_excess(shard, source, successor) <= target.excess) {
           target.node = successor;
         }
@@ -163,14 +163,17 @@ std::vector<ReplicaMove> plan_moves(const ClusterMap& map, std::size_t max_move_
   return MovePlanner(map, max_move_count).plan_moves();
 }
 
+void cancel_move(ClusterMap& map, ReplicaMove move) {
+  replace_member(map, move.shard, move.target, move.source);
+  std::erase(map.moves, move);
+}
+
 void start_moves(ClusterMap& map, std::size_t max_moves_per_node) {
-  std::erase_if(map.moves, [&](const ReplicaMove& move) {
-    const bool is_cancelled = map.find_evacuation(move.target) != nullptr;
-    if (is_cancelled) {
-      replace_member(map, move.shard, move.target, move.source);
+  for (const ReplicaMove& move : std::vector(map.moves)) {
+    if (map.find_evacuation(move.target) != nullptr) {
+      cancel_move(map, move);
     }
-    return is_cancelled;
-  });
+  }
 
   std::map<NodeId, std::size_t> sent_counts;
   std::map<NodeId, std::size_t> received_counts;

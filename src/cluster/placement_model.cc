@@ -31,7 +31,8 @@ PlacementModel::PlacementModel(const ClusterMap& map, std::size_t replica_count,
     nodes_.push_back(
         {.id = node.id,
          .host = node.host.empty() ? index : hosts.try_emplace(host, index).first->second,
-         .zone = zones.try_emplace(zone, index).first->second});
+         .zone = zones.try_emplace(zone, index).first->second,
+         .is_full = std::ranges::count(map.full_nodes, node.id) > 0});
   }
   for (const Evacuation& evacuation : map.evacuations) {
     nodes_[get_node_index(evacuation.node)].is_active = false;
@@ -128,7 +129,7 @@ Candidate PlacementModel::choose_target(std::size_t shard, NodeIndex source) con
     const bool has_best = best.node != no_node_index;
     const bool is_dominated = has_best && best.excess == DomainCounts{} &&
                               nodes_[node].shards.size() > best.replica_count;
-    if (nodes_[node].is_active && !is_dominated && !is_member(shard, node)) {
+    if (accepts_replicas(node) && !is_dominated && !is_member(shard, node)) {
       const Candidate candidate = rate_target(shard, source, node);
       best = has_best ? std::min(best, candidate) : candidate;
     }

@@ -45,6 +45,9 @@ class PlacementModel {
   [[nodiscard]] NodeIndex get_node_index(NodeId id) const;
   [[nodiscard]] NodeId get_node_id(NodeIndex node) const { return nodes_[node].id; }
   [[nodiscard]] bool is_active(NodeIndex node) const { return nodes_[node].is_active; }
+  [[nodiscard]] bool accepts_replicas(NodeIndex node) const {
+    return nodes_[node].is_active && !nodes_[node].is_full;
+  }
   [[nodiscard]] const std::vector<std::size_t>& get_shards(NodeIndex node) const {
     return nodes_[node].shards;
   }
@@ -60,7 +63,7 @@ class PlacementModel {
   // Rates node as a member of shard in place of source, which may be no_node_index.
   [[nodiscard]] DomainCounts get_excess(std::size_t shard, NodeIndex source, NodeIndex node) const;
   [[nodiscard]] Candidate rate_target(std::size_t shard, NodeIndex source, NodeIndex node) const;
-  // Returns the best active node outside shard; its node is no_node_index if there is none.
+  // Returns the best node that accepts a replica of shard, or else one with no_node_index.
   [[nodiscard]] Candidate choose_target(std::size_t shard, NodeIndex source) const;
 
   void add_replica(std::size_t shard, NodeIndex node);
@@ -75,6 +78,7 @@ class PlacementModel {
     std::size_t zone = 0;
     std::size_t rank = 0;  // In an order in which neighbors differ in zone and host.
     bool is_active = true;
+    bool is_full = false;
     std::vector<std::size_t> shards;
   };
 

@@ -19,18 +19,47 @@ struct TransactionsReply {
     static void visit_fields(auto& self, auto& visit) { visit(self.transaction, self.effects); }
   };
 
+  // What a lock of feature level 2 adds. See Lock.
+  struct PartList {
+    TransactionId transaction;
+    std::vector<TransactionId> deciding_parts;
+    bool collects_outcomes = false;
+
+    static void visit_fields(auto& self, auto& visit) {
+      visit(self.transaction, self.deciding_parts, self.collects_outcomes);
+    }
+  };
+  struct SharedOutcome {
+    TransactionId part;
+    std::string outcome;
+
+    static void visit_fields(auto& self, auto& visit) { visit(self.part, self.outcome); }
+  };
+
   std::vector<PreparedPart> prepared_parts;  // One per lock.
   std::vector<TransactionId> committed;      // One per kept result (T4).
+  std::vector<PartList> part_lists;
+  std::vector<SharedOutcome> shared_outcomes;  // I5.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.prepared_parts, self.committed); }
+  // The backup of release 0.2.0 would misjudge a lock with a PartList. It rejects added fields.
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.prepared_parts, self.committed);
+    visit.visit_added_if(!self.part_lists.empty() || !self.shared_outcomes.empty(), self.part_lists,
+                         self.shared_outcomes);
+  }
 };
 
 // Of read_cells.
 struct CellsReply {
   std::string_view pairs;   // Encoded StorePairs in key order.
   std::string_view cursor;  // Valid on every replica. Empty after the last cell.
+  // hash_chunk of both, if the call has the argument is_hash_only. If that is true, both are empty.
+  std::uint64_t hash = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.pairs, self.cursor); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.pairs, self.cursor);
+    visit.visit_added_if(self.hash != 0, self.hash);
+  }
 };
 
 }  // namespace tandemkv

@@ -73,8 +73,10 @@ bool AtomicFile::link_file() {
 Status AtomicFile::publish_file() {
   const std::unique_ptr<DIR, int (*)(DIR*)> directory(::opendir(get_directory(path_).c_str()),
                                                       ::closedir);
-  return directory && std::fflush(file_.get()) == 0 && ::fsync(::fileno(file_.get())) == 0 &&
-                 link_file() && ::fsync(::dirfd(directory.get())) == 0
+  // The second sync is for the link count, which belongs to the file and was 0 with O_TMPFILE.
+  const auto sync_file = [&] { return ::fsync(::fileno(file_.get())) == 0; };
+  return directory && std::fflush(file_.get()) == 0 && sync_file() && link_file() && sync_file() &&
+                 ::fsync(::dirfd(directory.get())) == 0
              ? Status()
              : make_file_error("cannot write", path_);
 }

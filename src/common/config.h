@@ -39,7 +39,6 @@ struct Settings {
   Duration leader_return_delay = std::chrono::seconds(5);
   Duration commit_notice_delay = std::chrono::milliseconds(200);  // 0: clients pull notices.
   bool confirm_epochs_ahead = true;
-  std::size_t follower_window_bytes = 512 * kibibyte;  // Per shard and follower.
   std::size_t min_link_window_bytes = 4 * kibibyte;    // B5. Only the simulator varies it.
   std::size_t retained_log_bytes = memory_bytes / 16;  // Committed entries kept for slow followers.
   std::size_t retained_wal_bytes = 8192 * mebibyte;    // The same on disk.
@@ -47,10 +46,7 @@ struct Settings {
   std::size_t snapshot_bytes_per_second = 200 * mebibyte;
 
   // Admission.
-  std::size_t max_shard_pending_entries = 200000;
-  std::size_t max_shard_pending_bytes = 64 * mebibyte;
   std::size_t max_pending_bytes = memory_bytes / 16;
-  std::size_t max_shard_waiting_requests = 65536;
   std::size_t max_waiting_bytes = memory_bytes / 32;
   std::size_t max_shard_witness_records = 4096;
   Duration witness_report_delay = std::chrono::milliseconds(500);
@@ -72,18 +68,29 @@ struct Settings {
   Duration checkpoint_interval = std::chrono::seconds(120);
   std::size_t checkpoint_batch_bytes = std::min(memory_bytes / 128, 32 * mebibyte);
   std::size_t wal_segment_bytes = 32 * mebibyte;
+  Duration history_retention = std::chrono::days(7);
+  std::size_t history_bytes = 1024 * mebibyte;  // A busy node has about that much WAL anyway.
 
   // Event loop.
   Duration slow_request_threshold = std::chrono::milliseconds(50);  // 0: none is logged.
-  Duration pacing_interval = std::chrono::microseconds(200);
+  Duration pacing_interval = std::chrono::milliseconds(5);
   Duration poll_duration = std::chrono::microseconds(50);
-  std::size_t stall_per_mille = 4;      // 0: no limit.
   std::size_t slice_cell_count = 1024;  // Scales all slices of large work. Only tests change it.
 
+  // With its versions and its completion, a small entry takes about a third of a KiB.
+  [[nodiscard]] std::size_t get_max_shard_pending_entries() const {
+    return std::max<std::size_t>(max_pending_bytes / kibibyte, 1);
+  }
+  // That many small requests fill about half of their pool, and leave the rest to other shards.
+  [[nodiscard]] std::size_t get_max_shard_waiting_requests() const {
+    return std::max<std::size_t>(max_waiting_bytes / (2 * kibibyte), 2);
+  }
   [[nodiscard]] Duration get_retransmit_interval() const { return 2 * heartbeat_interval; }
   [[nodiscard]] Duration get_idle_interval() const { return 2 * failure_timeout; }
   // After this silence in one shard, a peer counts as failed there although its link is alive.
   [[nodiscard]] Duration get_shard_timeout() const { return 3 * get_idle_interval(); }
+  // W6: a snapshot or scrub ends after this time without progress. One step may await a checkpoint.
+  [[nodiscard]] Duration get_stall_timeout() const { return 10 * get_shard_timeout(); }
 };
 
 struct ClusterConfig {

@@ -17,6 +17,7 @@
 #include "common/keys.h"
 #include "common/memory_plan.h"
 #include "common/name_normalization.h"
+#include "common/strong_only_rule.h"
 
 namespace tandemkv {
 namespace {
@@ -237,7 +238,10 @@ Status read_nodes(const toml::node& nodes, ClusterConfig& config) {
 }
 
 // Settings that have their default follow a change of memory_bytes, unless table names them.
-Status read_settings(const toml::table& table, Settings& settings) {
+Status read_settings(toml::table& table, Settings& settings) {
+  for (const char* name : removed_settings_keys) {
+    table.erase(name);
+  }
   const auto read_keys = [&] {
     return read_table(table, "settings.",
                       [&](const auto& visit) { visit_settings_keys(settings, visit); });
@@ -294,7 +298,7 @@ Status read_document(std::string_view text, ClusterConfig& config, Reader reader
   if (reader != Reader::Node) {
     keep_client_keys(document, reader);
   }
-  if (const toml::node* settings = document.get("settings")) {
+  if (toml::node* settings = document.get("settings")) {
     Status status = !settings->is_table()
                         ? make_key_error("", "settings", "expected a [settings] table")
                         : read_settings(*settings->as_table(), config.settings);
@@ -322,9 +326,11 @@ Status validate_constraints(const ClusterConfig& config) {
                           fmt::format("expected 1, 3 or 5, but found {}", config.replica_count));
   }
   for (const std::string& pattern : config.strong_only_fields) {
-    if (pattern.empty() || pattern.find('*') < pattern.size() - 1) {
+    if (!StrongOnlyRule(pattern).is_valid()) {
       return make_key_error("", "strong_only_fields",
-                            quote_bytes(pattern) + " is empty or has '*' before its end");
+                            quote_bytes(pattern) +
+                                " lacks a field or has '*' before its end; expected FIELD or "
+                                "FIELD_PREFIX*, optionally after KEY_PREFIX*/");
     }
   }
   if (const Status status = check_memory_plan(config.settings); !status.is_ok()) {

@@ -4,6 +4,7 @@
 // with visit(name, field, description) or visit(name, field, description, range). An integer whose
 // name contains "_bytes" is a size.
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 
@@ -29,7 +30,7 @@ void visit_cluster_keys(auto& config, auto&& visit) {
   visit("replica_count", config.replica_count, "Replicas per shard: 1, 3 or 5. Fixed at creation.",
         ValueRange{1, 5});
   visit("strong_only_fields", config.strong_only_fields,
-        "Field names, or prefixes that end in '*', that causal writes may not touch.");
+        "Fields that causal writes may not touch, such as 'coins', 'item:*' or 'player:*/coins'.");
   visit("credentials_directory", config.credentials_directory,
         "Output of `tandemkv credentials create`. Empty: no TLS and no authentication.");
   visit("trusted_network", config.is_network_trusted,
@@ -44,6 +45,12 @@ void visit_node_keys(auto& node, auto&& visit) {
   visit("founder", node.is_founder, "False for a node that was added after creation.");
   visit("metrics_address", node.metrics_address, "HOST:PORT of the HTTP endpoint. Empty: none.");
 }
+
+// Settings of earlier releases. A file may still name them, without an effect.
+inline constexpr std::array removed_settings_keys = {
+    "follower_window_bytes",      "max_shard_pending_bytes", "max_shard_pending_entries",
+    "max_shard_waiting_requests", "stall_per_mille",
+};
 
 void visit_settings_keys(auto& settings, auto&& visit) {
   visit("memory_bytes", settings.memory_bytes,
@@ -66,25 +73,20 @@ void visit_settings_keys(auto& settings, auto&& visit) {
         duration_or_zero_range);
   visit("confirm_epochs_ahead", settings.confirm_epochs_ahead,
         "Confirms higher epochs before a request needs them.");
-  visit("follower_window_bytes", settings.follower_window_bytes,
-        "Unacknowledged entries per shard and follower.");
   visit("retained_log_bytes", settings.retained_log_bytes,
         "Committed entries that a node keeps for slow followers.", ValueRange{.min = 0});
   visit("retained_wal_bytes", settings.retained_wal_bytes,
         "WAL from which an absent follower can catch up without a snapshot.", ValueRange{.min = 0});
+  visit("history_retention", settings.history_retention,
+        "Age up to which a node keeps WAL for `tandemkv changes`.", duration_or_zero_range);
+  visit("history_bytes", settings.history_bytes, "Limit on that WAL.", ValueRange{.min = 0});
   visit("snapshot_chunk_bytes", settings.snapshot_chunk_bytes, "Size of one snapshot message.",
         ValueRange{1, 256 * mebibyte});
   visit("snapshot_bytes_per_second", settings.snapshot_bytes_per_second,
         "Rate at which a node sends snapshots.");
 
-  visit("max_shard_pending_entries", settings.max_shard_pending_entries,
-        "Uncommitted entries per shard, beyond which causal writes get `overloaded`.");
-  visit("max_shard_pending_bytes", settings.max_shard_pending_bytes,
-        "Size of the uncommitted entries of one shard.");
   visit("max_pending_bytes", settings.max_pending_bytes,
         "Size of the uncommitted entries of a node.");
-  visit("max_shard_waiting_requests", settings.max_shard_waiting_requests,
-        "Requests per shard that wait for a commit, a lock or a disk read.");
   visit("max_waiting_bytes", settings.max_waiting_bytes, "Size of the waiting requests of a node.");
   visit("max_shard_witness_records", settings.max_shard_witness_records,
         "Witness records per replica, beyond which strong writes take the slow path.",
@@ -124,12 +126,8 @@ void visit_settings_keys(auto& settings, auto&& visit) {
         "Time after which a node or gateway logs a request with its keys. 0: never.",
         duration_or_zero_range);
   visit("pacing_interval", settings.pacing_interval,
-        "Time for which a busy node lets independent requests accumulate. 0: none.",
+        "Longest wait of a reply, an append or a WAL write for its batch. 0: none.",
         ValueRange{0, 10000});
-  visit(
-      "stall_per_mille", settings.stall_per_mille,
-      "Thousandths of a busy node's time for which very large requests may stall it. 0: no limit.",
-      ValueRange{0, 1000});
   visit("poll_duration", settings.poll_duration,
         "Longest time that a busy node polls for input before it sleeps. 0: never polls.",
         ValueRange{0, 1000000});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -13,9 +14,10 @@ enum class Fitness : std::uint8_t {
   SlowWal,
   SlowReads,
   SlowCheckpoint,
+  ShortOfCpu,
 };
-inline constexpr std::array fitness_names = {"fit",      "unstable",   "unreachable",
-                                             "slow_wal", "slow_reads", "slow_checkpoint"};
+inline constexpr std::array fitness_names = {
+    "fit", "unstable", "unreachable", "slow_wal", "slow_reads", "slow_checkpoint", "short_of_cpu"};
 
 inline constexpr const char* unreachable_node_message =
     "clients cannot reach it, although its peers can";
@@ -27,5 +29,26 @@ constexpr int get_fitness_rank(Fitness fitness) {
 
 // The node's fault has not ended.
 constexpr bool is_faulty(Fitness fitness) { return fitness > Fitness::Unstable; }
+
+// H7: what a node has measured over the last few seconds.
+struct NodeLoad {
+  // Of the shards that it leads. See LeaderCandidate.
+  std::uint64_t request_rate = 0;
+  std::uint64_t leader_load = 0;
+  // The share of the time in which its event loop had work, and in which it had work but no CPU.
+  std::uint32_t busy_percent = 0;
+  std::uint32_t cpu_wait_percent = 0;
+  std::uint32_t peak_cpu_wait_percent = 0;  // It halves in about a minute.
+  std::uint32_t stolen_percent = 0;         // Of its cores' time, by a hypervisor.
+
+  [[nodiscard]] std::uint32_t get_cpu_percent() const {
+    return busy_percent - std::min(cpu_wait_percent, busy_percent);
+  }
+  [[nodiscard]] bool is_saturated() const { return busy_percent >= 95; }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.request_rate, self.leader_load, self.busy_percent, self.peak_cpu_wait_percent,
+          self.cpu_wait_percent, self.stolen_percent);
+  }
+};
 
 }  // namespace tandemkv

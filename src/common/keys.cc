@@ -10,12 +10,15 @@ namespace tandemkv {
 
 std::uint64_t hash_bytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
+std::string_view find_key_tag(std::string_view key) {
+  const std::size_t open = key.find('{');
+  const std::size_t close = key.find('}', open);
+  return close != std::string_view::npos ? key.substr(open + 1, close - open - 1) : "";
+}
+
 ShardId get_key_shard(std::string_view key, std::uint32_t shard_count) {
-  if (const std::size_t open = key.find('{'); open != std::string_view::npos) {
-    const std::size_t close = key.find('}', open);
-    if (close != std::string_view::npos && close > open + 1) {
-      key = key.substr(open + 1, close - open - 1);
-    }
+  if (const std::string_view tag = find_key_tag(key); !tag.empty()) {
+    key = tag;
   }
   return ShardId{static_cast<std::uint32_t>(((hash_bytes(key) >> 32) * shard_count) >> 32)};
 }

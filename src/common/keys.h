@@ -10,25 +10,24 @@
 
 namespace tandemkv {
 
-// The gateways' records of recent writes have keys with this prefix. They hold no user data.
-inline constexpr std::string_view gateway_record_prefix = "tandemkv:gateway:v1:";
-
-inline bool is_gateway_record(std::string_view key) {
-  return key.starts_with(gateway_record_prefix);
-}
+// The gateways of release 0.2 stored records with this key prefix. See ObsoleteRecordRemover.
+inline constexpr std::string_view obsolete_record_prefix = "tandemkv:gateway:v1:";
 
 // See shard/result_record.h. No request may name a key with this prefix.
 inline constexpr std::string_view result_record_prefix = "\xFF\xFFtandemkv:result:";
 
 // Scans, backups and exports omit such a record.
 inline bool is_internal_record(std::string_view key) {
-  return is_gateway_record(key) || key.starts_with(result_record_prefix);
+  return key.starts_with(obsolete_record_prefix) || key.starts_with(result_record_prefix);
 }
 
 // Stable across releases and machines.
 std::uint64_t hash_bytes(std::string_view bytes);
 
-// Hashes the text between the first '{' and the next '}' if it is not empty, or else the whole key.
+// Returns the text between the first '{' and the next '}', or an empty view.
+std::string_view find_key_tag(std::string_view key);
+
+// Hashes the key's tag if it is not empty, or else the whole key.
 ShardId get_key_shard(std::string_view key, std::uint32_t shard_count);
 
 // Returns one key of each shard, indexed by shard. Each is a key tag, such as "{12}".

@@ -142,20 +142,31 @@ std::optional<std::size_t> find_cgroup_memory_limit(const std::filesystem::path&
   return limit < unlimited ? std::optional(limit) : std::nullopt;
 }
 
-Status fit_to_cgroup_limit(Settings& settings, std::size_t cgroup_bytes) {
+std::size_t find_memory_limit(const std::filesystem::path& root) {
+  std::size_t limit = find_cgroup_memory_limit(root).value_or(SIZE_MAX);
+  std::string name;
+  if (std::size_t total_kibibytes = 0;
+      std::ifstream(root / "proc/meminfo") >> name >> total_kibibytes && name == "MemTotal:") {
+    limit = std::min(limit, total_kibibytes * kibibyte);
+  }
+  return limit;
+}
+
+Status fit_to_memory_limit(Settings& settings, std::size_t limit_bytes) {
   if (settings.memory_bytes == Settings().memory_bytes) {
-    set_memory_bytes(settings, std::clamp(get_usable_bytes(cgroup_bytes), min_memory_bytes,
+    set_memory_bytes(settings, std::clamp(get_usable_bytes(limit_bytes), min_memory_bytes,
                                           settings.memory_bytes));
   }
   const Status status =
-      settings.memory_bytes > cgroup_bytes
+      settings.memory_bytes > limit_bytes
           ? make_error(ErrorCode::InvalidArgument, "it is {} MiB", settings.memory_bytes / mebibyte)
           : check_memory_plan(settings);
   return status.is_ok()
              ? status
-             : make_error(status.code,
-                          "settings.memory_bytes does not fit the cgroup's limit of {} MiB: {}",
-                          cgroup_bytes / mebibyte, status.message);
+             : make_error(
+                   status.code,
+                   "settings.memory_bytes does not fit the {} MiB of the machine or cgroup: {}",
+                   limit_bytes / mebibyte, status.message);
 }
 
 }  // namespace tandemkv

@@ -37,14 +37,16 @@ void set_memory_bytes(Settings& settings, std::size_t memory_bytes);
 // Returns the lowest memory limit of this process's cgroup and its ancestors, in version 1 or 2.
 // The paths /proc/self/cgroup and /proc/self/mountinfo, and those in them, are resolved below root.
 std::optional<std::size_t> find_cgroup_memory_limit(const std::filesystem::path& root = "/");
+// Returns the lower of that and the machine's memory, or SIZE_MAX if neither is known.
+std::size_t find_memory_limit(const std::filesystem::path& root = "/");
 
-// The kernel needs the rest of cgroup_bytes for sockets and the page cache.
-constexpr std::size_t get_usable_bytes(std::size_t cgroup_bytes) {
-  return cgroup_bytes / 11 * 10 / mebibyte * mebibyte;
+// The kernel needs the rest of limit_bytes for sockets and the page cache.
+constexpr std::size_t get_usable_bytes(std::size_t limit_bytes) {
+  return limit_bytes / 11 * 10 / mebibyte * mebibyte;
 }
 
-// Lowers a default memory_bytes to what a node can use of cgroup_bytes. Fails if the settings then
+// Lowers a default memory_bytes to what a node can use of limit_bytes. Fails if the settings then
 // do not fit.
-Status fit_to_cgroup_limit(Settings& settings, std::size_t cgroup_bytes);
+Status fit_to_memory_limit(Settings& settings, std::size_t limit_bytes);
 
 }  // namespace tandemkv

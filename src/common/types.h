@@ -47,6 +47,8 @@ class Clock {
   [[nodiscard]] virtual Instant get_time() const = 0;
   // Time since 1970. May jump; no safety property depends on it.
   [[nodiscard]] virtual Duration get_wall_time() const = 0;
+  // Reads cached times again. A cached time can precede the input that an iteration receives.
+  virtual void refresh_time() const {}
   // In the unit of expiry deadlines.
   [[nodiscard]] std::int64_t get_wall_time_ms() const {
     return std::chrono::floor<std::chrono::milliseconds>(get_wall_time()).count();

@@ -48,15 +48,18 @@ class EffectQueue {
   // Precondition: !is_empty().
   [[nodiscard]] LogIndex get_first_index() const { return entries_.front().index; }
 
+  [[nodiscard]] bool can_apply_at_once(std::string_view effects) const {
+    return is_empty() && effects.size() <= large_entry_bytes_;
+  }
   // Applies effects at once if they need not be queued. storage holds effects that are not in the
   // log.
   void add_entry(LogIndex index, std::string_view effects, CellCache& cache,
                  std::unique_ptr<ByteBuffer> storage = nullptr) {
-    const bool is_large = effects.size() > large_entry_bytes_;
-    if (is_empty() && !is_large) [[likely]] {
+    if (can_apply_at_once(effects)) [[likely]] {
       apply_effects(effects, cache);
       return;
     }
+    const bool is_large = effects.size() > large_entry_bytes_;
     entries_.push_back({index, EffectCursor(effects), is_large, std::move(storage)});
     large_entry_count_ += is_large ? 1 : 0;
     // A replica that cannot keep up in slices must still keep up.

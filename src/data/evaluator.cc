@@ -4,14 +4,18 @@
 
 #include "data/deadlines.h"
 #include "data/fields.h"
+#include "data/item_ranges.h"
 #include "data/lists.h"
+#include "data/numbered_lists.h"
 #include "data/record_deletion.h"
+#include "data/sets.h"
 #include "wire/idempotency_record.h"
 
 namespace tandemkv {
 
 void Evaluator::begin_request(const EvaluationInput& input, const PendingVersions& versions,
-                              std::size_t max_deleted_field_count) {
+                              std::size_t max_deleted_field_count,
+                              const std::function<bool()>* permits_collections) {
   input_ = input;
   max_deleted_field_count_ = max_deleted_field_count;
   operation_index_ = 0;
@@ -23,6 +27,10 @@ void Evaluator::begin_request(const EvaluationInput& input, const PendingVersion
   context_.totals = {};
   context_.time_ms = std::max(input.time_ms, removal_deadline);
   context_.is_replay = input.is_replay;
+  context_.permits_collections = permits_collections;
+  if (!context_.nodes.is_empty()) [[unlikely]] {
+    context_.nodes.discard_nodes();
+  }
   for (const Record* record : input.records) {
     context_.workspace.add_dependency(record->find_deadline());
   }
@@ -52,7 +60,13 @@ SliceEnd Evaluator::run_slice(WorkLimit limit) {
       ++context_.record->large_read_count;
     }
   }
-  if (savepoint_) [[unlikely]] {
+  if (!context_.nodes.is_empty() && !context_.result.has_failed() &&
+      !context_.nodes.flush_nodes(workspace)) [[unlikely]] {
+    return workspace.get_slice_end();
+  }
+  if (is_preview(input_.operations)) [[unlikely]] {
+    workspace.truncate_effects(0);
+  } else if (savepoint_) [[unlikely]] {
     store_outcome(*savepoint_);
   } else if (context_.result.has_failed()) {
     workspace.truncate_effects(0);
@@ -74,7 +88,8 @@ Evaluation Evaluator::get_evaluation() const {
 
 std::vector<CellLoad> Evaluator::list_missing_cells() {
   constexpr std::size_t max_lookahead_count = 16;
-  std::vector<CellLoad> loads = {context_.workspace.get_missing_cells()};
+  std::vector<CellLoad> loads = context_.workspace.get_added_loads();
+  loads.push_back(context_.workspace.get_missing_cells());
   const std::size_t end =
       std::min(input_.operations.size(), operation_index_ + max_lookahead_count);
   for (std::uint32_t index = operation_index_ + 1; index < end; ++index) {
@@ -152,6 +167,13 @@ void Evaluator::run_operation() {
         context_.result.fail_request(ErrorCode::Duplicate, value.substr(1));
       }
       return;
+    case GetVersion:
+      return context_.result.add_item(ResultItemKind::Value, read_version());
+    case RequireVersion:
+      return apply_condition(read_version() == context_.operation->value);
+    case Preview:
+      context_.totals.has_ineffective_mutation = true;
+      return;
     case Set:
       return set_field(context_);
     case DeleteField:
@@ -169,7 +191,9 @@ void Evaluator::run_operation() {
     case TrimList:
       return trim_list(context_);
     case StoreOutcome:
-      savepoint_ = {operation_index_, context_.workspace.get_effects().size()};
+      if (context_.nodes.flush_nodes(context_.workspace)) {
+        savepoint_ = {operation_index_, context_.workspace.get_effects().size()};
+      }
       return;
     case Get:
       return read_field(context_);
@@ -181,11 +205,58 @@ void Evaluator::run_operation() {
       return context_.result.add_integer(read_size(context_));
     case CountPrefix:
       return count_prefix(context_);
+    case ScanKeys:  // A leader evaluates the operations of its KeyPage instead.
+      return context_.result.fail_request(ErrorCode::InvalidArgument, "a key scan must be a read");
     case GetExpiry:
       return context_.result.add_integer(read_deadline(context_));
     case GetTimeToLive:
       return context_.result.add_integer(read_time_to_live(context_));
+    case RequireType:
+      return apply_condition(value.empty() ||
+                             get_field_type(value) == static_cast<FieldType>(integer));
+    case RequireMember:
+      return apply_condition(has_member(context_));
+    case RequireNoMember:
+      return apply_condition(!has_member(context_));
+    case AddMember:
+      return add_member(context_);
+    case SetScore:
+      return set_score(context_);
+    case RemoveMember:
+      return remove_member(context_);
+    case PushFront:
+    case PushBack:
+      return push_element(context_);
+    case SetElement:
+      return set_element(context_);
+    case RemoveElements:
+      return remove_elements(context_);
+    case SetNextSequenceNumber:
+      return set_next_sequence_number(context_);
+    case RemoveRange:
+      return remove_range(context_, /*returns_items=*/false);
+    case PopRange:
+      return remove_range(context_, /*returns_items=*/true);
+    case KeepRange:
+      return keep_range(context_);
+    case GetType:
+      return context_.result.add_integer(static_cast<std::int64_t>(get_field_type(value)));
+    case GetMember:
+      return read_member(context_, /*returns_rank=*/false);
+    case GetRank:
+      return read_member(context_, /*returns_rank=*/true);
+    case GetRange:
+      return read_range(context_);
+    case CountRange:
+      return count_range(context_);
+    case GetFieldRange:
+      return read_field_range(context_);
   }
+}
+
+std::string Evaluator::read_version() {
+  context_.totals.depends_on_time = true;  // G2: a replay finds another version.
+  return context_.workspace.read_version(*context_.record);
 }
 
 void Evaluator::apply_condition(bool is_true) {

@@ -39,9 +39,10 @@ struct Evaluation {
 // Computes the result and the effects of operations in slices, and changes no cell.
 class Evaluator {
  public:
-  // See delete_record for max_deleted_field_count.
+  // See delete_record for max_deleted_field_count, and OperationContext for permits_collections.
   void begin_request(const EvaluationInput& input, const PendingVersions& versions,
-                     std::size_t max_deleted_field_count);
+                     std::size_t max_deleted_field_count,
+                     const std::function<bool()>* permits_collections = nullptr);
   // Continues where the previous slice ended. Precondition: the records have been pinned since
   // then, and no cell of theirs has changed its value at the read point.
   SliceEnd run_slice(WorkLimit limit);
@@ -54,6 +55,11 @@ class Evaluator {
   }
   // After SliceEnd::MissingCells: those cells, and some that the following operations lack.
   std::vector<CellLoad> list_missing_cells();
+  // U3: true if the evaluation needs no cell again that it has passed on its way to those.
+  [[nodiscard]] bool is_scanning_forwards() const {
+    return !context_.totals.has_descending_scan &&
+           !get_missing_cells().first_name.starts_with(node_cell_tag);
+  }
   // After SliceEnd::Complete.
   [[nodiscard]] Evaluation get_evaluation() const;
   ByteBuffer& get_result_buffer() { return context_.result.get_buffer(); }
@@ -70,6 +76,7 @@ class Evaluator {
   bool open_operation(std::uint32_t index);
   bool reserve_operation_work();
   void run_operation();
+  std::string read_version();
   void apply_condition(bool is_true);
   bool is_record_used_again();
   void store_outcome(const Savepoint& savepoint);

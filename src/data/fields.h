@@ -12,6 +12,7 @@ void increment_field(OperationContext& context);
 
 void read_field(OperationContext& context);
 void read_prefix(OperationContext& context);
+void read_field_range(OperationContext& context);
 void count_prefix(OperationContext& context);
 // Tests context.field_cell_name.
 bool has_prefix(OperationContext& context);

@@ -1,11 +1,15 @@
 #include "data/footprint.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <tuple>
 #include <vector>
 
 #include "common/check.h"
 #include "common/keys.h"
+#include "common/strong_only_rule.h"
+#include "wire/collection_arguments.h"
 
 namespace tandemkv {
 namespace {
@@ -90,9 +94,24 @@ bool has_write_to(Operations writer, Operations other) {
   return false;
 }
 
-bool is_matched_by(std::string_view field, std::string_view pattern) {
-  return pattern.ends_with('*') ? field.starts_with(pattern.substr(0, pattern.size() - 1))
-                                : field == pattern;
+// True if whatever conflicts with operation also conflicts with other.
+bool is_covered_by(const Operation& operation, const Operation& other) {
+  return other.is_mutation() && operation.key == other.key &&
+         (is_record_mutation(other) ||
+          (get_traits(operation.kind).footprint == OperationTraits::Footprint::Field &&
+           operation.field == other.field));
+}
+
+// Returns a kind with the same footprint that is valid without a value, also in release 0.2.0.
+OperationKind get_footprint_kind(const Operation& operation) {
+  const OperationTraits traits = get_traits(operation.kind);
+  if (!needs_feature_level_2(operation)) [[likely]] {
+    return operation.kind;
+  }
+  if (traits.footprint == OperationTraits::Footprint::Prefix) {
+    return OperationKind::GetPrefix;
+  }
+  return operation.is_mutation() ? OperationKind::Set : OperationKind::Get;
 }
 
 }  // namespace
@@ -101,8 +120,8 @@ bool reads_deadline(const Operation& operation) {
   return get_traits(operation.kind).footprint == OperationTraits::Footprint::Deadline;
 }
 
-bool has_time_to_live(Operations operations) {
-  return std::any_of(operations.begin(), operations.end(), [](const Operation& operation) {
+std::ptrdiff_t count_times_to_live(Operations operations) {
+  return std::count_if(operations.begin(), operations.end(), [](const Operation& operation) {
     return get_traits(operation.kind).has_flag(OperationTraits::UsesTime);
   });
 }
@@ -111,13 +130,35 @@ bool has_conflict(Operations left, Operations right) {
   return has_write_to(left, right) || has_write_to(right, left);
 }
 
+// Comparing neighbors suffices for the usual case, a condition before a write of the same field.
+std::string encode_footprint(Operations operations) {
+  absl::InlinedVector<const Operation*, 8> needed_operations;
+  for (const Operation& operation : operations) {
+    while (!needed_operations.empty() && is_covered_by(*needed_operations.back(), operation)) {
+      needed_operations.pop_back();
+    }
+    if (needed_operations.empty() || !is_covered_by(operation, *needed_operations.back())) {
+      needed_operations.push_back(&operation);
+    }
+  }
+  std::string footprint;
+  for (const Operation* operation : needed_operations) {
+    append_operation(
+        footprint,
+        {get_footprint_kind(*operation), operation->key, operation->field, {}, operation->integer});
+  }
+  return footprint;
+}
+
 Status check_strong_only_fields(Operations operations, std::span<const std::string> patterns) {
   for (const Operation& operation : operations) {
     if (!operation.is_mutation()) {
       continue;
     }
     for (const std::string& pattern : patterns) {
-      if (is_record_mutation(operation) || is_matched_by(operation.field, pattern)) {
+      if (const StrongOnlyRule rule(pattern);
+          rule.matches_key(operation.key) &&
+          (is_record_mutation(operation) || rule.matches_field(operation.field))) {
         return make_error(ErrorCode::InvalidArgument,
                           "a causal write to key {} could touch strong-only field {}; use strong "
                           "consistency",

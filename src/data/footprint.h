@@ -16,10 +16,14 @@ inline bool is_record_mutation(const Operation& operation) {
 // True for an operation whose result depends on the value of its record's deadline.
 bool reads_deadline(const Operation& operation);
 // True if an operation sets, reads or tests a time to live, and so needs the present time.
-bool has_time_to_live(Operations operations);
+std::ptrdiff_t count_times_to_live(Operations operations);
+inline bool has_time_to_live(Operations operations) { return count_times_to_live(operations) > 0; }
 
 // True if one list writes a cell that the other reads or writes.
 bool has_conflict(Operations left, Operations right);
+
+// Returns an encoded list without values that has the same conflicts and records as operations.
+std::string encode_footprint(Operations operations);
 
 // Returns InvalidArgument if a mutation could touch a field that matches one of patterns.
 Status check_strong_only_fields(Operations operations, std::span<const std::string> patterns);

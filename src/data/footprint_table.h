@@ -20,6 +20,8 @@ template <typename Id, typename Item>
 class FootprintTable {
  public:
   struct IndexedItem : Item {
+    explicit IndexedItem(Item&& item) : Item(std::move(item)) {}
+
     absl::InlinedVector<HashIndex::Hash, 4> hashes;  // Of the id, and then of each distinct key.
     mutable std::uint64_t last_visit = 0;  // The last call of visit_conflicts that tested it.
   };
@@ -39,9 +41,12 @@ class FootprintTable {
   }
   [[nodiscard]] bool is_empty() const { return items_.empty(); }
 
-  void prefetch_index() const { index_.prefetch_slots(); }
-  void prefetch_tail() const {
-    prefetch_bytes(items_.data() + items_.size(), sizeof(typename Items::value_type));
+  void prefetch_index(PrefetchList& list) const { index_.prefetch_slots(list); }
+  // The last items, and the next one.
+  void prefetch_items(PrefetchList& list) const {
+    const std::size_t count = std::min<std::size_t>(items_.size(), 8);
+    list.add_bytes(items_.data() + (items_.size() - count),
+                   (count + 1) * sizeof(typename Items::value_type));
   }
 
   [[nodiscard]] const Item* find_item(const Id& id) const {
@@ -49,15 +54,18 @@ class FootprintTable {
     return index == items_.size() ? nullptr : &items_[index].second;
   }
 
-  // Replaces any item with this id.
-  void insert_item(const Id& id, Item item) {
+  // Replaces any item with this id. A caller that has decoded its operations may pass them.
+  void insert_item(const Id& id, Item item, Operations operations = {}) {
     erase_item(id);
-    IndexedItem& indexed = items_.emplace_back(id, IndexedItem{std::move(item)}).second;
+    IndexedItem& indexed = items_.emplace_back(id, std::move(item)).second;
     auto& hashes = indexed.hashes;
     hashes.push_back(hash_id(id));
-    visit_key_hashes(decode_footprint(indexed), [&](Hash hash) { hashes.push_back(hash); });
-    std::sort(hashes.begin() + 1, hashes.end());
-    hashes.erase(std::unique(hashes.begin() + 1, hashes.end()), hashes.end());
+    visit_key_hashes(operations.empty() ? decode_footprint(indexed) : operations,
+                     [&](Hash hash) { hashes.push_back(hash); });
+    if (hashes.size() > 2) {
+      std::sort(hashes.begin() + 1, hashes.end());
+      hashes.erase(std::unique(hashes.begin() + 1, hashes.end()), hashes.end());
+    }
     for (const Hash hash : hashes) {
       index_.insert_pair(hash, static_cast<std::uint32_t>(items_.size() - 1));
     }

@@ -4,16 +4,16 @@
 #include <array>
 
 #include "common/instrumentation.h"
+#include "common/prefetch.h"
 #include "data/effects.h"
+#include "data/element_cells.h"
+#include "data/numbered_lists.h"
 
 namespace tandemkv {
 namespace {
 
-// The cells of a record's lists interleave, so a load of elements also returns those of others.
-constexpr std::size_t readahead_cells_per_element = 8;
-
 // Fails the request if the field has another type.
-std::optional<ListHeader> read_header(OperationContext& context) {
+[[gnu::always_inline]] inline std::optional<ListHeader> read_header(OperationContext& context) {
   if (context.field_value.empty()) {
     return ListHeader{};
   }
@@ -83,6 +83,9 @@ void set_capacity(OperationContext& context, ListHeader& header, std::uint32_t c
 }  // namespace
 
 void append_element(OperationContext& context) {
+  if (is_collection(context.field_value)) [[unlikely]] {
+    return push_element(context);
+  }
   std::optional<ListHeader> header = read_header(context);
   if (!header) {
     return;
@@ -106,6 +109,9 @@ void append_element(OperationContext& context) {
 }
 
 void trim_list(OperationContext& context) {
+  if (is_collection(context.field_value)) {
+    return trim_numbered_list(context);
+  }
   const auto max_length = static_cast<std::uint32_t>(context.operation->integer);
   if (std::optional<ListHeader> header = read_header(context);
       header && header->length > max_length) {
@@ -117,7 +123,11 @@ void trim_list(OperationContext& context) {
 }
 
 void read_list_tail(OperationContext& context) {
-  if (const std::optional<ListHeader> header = read_header(context)) {
+  if (context.field_value.starts_with(numbered_list_value_tag)) [[unlikely]] {
+    read_numbered_elements(context, ResultItemKind::Element, context.operation->field,
+                           decode_collection_header(context.field_value),
+                           context.operation->integer);
+  } else if (const std::optional<ListHeader> header = read_header(context)) {
     read_elements(context, ResultItemKind::Element, context.operation->field, *header,
                   context.operation->integer);
   }
@@ -156,10 +166,56 @@ void read_elements(OperationContext& context, ResultItemKind kind, std::string_v
       workspace.is_interrupted() ? std::optional(index) : std::nullopt;
 }
 
+bool read_ring_items(OperationContext& context, const ListHeader& header,
+                     const RangeSelection& selection, std::uint64_t& read_count) {
+  const RankRange ranks = selection.ranks;
+  const bool is_ascending = selection.direction == Direction::Ascending;
+  for (; read_count < ranks.get_size() && !context.result.has_failed(); ++read_count) {
+    const std::uint32_t slot = header.get_slot(static_cast<std::uint32_t>(
+        is_ascending ? ranks.begin + read_count : ranks.end - 1 - read_count));
+    std::string_view value;
+    if (!read_element_cell(
+            context, make_element_cell_name(context.name_buffer, context.operation->field, slot),
+            selection.direction, ranks.get_size() - read_count, value) ||
+        !context.workspace.reserve_work(cell_lookup_work + value.size() / bytes_per_work_unit)) {
+      return false;
+    }
+    context.result.add_item(ResultItemKind::Member, value);
+  }
+  return true;
+}
+
+void guess_element_cells(const Record& record, const Operation& operation,
+                         std::vector<const Cell*>& elements) {
+  constexpr std::uint32_t max_count = 16;
+  const std::span<const Cell> cells =
+      record.cells.get_first_chunk().subspan(record.find_deadline() != nullptr ? 1 : 0);
+  const NamePrefix prefix(field_cell_tag, operation.field);
+  const std::size_t header_index = !cells.empty() && cells.back().get_prefix() == prefix
+                                       ? cells.size() - 1
+                                       : find_prefix(cells, prefix);
+  if (header_index == cells.size() || !is_list(cells[header_index].get_value())) {
+    return;
+  }
+  const ListHeader header = decode_list_header(cells[header_index].get_value());
+  const bool is_append = operation.kind == OperationKind::Append;
+  const std::uint32_t end = header.length + (is_append ? 1 : 0);
+  const auto count = static_cast<std::uint32_t>(
+      std::min<std::int64_t>(is_append ? 1 : operation.integer, std::min(end, max_count)));
+  for (std::uint32_t index = end - count; index < end; ++index) {
+    if (const std::uint32_t slot = header.get_slot(index); slot < cells.size()) {
+      elements.push_back(&cells[slot]);
+    }
+  }
+}
+
 void delete_elements(OperationContext& context, std::string_view field,
                      std::string_view cell_value) {
   if (is_list(cell_value)) {
     ListHeader header = decode_list_header(cell_value);
+    shorten_list(context, field, header, 0);
+  } else if (cell_value.starts_with(numbered_list_value_tag)) {
+    ListHeader header = decode_collection_header(cell_value).ring;
     shorten_list(context, field, header, 0);
   }
 }

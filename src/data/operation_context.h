@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
 #include "data/cells.h"
+#include "data/order_tree.h"
 #include "data/result_builder.h"
 #include "data/workspace.h"
 
@@ -15,11 +17,40 @@ struct RequestTotals {
   std::size_t absent_field_count = 0;
   std::size_t deleted_field_count = 0;  // By effects of this request's entry.
   std::size_t replaced_cell_count = 0;  // Of deleted records that the request uses again.
+  std::size_t removed_item_count = 0;
   bool has_set_time_to_live = false;
+  bool has_descending_scan = false;
   // See Evaluation.
   bool has_ineffective_mutation = false;
   bool has_reached_size_limit = false;
   bool depends_on_time = false;
+};
+
+// The first byte of Range::cursor, before the name of a field or the key of an item.
+inline constexpr char cursor_tag = 'c';
+
+// Ascending ranks of items, without end.
+struct RankRange {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+
+  [[nodiscard]] std::uint64_t get_size() const { return end - begin; }
+};
+
+// What a Range selects in one collection.
+struct RangeSelection {
+  RankRange ranks;
+  Direction direction = Direction::Ascending;
+  bool has_next_page = false;
+  bool deletes_empty_list = false;
+};
+
+struct CollectionProgress {
+  CollectionHeader header;  // With the changes of the operation so far.
+  std::uint64_t old_item_count = 0;
+  std::uint64_t visited_count = 0;
+  bool lacks_tree = false;  // A list of Append, whose elements do not all have numbers yet.
+  std::optional<RangeSelection> selection;
 };
 
 // Where an interrupted operation continues. It holds no view, since cells move between slices.
@@ -29,6 +60,8 @@ struct OperationCursor {
   std::int64_t field_count = 0;
   std::size_t copied_bytes = 0;  // Of a value that is read in parts.
   bool has_undeleted_field = false;
+  std::optional<CollectionProgress> collection;
+  std::string last_field;  // That a field range has returned, if field_count exceeds its offset.
 
   void reset_position() {
     next_name.clear();
@@ -36,6 +69,7 @@ struct OperationCursor {
     field_count = 0;
     copied_bytes = 0;
     has_undeleted_field = false;
+    collection.reset();
   }
 };
 
@@ -49,6 +83,8 @@ struct OperationContext {
   // A replay fails at no limit on the size of records, since its first execution may have found
   // them smaller (F2).
   bool is_replay = false;
+  // Q2: returns true if every replica can read the cells of collections. Null stands for true.
+  const std::function<bool()>* permits_collections = nullptr;
 
   const Operation* operation = nullptr;
   Record* record = nullptr;
@@ -57,6 +93,7 @@ struct OperationContext {
   std::string_view field_value;  // Of that cell, if the footprint is a field.
   std::string name_buffer;
   ByteBuffer value_buffer;
+  NodeBuffer nodes;
 
   void fail_field(std::string_view reason) {
     result.fail_request(ErrorCode::InvalidArgument,

@@ -5,28 +5,50 @@
 #include "data/cells.h"
 #include "data/effects.h"
 #include "data/footprint.h"
+#include "store/prefetcher.h"
 
 namespace tandemkv {
 
-void PendingVersions::add_version(Record& record, std::string_view name, Version version) {
+PendingVersions::Version& PendingVersions::add_version(Record& record, std::string_view name,
+                                                       LogIndex index) {
+  record.newest_version = cache_.first_live_version + versions_.size();
+  Version& version = versions_.emplace_back();
+  version.index = index;
+  version.record = &record;
+  // A read that sees the entry also sees its list header, which no longer covers those slots.
+  if (name.starts_with(slot_range_tag)) [[unlikely]] {
+    return version;
+  }
   Cell& cell = cache_.get_cell(record, name);
   const Version* newest = find_version(cell.newest_version);
-  version.older = newest != nullptr && !newest->has_effect ? newest->older : cell.newest_version;
-  cell.newest_version = cache_.first_live_version + versions_.size();
-  versions_.push_back(version);
+  version.older = newest != nullptr && !newest->has_effect() ? newest->older : cell.newest_version;
+  cell.newest_version = record.newest_version;
+  if (!record.cells.has_several_chunks()) {
+    version.cell_index = static_cast<std::uint16_t>(&cell - record.cells.get_first_chunk().data());
+  }
+  version.cell_address = &cell;
+  version.block_address = cell.get_block().data();
   watched_version_count_ += record.is_watched ? 1 : 0;
-  record.newest_version = cell.newest_version;
+  return version;
 }
 
 void PendingVersions::add_effects(std::string_view effects, LogIndex index) {
   Record* record = nullptr;
   visit_effects(effects, [&](const Effect& effect, bool is_new_record) {
-    record = is_new_record ? &cache_.get_record(effect.key) : record;
-    // A read that sees the entry also sees its list header, which no longer covers those slots.
-    if (!effect.is_slot_range()) {
-      add_version(*record, effect.cell_name, {.index = index, .value = effect.value});
+    if (is_new_record) {
+      record = &cache_.get_record(effect.key);
+      record_versions_.record_write(effect.key, index);
     }
+    Version& version = add_version(*record, effect.cell_name, index);
+    version.name = effect.cell_name.data();
+    version.name_size = static_cast<std::uint16_t>(effect.cell_name.size());
+    version.value = effect.value.data();
+    version.value_size = static_cast<std::uint32_t>(effect.value.size());
   });
+}
+
+std::string PendingVersions::read_record_version(const Record& record) const {
+  return encode_to_string(term_, record_versions_.read_version(record.get_key()));
 }
 
 void PendingVersions::mark_mutations(Operations operations, LogIndex index) {
@@ -36,15 +58,54 @@ void PendingVersions::mark_mutations(Operations operations, LogIndex index) {
       add_version(cache_.get_record(operation.key),
                   is_record_mutation(operation) ? deadline_cell_name
                                                 : make_field_cell_name(buffer, operation.field),
-                  {.index = index, .has_effect = false});
+                  index);
     }
   }
 }
 
 void PendingVersions::mark_records(Operations operations, LogIndex index) {
   for (const Operation& operation : operations) {
-    add_version(cache_.get_record(operation.key), deadline_cell_name,
-                {.index = index, .has_effect = false});
+    add_version(cache_.get_record(operation.key), deadline_cell_name, index);
+  }
+}
+
+void PendingVersions::prefetch_oldest(std::size_t entry_count, PrefetchList& list) const {
+  std::for_each_n(versions_.begin(), std::min(versions_.size(), 2 * entry_count),
+                  [&](const Version& version) { list.add_object(version); });
+}
+
+void PendingVersions::prefetch_commits(LogIndex last_index, PrefetchList& list) const {
+  std::size_t count = 0;
+  for (const Version& version : versions_) {
+    if (version.index > last_index || ++count > 2 * Prefetcher::capacity) {
+      break;
+    }
+    list.add_object(*version.record);
+    list.add_bytes(version.cell_address, sizeof(Cell));
+    list.add_bytes(version.block_address,
+                   version.block_address != nullptr
+                       ? std::min<std::size_t>(version.value_size, max_prefetched_value_bytes)
+                       : 0);
+  }
+}
+
+void PendingVersions::apply_version(const Version& version) {
+  Record& record = *version.record;
+  if (Cell* const cell = record.cells.find_cell_at(version.cell_index, version.get_name()))
+      [[likely]] {
+    cache_.write_cell(record, *cell, version.get_value());
+  } else {
+    apply_effect({{}, version.get_name(), version.get_value()}, record, cache_);
+  }
+}
+
+void PendingVersions::commit_entry(LogIndex index) {
+  for (; !versions_.empty() && versions_.front().index <= index; versions_.pop_front()) {
+    if (const Version& version = versions_.front();
+        version.index == index && version.has_effect()) {
+      apply_version(version);
+    }
+    ++cache_.first_live_version;
   }
 }
 
@@ -62,10 +123,10 @@ std::string_view PendingVersions::read_cell(const Cell& cell, const ReadPoint& p
     return cell.get_value();
   }
   for (; version != nullptr; version = find_version(version->older)) {
-    if (version->has_effect &&
+    if (version->has_effect() &&
         (version->index <= point.snapshot_index ||
          std::find(completed.begin(), completed.end(), version->index) != completed.end())) {
-      return version->value;
+      return version->get_value();
     }
   }
   return cell.get_value();

@@ -4,9 +4,11 @@
 #include <deque>
 #include <limits>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "common/types.h"
+#include "data/record_versions.h"
 #include "store/cell_cache.h"
 #include "wire/operations.h"
 
@@ -22,7 +24,7 @@ struct ReadPoint {
 // Values are views into the log. Destruction discards every version.
 class PendingVersions {
  public:
-  explicit PendingVersions(CellCache& cache) : cache_(cache) {}
+  explicit PendingVersions(CellCache& cache, Term term = {}) : cache_(cache), term_(term) {}
   PendingVersions(const PendingVersions&) = delete;
   PendingVersions& operator=(const PendingVersions&) = delete;
   ~PendingVersions() { cache_.first_live_version += versions_.size(); }
@@ -34,6 +36,13 @@ class PendingVersions {
   // Records that the entry writes locks in these records. It marks the deadline cell, which every
   // request on a record reads.
   void mark_records(Operations operations, LogIndex index);
+  // Writes the effects of the entry at index to the cache, without a lookup, and drops its
+  // versions.
+  // Precondition: the cache holds the effects of all earlier entries.
+  void commit_entry(LogIndex index);
+  // These two prefetch, in this order, what commit_entry needs for the next entries.
+  void prefetch_oldest(std::size_t entry_count, PrefetchList& list) const;
+  void prefetch_commits(LogIndex last_index, PrefetchList& list) const;
   // Drops the versions up to commit_index, whose effects the cache now holds.
   void release_versions(LogIndex commit_index);
 
@@ -45,27 +54,51 @@ class PendingVersions {
     return version != nullptr ? version->index : 0;
   }
 
+  // Returns the index of the last pending entry whose footprint writes a cell of record, or 0.
+  [[nodiscard]] LogIndex get_last_write_index(const Record& record) const {
+    const Version* version = find_version(record.newest_version);
+    return version != nullptr ? version->index : 0;
+  }
+  // G1: returns the version of record in the latest state. No other leader returns the same.
+  [[nodiscard]] std::string read_record_version(const Record& record) const;
+
   // Counts the versions that were added to records with is_watched.
   [[nodiscard]] std::uint64_t get_watched_version_count() const { return watched_version_count_; }
   [[nodiscard]] const CellCache& get_cache() const { return cache_; }
 
  private:
   struct Version {
+    [[nodiscard]] bool has_effect() const { return name != nullptr; }
+    [[nodiscard]] std::string_view get_name() const { return {name, name_size}; }
+    [[nodiscard]] std::string_view get_value() const { return {value, value_size}; }
+
     LogIndex index = 0;
     VersionNumber older = 0;  // The next older version that has an effect.
-    std::string_view value;
-    bool has_effect = true;
+    const char* name = nullptr;
+    const char* value = nullptr;
+    std::uint32_t value_size = 0;
+    std::uint16_t name_size = 0;
+    // The locations of the cell and its block when the version was added. They may have moved
+    // since.
+    std::uint16_t cell_index = 0;
+    const void* cell_address = nullptr;
+    const void* block_address = nullptr;
+    Record* record = nullptr;  // A record with a version is not evicted.
   };
 
   [[nodiscard]] const Version* find_version(VersionNumber number) const {
     return number < cache_.first_live_version ? nullptr
                                               : &versions_[number - cache_.first_live_version];
   }
-  void add_version(Record& record, std::string_view name, Version version);
+  // Returns the version, which has no effect yet.
+  Version& add_version(Record& record, std::string_view name, LogIndex index);
+  void apply_version(const Version& version);
 
   CellCache& cache_;
   std::deque<Version> versions_;  // Numbered from cache_.first_live_version.
   std::uint64_t watched_version_count_ = 0;
+  const Term term_;
+  mutable RecordVersions record_versions_;
 };
 
 }  // namespace tandemkv

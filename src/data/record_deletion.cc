@@ -27,13 +27,17 @@ bool delete_shared_field(OperationContext& context, const Cell& cell, std::size_
     return false;
   }
   const std::string_view value = workspace.get_shared_value(cell);
+  // The items and nodes of collections follow the fields.
+  const bool is_field = cell.get_name().starts_with(field_cell_tag);
   if (is_deleted) {
     totals.deleted_field_count += get_deletion_work(cell) / cell_write_work;
-    delete_elements(context, cell.get_name().substr(1), value);
+    if (is_field) {
+      delete_elements(context, cell.get_name().substr(1), value);
+    }
     workspace.add_effect(*context.record, cell.get_name(), {});
   }
   context.cursor.has_undeleted_field |= needs_deletion && !is_deleted;
-  if (!has_limit) {
+  if (!has_limit || !is_field) {
     return !context.cursor.has_undeleted_field;
   }
   totals.replaced_cell_count +=
@@ -53,14 +57,18 @@ void delete_record(OperationContext& context, std::size_t max_field_count, bool 
   Workspace& workspace = context.workspace;
   Record& record = *context.record;
   if (!workspace.is_cleared(record)) {
-    workspace.scan_shared_cells(record, {&field_cell_tag, 1}, context.cursor.next_name,
-                                [&](const Cell& cell) {
-                                  return delete_shared_field(context, cell, max_field_count,
-                                                             is_used_again && !context.is_replay);
-                                });
+    if (context.cursor.next_name.empty()) {
+      context.cursor.next_name = field_cell_tag;
+    }
+    workspace.scan_shared_cells(record, "", context.cursor.next_name, [&](const Cell& cell) {
+      return delete_shared_field(context, cell, max_field_count,
+                                 is_used_again && !context.is_replay);
+    });
     if (workspace.is_interrupted()) {
       return;
     }
+    // The cell is absent. The effect tells describe_effects that the whole record is deleted.
+    workspace.add_effect(record, replacement_cell_name, {});
     if (context.cursor.has_undeleted_field) {
       context.totals.has_reached_size_limit = true;
       add_removal_deadline(workspace, record);
@@ -68,6 +76,7 @@ void delete_record(OperationContext& context, std::size_t max_field_count, bool 
       workspace.add_effect(record, deadline_cell_name, {});
     }
   }
+  context.nodes.discard_nodes(record);
   workspace.clear_record(record, context.cursor.has_undeleted_field);
 }
 

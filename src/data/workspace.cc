@@ -37,6 +37,52 @@ void Workspace::require_load(Record& record, std::string_view first_name,
                              std::size_t max_cell_count) {
   slice_end_ = SliceEnd::MissingCells;
   missing_cells_ = {&record, std::string(first_name), max_cell_count};
+  added_loads_.clear();
+}
+
+// The store reads only forwards. Each load either finds a later cell, or shows that the names from
+// its first on are unused, so the range shrinks by one or a few rounds per byte of a name.
+void Workspace::search_last_cells(Record& record, const KeyRange& names) {
+  constexpr std::size_t probe_cell_count = 256;
+  require_load(record, names.begin, probe_cell_count);
+  for (std::size_t index = 0; index < names.begin.size(); ++index) {
+    const std::string prefix = names.begin.substr(0, index);
+    const int next_byte = static_cast<std::uint8_t>(names.begin[index]) + 1;
+    if (next_byte <= UINT8_MAX && prefix + static_cast<char>(next_byte) < names.end) {
+      const int end_byte =
+          names.end.starts_with(prefix) ? static_cast<std::uint8_t>(names.end[index]) : UINT8_MAX;
+      for (const int byte : {next_byte, (next_byte + end_byte) / 2}) {
+        add_load({&record, prefix + static_cast<char>(byte), probe_cell_count});
+      }
+      return;
+    }
+  }
+}
+
+bool Workspace::find_previous_name(Record& record, std::string_view first_name,
+                                   std::string_view end_name, std::string_view& name) {
+  name = {};
+  if (const auto next = own_cells_.lower_bound({&record, end_name});
+      next != own_cells_.begin() && std::prev(next)->first.first == &record) {
+    name = std::prev(next)->first.second;
+  }
+  if (!is_cleared(record)) {
+    if (const Cell* const cell = record.cells.find_previous_cell(end_name)) {
+      name = std::max(name, cell->get_name());
+    }
+    const std::string_view needed_name = std::max(name, first_name);
+    if (const KeyRange gap = versions_->get_cache().find_unloaded_names(record, end_name);
+        gap.end > needed_name) {
+      if (gap.begin < needed_name) {
+        require_load(record, needed_name, SIZE_MAX);
+      } else {
+        search_last_cells(record, gap);
+      }
+      return false;
+    }
+  }
+  name = name < first_name ? "" : name;
+  return true;
 }
 
 bool Workspace::find_value(Record& record, std::string_view name, const Cell* cell,

@@ -36,6 +36,9 @@ class Workspace {
   [[nodiscard]] SliceEnd get_slice_end() const { return slice_end_; }
   [[nodiscard]] std::size_t get_slice_work() const { return slice_work_; }
   [[nodiscard]] const CellLoad& get_missing_cells() const { return missing_cells_; }
+  // Loads that accompany that of the missing cells. Only a descending read has any.
+  [[nodiscard]] const std::vector<CellLoad>& get_added_loads() const { return added_loads_; }
+  void add_load(CellLoad load) { added_loads_.push_back(std::move(load)); }
 
   // These return false if they interrupt the slice.
   // The caller then completes a step, which no later slice repeats.
@@ -54,6 +57,10 @@ class Workspace {
   // to readahead_count cells.
   bool peek_cell(Record& record, std::string_view name, std::string_view& value,
                  std::size_t readahead_count = 1);
+  // Sets name to that of the last cell, which may be absent, from first_name to before end_name.
+  // name is empty if there is none.
+  bool find_previous_name(Record& record, std::string_view first_name, std::string_view end_name,
+                          std::string_view& name);
 
   void record_work(std::size_t work) { slice_work_ += work; }
   // The result depends on cell, which may be null.
@@ -61,6 +68,11 @@ class Workspace {
     if (cell != nullptr) {
       last_write_index_ = std::max(last_write_index_, versions_->get_last_write_index(*cell));
     }
+  }
+  // The result depends on every cell of record.
+  std::string read_version(const Record& record) {
+    last_write_index_ = std::max(last_write_index_, versions_->get_last_write_index(record));
+    return versions_->read_record_version(record);
   }
   // The last pending entry whose footprint writes a cell on which the result depends, or 0.
   [[nodiscard]] LogIndex get_last_write_index() const { return last_write_index_; }
@@ -112,6 +124,7 @@ class Workspace {
   bool find_value(Record& record, std::string_view name, const Cell* cell, bool needs_value,
                   std::size_t readahead_count, std::string_view& value);
   void require_load(Record& record, std::string_view first_name, std::size_t max_cell_count);
+  void search_last_cells(Record& record, const KeyRange& names);
   ByteBuffer& begin_effect(Record& record, std::string_view name, std::size_t value_size);
   void keep_own_write(Record& record, std::string_view name, std::string_view value);
 
@@ -121,6 +134,7 @@ class Workspace {
   SliceEnd slice_end_ = SliceEnd::Complete;
   std::size_t slice_work_ = 0;
   CellLoad missing_cells_;
+  std::vector<CellLoad> added_loads_;
   bool keeps_own_writes_ = true;
   bool has_read_large_value_ = false;
   LogIndex last_write_index_ = 0;

@@ -1,4 +1,5 @@
 // APPLY [ID idempotency-key [PX milliseconds] [NX]] operation...: one native request.
+// A key may also precede a Redis command, or stand alone inside MULTI.
 
 #include <algorithm>
 #include <array>
@@ -44,11 +45,15 @@ constexpr std::array operation_syntaxes{
     OperationSyntax{"GETTAIL", GetListTail, true, true},
 };
 
+const OperationSyntax* find_syntax(std::string_view keyword) {
+  return std::find_if(
+      operation_syntaxes.begin(), operation_syntaxes.end(),
+      [&](const OperationSyntax& candidate) { return is_keyword(keyword, candidate.keyword); });
+}
+
 // Removes one operation from the start of words.
 std::optional<Operation> take_operation(Command& command, Arguments& words) {
-  const auto* syntax = std::find_if(
-      operation_syntaxes.begin(), operation_syntaxes.end(),
-      [&](const OperationSyntax& candidate) { return is_keyword(words[0], candidate.keyword); });
+  const OperationSyntax* syntax = find_syntax(words[0]);
   if (syntax == operation_syntaxes.end()) {
     command.set_error(fmt::format("ERR unknown APPLY operation {}", quote_bytes(words[0])));
     return std::nullopt;
@@ -58,7 +63,7 @@ std::optional<Operation> take_operation(Command& command, Arguments& words) {
                                   syntax->keyword, syntax->get_word_count() - 1, words.size() - 1));
     return std::nullopt;
   }
-  Operation operation{syntax->kind, words[1]};
+  Operation operation{syntax->kind, command.get_record_key(words[1])};
   std::size_t index = 2;
   operation.field = syntax->has_field ? words[index++] : "";
   operation.integer = syntax->has_integer ? command.parse_integer_argument(words[index++]) : 0;
@@ -86,22 +91,27 @@ void write_result(OperationKind kind, const OperationResult& result, RespWriter&
 // Removes ID, the key and its options from the start of words. Returns false if too few remain.
 bool take_idempotency_key(Command& command, Arguments& words) {
   IdempotencyKey key{std::string(words[1])};
-  for (words = words.subspan(2); words.size() >= 2;) {
-    if (is_keyword(words[0], "px")) {
+  for (words = words.subspan(2); !words.empty();) {
+    if (words.size() >= 2 && is_keyword(words[0], "px")) {
       key.time_to_live = std::chrono::milliseconds(command.parse_integer_argument(words[1]));
       words = words.subspan(2);
     } else if (is_keyword(words[0], "nx")) {
       command.plan.refuses_repeat = true;
       words = words.subspan(1);
     } else {
-      key.first_key = words[1];
-      command.plan.request.add_idempotency_key(std::move(key));
-      command.plan.has_idempotency_key = true;
-      command.plan.has_mutation = true;
-      return true;
+      break;
     }
   }
-  return false;
+  if (words.size() >= 2) {
+    key.first_key = words[1];
+  } else if (!words.empty() || !command.state.transaction) {
+    return false;
+  }
+  command.plan.byte_count += key.key.size();
+  command.plan.request.add_idempotency_key(std::move(key));
+  command.plan.has_idempotency_key = true;
+  command.plan.has_mutation = true;
+  return true;
 }
 
 void translate_apply(Command& command) {
@@ -113,6 +123,14 @@ void translate_apply(Command& command) {
     }
     if (command.plan.is_causal()) {
       command.set_error("ERR an idempotency key requires strong consistency; use STRONG APPLY");
+    }
+    const bool has_operation = words.empty() || find_syntax(words[0]) != operation_syntaxes.end();
+    if (const CommandDefinition* definition = has_operation ? nullptr : find_command(words[0]);
+        definition != nullptr && definition->translate != translate_apply &&
+        (definition->kind == CommandKind::Write || definition->kind == CommandKind::Script)) {
+      command.arguments = words;
+      run_definition(command, *definition);
+      return;
     }
   }
   std::vector<OperationKind> kinds;
@@ -126,8 +144,6 @@ void translate_apply(Command& command) {
     if (operation->is_condition()) {
       command.plan.failure_rules.push_back({index, "CONDITIONFAILED operation", {}, kinds.size()});
     }
-    // A resent conditional write could report a false condition although it was applied.
-    command.plan.is_idempotent &= !operation->is_mutation();
   }
   command.plan.format_reply = [kinds = std::move(kinds)](Results results, RespWriter& writer) {
     results = results.last(kinds.size());

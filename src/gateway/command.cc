@@ -2,9 +2,24 @@
 
 #include <absl/strings/ascii.h>
 
+#include <charconv>
+#include <cmath>
+
 #include "common/keys.h"
+#include "gateway/database_prefix.h"
 
 namespace tandemkv::gateway {
+
+std::string check_transaction_size(const MemoryBudget& budget, std::size_t operation_count,
+                                   std::size_t byte_count, std::size_t overhead_bytes) {
+  if (operation_count > max_operation_count || byte_count > max_request_bytes) {
+    return fmt::format("ERR the transaction exceeds {} operations or {} bytes", max_operation_count,
+                       max_request_bytes);
+  }
+  return budget.is_full_for(MemoryPool::Transactions, byte_count + overhead_bytes)
+             ? "OOM the gateway's memory for open transactions is full"
+             : "";
+}
 
 void Command::set_error(std::string_view text) {
   if (error_.empty()) {
@@ -23,6 +38,22 @@ std::int64_t Command::parse_integer_argument(std::string_view text) {
     set_error(integer_error);
   }
   return value.value_or(0);
+}
+
+std::string_view Command::get_record_key(std::string_view key) {
+  return state.database == 0 ? key : store_bytes(get_database_prefix(state.database).append(key));
+}
+
+void Command::map_key_arguments(KeyRange keys) {
+  if (state.database == 0 || keys.step == 0) {
+    return;
+  }
+  mapped_arguments_.assign(arguments.begin(), arguments.end());
+  arguments = mapped_arguments_;
+  const std::int64_t last_index = keys.last + (keys.last < 0 ? std::ssize(arguments) : 0);
+  for (std::int64_t index = keys.first; index <= last_index; index += keys.step) {
+    mapped_arguments_[index] = get_record_key(arguments[index]);
+  }
 }
 
 std::size_t Command::add_operation(const Operation& operation) {
@@ -72,12 +103,18 @@ void Command::finish_plan() {
   for (const Operation& operation : operations_) {
     plan.request.add_operation(operation);
     plan.has_mutation |= operation.is_mutation();
-    plan.is_idempotent &=
-        operation.kind != OperationKind::Increment && operation.kind != OperationKind::Append;
     plan.spans_shards |=
         operation.key != first_key && get_key_shard(operation.key, shard_count) != plan.shard;
   }
   plan.byte_count += plan.request.get_encoded_operations().size();
+}
+
+std::optional<double> parse_double(std::string_view text) {
+  text.remove_prefix(text.starts_with('+') && !text.starts_with("+-") ? 1 : 0);
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  return error == std::errc() && end == text.end() && !std::isnan(value) ? std::optional(value)
+                                                                         : std::nullopt;
 }
 
 void write_value(const OperationResult& result, RespWriter& writer) {
@@ -93,6 +130,8 @@ void write_value(const OperationResult& result, RespWriter& writer) {
 void write_field_value(const Field& field, RespWriter& writer) {
   if (field.is_list) {
     writer.write_bulk_array(field.elements);
+  } else if (field.type != FieldType::Bytes) {
+    writer.write_integer(parse_integer(field.value).value_or(0));  // The size of a set.
   } else {
     writer.write_bulk(field.value);
   }

@@ -4,6 +4,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <forward_list>
+#include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -12,9 +15,9 @@
 
 #include "common/config.h"
 #include "common/types.h"
-#include "gateway/client_library.h"
 #include "gateway/plan.h"
 #include "gateway/resp_parser.h"
+#include "net/transport.h"
 #include "runtime/memory_budget.h"
 
 namespace tandemkv {
@@ -23,8 +26,19 @@ class ClientCore;
 
 namespace tandemkv::gateway {
 
+class ChannelHub;
+class KeyQueues;
+class ProcedureTimers;
+class ScriptCache;
+class ScriptPool;
+
+inline constexpr std::string_view missing_key_error =
+    "ERR a write needs an idempotency key, since a client library can send it twice; use APPLY ID, "
+    "also inside MULTI, or start the gateway with --at-least-once";
+inline constexpr std::string_view reader_error = "NOPERM reader credentials do not permit a write";
 inline constexpr std::string_view syntax_error = "ERR syntax error";
 inline constexpr std::string_view integer_error = "ERR value is not an integer or out of range";
+inline constexpr std::string_view float_error = "ERR value is not a valid float";
 inline constexpr std::string_view standalone_error = "ERR Command not allowed inside a transaction";
 
 // What all connections of one gateway share.
@@ -33,7 +47,13 @@ struct Environment {
   const Clock& clock;
   ClientCore& client;
   MemoryBudget& memory_budget;
-  bool requires_idempotency_key = false;
+  ProcedureTimers& timers;
+  KeyQueues& key_queues;
+  ScriptCache& script_cache;
+  ScriptPool& script_pool;
+  ChannelHub& channels;
+  Duration script_timeout{};
+  bool accepts_plain_writes = false;
   std::string run_id;
   std::uint16_t port = 0;
   std::size_t connection_count = 0;
@@ -42,6 +62,7 @@ struct Environment {
 // The commands after MULTI.
 struct OpenTransaction {
   Consistency default_consistency = Consistency::Strong;
+  int earlier_database = 0;  // A discarded block's SELECT has no effect.
   std::vector<Plan> plans;
   std::size_t operation_count = 0;
   std::size_t byte_count = 0;
@@ -49,16 +70,40 @@ struct OpenTransaction {
   std::optional<Reservation> reservation{};
 };
 
+// Returns an error if a transaction cannot have this size, or else an empty string.
+std::string check_transaction_size(const MemoryBudget& budget, std::size_t operation_count,
+                                   std::size_t byte_count, std::size_t overhead_bytes = 0);
+
+struct WatchedKeys {
+  Reservation reservation;
+  std::map<std::string, std::string> versions;  // By key. Empty unless its WATCH has succeeded.
+};
+
 // The state of a connection that its commands change. It is updated when a command is translated.
 struct ConnectionState {
+  // Only commands for subscriptions are then permitted, since a message looks like a reply.
+  [[nodiscard]] bool is_resp2_subscriber() const {
+    return protocol == Protocol::Resp2 && !(topics.empty() && shard_topics.empty());
+  }
+
   std::uint64_t id = 0;
+  ConnectionId connection{};
   Protocol protocol = Protocol::Resp2;
   Consistency default_consistency = Consistency::Strong;
+  int database = 0;
   std::string name;
-  const ClientLibrary* library = &find_client_library({});
   std::optional<OpenTransaction> transaction;
-  bool has_application_command = false;  // See Plan::is_from_application.
-  bool is_read_only = false;             // The client has reader credentials.
+  std::shared_ptr<WatchedKeys> watched_keys;
+  std::map<std::string, Reservation> topics;  // See ChannelHub.
+  std::map<std::string, Reservation> shard_topics;
+  bool is_read_only = false;  // The client has reader credentials.
+};
+
+// Argument indexes of the keys, as COMMAND reports them. A negative last counts from the end.
+struct KeyRange {
+  int first = 0;
+  int last = 0;
+  int step = 0;
 };
 
 // Builds the plan of one command. After set_error, the plan is discarded and the first error is the
@@ -74,6 +119,14 @@ class Command {
   [[nodiscard]] const std::string& get_error() const { return error_; }
   std::int64_t parse_integer_argument(std::string_view text);
 
+  // Returns a view that operations may hold.
+  std::string_view store_bytes(std::string bytes) {
+    return stored_bytes_.emplace_front(std::move(bytes));
+  }
+  // Returns the key of the record that holds key in the selected database.
+  std::string_view get_record_key(std::string_view key);
+  // Applies get_record_key to the arguments at the indexes of keys.
+  void map_key_arguments(KeyRange keys);
   // Returns the index of operation's result.
   std::size_t add_operation(const Operation& operation);
   // If condition is false, the command has no effect. The error texts must be static.
@@ -99,7 +152,7 @@ class Command {
   // Encodes the operations, whose views must still be valid, into plan.
   void finish_plan();
 
-  const Arguments arguments;
+  Arguments arguments;
   ConnectionState& state;
   const Environment& environment;
   Plan plan;
@@ -107,7 +160,12 @@ class Command {
  private:
   absl::InlinedVector<Operation, 8> operations_;
   std::string error_;
+  std::vector<std::string_view> mapped_arguments_;
+  std::forward_list<std::string> stored_bytes_;
 };
+
+// Accepts the infinities, but not NaN.
+std::optional<double> parse_double(std::string_view text);
 
 // Writes bytes as a bulk string, a list as an array, and an absent field as null.
 void write_value(const OperationResult& result, RespWriter& writer);

@@ -8,45 +8,17 @@
 #include <utility>
 
 #include "common/keys.h"
+#include "gateway/procedure.h"
 
 namespace tandemkv::gateway {
 namespace {
 
-struct Alternative {
-  std::string_view name;
-  std::string_view advice;
-};
-
-constexpr std::string_view use_apply = "use APPLY for a conditional write";
-constexpr std::array alternatives{
-    Alternative{"watch", use_apply},
-    Alternative{"eval", use_apply},
-    Alternative{"evalsha", use_apply},
-    Alternative{"cluster", "connect as to a standalone server; the gateway routes to shards"},
-    Alternative{"keys", "use the command `tandemkv scan`"},
-    Alternative{"scan", "use the command `tandemkv scan`"},
-};
-
 std::string format_unknown_command(std::string_view name) {
-  std::string_view advice = "COMMAND LIST names the supported commands";
-  for (const Alternative& alternative : alternatives) {
-    if (is_keyword(name, alternative.name)) {
-      advice = alternative.advice;
-    }
-  }
+  const std::string_view advice =
+      is_keyword(name, "cluster")
+          ? "connect as to a standalone server; the gateway routes to shards"
+          : "COMMAND LIST names the supported commands";
   return fmt::format("ERR unknown command {}; {}", quote_bytes(name), advice);
-}
-
-void run_definition(Command& command, const CommandDefinition& definition) {
-  const auto count = static_cast<int>(command.arguments.size());
-  if (definition.arity >= 0 ? count != definition.arity : count < -definition.arity) {
-    command.set_arity_error();
-  } else if (command.state.transaction && definition.kind == CommandKind::Standalone) {
-    command.set_error(standalone_error);
-  } else {
-    definition.translate(command);
-    command.finish_plan();
-  }
 }
 
 // Moves the plan of command into the open transaction, and replaces it with the reply QUEUED.
@@ -54,19 +26,16 @@ void queue_command(Command& command) {
   OpenTransaction& transaction = *command.state.transaction;
   transaction.operation_count += std::max<std::size_t>(command.plan.operation_count, 1);
   transaction.byte_count += command.plan.byte_count;
-  if (transaction.operation_count > max_operation_count ||
-      transaction.byte_count > max_request_bytes) {
-    command.set_error(fmt::format("ERR the transaction exceeds {} operations or {} bytes",
-                                  max_operation_count, max_request_bytes));
-    return;
-  }
   MemoryBudget& budget = command.environment.memory_budget;
-  const std::size_t memory_bytes = transaction.byte_count + transaction.plans.size() * sizeof(Plan);
-  if (budget.is_full_for(MemoryPool::Transactions, memory_bytes)) {
-    command.set_error("OOM the gateway's memory for open transactions is full");
+  const std::size_t overhead_bytes = transaction.plans.size() * sizeof(Plan);
+  command.set_error(check_transaction_size(budget, transaction.operation_count,
+                                           transaction.byte_count, overhead_bytes));
+  if (!command.get_error().empty()) {
     return;
   }
-  transaction.reservation = budget.reserve_bytes(MemoryPool::Transactions, memory_bytes);
+  transaction.reservation =
+      budget.reserve_bytes(MemoryPool::Transactions, transaction.byte_count + overhead_bytes);
+  command.plan.protocol = command.state.protocol;
   transaction.plans.push_back(std::exchange(command.plan, Plan(Consistency::Strong)));
   command.get_writer().write_status("QUEUED");
 }
@@ -77,8 +46,11 @@ std::span<const CommandDefinition> get_command_table() {
   static const CommandDefinitions table = [] {
     CommandDefinitions definitions;
     for (const CommandDefinitions& family :
-         {get_string_commands(), get_hash_commands(), get_list_commands(), get_key_commands(),
-          get_apply_commands(), get_session_commands(), get_server_commands()}) {
+         {get_string_commands(), get_hash_commands(), get_float_commands(), get_list_commands(),
+          get_set_commands(), get_sorted_set_commands(), get_blocking_commands(),
+          get_key_commands(), get_apply_commands(), get_script_commands(), get_channel_commands(),
+          get_scan_commands(), get_transaction_commands(), get_session_commands(),
+          get_server_commands()}) {
       definitions.insert(definitions.end(), family.begin(), family.end());
     }
     return definitions;
@@ -108,6 +80,24 @@ std::optional<Consistency> parse_consistency(std::string_view text) {
   return is_keyword(text, "strong") ? std::optional(Consistency::Strong) : std::nullopt;
 }
 
+void run_definition(Command& command, const CommandDefinition& definition) {
+  const auto count = static_cast<int>(command.arguments.size());
+  if (definition.arity >= 0 ? count != definition.arity : count < -definition.arity) {
+    command.set_arity_error();
+  } else if (command.state.is_resp2_subscriber() && !definition.name.ends_with("subscribe") &&
+             definition.name != "ping" && definition.name != "quit") {
+    command.set_error(
+        fmt::format("ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT "
+                    "/ RESET are allowed in this context",
+                    definition.name));
+  } else if (command.state.transaction && definition.kind == CommandKind::Standalone) {
+    command.set_error(standalone_error);
+  } else {
+    command.map_key_arguments(definition.keys);
+    definition.translate(command);
+  }
+}
+
 Plan translate_command(Arguments arguments, ConnectionState& state,
                        const Environment& environment) {
   Consistency consistency =
@@ -125,19 +115,18 @@ Plan translate_command(Arguments arguments, ConnectionState& state,
     command.set_error(format_unknown_command(arguments[0]));
   } else {
     run_definition(command, *definition);
+    command.finish_plan();
   }
   const bool is_queued = state.transaction && (definition == nullptr ||
                                                definition->kind != CommandKind::TransactionControl);
   if (state.is_read_only && command.plan.has_mutation) {
-    command.set_error("NOPERM reader credentials do not permit a write");
+    command.set_error(reader_error);
   }
   if (is_queued && command.get_error().empty()) {
     queue_command(command);
   }
-  if (environment.requires_idempotency_key && command.plan.is_unsafe_to_resend()) {
-    command.set_error(
-        "ERR this gateway requires an idempotency key for a write that a resend would repeat; "
-        "use APPLY ID");
+  if (command.plan.is_plain_write() && !environment.accepts_plain_writes) {
+    command.set_error(missing_key_error);
   }
   if (!command.get_error().empty()) {
     if (is_queued) {
@@ -146,8 +135,34 @@ Plan translate_command(Arguments arguments, ConnectionState& state,
     return make_error_plan(command.get_error());
   }
   command.plan.protocol = state.protocol;
-  state.has_application_command |= command.plan.is_from_application();
+  // Whether a script writes is known only when it runs, and Transaction then applies these rules.
+  command.plan.has_mutation |= command.plan.procedure && command.plan.procedure->body;
   return std::move(command.plan);
+}
+
+Plan translate_nested_command(Arguments arguments, ConnectionState& state,
+                              const Environment& environment, bool is_read_only) {
+  using enum CommandKind;
+  const CommandDefinition* definition = find_command(arguments[0]);
+  if (definition == nullptr) {
+    return make_error_plan(format_unknown_command(arguments[0]));
+  }
+  if (definition->kind != Read && definition->kind != Write && definition->kind != Local) {
+    return make_error_plan("ERR This Redis command is not allowed from script");
+  }
+  Command command(arguments, Consistency::Strong, state, environment);
+  run_definition(command, *definition);
+  command.finish_plan();
+  if (command.plan.has_mutation && (state.is_read_only || is_read_only)) {
+    command.set_error(is_read_only ? "ERR Write commands are not allowed from read-only scripts."
+                                   : reader_error);
+  } else if (command.plan.has_idempotency_key ||
+             command.plan.action == Plan::Action::FlushSession) {
+    command.set_error("ERR This Redis command is not allowed from script");
+  }
+  command.plan.protocol = state.protocol;
+  return command.get_error().empty() ? std::move(command.plan)
+                                     : make_error_plan(command.get_error());
 }
 
 Plan make_error_plan(std::string_view error) {

@@ -3,18 +3,15 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/latency_histogram.h"
 #include "gateway/command.h"
-#include "gateway/committing_session.h"
-#include "gateway/history_store.h"
-#include "gateway/input_activity.h"
+#include "gateway/pipeline_interruption.h"
 #include "gateway/plan.h"
-#include "gateway/resend_guard.h"
+#include "gateway/procedure.h"
 #include "gateway/resp_parser.h"
 #include "net/tcp_streams.h"
 #include "tandemkv/client.h"
@@ -28,7 +25,6 @@ inline constexpr std::size_t max_output_bytes = 64 * mebibyte;
 struct ConnectionServices {
   const Environment& environment;
   TcpStreams& streams;
-  HistoryStore histories;
   RespParser parser;
   // The gateway calls Connection::resume_after_stall on these soon.
   std::vector<ConnectionId> stalled_connections;
@@ -38,6 +34,9 @@ struct ConnectionServices {
 };
 
 // One Redis client connection and its session. Plans run and are answered in order.
+// Every request is strong, also that of a causal command. A Redis client is a pool of connections
+// that it replaces silently, so no later report of a loss is certain to reach it, and its next
+// command can use any session.
 class Connection {
  public:
   Connection(ConnectionId id, std::uint64_t session_id, ConnectionServices& services);
@@ -47,40 +46,36 @@ class Connection {
 
   // Returns the number of bytes consumed.
   std::size_t handle_input(std::string_view input);
-  // Discards the plans that have not started, since the client may resend them.
+  // The client has closed its side. It may still read replies.
+  void handle_input_end();
+  // The writes that have arrived still run.
   void handle_close();
   // Closes the connection once the client has the reply to the running request.
   void begin_shutdown();
   void resume_after_stall();
-  // Call it periodically.
-  void run_maintenance();
-  // The gateway process did not run for longer than a client's timeout.
-  void handle_process_pause();
 
  private:
   [[nodiscard]] bool is_stream_open() const;
   [[nodiscard]] bool is_queue_full() const;
   [[nodiscard]] bool must_wait_for_output() const;
   void update_reservation();
-  [[nodiscard]] bool has_unanswered_input() const;
-  void update_backlog(bool is_backlogged);
   std::size_t translate_input(std::string_view input);
   void queue_plan(Plan plan);
   void discard_waiting_plans();
-  void record_writes();
 
   void interrupt_pipeline();
-  void mark_interrupted(Plan& plan);
-  void update_interruption();
+  // Replaces the request of plan with error, unless it has none or is already refused.
+  void refuse_plan(Plan& plan, std::string_view error, bool is_indeterminate = false);
+  void look_up_idempotency_key();
 
   void run_plans();
-  // Returns false if the first plan must wait.
+  // These two return false if they must be called again soon.
   bool start_first_plan();
+  bool close_if_finished();
   void submit_plans();
-  // Returns the operation count of the running plans, which is the index of the first condition.
-  std::size_t add_fence_conditions(Request& request);
-  void refuse_running_plans(const Status& status);
-  void handle_reply(const Reply& reply);
+  DetachedTask run_procedure();
+  void abandon_procedure();
+  void handle_reply(const Reply& reply, bool has_write_failed = false);
   // Calls write_reply(plan, writer) for the first plan, unless the connection is closed, and
   // removes that plan.
   void answer_first_plan(const auto& write_reply);
@@ -88,26 +83,23 @@ class Connection {
   const ConnectionId id_;
   ConnectionServices& services_;
   const Clock& clock_;
+  ClientCore& client_;
   ConnectionState state_;
-  InputActivity activity_;
-  ResendGuard guard_;
-  CommittingSession session_;
+  PipelineInterruption interruption_;
+  RequestNumber last_request_number_ = 0;
+  ProcedureContext* procedure_context_ = nullptr;  // While the first plan's procedure runs.
 
   std::deque<Plan> plans_;
   Reservation reservation_;         // Of plans_.
   std::size_t queued_bytes_ = 0;    // Of plans_.
   std::size_t running_count_ = 0;   // The first plans_, which the session is executing.
   std::size_t unmerged_count_ = 0;  // The first plans_, which failed as one request.
-  std::size_t recorded_count_ = 0;  // The first plans_, which have passed guard_.
   Instant transaction_merge_time_;  // The earliest time to merge plans across shards.
 
-  // Set from the failure of a write until the rest of its pipeline has arrived.
-  std::optional<Instant> interruption_time_;
-  Instant interruption_end_time_;  // Commands that arrive before it belong to that pipeline too.
-  Instant stale_input_time_;       // Input that is read before it may have arrived during a pause.
-
-  CloseCause close_cause_ = CloseCause::None;  // Once it is set, no input is translated.
-  bool has_unqueued_input_ = false;  // Unanswered input outside plans_: incomplete or discarded.
+  bool is_closing_ = false;  // No further input is translated.
+  bool is_shutting_down_ = false;
+  bool has_input_ended_ = false;
+  bool has_untranslated_input_ = false;
   bool has_incomplete_command_ = false;  // The stream reserves its memory.
   bool is_stalled_ = false;
   bool is_input_paused_ = false;

@@ -8,9 +8,6 @@ namespace tandemkv::gateway {
 namespace {
 
 constexpr Duration stall_retry_interval = std::chrono::milliseconds(5);
-constexpr Duration maintenance_interval = std::chrono::milliseconds(50);
-// Below the default socket timeout of every stock client that resends.
-constexpr Duration min_process_pause = std::chrono::seconds(2);
 
 std::string make_run_id() {
   std::random_device random;
@@ -28,10 +25,24 @@ Gateway::Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop&
                {.budget = &budget,
                 .handler_bytes = Connection::get_fixed_bytes(),
                 .consumer_pool = MemoryPool::WaitingRequests,
-                .spills_output = true}),
-      environment_{config, loop, client, budget, options.requires_idempotency_key, make_run_id()},
-      services_{environment_, streams_,
-                HistoryStore(environment_.run_id, config.shard_count, client, loop)} {
+                .spills_output = true,
+                .permits_half_close = true}),
+      script_cache_(budget.get_limit(MemoryPool::Input)),
+      script_pool_(loop, budget.get_limit(MemoryPool::Output)),
+      environment_{config,
+                   loop,
+                   client,
+                   budget,
+                   timers_,
+                   key_queues_,
+                   script_cache_,
+                   script_pool_,
+                   channels_,
+                   std::chrono::milliseconds(options.script_timeout_ms),
+                   options.accepts_plain_writes,
+                   make_run_id()},
+      channels_(environment_, streams_),
+      services_{environment_, streams_} {
   loop.add_work_hook([this] { return run_pending_work(); });
 }
 
@@ -51,10 +62,6 @@ void Gateway::begin_shutdown() {
   }
 }
 
-bool Gateway::is_drained() const {
-  return connections_.empty() && !services_.histories.has_pending_request();
-}
-
 void Gateway::add_metrics(MetricList& list) const {
   environment_.memory_budget.add_metrics(list);
   list.add_histogram("gateway_command_seconds", "Time from reading a command to its reply",
@@ -68,7 +75,6 @@ void Gateway::add_metrics(MetricList& list) const {
 }
 
 void Gateway::handle_open(ConnectionId id) {
-  detect_process_pause();
   std::string error;
   if (streams_.get_rights(id) == no_rights) {
     error = "NOPERM the certificate has no client right";
@@ -90,52 +96,31 @@ void Gateway::handle_open(ConnectionId id) {
 }
 
 std::size_t Gateway::handle_input(ConnectionId id, std::string_view input) {
-  detect_process_pause();
   return connections_.at(id).handle_input(input);
 }
+
+void Gateway::handle_input_end(ConnectionId id) { connections_.at(id).handle_input_end(); }
 
 void Gateway::handle_close(ConnectionId id, const Status& /*reason*/) {
   connections_.at(id).handle_close();
 }
 
-// While there are connections, maintenance makes the loop iterate.
-void Gateway::detect_process_pause() {
-  const Instant time = loop_.get_time();
-  if (time - std::exchange(iteration_time_, time) >= min_process_pause) {
-    for (auto& [id, connection] : connections_) {
-      connection.handle_process_pause();
-    }
-  }
-}
-
 Instant Gateway::run_pending_work() {
-  detect_process_pause();
-  const Instant time = loop_.get_time();
-  if (time >= maintenance_time_) {
-    maintenance_time_ = time + maintenance_interval;
-    for (auto& [id, connection] : connections_) {
-      connection.run_maintenance();
-    }
-    services_.histories.run_maintenance();
-  }
   for (const ConnectionId id : std::exchange(services_.stalled_connections, {})) {
     if (const auto entry = connections_.find(id); entry != connections_.end()) {
       entry->second.resume_after_stall();
     }
   }
-  services_.histories.submit_requests();
-  Instant deadline = environment_.client.run_pending_work();
+  timers_.resume_due_procedures(loop_.get_time());
+  const Instant client_deadline = environment_.client.run_pending_work();
+  const Instant deadline = std::min(client_deadline, timers_.get_deadline());
   for (const ConnectionId id : std::exchange(services_.finished_connections, {})) {
     connections_.erase(id);
   }
   environment_.connection_count = connections_.size();
-  if (services_.histories.needs_maintenance()) {
-    deadline = std::min(deadline, maintenance_time_);
-  }
-  if (!services_.stalled_connections.empty()) {
-    deadline = std::min(deadline, time + stall_retry_interval);
-  }
-  return services_.histories.has_scheduled_request() ? time : deadline;
+  return services_.stalled_connections.empty()
+             ? deadline
+             : std::min(deadline, loop_.get_time() + stall_retry_interval);
 }
 
 }  // namespace tandemkv::gateway

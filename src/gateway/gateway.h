@@ -8,7 +8,10 @@
 #include <string_view>
 
 #include "client/client_core.h"
+#include "gateway/channel_hub.h"
 #include "gateway/connection.h"
+#include "gateway/script_cache.h"
+#include "gateway/script_pool.h"
 #include "net/tcp_streams.h"
 #include "runtime/event_loop.h"
 
@@ -16,7 +19,8 @@ namespace tandemkv::gateway {
 
 struct GatewayOptions {
   std::size_t max_connection_count = 10000;
-  bool requires_idempotency_key = false;
+  std::uint32_t script_timeout_ms = 5000;
+  bool accepts_plain_writes = false;  // The option --at-least-once.
 };
 
 // Serves the Redis protocol with one session of client for each connection. Not thread-safe.
@@ -28,29 +32,32 @@ class Gateway final : private StreamHandler {
 
   // See TcpStreams::start_listening.
   Result<std::uint16_t> start_listening(const std::string& address);
-  // Answers the running requests, closes all connections and stores their histories.
+  // Answers the running requests and closes all connections.
   void begin_shutdown();
-  [[nodiscard]] bool is_drained() const;
+  [[nodiscard]] bool is_drained() const { return connections_.empty(); }
   void add_metrics(MetricList& list) const;
 
  private:
   void handle_open(ConnectionId id) override;
   std::size_t handle_input(ConnectionId id, std::string_view input) override;
+  void handle_input_end(ConnectionId id) override;
   void handle_close(ConnectionId id, const Status& reason) override;
   Instant run_pending_work();
-  void detect_process_pause();
 
   const GatewayOptions options_;
   EventLoop& loop_;
   TcpStreams streams_;
+  ProcedureTimers timers_;
+  KeyQueues key_queues_;
+  ScriptCache script_cache_;
+  ScriptPool script_pool_;
   Environment environment_;
+  ChannelHub channels_;
   ConnectionServices services_;
   // Includes closed connections until their requests have finished.
   absl::node_hash_map<ConnectionId, Connection> connections_;
   SessionId last_session_id_ = 0;
   std::uint64_t refused_connection_count_ = 0;
-  Instant maintenance_time_;  // When maintenance is next due.
-  Instant iteration_time_;    // Of the last loop iteration.
   bool is_shutting_down_ = false;
 };
 

@@ -1,9 +1,10 @@
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <limits>
 
 #include "common/keys.h"
-#include "gateway/command_table.h"
-#include "gateway/record_layout.h"
+#include "gateway/collections.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -40,12 +41,14 @@ void translate_exists(Command& command) {
 void translate_type(Command& command) {
   const std::string_view key = command.arguments[1];
   command.add_conditional({RequirePrefix, key}, [&] {
-    command.add_operation({GetSize, key, content_field});
-    command.add_operation({GetSize, key, order_field});
+    command.add_conditional({RequireExists, key, content_field}, [&] {
+      command.add_operation({Get, key, marker_field});
+    });
   });
   command.plan.format_reply = [](Results results, RespWriter& writer) {
-    if (results[1].value) {
-      writer.write_status(results[2].value ? "list" : "string");
+    if (!results[1].is_skipped) {
+      const std::string marker = results[2].value.value_or("string");
+      writer.write_status(marker.ends_with("_first") ? "list" : marker);
     } else {
       writer.write_status(results[0].is_skipped ? "none" : "hash");
     }
@@ -117,6 +120,84 @@ void translate_ttl(Command& command) {
   };
 }
 
+// How RENAME copies a type.
+struct CopyMethod {
+  std::string_view type;
+  const char* size_command;  // Null for a string.
+  const char* read_command;  // Words, of which the key becomes the second.
+  const char* write_command;
+  std::int64_t field_count;  // Of the record, or 0 if any.
+};
+
+constexpr std::array copy_methods{CopyMethod{"string", nullptr, "mget", "set", 1},
+                                  CopyMethod{"hash", "hlen", "hgetall", "hmset", 0},
+                                  CopyMethod{"list", "llen", "lrange 0 -1", "rpush", 2},
+                                  CopyMethod{"set", "scard", "smembers", "sadd", 2},
+                                  CopyMethod{"zset", "zcard", "zrange 0 -1 withscores", "zadd", 2}};
+
+// Returns the command that creates target with the contents of source.
+Task<Words> make_copy_command(Transaction& transaction, const std::string& source,
+                              const std::string& type, const std::string& target) {
+  constexpr const char* native_error =
+      "ERR RENAME cannot copy the lists, sets or other fields that a native client has added";
+  const auto* method = std::ranges::find(copy_methods, type, &CopyMethod::type);
+  const std::function<void(Command&)> count_fields = [&](Command& command) {
+    command.reply_with_integer(command.add_operation({CountPrefix, source}));
+  };
+  const RespValue field_count = co_await transaction.run_handler({}, count_fields);
+  if (method == copy_methods.end() ||
+      (method->field_count != 0 && method->field_count != field_count.get_integer())) {
+    throw CommandError{native_error};
+  }
+  if (method->size_command != nullptr) {
+    const RespValue size = co_await transaction.run_command(method->size_command, source);
+    if (size.get_integer() > max_copied_item_count) {
+      throw CommandError{fmt::format("ERR RENAME would copy {} items; it copies at most {}",
+                                     size.text, max_copied_item_count)};
+    }
+  }
+  Words read = absl::StrSplit(method->read_command, ' ');
+  read.insert(read.begin() + 1, source);
+  RespValue contents = co_await transaction.run_command(std::move(read));
+  if (type == "zset") {
+    std::ranges::reverse(contents.elements);  // Each score then precedes its member.
+  }
+  Words write{method->write_command, target};
+  for (RespValue& item : contents.elements) {
+    if (item.type != RespValue::Type::Bulk) {
+      throw CommandError{native_error};
+    }
+    write.push_back(std::move(item.text));
+  }
+  co_return write;
+}
+
+// The keys may be on different shards, so the contents are copied.
+template <bool requires_new_key>
+Task<> rename_key(Transaction& transaction, const Words& arguments, RespWriter& writer) {
+  const std::string& source = arguments[1];
+  const std::string& target = arguments[2];
+  const RespValue type = co_await transaction.run_command("type", source);
+  if (type.text == "none") {
+    throw CommandError{"ERR no such key"};
+  }
+  bool is_moved = source != target;
+  if (requires_new_key) {
+    const RespValue count = co_await transaction.run_command("exists", target);
+    is_moved = count.get_integer() == 0;
+  }
+  if (is_moved) {
+    const RespValue deadline = co_await transaction.run_command("pexpiretime", source);
+    Words write = co_await make_copy_command(transaction, source, type.text, target);
+    co_await transaction.run_command("del", source, target);
+    co_await transaction.run_command(std::move(write));
+    if (deadline.get_integer() > 0) {
+      co_await transaction.run_command("pexpireat", target, deadline.text);
+    }
+  }
+  requires_new_key ? writer.write_integer(is_moved ? 1 : 0) : writer.write_status("OK");
+}
+
 }  // namespace
 
 CommandDefinitions get_key_commands() {
@@ -135,6 +216,8 @@ CommandDefinitions get_key_commands() {
       {"expireat", -3, Write, first_key, translate_expire<absolute_seconds>},
       {"pexpireat", -3, Write, first_key, translate_expire<absolute_milliseconds>},
       {"persist", 2, Write, first_key, translate_persist},
+      {"rename", 3, Write, two_keys, translate_write_procedure<rename_key<false>, 2>},
+      {"renamenx", 3, Write, two_keys, translate_write_procedure<rename_key<true>, 2>},
   };
 }
 

@@ -16,8 +16,7 @@ constexpr std::size_t min_transaction_write_count = 4;
 
 Merge select_merge(const std::deque<Plan>& plans, MergePolicy policy) {
   const Plan& first = plans.front();
-  const bool permits_transaction =
-      policy.permits_transaction && !first.is_causal() && first.has_mutation;
+  const bool permits_transaction = policy.permits_transaction && first.has_mutation;
   std::size_t plan_count = 0;
   std::size_t single_shard_count = 0;
   std::size_t write_count = 0;
@@ -28,13 +27,11 @@ Merge select_merge(const std::deque<Plan>& plans, MergePolicy policy) {
     byte_count += plan.byte_count;
     const bool is_single_shard =
         single_shard_count == plan_count && plan.shard == first.shard && !plan.spans_shards;
-    const bool is_ready = plan.refusal.empty() && !plan.is_interrupted &&
-                          (!plan.needs_resend_guard() ||
-                           plan.history_index.value_or(UINT64_MAX) < policy.stored_end_index);
     // An idempotency key covers its whole request, so its plan is submitted alone.
-    if (!is_ready || plan.has_idempotency_key || plan.action != Plan::Action::SubmitRequest ||
-        plan.is_causal() != first.is_causal() || operation_count > max_merged_operation_count ||
-        byte_count > max_merged_bytes || (!is_single_shard && !permits_transaction)) {
+    if (!plan.refusal.empty() || plan.has_idempotency_key ||
+        plan.action != Plan::Action::SubmitRequest ||
+        operation_count > max_merged_operation_count || byte_count > max_merged_bytes ||
+        (!is_single_shard && !permits_transaction)) {
       break;
     }
     ++plan_count;

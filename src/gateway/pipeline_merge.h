@@ -4,7 +4,6 @@
 // journal/gateway-pipelines.md has the measurements behind this policy.
 
 #include <cstddef>
-#include <cstdint>
 #include <deque>
 
 #include "gateway/plan.h"
@@ -13,8 +12,6 @@ namespace tandemkv::gateway {
 
 struct MergePolicy {
   bool permits_transaction = true;
-  // Plans from this Plan::history_index on are not yet stored, and may not run.
-  std::uint64_t stored_end_index = UINT64_MAX;
 };
 
 struct Merge {

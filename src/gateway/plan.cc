@@ -22,13 +22,12 @@ std::string format_status(const Status& status, bool has_mutation) {
     case ErrorCode::Conflict:
     case ErrorCode::Unavailable:
     case ErrorCode::Overloaded:
+    case ErrorCode::RolledBack:
       return fmt::format("TRYAGAIN {}: {}", get_error_name(code), message);
     case ErrorCode::Indeterminate:
       return fmt::format("INDETERMINATE the command may have been applied: {}", message);
     case ErrorCode::Duplicate:
       return fmt::format("DUPLICATE {}", message);
-    case ErrorCode::RolledBack:
-      return "ROLLEDBACK 0 acknowledged writes were lost, but a failover undid this command";
     case ErrorCode::Unauthorized:
       return fmt::format("NOPERM {}", message);
     case ErrorCode::Ok:
@@ -78,11 +77,14 @@ void Plan::write_failure(const Reply& reply, RespWriter& writer) const {
   } else {
     error = format_status(reply.status, has_mutation);
   }
-  if (is_multi_block && (is_condition_failed || reply.status.code == ErrorCode::Duplicate ||
-                         reply.status.code == ErrorCode::InvalidArgument)) {
-    error.insert(0, "EXECABORT Transaction discarded because of: ");
-  }
-  writer.write_error(error);
+  const bool is_final = is_condition_failed || reply.status.code == ErrorCode::Duplicate ||
+                        reply.status.code == ErrorCode::InvalidArgument;
+  writer.write_error(is_final ? format_error(error) : error);
+}
+
+std::string Plan::format_error(std::string_view error) const {
+  return fmt::format("{}{}", is_multi_block ? "EXECABORT Transaction discarded because of: " : "",
+                     error);
 }
 
 void append_operations(Request& destination, const Request& source) {
@@ -100,6 +102,9 @@ Plan combine_transaction(std::vector<Plan> plans) {
   combined.is_multi_block = true;
   for (Plan& plan : plans) {
     combined.byte_count += plan.byte_count;
+    combined.has_idempotency_key |= plan.has_idempotency_key;
+    combined.refuses_repeat |= plan.refuses_repeat;
+    append_operations(combined.request, std::exchange(plan.request, Request()));
     if (plan.operation_count == 0) {
       continue;
     }
@@ -107,17 +112,14 @@ Plan combine_transaction(std::vector<Plan> plans) {
       combined.action = Plan::Action::SubmitRequest;
       combined.shard = plan.shard;
     }
-    append_operations(combined.request, std::exchange(plan.request, Request()));
     for (const FailureRule& rule : plan.failure_rules) {
       combined.failure_rules.emplace_back(rule).operation_index += combined.operation_count;
     }
     combined.operation_count += plan.operation_count;
     combined.spans_shards |= plan.spans_shards || plan.shard != combined.shard;
     combined.has_mutation |= plan.has_mutation;
-    combined.is_idempotent &= plan.is_idempotent;
-    combined.has_idempotency_key |= plan.has_idempotency_key;
-    combined.refuses_repeat |= plan.refuses_repeat;
   }
+  combined.has_mutation |= combined.has_idempotency_key && combined.operation_count > 0;
   combined.format_reply = [parts = std::make_shared<std::vector<Plan>>(std::move(plans))](
                               Results results, RespWriter& writer) {
     writer.write_array_header(parts->size());

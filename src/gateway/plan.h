@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -15,6 +16,8 @@
 #include "tandemkv/request.h"
 
 namespace tandemkv::gateway {
+
+struct Procedure;
 
 // The results of one plan's operations.
 using Results = std::span<const OperationResult>;
@@ -35,6 +38,7 @@ struct Plan {
     WriteReply,     // Writes encoded_reply.
     SubmitRequest,  // Submits request, then calls format_reply.
     FlushSession,   // Waits until the session's writes are committed, then calls format_reply.
+    RunProcedure,   // Runs procedure, which returns the reply.
     Close,          // Writes encoded_reply and closes the connection.
   };
 
@@ -42,14 +46,12 @@ struct Plan {
 
   [[nodiscard]] bool is_causal() const { return request.get_consistency() == Consistency::Causal; }
   [[nodiscard]] bool uses_session() const {
-    return action == Action::SubmitRequest || action == Action::FlushSession;
+    return action != Action::WriteReply && action != Action::Close;
   }
-  // False for the commands with which a client library sets up a connection.
-  [[nodiscard]] bool is_from_application() const { return uses_session() || is_ping; }
-  [[nodiscard]] bool needs_resend_guard() const { return has_mutation && !has_idempotency_key; }
-  // Whether --require-idempotency-key refuses this plan.
-  [[nodiscard]] bool is_unsafe_to_resend() const { return !is_idempotent && !has_idempotency_key; }
+  [[nodiscard]] bool is_plain_write() const { return has_mutation && !has_idempotency_key; }
 
+  // Returns the reply text for an error that prevents all effects of the plan.
+  [[nodiscard]] std::string format_error(std::string_view error) const;
   void write_success(Results results, RespWriter& writer) const;
   // Precondition: !reply.is_ok().
   void write_failure(const Reply& reply, RespWriter& writer) const;
@@ -62,23 +64,18 @@ struct Plan {
   std::size_t byte_count = 0;  // Of request and encoded_reply, as translated.
   ReplyFormatter format_reply;
   std::vector<FailureRule> failure_rules;
+  std::shared_ptr<Procedure> procedure;
   ShardId shard{};  // Of the first operation.
   bool spans_shards = false;
   bool has_mutation = false;
-  bool is_idempotent = true;
   bool is_multi_block = false;
-  bool is_ping = false;
   bool has_idempotency_key = false;
   bool refuses_repeat = false;  // APPLY ID key NX: a repeat of a success gets DUPLICATE.
 
-  // Set by the connection and its ResendGuard.
+  // Set by the connection.
   Instant arrival_time;
-  std::uint64_t fingerprint = 0;
-  std::optional<std::uint64_t> history_index;
-  bool is_in_first_pipeline = false;
-  bool may_be_applied = false;  // Despite its refusal.
-  bool is_interrupted = false;  // It was sent before the client could read the error of a write.
-  std::string refusal;          // If not empty, the error that is sent instead of running the plan.
+  std::string refusal;  // If not empty, the error that is sent instead of running the plan.
+  bool needs_key_lookup = false;  // refusal holds only if request finds the idempotency key unused.
 };
 
 // Returns the error reply for a request that failed with status.

@@ -4,7 +4,7 @@
 
 #include <limits>
 
-#include "client/client_core.h"
+#include "common/check.h"
 
 namespace tandemkv::gateway {
 
@@ -19,14 +19,7 @@ void require_string(Command& command, std::string_view key) {
   command.add_conditional({RequireAbsent, key, content_field}, [&] {
     command.add_guard({RequireNoPrefix, key}, wrong_type_error);
   });
-  command.add_guard({RequireAbsent, key, order_field}, wrong_type_error);
-}
-
-void require_list(Command& command, std::string_view key) {
-  command.add_conditional({RequirePrefix, key}, [&] {
-    command.add_guard({RequireExists, key, content_field}, wrong_type_error);
-    command.add_guard({RequireExists, key, order_field}, wrong_type_error);
-  });
+  command.add_guard({RequireAbsent, key, marker_field}, wrong_type_error);
 }
 
 std::size_t add_existence_read(Command& command, std::string_view key,
@@ -46,18 +39,8 @@ std::size_t add_increment(Command& command, std::string_view key, std::string_vi
   return command.add_operation({Increment, key, field, {}, amount});
 }
 
-bool can_write_whole_record(const Command& command) {
-  return !command.plan.is_causal() || !command.environment.client.has_strong_only_fields();
-}
-
 void add_deadline_removal(Command& command, std::string_view key) {
-  if (can_write_whole_record(command)) {
-    command.add_operation({ExpireAt, key});
-  } else {
-    command.add_guard({RequireExpiryAtLeast, key, {}, {}, IntegerLimits::max()},
-                      "ERR a causal command cannot remove an expiry deadline in a cluster with "
-                      "strong_only_fields; use the STRONG prefix");
-  }
+  command.add_operation({ExpireAt, key});
 }
 
 Deadline parse_deadline(Command& command, std::string_view text, TimeFormat format,

@@ -4,7 +4,8 @@
 //
 //   hash     The record's own fields. It has no content_field.
 //   string   content_field holds the bytes.
-//   list     content_field holds the list, and order_field says at which end commands push.
+//   others   content_field holds the list, set or sorted set. marker_field holds "set", "zset", or
+//            the order in which a list is stored.
 
 #include <cstddef>
 #include <cstdint>
@@ -14,8 +15,10 @@
 
 namespace tandemkv::gateway {
 
+// Of the records that hold scripts, published messages and the databases from 1 on.
+inline constexpr std::string_view gateway_record_prefix = "tandemkv:redis:";
 inline constexpr std::string_view content_field;
-inline constexpr std::string_view order_field = "list_order";
+inline constexpr std::string_view marker_field = "list_order";
 inline constexpr std::string_view wrong_type_error =
     "WRONGTYPE Operation against a key holding the wrong kind of value";
 
@@ -23,7 +26,6 @@ inline constexpr std::string_view wrong_type_error =
 // cell, so that commands on different fields of a record do not conflict.
 void require_hash(Command& command, std::string_view key);
 void require_string(Command& command, std::string_view key);
-void require_list(Command& command, std::string_view key);
 
 // Returns the index of a result that is_skipped if key does not exist, followed by that of
 // deadline_read.
@@ -34,9 +36,6 @@ std::size_t add_existence_read(Command& command, std::string_view key,
 std::size_t add_increment(Command& command, std::string_view key, std::string_view field,
                           std::int64_t amount, std::string_view non_integer_error);
 
-// False for a causal command in a cluster with strong-only fields.
-bool can_write_whole_record(const Command& command);
-// Removes the deadline of key. Unless can_write_whole_record, fails the command if there is one.
 void add_deadline_removal(Command& command, std::string_view key);
 
 struct TimeFormat {

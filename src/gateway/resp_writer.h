@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <charconv>
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
@@ -13,10 +15,20 @@ namespace tandemkv::gateway {
 
 enum class Protocol : std::uint8_t { Resp2 = 2, Resp3 = 3 };
 
+// As %.17g.
+inline std::string format_double(double value) {
+  std::array<char, 32> text;
+  return {text.data(),
+          std::to_chars(text.begin(), text.end(), value, std::chars_format::general, 17).ptr};
+}
+
 // Appends replies to a buffer. An aggregate's header must be followed by its elements.
 class RespWriter {
  public:
   RespWriter(ByteBuffer& output, Protocol protocol) : output_(output), protocol_(protocol) {}
+
+  [[nodiscard]] bool is_resp3() const { return protocol_ == Protocol::Resp3; }
+  [[nodiscard]] std::size_t get_byte_count() const { return output_.get_size(); }
 
   void write_status(std::string_view text) { write_line('+', text); }
   // text starts with an upper-case error code.
@@ -29,6 +41,13 @@ class RespWriter {
     output_.append_bytes(bytes);
     output_.append_bytes("\r\n");
   }
+  void write_double(double value) {
+    const std::string text = format_double(value);
+    is_resp3() ? write_line(',', text) : write_bulk(text);
+  }
+  void write_null_array() { output_.append_bytes(is_resp3() ? "_\r\n" : "*-1\r\n"); }
+  void write_set_header(std::size_t count) { write_header(is_resp3() ? '~' : '*', count); }
+  void write_push_header(std::size_t count) { write_header(is_resp3() ? '>' : '*', count); }
   void write_array_header(std::size_t element_count) { write_header('*', element_count); }
   void write_map_header(std::size_t entry_count) {
     write_header(is_resp3() ? '%' : '*', is_resp3() ? entry_count : 2 * entry_count);
@@ -43,8 +62,6 @@ class RespWriter {
   void write_encoded(std::string_view bytes) { output_.append_bytes(bytes); }
 
  private:
-  [[nodiscard]] bool is_resp3() const { return protocol_ == Protocol::Resp3; }
-
   void write_header(char marker, auto number) {
     const fmt::format_int digits(number);
     output_.append_byte(marker);

@@ -5,6 +5,7 @@
 
 #include "common/keys.h"
 #include "gateway/command_table.h"
+#include "gateway/database_prefix.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -69,8 +70,10 @@ void translate_hello(Command& command) {
 }
 
 void translate_ping(Command& command) {
-  command.plan.is_ping = true;
-  if (command.arguments.size() == 1) {
+  if (command.state.is_resp2_subscriber() && command.arguments.size() <= 2) {
+    command.get_writer().write_bulk_array(std::array<std::string_view, 2>{
+        "pong", command.arguments.size() == 2 ? command.arguments[1] : ""});
+  } else if (command.arguments.size() == 1) {
     command.get_writer().write_status("PONG");
   } else if (command.arguments.size() == 2) {
     command.get_writer().write_bulk(command.arguments[1]);
@@ -79,14 +82,23 @@ void translate_ping(Command& command) {
   }
 }
 
+void translate_time(Command& command) {
+  const auto time_us = command.environment.clock.get_wall_time() / std::chrono::microseconds(1);
+  command.get_writer().write_bulk_array(std::array{std::to_string(time_us / std::micro::den),
+                                                   std::to_string(time_us % std::micro::den)});
+}
+
 void translate_quit(Command& command) {
   command.plan.action = Plan::Action::Close;
   command.reply_ok();
 }
 
 void translate_select(Command& command) {
-  if (command.parse_integer_argument(command.arguments[1]) != 0) {
+  const std::int64_t database = command.parse_integer_argument(command.arguments[1]);
+  if (database < 0 || database >= database_count) {
     command.set_error("ERR DB index is out of range");
+  } else if (command.get_error().empty()) {
+    command.state.database = static_cast<int>(database);
   }
   command.reply_ok();
 }
@@ -105,9 +117,6 @@ void translate_client(Command& command) {
   } else if (is_subcommand("id", 2)) {
     command.get_writer().write_integer(static_cast<std::int64_t>(command.state.id));
   } else if (is_subcommand("setinfo", 4)) {
-    if (is_keyword(command.arguments[2], "lib-name")) {
-      command.state.library = &find_client_library(command.arguments[3]);
-    }
     command.reply_ok();
   } else {
     reject_subcommand(command);
@@ -116,12 +125,6 @@ void translate_client(Command& command) {
 
 // Returns all sections, whichever the arguments name.
 void translate_info(Command& command) {
-  // Older versions of ioredis send no name, but this readiness check, in lower case.
-  if (ConnectionState& state = command.state;
-      state.library->name.empty() && !state.has_application_command &&
-      command.arguments.size() == 1 && command.arguments[0] == "info") {
-    state.library = &find_client_library("ioredis");
-  }
   const Environment& environment = command.environment;
   command.get_writer().write_bulk(fmt::format(
       "# Server\r\nredis_version:{}\r\nredis_mode:standalone\r\nserver_name:tandemkv\r\n"
@@ -136,12 +139,13 @@ void translate_info(Command& command) {
 
 void translate_config(Command& command) {
   using Parameter = std::pair<std::string_view, std::string_view>;
-  constexpr std::array parameters{Parameter{"save", ""},
-                                  Parameter{"appendonly", "yes"},
-                                  Parameter{"databases", "1"},
-                                  Parameter{"timeout", "0"},
-                                  Parameter{"replica-read-only", "yes"},
-                                  Parameter{"slave-read-only", "yes"}};
+  const std::string databases = std::to_string(database_count);
+  const std::array parameters{Parameter{"save", ""},
+                              Parameter{"appendonly", "yes"},
+                              Parameter{"databases", databases},
+                              Parameter{"timeout", "0"},
+                              Parameter{"replica-read-only", "yes"},
+                              Parameter{"slave-read-only", "yes"}};
   const Arguments names = command.arguments.subspan(2);
   if (names.empty() || !is_keyword(command.arguments[1], "get")) {
     reject_subcommand(command);
@@ -217,6 +221,7 @@ CommandDefinitions get_server_commands() {
       {"auth", -2, Standalone, {}, reject_password},
       {"ping", -1, Local, {}, translate_ping},
       {"echo", 2, Local, {}, translate_ping},
+      {"time", 1, Local, {}, translate_time},
       {"quit", -1, TransactionControl, {}, translate_quit},
       {"select", 2, Local, {}, translate_select},
       {"client", -2, Standalone, {}, translate_client},

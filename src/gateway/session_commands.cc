@@ -1,4 +1,4 @@
-// Transactions, consistency and the session of a connection.
+// The consistency and the session of a connection.
 
 #include <utility>
 
@@ -9,33 +9,6 @@
 
 namespace tandemkv::gateway {
 namespace {
-
-void translate_multi(Command& command) {
-  if (command.state.transaction) {
-    command.set_error("ERR MULTI calls can not be nested");
-    return;
-  }
-  command.state.transaction = OpenTransaction{command.plan.request.get_consistency()};
-  command.reply_ok();
-}
-
-void translate_exec(Command& command) {
-  std::optional<OpenTransaction> transaction = std::exchange(command.state.transaction, {});
-  if (!transaction) {
-    command.set_error("ERR EXEC without MULTI");
-  } else if (transaction->has_error) {
-    command.set_error("EXECABORT Transaction discarded because of previous errors.");
-  } else {
-    command.plan = combine_transaction(std::move(transaction->plans));
-  }
-}
-
-void translate_discard(Command& command) {
-  if (!std::exchange(command.state.transaction, {})) {
-    command.set_error("ERR DISCARD without MULTI");
-  }
-  command.reply_ok();
-}
 
 void translate_consistency(Command& command) {
   Consistency& consistency = command.state.default_consistency;
@@ -85,10 +58,10 @@ void translate_session(Command& command) {
   const Environment& environment = command.environment;
   if (arguments.size() == 3 && is_keyword(arguments[1], "require")) {
     if (arguments[2] != get_session_id(command)) {
-      command.set_error(fmt::format(
-          "UNCONFIRMED this connection is not session {}, whose unflushed causal writes "
-          "may be lost and whose unanswered commands may have been applied",
-          quote_bytes(arguments[2])));
+      command.set_error(
+          fmt::format("UNCONFIRMED this connection is not session {}, whose unanswered commands "
+                      "may have been applied",
+                      quote_bytes(arguments[2])));
     }
     command.reply_ok();
   } else if (command.state.transaction) {
@@ -123,9 +96,6 @@ void translate_wait(Command& command) {
 CommandDefinitions get_session_commands() {
   using enum CommandKind;
   return {
-      {"multi", 1, TransactionControl, {}, translate_multi},
-      {"exec", 1, TransactionControl, {}, translate_exec},
-      {"discard", 1, TransactionControl, {}, translate_discard},
       {"causal", -2, Local, {}, reject_prefix},
       {"strong", -2, Local, {}, reject_prefix},
       {"consistency", -1, Standalone, {}, translate_consistency},

@@ -65,16 +65,13 @@ std::size_t add_string_read(Command& command, OperationKind kind = Get) {
   return command.add_operation({kind, command.arguments[1], content_field});
 }
 
-// Replaces a record of any type where DeleteRecord is permitted, and otherwise only a string.
+// Replaces a record of any type, but with KEEPTTL only a string.
 void add_string_write(Command& command, std::string_view key, std::string_view value,
                       const SetOptions& options = {}) {
   if (options.keeps_deadline) {
     require_string(command, key);
-  } else if (can_write_whole_record(command)) {
-    command.add_operation({DeleteRecord, key});
   } else {
-    require_string(command, key);
-    add_deadline_removal(command, key);
+    command.add_operation({DeleteRecord, key});
   }
   command.add_operation({Set, key, content_field, value});
   if (options.deadline) {
@@ -146,7 +143,7 @@ void translate_strlen(Command& command) {
 
 void translate_mget(Command& command) {
   for (const std::string_view key : command.arguments.subspan(1)) {
-    command.add_conditional({RequireAbsent, key, order_field}, [&] {
+    command.add_conditional({RequireAbsent, key, marker_field}, [&] {
       command.add_operation({Get, key, content_field});
     });
   }
@@ -161,6 +158,10 @@ void translate_mget(Command& command) {
 template <bool requires_new_keys>
 void translate_mset(Command& command) {
   const Arguments arguments = command.arguments;
+  // The reply 0 is a failed request, which would abort the block.
+  if (requires_new_keys && command.state.transaction) {
+    command.set_error(standalone_error);
+  }
   if (arguments.size() % 2 == 0) {
     command.set_arity_error();
     return;
@@ -209,8 +210,7 @@ CommandDefinitions get_string_commands() {
       {"getdel", 2, Write, first_key, translate_getdel},
       {"getex", -2, Write, first_key, translate_getex},
       {"mset", -3, Write, key_value_pairs, translate_mset<false>},
-      // Its reply 0 is a failed request, which would abort a transaction.
-      {"msetnx", -3, Standalone, key_value_pairs, translate_mset<true>},
+      {"msetnx", -3, Write, key_value_pairs, translate_mset<true>},
       {"incr", 2, Write, first_key, translate_increment<1>},
       {"incrby", 3, Write, first_key, translate_increment<1>},
       {"decr", 2, Write, first_key, translate_increment<-1>},

@@ -1,57 +1,84 @@
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
 #include <map>
+#include <utility>
+#include <vector>
 
-#include "common/types.h"
-#include "runtime/memory_budget.h"
+#include "net/connection_table.h"
+#include "net/inbound_policy.h"
 
 namespace tandemkv {
 
-// Shares the descriptors and MemoryPool::Connections among inbound connections.
+// B6: decides which inbound connections stay open, by their descriptors and their memory.
 //
-// Files and outbound connections keep a reserve that no inbound connection can take. Clients may
-// take only a part of the rest. A new connection is always accepted, since it may be a peer's or an
-// operator's: at the capacity it displaces the oldest one that has not identified itself.
+// Files and outbound connections keep a reserve of descriptors, and clients may take only a part of
+// the rest. A new connection is always accepted, since it may be a peer's or an operator's: at the
+// capacity it displaces the oldest one that has not identified itself. A connection is also closed
+// if it holds memory that others need. That includes the kernel's memory for its socket, which a
+// cgroup counts and which only a close frees.
 class ConnectionLimiter {
  public:
-  // The state of one connection. A default one does not count.
-  struct Ticket {
-    enum class Kind : std::uint8_t { None, Unidentified, Client, Reserved };
-    Kind kind = Kind::None;
-    std::uint64_t sequence = 0;
-  };
+  // A connection is stalled if it transfers less than min_progress_bytes in stall_timeout.
+  static constexpr Duration stall_timeout = std::chrono::seconds(1);
+  static constexpr std::size_t min_progress_bytes = 256 * kibibyte;
 
-  ConnectionLimiter(MemoryBudget& budget, std::size_t connection_bytes,
+  ConnectionLimiter(const InboundPolicy& policy, std::size_t connection_bytes,
                     std::size_t descriptor_limit);
 
-  Ticket add_connection(ConnectionId connection, int descriptor);
-  // Returns the connection to close if there is one too many, or else None.
-  [[nodiscard]] ConnectionId find_displaced_connection() const;
-  // Returns false, and changes nothing, if clients are at their limit.
-  bool admit_client(Ticket& ticket);
-  void admit_to_reserve(Ticket& ticket);
-  void remove_connection(Ticket& ticket);
+  [[nodiscard]] InputScheduler& get_input_scheduler() { return input_scheduler_; }
 
-  [[nodiscard]] std::size_t get_max_client_count() const;
+  // Returns the connection that it displaces, which the caller closes, or else None.
+  ConnectionId add_connection(TcpConnection& connection, int descriptor);
+  // Returns false if clients are at their limit.
+  bool admit_client(TcpConnection& connection);
+  void admit_to_reserve(TcpConnection& connection);
+  void remove_connection(TcpConnection& connection) { set_kind(connection, InboundKind::None); }
+  // Call it after each send, and when connection stops being read.
+  void record_output(TcpConnection& connection);
+
+  // Moves the largest outputs to files if their pool is full.
+  void spill_output(const ConnectionTable::Slots& connections, BufferPool& pool, Instant now);
+  // Returns the connections whose memory is needed, each with the reason. The caller closes them.
+  std::vector<std::pair<ConnectionId, const char*>> find_excess_connections(
+      const ConnectionTable::Slots& connections, Instant now);
+  // The time for the next call of find_excess_connections.
+  [[nodiscard]] Instant get_deadline() const {
+    return input_scheduler_.has_waiters() || is_output_scarce() ||
+                   socket_bytes_ > budget_.get_socket_limit()
+               ? next_check_time_
+               : Instant::max();
+  }
 
  private:
-  [[nodiscard]] std::size_t get_capacity() const;
+  // From then on, AdmissionControl refuses the largest results.
+  [[nodiscard]] bool is_output_scarce() const {
+    return !spills_output_ && budget_.get_used_bytes(MemoryPool::Output) >=
+                                  budget_.get_limit(MemoryPool::Output) / 8 + 1;
+  }
+
   [[nodiscard]] std::size_t get_connection_count() const {
     return unidentified_connections_.size() + client_count_ + reserved_count_;
   }
-  void set_kind(Ticket& ticket, Ticket::Kind kind);
+  [[nodiscard]] std::size_t get_capacity() const;
+  void set_kind(TcpConnection& connection, InboundKind kind);
+  void limit_socket_buffers(TcpConnection& connection) const;
+  void estimate_socket_memory(TcpConnection& connection);
 
-  const MemoryBudget& budget_;
+  MemoryBudget unlimited_budget_;
+  MemoryBudget& budget_;
+  const bool spills_output_;
   const std::size_t connection_bytes_;
   const std::size_t usable_descriptor_count_;
+  InputScheduler input_scheduler_;
   Reservation reservation_;
   std::size_t other_descriptor_count_ = 0;  // An estimate of those that are not inbound sockets.
   std::size_t client_count_ = 0;
   std::size_t reserved_count_ = 0;
   std::uint64_t last_sequence_ = 0;
-  std::map<std::uint64_t, ConnectionId> unidentified_connections_;  // By sequence.
+  std::map<std::uint64_t, ConnectionId> unidentified_connections_;  // By accept_sequence.
+  std::size_t socket_bytes_ = 0;  // An upper estimate, which only a measurement lowers.
+  Instant next_check_time_;
+  Instant next_spill_time_;  // After a failure.
 };
 
 }  // namespace tandemkv

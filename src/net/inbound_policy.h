@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 
 #include "runtime/memory_budget.h"
@@ -14,6 +15,8 @@ struct InboundPolicy {
   std::optional<MemoryPool> consumer_pool{};  // See InputScheduler.
   // When MemoryPool::Output runs out, output goes to files instead of slow readers being closed.
   bool spills_output = false;
+  // The end of the input calls StreamHandler::handle_input_end, and leaves the connection open.
+  bool permits_half_close = false;
 };
 
 }  // namespace tandemkv

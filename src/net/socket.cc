@@ -1,6 +1,7 @@
 #include "net/socket.h"
 
 #include <fcntl.h>
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/in.h>
@@ -153,6 +154,27 @@ bool is_output_acknowledged(const FileDescriptor& socket) {
          unacknowledged_bytes == 0 &&
          ::getsockopt(socket.get_number(), IPPROTO_TCP, TCP_INFO, &info, &info_bytes) == 0 &&
          info.tcpi_state != TCP_CLOSE;
+}
+
+void limit_unsent_bytes(const FileDescriptor& socket, int byte_count) {
+  ::setsockopt(socket.get_number(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &byte_count, sizeof byte_count);
+}
+
+void set_receive_buffer(const FileDescriptor& socket, int byte_count) {
+  const int value = byte_count / 2;  // The kernel doubles it.
+  ::setsockopt(socket.get_number(), SOL_SOCKET, SO_RCVBUF, &value, sizeof value);
+}
+
+std::size_t measure_socket_memory(const FileDescriptor& socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof values;
+  ::getsockopt(socket.get_number(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return std::size_t{values[SK_MEMINFO_RMEM_ALLOC]} + values[SK_MEMINFO_WMEM_QUEUED];
+}
+
+void discard_buffers_at_close(const FileDescriptor& socket) {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(socket.get_number(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
 }
 
 int take_socket_error(const FileDescriptor& socket) {

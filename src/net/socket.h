@@ -41,6 +41,14 @@ void delay_acknowledgements(const FileDescriptor& socket);
 inline constexpr std::chrono::milliseconds delayed_ack_timeout(40);
 // Whether the other side has acknowledged every byte written to socket, and has sent no reset.
 bool is_output_acknowledged(const FileDescriptor& socket);
+// The kernel takes no more output while it holds byte_count bytes that it has not sent yet.
+void limit_unsent_bytes(const FileDescriptor& socket, int byte_count);
+// byte_count includes the kernel's overhead.
+void set_receive_buffer(const FileDescriptor& socket, int byte_count);
+// Returns the memory of both buffers.
+std::size_t measure_socket_memory(const FileDescriptor& socket);
+// The close resets the connection. Otherwise the kernel keeps unsent output for minutes.
+void discard_buffers_at_close(const FileDescriptor& socket);
 // Returns and clears the pending errno value of socket, or 0.
 int take_socket_error(const FileDescriptor& socket);
 

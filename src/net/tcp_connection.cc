@@ -76,14 +76,11 @@ std::string TcpConnection::describe_remote() const {
 }
 
 bool TcpConnection::is_output_delivered() const {
-  return phase == Phase::Failed ? was_output_delivered
-                                : get_queued_bytes() == 0 && is_output_acknowledged(socket);
+  return get_queued_bytes() == 0 && is_output_acknowledged(socket);
 }
 
 std::uint32_t TcpConnection::get_awaited_events() const {
-  const bool is_paused_by_handler = is_paused && handler != nullptr && phase == Phase::Open;
-  return (is_readable() ? std::uint32_t{EPOLLIN} : 0) |
-         (is_paused_by_handler ? std::uint32_t{EPOLLRDHUP} : 0) |
+  return (awaits_input() ? std::uint32_t{EPOLLIN} : 0) |
          (has_wire_output() ? std::uint32_t{EPOLLOUT} : 0);
 }
 
@@ -101,6 +98,7 @@ Status TcpConnection::read_socket(std::size_t read_bytes, ByteBuffer& plaintext,
   char* destination = (tls ? scratch : plaintext).reserve_tail(read_bytes);
   const ssize_t byte_count = ::recv(socket.get_number(), destination, read_bytes, 0);
   if (byte_count == 0) {
+    has_input_ended = true;
     return {ErrorCode::IoError, "the other side closed the connection"};
   }
   if (byte_count < 0) {
@@ -108,8 +106,10 @@ Status TcpConnection::read_socket(std::size_t read_bytes, ByteBuffer& plaintext,
   }
   total_received_bytes += byte_count;
   if (tls) {
-    return tls->decrypt_input({destination, static_cast<std::size_t>(byte_count)}, plaintext,
-                              wire_output);
+    Status status = tls->decrypt_input({destination, static_cast<std::size_t>(byte_count)},
+                                       plaintext, wire_output);
+    has_input_ended = !status.is_ok() && tls->has_received_close();
+    return status;
   }
   plaintext.set_size(plaintext.get_size() + byte_count);
   return {};
@@ -119,8 +119,11 @@ void TcpConnection::send_output(BufferPool& pool, std::size_t max_bytes) {
   if (phase != Phase::Open && phase != Phase::Handshaking) {
     return;
   }
-  if (spill_file.get_unsent_bytes() > 0 && !spill_file.send_bytes(socket)) {
-    ::shutdown(socket.get_number(), SHUT_RDWR);
+  if (const std::size_t spilled_bytes = spill_file.get_unsent_bytes()) {
+    if (!spill_file.send_bytes(socket)) {
+      ::shutdown(socket.get_number(), SHUT_RDWR);
+    }
+    total_sent_bytes += spilled_bytes - spill_file.get_unsent_bytes();
   }
   while (spill_file.get_unsent_bytes() == 0 &&
          (!wire_output.is_empty() || refill_wire_output(*this, pool))) {

@@ -6,9 +6,9 @@
 #include <list>
 #include <memory>
 
+#include "common/batch_timer.h"
 #include "common/config.h"
 #include "net/buffer_pool.h"
-#include "net/connection_limiter.h"
 #include "net/input_scheduler.h"
 #include "net/spill_file.h"
 #include "net/tls.h"
@@ -18,12 +18,22 @@ namespace tandemkv {
 
 class StreamHandler;
 
-// The memory that a connection has taken from the budget. See InboundMemory.
+// What ConnectionLimiter counts a connection as.
+enum class InboundKind : std::uint8_t { None, Unidentified, Client, Reserved };
+
+// The memory that a connection has taken from the budget. See ConnectionLimiter.
 struct ConnectionAccount {
   struct Progress {
     std::uint64_t start_bytes = 0;
     Instant start_time;
     Instant check_time{};
+  };
+  struct SocketUsage {
+    // These two are as of the last measurement.
+    std::size_t measured_bytes = 0;
+    std::uint64_t total_sent_bytes = 0;
+    std::size_t estimated_bytes = 0;
+    std::size_t max_receive_bytes = 0;
   };
 
   ConnectionAccount(InputScheduler& scheduler, ConnectionId id, Reservation output_reservation)
@@ -34,6 +44,7 @@ struct ConnectionAccount {
   bool is_output_blocked = false;  // There is no memory for more of its replies.
   Progress input_progress;
   Progress output_progress;
+  SocketUsage socket_usage;
 };
 
 // The state, buffers and socket I/O of one connection. Internal to TcpStreams.
@@ -55,6 +66,7 @@ struct TcpConnection {
     return !account || (!account->input.is_waiting() &&
                         (!is_output_full() || account->input.get_reserved_bytes() > 0));
   }
+  [[nodiscard]] bool awaits_input() const { return !has_input_ended && is_readable(); }
   [[nodiscard]] bool is_output_full() const {
     return account && (account->is_output_blocked || get_queued_bytes() > max_output_bytes);
   }
@@ -86,13 +98,19 @@ struct TcpConnection {
   ConnectionId id = ConnectionId::None;  // None while the slot is free.
   Phase phase = Phase::Connecting;
   bool is_inbound = false;
-  bool is_link = false;  // See LinkSet.
-  Instant send_time;     // Of the last output, unless is_inbound.
+  bool is_link = false;  // See StreamReader.
+  bool is_ready_link = false;
+  Instant send_time;  // Of the last output, unless is_inbound.
   bool is_paused = false;
-  bool is_dirty = false;              // A send and an update of the subscription are scheduled.
-  bool has_deferred_input = false;    // input is to be delivered again once it is readable.
-  bool was_output_delivered = false;  // When the connection failed.
+  bool is_dirty = false;            // A send and an update of the subscription are scheduled.
+  bool has_deferred_input = false;  // input is to be delivered again once it is readable.
+  bool has_input_ended = false;     // The other side has sent a FIN or a TLS close_notify.
+  bool is_in_batch_queue = false;
+  bool has_new_item = false;  // This iteration has added output that a request waits for.
   std::uint32_t watched_events = 0;
+  BatchTimer batch_timer;
+  BatchTiming batch_timing;           // Unless is_inbound.
+  std::uint64_t input_iteration = 0;  // The last one that read the socket.
   FileDescriptor socket;
   StreamHandler* handler = nullptr;  // Null after close_after_flush.
   std::unique_ptr<TlsSession> tls;
@@ -111,7 +129,8 @@ struct TcpConnection {
   std::size_t message_bytes = 0;  // See TcpStreams::expect_message. 0 if it is unknown.
   std::uint64_t total_received_bytes = 0;
   std::uint64_t total_sent_bytes = 0;
-  ConnectionLimiter::Ticket ticket;
+  InboundKind inbound_kind = InboundKind::None;
+  std::uint64_t accept_sequence = 0;
   std::unique_ptr<ConnectionAccount> account;  // Null for outbound connections and links.
 };
 

@@ -13,8 +13,8 @@
 
 namespace tandemkv {
 
-// Frames over TcpStreams. Output is sent at the end of each iteration of the loop. With TLS, an
-// outbound connection opens only if the other side holds a peer certificate.
+// Frames over TcpStreams. With TLS, an outbound connection opens only if the other side holds a
+// peer certificate.
 class TcpTransport final : public Transport, private StreamHandler {
  public:
   // loop and budget, which bounds the inbound connections, must outlive this object. Destruction
@@ -27,6 +27,14 @@ class TcpTransport final : public Transport, private StreamHandler {
   ConnectionId open_connection(const std::string& address, TransportHandler& handler) override;
   void close_connection(ConnectionId connection) override;
   ByteBuffer* get_output(ConnectionId connection) override;
+  ByteBuffer* get_timed_output(ConnectionId connection, Duration max_delay) override {
+    return streams_.get_timed_output(connection, max_delay);
+  }
+  void set_batch_timing(ConnectionId connection, BatchTiming timing) override {
+    streams_.set_batch_timing(connection, timing);
+  }
+  [[nodiscard]] bool has_waiting_batch() const { return streams_.has_waiting_batch(); }
+  void send_waiting_batches() { streams_.send_waiting_batches(); }
   void adopt_output(ConnectionId connection, ByteBuffer bytes) override {
     streams_.adopt_output(connection, std::move(bytes));
   }
@@ -36,6 +44,12 @@ class TcpTransport final : public Transport, private StreamHandler {
   }
   [[nodiscard]] Rights get_rights(ConnectionId connection) const override;
   [[nodiscard]] std::string describe_remote(ConnectionId connection) const override;
+  [[nodiscard]] bool is_output_delivered(ConnectionId connection) const override {
+    return streams_.is_output_delivered(connection);
+  }
+  void disable_send_timeout(ConnectionId connection) override {
+    streams_.disable_send_timeout(connection);
+  }
   void set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) override;
   bool admit_client(ConnectionId connection) override { return streams_.admit_client(connection); }
   void admit_to_reserve(ConnectionId connection) override { streams_.admit_to_reserve(connection); }

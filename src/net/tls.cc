@@ -31,8 +31,8 @@ const BIO_METHOD* TlsSession::get_buffer_method() {
   return method;
 }
 
-TlsSession::TlsSession(const TlsContext& context, bool is_inbound)
-    : handle_(SSL_new(context.get_handle())) {
+TlsSession::TlsSession(const TlsContext& context, bool is_inbound, std::size_t max_records_per_key)
+    : handle_(SSL_new(context.get_handle())), max_records_per_key_(max_records_per_key) {
   BIO* bio = BIO_new(get_buffer_method());
   CHECK_INVARIANT(handle_ && bio != nullptr, "cannot allocate a TLS session");
   BIO_set_data(bio, this);
@@ -97,6 +97,10 @@ std::string TlsSession::describe_remote() const {
   return describe_certificate(SSL_get0_peer_certificate(handle_.get()));
 }
 
+bool TlsSession::has_received_close() const {
+  return (SSL_get_shutdown(handle_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
+}
+
 Status TlsSession::continue_handshake() {
   ERR_clear_error();
   if (const int result = SSL_do_handshake(handle_.get()); result != 1) {
@@ -147,6 +151,11 @@ Status TlsSession::decrypt_input(std::string_view wire_input, ByteBuffer& plaint
 Status TlsSession::encrypt_output(std::string_view plaintext, ByteBuffer& wire_output) {
   wire_output_ = &wire_output;
   wire_output.reserve_tail(plaintext.size() + plaintext.size() / 512 + 64);  // With record headers.
+  if (record_count_ >= max_records_per_key_ &&
+      SSL_key_update(handle_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    record_count_ = 0;  // The write sends the update first.
+  }
+  record_count_ += plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
   std::size_t byte_count = 0;
   if (SSL_write_ex(handle_.get(), plaintext.data(), plaintext.size(), &byte_count) != 1) {
     return take_openssl_error(ErrorCode::IoError, "cannot encrypt");

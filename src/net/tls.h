@@ -13,7 +13,8 @@ namespace tandemkv {
 // the bytes to send to wire_output, also when they fail. After a failure the session is unusable.
 class TlsSession {
  public:
-  TlsSession(const TlsContext& context, bool is_inbound);
+  // OpenSSL never replaces a key by itself, and AES-GCM is safe for 2^24.5 records (RFC 8446, 5.5).
+  TlsSession(const TlsContext& context, bool is_inbound, std::size_t max_records_per_key = 1 << 24);
 
   // Consumes all of wire_input. The first call of an outbound session has no input and starts the
   // handshake, which fails with Unauthorized unless the other side holds a peer certificate.
@@ -30,6 +31,7 @@ class TlsSession {
   // Returns false if the client does not support that. Precondition: the session is inbound.
   bool request_certificate(ByteBuffer& wire_output);
 
+  [[nodiscard]] bool has_received_close() const;
   [[nodiscard]] bool is_established() const { return is_established_; }
   // False during the handshake, and while a part of a requested certificate is still to arrive.
   [[nodiscard]] bool can_encrypt() const { return SSL_in_init(handle_.get()) == 0; }
@@ -45,6 +47,8 @@ class TlsSession {
   Status take_error(ErrorCode code, std::string_view action);
 
   OpensslPointer<SSL, SSL_free> handle_;
+  const std::size_t max_records_per_key_;
+  std::size_t record_count_ = 0;       // Sent with the current key.
   std::string_view wire_input_;        // Set during a call.
   ByteBuffer* wire_output_ = nullptr;  // Set during a call.
   Rights rights_ = no_rights;

@@ -28,6 +28,11 @@ std::int64_t get_end_time(const X509* certificate) {
   return ::timegm(&time);
 }
 
+int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*user_data*/) {
+  ERR_raise(ERR_LIB_PEM, PEM_R_PROBLEMS_GETTING_PASSWORD);
+  return -1;
+}
+
 }  // namespace
 
 Rights get_certificate_rights(const X509* certificate) {
@@ -60,7 +65,12 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::load_directory(
     }
   }
   const auto make_load_error = [](const std::filesystem::path& path) {
-    return take_openssl_error(ErrorCode::Unauthorized, "cannot load " + path.native());
+    const bool needs_passphrase =
+        ERR_GET_REASON(ERR_peek_error()) == PEM_R_PROBLEMS_GETTING_PASSWORD &&
+        ERR_GET_LIB(ERR_peek_error()) == ERR_LIB_PEM;
+    return take_openssl_error(ErrorCode::Unauthorized,
+                              "cannot load " + path.native() +
+                                  (needs_passphrase ? ", which must have no passphrase" : ""));
   };
 
   auto context = std::make_shared<TlsContext>();
@@ -69,6 +79,8 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::load_directory(
   if (handle == nullptr || SSL_CTX_load_verify_file(handle, authority_path.c_str()) != 1) {
     return make_load_error(authority_path);
   }
+  // OpenSSL's default prompts on the terminal or standard input, which would block the event loop.
+  SSL_CTX_set_default_passwd_cb(handle, refuse_passphrase);
   if (SSL_CTX_use_certificate_chain_file(handle, certificate_path.c_str()) != 1) {
     return make_load_error(certificate_path);
   }

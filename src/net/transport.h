@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/batch_timer.h"
 #include "common/byte_buffer.h"
 #include "common/types.h"
 #include "tandemkv/status.h"
@@ -52,8 +53,16 @@ class Transport {
   // Attempts to send what is queued, then closes. The handler gets no further call for it.
   virtual void close_connection(ConnectionId connection) = 0;
   // Returns the buffer to which whole frames may be appended, or null if the connection is closed.
-  // It is valid until the next Transport call, and is sent at the end of the loop iteration.
+  // It is valid until the next Transport call, and is sent with the connection's next batch.
   virtual ByteBuffer* get_output(ConnectionId connection) = 0;
+  // Like get_output, but the frames wait for up to max_delay to accompany others, whatever the
+  // batching rule says.
+  virtual ByteBuffer* get_timed_output(ConnectionId connection, Duration /*max_delay*/) {
+    return get_output(connection);
+  }
+  // For an outbound connection, or with ConnectionId::None for all inbound ones, whose answers to
+  // the current input never wait. By default each loop iteration sends a batch.
+  virtual void set_batch_timing(ConnectionId /*connection*/, BatchTiming /*timing*/) {}
   // Appends bytes, which complete the last frame of the output. TCP does so without a copy.
   virtual void adopt_output(ConnectionId connection, ByteBuffer bytes) {
     if (ByteBuffer* output = get_output(connection)) {
@@ -61,6 +70,10 @@ class Transport {
     }
   }
   [[nodiscard]] virtual std::size_t get_queued_bytes(ConnectionId connection) const = 0;
+  // Whether the other side's kernel has acknowledged all output.
+  [[nodiscard]] virtual bool is_output_delivered(ConnectionId /*connection*/) const {
+    return false;
+  }
   // What has arrived of the next frame.
   [[nodiscard]] virtual std::size_t get_partial_frame_bytes(ConnectionId /*connection*/) const {
     return 0;
@@ -73,6 +86,9 @@ class Transport {
   // A larger incoming payload closes the connection. The initial limit is max_hello_frame_bytes
   // on an inbound connection and max_node_frame_bytes on an outbound one.
   virtual void set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) = 0;
+  // By default an open connection fails once its output has been blocked for 10 s. This is for one
+  // whose owner detects failures.
+  virtual void disable_send_timeout(ConnectionId /*connection*/) {}
   // Until one of these two has admitted it, an inbound connection may be closed to make room for a
   // newer one. The first returns false if clients are at their limit. The second is for peers and
   // operators.
@@ -81,6 +97,11 @@ class Transport {
 
   void send_message(ConnectionId connection, const auto& message) {
     if (ByteBuffer* output = get_output(connection)) {
+      append_frame(*output, message);
+    }
+  }
+  void send_within(ConnectionId connection, Duration max_delay, const auto& message) {
+    if (ByteBuffer* output = get_timed_output(connection, max_delay)) {
       append_frame(*output, message);
     }
   }

@@ -50,8 +50,8 @@ void DiskMonitor::sample_operations(Duration elapsed) {
   }
   read_gauge_.add_sample(read_ids, elapsed);
 
-  // A batch of the store is large, and delays no request until dirty records fill the cache.
-  const bool is_awaited = worker_.get_checkpoint_signals().is_cache_exhausted();
+  // A batch of the store is large, and delays no request until the write rate is low (B8).
+  const bool is_awaited = worker_.get_checkpoint_pacer().get_backlog_ratio() > 0.75;
   const std::uint64_t store_batch = worker_.get_cache_account().durable_store_batch;
   checkpoint_gauge_.add_sample({&store_batch, is_awaited ? 1U : 0U},
                                is_awaited ? elapsed / 3 : elapsed);
@@ -71,14 +71,19 @@ void DiskMonitor::run_timers(Duration lateness, PeerDelays peer_delays) {
   for (const auto& [gauge, fitness] : {std::pair(&checkpoint_gauge_, Fitness::SlowCheckpoint),
                                        {&read_gauge_, Fitness::SlowReads},
                                        {&wal_gauge_, Fitness::SlowWal}}) {
-    if (gauge->is_stalled() &&
+    // Under overload a batch takes seconds, and chance decides whose cache fills first.
+    const bool is_usual = fitness == Fitness::SlowCheckpoint &&
+                          gauge->get_delay() < 2 * settings_.get_idle_interval();
+    if (gauge->is_stalled() && !is_usual &&
         gauge->get_delay() >= (fitness == previous_fitness
                                    ? min_delay
                                    : std::max(min_delay, min_slowness_factor * peer_delay))) {
       fitness_ = fitness;
     }
   }
-  if ((fitness_ != Fitness::Fit || peer_delays.maximum >= min_delay) && now >= next_probe_time_) {
+  if ((fitness_ != Fitness::Fit || peer_delays.maximum >= min_delay ||
+       worker_.has_hung_snapshot_read()) &&
+      now >= next_probe_time_) {
     next_probe_time_ = now + min_delay;
     probe_disk();
   }

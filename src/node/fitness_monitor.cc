@@ -3,6 +3,12 @@
 #include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "cluster/leader_placement.h"
+
 namespace tandemkv {
 
 FitnessMonitor::FitnessMonitor(const WorkerEnvironment& environment, const Worker& worker,
@@ -11,32 +17,79 @@ FitnessMonitor::FitnessMonitor(const WorkerEnvironment& environment, const Worke
       replicas_(worker.get_replica_set()),
       links_(links),
       disk_(environment, worker),
-      reachability_(environment.config.settings, environment.clock, environment.transport),
-      probation_(environment.config.settings) {}
+      reachability_(environment.config.settings, environment.clock, environment.transport) {}
 
 Fitness FitnessMonitor::find_fault() const {
   if (disk_.get_fitness() != Fitness::Fit) {
     return disk_.get_fitness();
   }
-  return reachability_.is_unreachable() ? Fitness::Unreachable : Fitness::Fit;
+  if (reachability_.is_unreachable()) {
+    return Fitness::Unreachable;
+  }
+  return is_short_of_cpu() ? Fitness::ShortOfCpu : Fitness::Fit;
 }
 
-Duration FitnessMonitor::get_probation_time() const {
-  return std::max(peers_.probation_time,
-                  probation_.get_remaining_time(environment_.clock.get_time()));
+void FitnessMonitor::set_loop_time_source(std::function<LoopTimes()> source) {
+  loop_time_source_ = std::move(source);
+  loop_times_ = loop_time_source_();
+  loop_sample_time_ = environment_.clock.get_time();
+}
+
+// Each sample has the same weight, so a single pause of any length changes little.
+void FitnessMonitor::measure_loop() {
+  const Duration elapsed = environment_.clock.get_time() - loop_sample_time_;
+  if (!loop_time_source_ || elapsed < environment_.config.settings.failure_timeout) {
+    return;
+  }
+  loop_sample_time_ += elapsed;
+  const LoopTimes previous = std::exchange(loop_times_, loop_time_source_());
+  const Duration busy_time = elapsed - (loop_times_.idle_time - previous.idle_time);
+  const auto add_sample = [&](double& share, std::chrono::duration<double> time) {
+    share += (std::clamp(time / elapsed, 0.0, 1.0) - share) / 4;
+    return static_cast<std::uint32_t>(std::lround(100 * share));
+  };
+  NodeLoad& load = links_.get_own_load();
+  load.busy_percent = add_sample(busy_share_, busy_time);
+  load.cpu_wait_percent =
+      add_sample(cpu_wait_share_, busy_time - (loop_times_.cpu_time - previous.cpu_time));
+  load.stolen_percent = add_sample(stolen_share_, elapsed * loop_times_.stolen_share);
+  // An idle loop never waits, so peers compare themselves with what this one has met under load.
+  peak_cpu_wait_share_ = std::max(cpu_wait_share_, peak_cpu_wait_share_ * 0.995);
+  load.peak_cpu_wait_percent = static_cast<std::uint32_t>(100 * peak_cpu_wait_share_);
+}
+
+// H2. journal/leader-placement.md has the reasons for the limits.
+bool FitnessMonitor::is_short_of_cpu() const {
+  constexpr double min_wait_percent = 45;
+  constexpr std::uint32_t max_peer_busy_percent = 60;
+  constexpr double min_peer_cpu_percent = 5;
+  const NodeLoad& load = links_.get_own_state().load;
+  // More work causes longer waits on an equal machine, and they would move with the shards.
+  const double work_ratio =
+      std::max(load.get_cpu_percent() / std::max<double>(peers_.cpu_percent, min_peer_cpu_percent),
+               static_cast<double>(load.request_rate) /
+                   static_cast<double>(std::max(peers_.request_rate, min_shard_load)));
+  const bool is_reported = get_fitness() == Fitness::ShortOfCpu;
+  const auto reaches_limit = [&](std::uint32_t percent, std::uint32_t peer_percent) {
+    const double limit = std::max(min_wait_percent, std::max(3.0, 2 * work_ratio) * peer_percent);
+    return percent >= (is_reported ? limit / 2 : limit);
+  };
+  // While a hypervisor takes the cores, packets queue before they wake the loop, which seems idle.
+  return (reaches_limit(load.cpu_wait_percent, peers_.peak_cpu_wait_percent) ||
+          reaches_limit(load.stolen_percent, peers_.stolen_percent)) &&
+         (is_reported || (peers_.live_count > 0 && peers_.busy_percent <= max_peer_busy_percent));
 }
 
 void FitnessMonitor::run_timers(Duration lateness) {
   peers_ = links_.summarize_peers();
+  measure_loop();
   disk_.run_timers(lateness, {peers_.median_disk_delay, peers_.max_disk_delay});
   reachability_.run_timers(peers_.client_report_time, peers_.timeout_extension,
                            absl::c_any_of(replicas_.get_replicas(), [](const Replica* replica) {
                              return replica->get_leader() != nullptr;
                            }));
   Fitness fitness = find_fault();
-  if (fitness != Fitness::Fit) {
-    probation_.record_fault(environment_.clock.get_time());
-  } else if (get_probation_time() > Duration(0)) {
+  if (fitness == Fitness::Fit && peers_.probation_time > Duration(0)) {
     fitness = Fitness::Unstable;
   }
   const bool has_changed = fitness != get_fitness();
@@ -57,11 +110,8 @@ std::string FitnessMonitor::describe_problem() const {
     case Fitness::Fit:
       break;
     case Fitness::Unstable:
-      return fmt::format("it must be stable for {} s more after {}",
-                         std::chrono::ceil<std::chrono::seconds>(get_probation_time()).count(),
-                         peers_.probation_time > Duration(0)
-                             ? "a pause, a crash or a failure of its links"
-                             : "a fault of its disk or of its clients' connections");
+      return fmt::format("it must be stable for {} s more after a fault, a pause or a crash",
+                         std::chrono::ceil<std::chrono::seconds>(peers_.probation_time).count());
     case Fitness::Unreachable:
       return unreachable_node_message;
     case Fitness::SlowWal:
@@ -70,8 +120,23 @@ std::string FitnessMonitor::describe_problem() const {
       return describe_disk("disk reads");
     case Fitness::SlowCheckpoint:
       return "its checkpoint's disk writes hang, and its cache is full";
+    case Fitness::ShortOfCpu:
+      return fmt::format(
+          "its event loop waits for a CPU {}% of the time, against {}% at its peers, and its host "
+          "takes {}% of the CPU time, against {}%",
+          links_.get_own_state().load.cpu_wait_percent, peers_.peak_cpu_wait_percent,
+          links_.get_own_state().load.stolen_percent, peers_.stolen_percent);
   }
   return {};
+}
+
+std::string FitnessMonitor::describe_saturation() const {
+  const NodeLoad& load = links_.get_own_state().load;
+  return load.is_saturated() ? fmt::format(
+                                   "its event loop is saturated: it has work {}% of the time, "
+                                   "waits for a CPU {}% of the time, and leads {} requests/s",
+                                   load.busy_percent, load.cpu_wait_percent, load.request_rate)
+                             : std::string();
 }
 
 }  // namespace tandemkv

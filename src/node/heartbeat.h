@@ -39,11 +39,18 @@ struct Heartbeat {
   std::int64_t steady_time_us = 0;
   HealthReport health;
   DiskState disk;
+  std::uint64_t write_rate_plus_one = 0;  // B8: of PeerState::write_rate, so 0 is unlimited.
+  // X7: the receiver's last send_time_us itself. Release 0.2 does not send it.
+  std::int64_t heard_send_time_us = INT64_MAX;
+  NodeLoad load;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.hears_receiver, self.needs_link, self.is_stopping, self.requests_reply, self.epoch,
           self.send_time_us, self.echo_time_us, self.wall_time_us, self.steady_time_us, self.health,
           self.disk);
+    visit.visit_added(self.write_rate_plus_one);
+    visit.visit_added(self.heard_send_time_us);
+    visit.visit_added(self.load);
   }
 };
 

@@ -33,6 +33,7 @@ void InboundConnections::handle_close(ConnectionId connection, const Status& /*r
     admin_close_handler_(connection);
   }
   const auto item = connections_.extract(connection);
+  first_level_client_count_ -= !item.empty() && item.mapped().is_first_level_client ? 1 : 0;
   if (!item.empty() && item.mapped().peer != NodeId::None) {
     links_.handle_inbound_close(item.mapped().peer);
   }
@@ -155,11 +156,15 @@ bool InboundConnections::handle_hello(ConnectionId connection, Connection& state
   }
   Hello hello;
   const bool is_decoded = decode_frame(payload, hello);
-  const Status status = is_decoded && hello.version == wire_version
-                            ? check_hello(hello, state.rights)
-                            : make_error(ErrorCode::InvalidArgument,
-                                         "expected a Hello of wire version {}, but got version {}",
-                                         wire_version, hello.version);
+  if (hello.version != wire_version) {
+    const std::string message = fmt::format(
+        "expected a Hello of wire version {}, but got version {}; upgrade the older program",
+        wire_version, hello.version);
+    transport_.send_message(connection, VersionRefusal{{.message = message}});
+    return false;
+  }
+  const Status status = is_decoded ? check_hello(hello, state.rights)
+                                   : Status{ErrorCode::InvalidArgument, "the Hello is malformed"};
   if (!status.is_ok()) {
     transport_.send_message(connection, Refusal{status.code, status.message});
     return false;
@@ -180,6 +185,8 @@ bool InboundConnections::handle_hello(ConnectionId connection, Connection& state
     transport_.admit_to_reserve(connection);
   }
   state.has_hello = true;
+  state.is_first_level_client = hello.sender == NodeId::None && hello.feature_level == 1;
+  first_level_client_count_ += state.is_first_level_client ? 1 : 0;
   state.cluster_id = hello.cluster_id;
   state.peer = hello.sender;
   transport_.set_frame_limit(
@@ -219,20 +226,27 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
           worker_.get_replica_set().send_shard_info(connection, replica->get_shard());
         }
       }
+    } else if (Replica* replica = worker_.get_replica_set().find_replica(lookup.shard);
+               replica != nullptr && replica->get_leader() == nullptr) {
+      replica->watch_leader(connection);
     }
     return true;
   }
   if (UnreachableNode report;
       type == UnreachableNode::type && state.is_admitted && decode_frame(payload, report)) {
-    links_.handle_client_report(report.node);
+    if (map_.find_node(report.node) != nullptr) {
+      reachability_.add_report(connection, report.node);
+    }
     return true;
   }
-  if (type == ClosedLoopNotice::type) {
-    worker_.handle_closed_loop_notice();
+  if (type == MessageType::ClosedLoopNotice) {
     return true;
   }
   if (type == PingReply::type && state.is_admitted) {
     reachability_.record_answer();
+    for (const NodeId node : reachability_.take_reports(connection)) {
+      links_.handle_client_report(node);
+    }
     return true;
   }
   if (IdentityLookup lookup;

@@ -40,6 +40,8 @@ class InboundConnections final : public TransportHandler {
     admin_close_handler_ = std::move(close_handler);
   }
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
+  // Whether a client, or another node's, has feature level 1, as those of release 0.2 do.
+  [[nodiscard]] bool has_first_level_client() const { return first_level_client_count_ > 0; }
 
   void handle_open(ConnectionId connection) override;
   void preview_frames(std::string_view frames) override { worker_.prefetch_peer_frames(frames); }
@@ -52,6 +54,7 @@ class InboundConnections final : public TransportHandler {
     bool has_hello = false;
     bool has_lookup = false;
     bool has_description = false;
+    bool is_first_level_client = false;
     bool is_admitted = false;                // May send lookups and requests.
     ClusterId cluster_id = ClusterId::None;  // Of the Hello.
     Rights rights;
@@ -85,6 +88,7 @@ class InboundConnections final : public TransportHandler {
   AdminHandler admin_handler_;
   std::function<void(ConnectionId)> admin_close_handler_;
   bool is_accepting_ = false;
+  std::size_t first_level_client_count_ = 0;
   absl::node_hash_map<ConnectionId, Connection> connections_;
   std::pair<ConnectionId, Connection*> recent_connection_{};
 };

@@ -17,7 +17,7 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
     : config_(std::move(config)),
       random_(environment.random_seed),
       map_(make_initial_map(config_)),
-      group_commit_(environment.wal, environment.transport),
+      group_commit_(config_.settings, environment.clock, environment.wal, environment.transport),
       cluster_clock_(environment.clock, config_.replica_count, config_.settings.failure_timeout),
       client_(config_, map_.placement, {.uses_reserved_connections = true}, environment.clock,
               environment.transport, random_.draw_bits()),
@@ -68,8 +68,7 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
   }
   const std::optional<std::string> map = store.read_value(cluster_map_store_key);
   map_follower_.follow_map(map ? decode_trusted<ClusterMap>(*map) : map_);
-  const bool is_upgrade =
-      std::exchange(metadata.version, data_format_version) != data_format_version;
+  const std::uint32_t stored_version = std::exchange(metadata.version, data_format_version);
   const Result<WalCondition> condition = worker_.recover_replicas(metadata, follow_usage);
   if (!condition.is_ok()) {
     return condition.get_status();
@@ -81,9 +80,12 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
     worker_.request_checkpoint();
   }
   StoreBatch startup_batch;
-  if (is_upgrade) {
+  if (stored_version != data_format_version) {
     encode_fields(startup_batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata)});
+  }
+  if (stored_version == legacy_data_format_version) {
     identity_.upgrade_directory(startup_batch);
+    worker_.request_checkpoint();  // Obsolete records are found only in the store.
   }
   identity_.recover_disk_id(DiskId{random_.draw_bits() | 1}, needs_first_checkpoint_,
                             startup_batch);
@@ -172,8 +174,10 @@ void Node::run_timers(Duration lateness) {
   fitness_.run_timers(lateness);
   cluster_clock_.run_timers();
   const DiskCondition disk_condition = links_.get_own_state().disk.condition;
+  const std::uint64_t write_rate = links_.get_own_state().write_rate;
   worker_.start_tick();
-  if (links_.get_own_state().disk.condition != disk_condition) {
+  if (links_.get_own_state().disk.condition != disk_condition ||
+      links_.get_own_state().write_rate < write_rate / 2) {
     links_.send_heartbeats();  // The leaders add data until they hear of it.
   }
   if (worker_.get_damage_handler().take_node_key_damage()) {

@@ -59,6 +59,7 @@ class Node {
   [[nodiscard]] RecordStore& get_store() const { return environment_.store; }
   [[nodiscard]] const PeerState& get_peer(NodeId node) { return links_.get_peer(node); }
   [[nodiscard]] const PeerLinks& get_links() const { return links_; }
+  [[nodiscard]] FitnessMonitor& get_fitness_monitor() { return fitness_; }
   [[nodiscard]] const FitnessMonitor& get_fitness_monitor() const { return fitness_; }
   // For the node's own requests.
   [[nodiscard]] ClientCore& get_client() { return client_; }

@@ -15,7 +15,8 @@
 namespace tandemkv {
 namespace {
 
-// A delay that lasts this long although the windows limit the links is the latency of a new route.
+// A delay that is constant for this long is the latency of a new route. No congestion explains a
+// longer silence.
 constexpr Duration max_congestion_duration = std::chrono::seconds(30);
 
 using std::chrono::milliseconds;
@@ -89,7 +90,7 @@ void PeerLinks::connect_link(NodeId node, Link& link) {
             map_.is_legacy_node(node), node_id_, own_state_.boot_id, placement_hash_,
             addresses_.get_address(node_id_)});
   transport_.send_message(link.state.connection, SettingsNotice{map_.settings});
-  send_heartbeat(link);
+  send_heartbeat(node, link);
 }
 
 void PeerLinks::close_outbound(Link& link) {
@@ -99,28 +100,30 @@ void PeerLinks::close_outbound(Link& link) {
   link.is_heard_by_peer = false;
 }
 
-void PeerLinks::send_heartbeat(Link& link, bool requests_reply) {
+void PeerLinks::send_heartbeat(NodeId node, Link& link, bool requests_reply) {
   link.has_confirmed_hearing = has_recent_heartbeat(link);
   const Duration now = clock_.get_time().time_since_epoch();
   const HealthReport health{
       own_state_.fitness, to_saturated_milliseconds(disk_delay_),
       to_saturated_milliseconds(loop_delay_),
-      to_saturated_milliseconds(link.probation.get_remaining_time(clock_.get_time())),
+      to_saturated_milliseconds(probation_.get_remaining_time(node, clock_.get_time())),
       to_saturated_milliseconds(link.client_report_time
                                     ? clock_.get_time() - *link.client_report_time
                                     : Duration::max())};
-  transport_.send_message(
-      link.state.connection,
+  // Its round trip sets the link's batching, and bounds the clocks, so it waits for no batch.
+  transport_.send_within(
+      link.state.connection, Duration::zero(),
       Heartbeat{link.has_confirmed_hearing, is_recent(link.needed_time), own_state_.is_stopping,
                 requests_reply, highest_epoch_, now.count(),
                 link.has_confirmed_hearing ? (now + link.clock_offset.value()).count() : 0,
                 clock_.get_wall_time().count(), cluster_clock_.get_steady_time().count(), health,
-                own_state_.disk});
+                own_state_.disk, own_state_.write_rate + 1, link.heard_send_time_us,
+                own_state_.load});
 }
 
 void PeerLinks::send_heartbeats() {
   for (auto& [node, link] : links_) {
-    send_heartbeat(link);
+    send_heartbeat(node, link);
   }
 }
 
@@ -129,7 +132,7 @@ Instant PeerLinks::request_heartbeats() {
     next_request_time_ = clock_.get_time() + settings_.tick_interval / 8;
     for (auto& [node, link] : links_) {
       if (link.state.is_alive && !is_link_congested(link)) {
-        send_heartbeat(link, true);
+        send_heartbeat(node, link, true);
       }
     }
   }
@@ -148,10 +151,10 @@ void PeerLinks::update_liveness(NodeId node, Link& link) {
     const bool was_established =
         clock_.get_time() - std::exchange(link.state.change_time, clock_.get_time()) >=
             settings_.failure_timeout ||
-        link.probation.get_remaining_time(clock_.get_time()) > Duration(0);
+        probation_.get_remaining_time(node, clock_.get_time()) > Duration(0);
     if (is_alive && link.is_peer_at_fault) {
       COVER_BRANCH("H3_outage_recorded");
-      link.probation.record_fault(clock_.get_time());
+      probation_.record_fault(node, clock_.get_time());
     }
     link.is_peer_at_fault =
         !is_alive && was_established && !link.state.is_stopping && is_recent(link.needed_time);
@@ -169,8 +172,10 @@ ConnectionId PeerLinks::accept_connection(ConnectionId connection, const Hello& 
   const ConnectionId previous = link.inbound;
   handle_inbound_close(hello.sender);
   link.inbound = connection;
-  link.min_round_trip = Duration::max();
-  link.state.boot_id = hello.boot_id;
+  // A connection that opens during congestion must not take that for the link's latency.
+  if (std::exchange(link.state.boot_id, hello.boot_id) != hello.boot_id) {
+    link.min_round_trip = Duration::max();
+  }
   link.state.feature_level = hello.feature_level;
   link.requested_time = clock_.get_time();
   if (link.state.connection == ConnectionId::None) {
@@ -192,49 +197,78 @@ void PeerLinks::handle_inbound_close(NodeId node) {
 void PeerLinks::note_contact(NodeId node) { get_link(node).contact_time = clock_.get_time(); }
 
 // A full queue drops packets, and TCP takes several round trips through it to recover
-// (journal/overload.md). Only the last round trip counts, so a pause leaves no extension behind.
+// (journal/overload.md). A pause leaves no extension behind.
 void PeerLinks::measure_round_trip(Link& link, const Heartbeat& heartbeat) {
   const Duration now = clock_.get_time().time_since_epoch();
   link.clock_offset = Duration(heartbeat.send_time_us) - now;
-  link.queueing_delay = {};
-  if (heartbeat.hears_receiver) {
-    const Duration round_trip = std::max(now - Duration(heartbeat.echo_time_us), Duration(0));
-    link.min_round_trip = std::min(link.min_round_trip, round_trip);
-    link.queueing_delay = round_trip - link.min_round_trip;
-    if (!is_link_congested(link)) {
-      link.uncongested_time = clock_.get_time();
-    } else if (clock_.get_time() - link.uncongested_time > max_congestion_duration) {
-      link.min_round_trip = round_trip;
-    }
+  link.heard_send_time_us = heartbeat.send_time_us;
+  if (!heartbeat.hears_receiver) {
+    return;
   }
-  link.state.timeout_extension = std::clamp(12 * (link.queueing_delay - settings_.tick_interval),
-                                            Duration(0), settings_.get_shard_timeout());
+  const Duration round_trip = std::max(now - Duration(heartbeat.echo_time_us), Duration(0));
+  if (abs(round_trip - link.steady_round_trip) > settings_.failure_timeout / 3) {
+    link.steady_round_trip = round_trip;
+    link.steady_time = clock_.get_time();
+  } else if (clock_.get_time() - link.steady_time > max_congestion_duration &&
+             is_link_congested(link)) {
+    link.min_round_trip = round_trip;
+    link.congestion_start_time = link.relapse_end_time = clock_.get_time();
+  }
+  link.min_round_trip = std::min(link.min_round_trip, round_trip);
+  if (!is_link_congested(link)) {
+    link.congestion_start_time = clock_.get_time();
+  }
+  link.round_trip.add_sample(round_trip);
+  link.queueing_delay = round_trip - link.min_round_trip;
+  // Heartbeats that have waited for the end of a pause arrive together, and show no lasting delay.
+  const Duration max_extension =
+      std::min(settings_.get_shard_timeout() + 4 * (clock_.get_time() - link.congestion_start_time),
+               max_congestion_duration);
+  link.state.timeout_extension =
+      std::clamp(12 * (link.queueing_delay - settings_.tick_interval), Duration(0), max_extension);
+  // After a lull in an overload, the clients' backlog fills the queue before a heartbeat shows it.
+  if (is_link_congested(link) &&
+      clock_.get_time() - link.congestion_start_time > settings_.get_shard_timeout()) {
+    link.relapse_end_time = clock_.get_time() + max_congestion_duration / 2;
+  }
+  if (clock_.get_time() < link.relapse_end_time) {
+    link.state.timeout_extension =
+        std::max(link.state.timeout_extension, 2 * settings_.get_shard_timeout());
+  }
 }
 
 void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
+  clock_.refresh_time();  // The sender has read its clocks before this time.
   Link& link = get_link(node);
   measure_round_trip(link, heartbeat);
   link.is_heard_by_peer = heartbeat.hears_receiver;
   link.state.is_stopping = heartbeat.is_stopping;
-  link.state.fitness = heartbeat.health.fitness;
+  set_fitness(node, link.state, heartbeat.health.fitness);
   link.health = heartbeat.health;
-  if (link.health.client_report_age_ms != UINT32_MAX) {
-    client_report_time_ = std::max<std::optional<Instant>>(
-        client_report_time_, clock_.get_time() - milliseconds(link.health.client_report_age_ms));
+  if (link.health.client_report_age_ms != UINT32_MAX && heartbeat.hears_receiver) {
+    // H4. The report has also aged while this heartbeat queued.
+    const Duration report_age =
+        milliseconds(link.health.client_report_age_ms) + link.queueing_delay;
+    client_report_time_ =
+        std::max<std::optional<Instant>>(client_report_time_, clock_.get_time() - report_age);
   }
   link.state.disk = heartbeat.disk;
+  link.state.write_rate = heartbeat.write_rate_plus_one - 1;
+  has_write_rate_notice_ |= link.state.write_rate != unlimited_write_rate;
+  link.state.load = heartbeat.load;
   link.requested_time = heartbeat.needs_link ? clock_.get_time() : link.requested_time;
   announce_epoch(heartbeat.epoch);
-  // The cached time precedes the echo if this node was paused within the iteration. An echo that is
-  // far ahead is of this node's previous boot, whose connection the peer still has.
-  if (const Instant echo_time{Duration(heartbeat.echo_time_us)};
-      heartbeat.hears_receiver && echo_time <= clock_.get_time() + settings_.failure_timeout) {
+  // The echo is ahead if this node's clock is slow. One that is far ahead may be of this node's
+  // previous boot, whose connection the peer still has.
+  if (const Instant now = clock_.get_time(), echo_time{Duration(heartbeat.echo_time_us)};
+      heartbeat.hears_receiver && echo_time <= now + settings_.failure_timeout) {
     cluster_clock_.set_sample(
-        node, {Duration(heartbeat.wall_time_us), Duration(heartbeat.steady_time_us), echo_time,
-               std::max(echo_time, clock_.get_time())});
+        node, {Duration(heartbeat.wall_time_us), Duration(heartbeat.steady_time_us),
+               std::min(echo_time, now), now,
+               std::min(echo_time, Instant(Duration(heartbeat.heard_send_time_us)))});
   }
   if (!link.has_confirmed_hearing || heartbeat.requests_reply) {
-    send_heartbeat(link);
+    send_heartbeat(node, link);
   }
   update_liveness(node, link);
 }
@@ -254,34 +288,60 @@ void PeerLinks::spread_settings() {
   }
 }
 
+void PeerLinks::set_fitness(NodeId node, PeerState& state, Fitness fitness) {
+  // This node's own probation must exist before its fault ends, or it would briefly seem fit.
+  if (is_faulty(std::exchange(state.fitness, fitness)) &&
+      (node == node_id_ || !is_faulty(fitness))) {
+    state.change_time = clock_.get_time();
+    probation_.record_fault(node, clock_.get_time());
+  }
+}
+
 void PeerLinks::announce_fitness(Fitness fitness, Duration disk_delay) {
   disk_delay_ = disk_delay;
-  if (std::exchange(own_state_.fitness, fitness) != fitness) {
+  const bool has_changed = fitness != own_state_.fitness;
+  set_fitness(node_id_, own_state_, fitness);
+  if (has_changed) {
     send_heartbeats();
   }
 }
 
 PeerSummary PeerLinks::summarize_peers() const {
-  absl::InlinedVector<Duration, 16> disk_delays;
-  absl::InlinedVector<Duration, 16> probation_times;
-  absl::InlinedVector<Duration, 16> extensions;
-  for (const auto& [node, link] : links_) {
-    if (link.state.is_alive) {
-      disk_delays.push_back(milliseconds(link.health.disk_delay_ms));
-      probation_times.push_back(milliseconds(link.health.probation_ms));
-      extensions.push_back(link.state.timeout_extension);
+  const auto list_sorted = [&](auto get_value) {
+    absl::InlinedVector<decltype(get_value(links_.begin()->second)), 16> values;
+    for (const auto& [node, link] : links_) {
+      if (link.state.is_alive) {
+        values.push_back(get_value(link));
+      }
     }
-  }
-  const std::size_t count = disk_delays.size();
-  if (count == 0) {
+    std::ranges::sort(values);
+    return values;
+  };
+  const auto disk_delays =
+      list_sorted([](const Link& link) { return milliseconds(link.health.disk_delay_ms); });
+  if (disk_delays.empty()) {
     return {};
   }
-  for (auto* values : {&disk_delays, &probation_times, &extensions}) {
-    std::ranges::sort(*values);
-  }
-  const std::size_t median_index = (count - 1) / 2;
-  return {disk_delays[median_index], disk_delays.back(), probation_times[median_index],
-          extensions[median_index], client_report_time_};
+  const auto probation_times =
+      list_sorted([](const Link& link) { return milliseconds(link.health.probation_ms); });
+  const std::size_t median_index = (disk_delays.size() - 1) / 2;
+  const auto get_upper_median = [&](auto member) {
+    return list_sorted([&](const Link& link) {
+      return std::invoke(member, link.state.load);
+    })[disk_delays.size() / 2];
+  };
+  return {disk_delays.size(),
+          disk_delays[median_index],
+          disk_delays.back(),
+          std::max<Duration>(probation_times[median_index],
+                             probation_.get_remaining_time(node_id_, clock_.get_time())),
+          list_sorted([](const Link& link) { return link.state.timeout_extension; })[median_index],
+          client_report_time_,
+          get_upper_median(&NodeLoad::busy_percent),
+          get_upper_median(&NodeLoad::peak_cpu_wait_percent),
+          get_upper_median(&NodeLoad::stolen_percent),
+          get_upper_median(&NodeLoad::get_cpu_percent),
+          get_upper_median(&NodeLoad::request_rate)};
 }
 
 void PeerLinks::handle_client_report(NodeId node) {
@@ -307,7 +367,9 @@ std::size_t PeerLinks::count_limited_links() const {
 }
 
 void PeerLinks::handle_window_probe(NodeId node, const WindowProbe& probe) {
-  send_message(get_link(node).state, WindowReply{probe.position, probe.send_time_us});
+  const bool is_full = own_state_.write_rate == 0 ||
+                       group_commit_.get_open_bytes() > settings_.max_pending_bytes / 8;
+  send_message(get_link(node).state, WindowReply{probe.position, probe.send_time_us, is_full});
 }
 
 void PeerLinks::handle_window_reply(NodeId node, const WindowReply& reply) {
@@ -348,12 +410,33 @@ void PeerLinks::run_window_timers() {
   }
 }
 
+BatchTiming PeerLinks::make_batch_timing(Duration round_trip) const {
+  return {round_trip, std::min(round_trip / 2, settings_.pacing_interval)};
+}
+
+void PeerLinks::update_batch_timing() {
+  absl::InlinedVector<Duration, 32> round_trips{Duration::zero()};  // That to this node itself.
+  for (const auto& [node, link] : links_) {
+    if (link.state.is_alive) {
+      round_trips.push_back(link.round_trip.get_median());
+      transport_.set_batch_timing(link.state.connection, make_batch_timing(round_trips.back()));
+    }
+  }
+  // A reply that does not answer the current input follows a sync or a commit. Those take the wait
+  // for a WAL write, that write, and a round trip.
+  std::ranges::sort(round_trips);
+  transport_.set_batch_timing(ConnectionId::None,
+                              make_batch_timing(round_trips[round_trips.size() / 2] +
+                                                2 * group_commit_.get_median_write_duration()));
+}
+
 void PeerLinks::run_timers(Duration lateness) {
   const Instant now = clock_.get_time();
   loop_delay_ = std::max(std::min(lateness, settings_.failure_timeout / 8), loop_delay_ * 15 / 16);
   const bool is_heartbeat_due = now >= next_heartbeat_time_;
   if (is_heartbeat_due) {
     next_heartbeat_time_ = now + settings_.heartbeat_interval - settings_.tick_interval / 2;
+    update_batch_timing();
   }
   std::size_t alive_count = 0;
   std::size_t needed_count = 0;
@@ -367,14 +450,15 @@ void PeerLinks::run_timers(Duration lateness) {
     // After a partition, a new connection recovers sooner than TCP's retransmission backoff.
     const bool is_stalled =
         !link.state.is_alive &&
-        now - std::max(link.connect_time, link.state.change_time) > settings_.get_idle_interval();
+        now - std::max(link.connect_time, link.state.change_time + link.state.timeout_extension) >
+            settings_.get_idle_interval();
     if (!is_needed || is_stalled) {
       close_outbound(link);
     }
     if (is_heartbeat_due && is_needed && link.state.connection == ConnectionId::None) {
       connect_link(node, link);
     } else if (is_heartbeat_due) {
-      send_heartbeat(link);
+      send_heartbeat(node, link);
     }
     update_liveness(node, link);
     alive_count += link.state.is_alive ? 1 : 0;

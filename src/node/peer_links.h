@@ -16,11 +16,18 @@ namespace tandemkv {
 
 // What the heartbeats of a node's live peers say.
 struct PeerSummary {
+  std::size_t live_count = 0;
   Duration median_disk_delay{};  // At least half of the peers have at most this.
   Duration max_disk_delay{};
-  Duration probation_time{};     // More than half of the peers impose at least this.
+  Duration probation_time{};     // This node itself, or more than half of the peers, impose it.
   Duration timeout_extension{};  // More than half of the links have at least this.
   std::optional<Instant> client_report_time;
+  // At least half of the peers have at least these.
+  std::uint32_t busy_percent = 0;
+  std::uint32_t peak_cpu_wait_percent = 0;
+  std::uint32_t stolen_percent = 0;
+  std::uint32_t cpu_percent = 0;
+  std::uint64_t request_rate = 0;
 };
 
 // The links to other nodes, and failure detection per pair of nodes. A node sends on the connection
@@ -77,7 +84,10 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   // Asks the live peers for heartbeats, at a limited rate. Returns when it can do so again.
   Instant request_heartbeats();
 
-  void handle_open(ConnectionId /*connection*/) override {}
+  // TCP's timeout also closes a connection that makes progress behind a full interface queue.
+  void handle_open(ConnectionId connection) override {
+    transport_.disable_send_timeout(connection);
+  }
   void handle_frame(ConnectionId connection, std::string_view payload) override;
   void handle_close(ConnectionId connection, const Status& reason) override;
 
@@ -85,7 +95,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   struct Link {
     Link(const Settings& settings, const Clock& clock, Transport& transport,
          std::uint64_t random_bits)
-        : window(settings, clock, transport), stream(random_bits), probation(settings) {}
+        : window(settings, clock, transport), stream(random_bits) {}
     Link(const Link&) = delete;
     Link& operator=(const Link&) = delete;
 
@@ -95,9 +105,14 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     bool has_confirmed_hearing = false;  // The last heartbeat said that this node hears the peer.
     // The send time minus the arrival time of the inbound connection's last heartbeat.
     std::optional<Duration> clock_offset;
-    Duration min_round_trip = Duration::max();  // Of the inbound connection.
+    std::int64_t heard_send_time_us = 0;        // Of that heartbeat.
+    Duration min_round_trip = Duration::max();  // Since the peer's boot.
     Duration queueing_delay{};                  // The last round trip minus that.
-    Instant uncongested_time;                   // When that delay was last low.
+    Duration steady_round_trip{};  // All round trips since steady_time were close to it.
+    Instant steady_time;
+    Instant congestion_start_time;
+    Instant relapse_end_time;  // Until then, a congestion that has lasted may return.
+    RoundTripMedian round_trip;
     Instant contact_time;
     Instant connect_time;
     Instant needed_time;     // By this node.
@@ -107,7 +122,6 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     FrameAssembler assembler;
     std::size_t partial_frame_bytes = 0;        // At the last tick.
     HealthReport health;                        // Of the last heartbeat.
-    Probation probation;                        // Of the peer.
     bool is_peer_at_fault = false;              // H3: the link is down, and most others are not.
     std::optional<Instant> client_report_time;  // About the peer.
     std::string last_error;
@@ -116,8 +130,11 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   Link& get_link(NodeId node);
   void connect_link(NodeId node, Link& link);
   void close_outbound(Link& link);
-  void send_heartbeat(Link& link, bool requests_reply = false);
+  void send_heartbeat(NodeId node, Link& link, bool requests_reply = false);
   void measure_round_trip(Link& link, const Heartbeat& heartbeat);
+  void set_fitness(NodeId node, PeerState& state, Fitness fitness);
+  [[nodiscard]] BatchTiming make_batch_timing(Duration round_trip) const;
+  void update_batch_timing();
   void update_liveness(NodeId node, Link& link);
   void run_window_timers();
   void run_turns(NodeId node, Link& link);
@@ -138,6 +155,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   const std::function<void(NodeId)> handle_change_;
   const std::function<void(NodeId, ShardId)> resume_link_;
   std::map<NodeId, Link> links_;
+  Probation probation_{settings_};
   Duration disk_delay_{};
   Duration loop_delay_{};
   std::optional<Instant> client_report_time_;  // About this node.

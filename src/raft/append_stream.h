@@ -5,6 +5,7 @@
 #include <deque>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "raft/messages.h"
 
 namespace tandemkv {
@@ -36,6 +37,8 @@ class AppendStream {
     if (end_sequence > first_sequence_ + replies_.size()) {
       return;
     }
+    std::for_each_n(replies_.begin(), end_sequence - std::min(end_sequence, first_sequence_),
+                    [](const AppendReply& expected_reply) { prefetch_line(&expected_reply); });
     for (; first_sequence_ < end_sequence; ++first_sequence_, replies_.pop_front()) {
       if (first_sequence_ >= reply.first_sequence) {
         confirmed_replies.push_back(replies_.front());

@@ -8,6 +8,14 @@
 #include "common/instrumentation.h"
 
 namespace tandemkv {
+namespace {
+
+// After this many attempts, the order of succession no longer decides between candidates.
+constexpr std::size_t max_preferred_attempts = 4;
+// F4. Several batches of a busy shard. These entries bypass the window of the link.
+constexpr std::size_t max_missing_bytes = 256 * kibibyte;
+
+}  // namespace
 
 void Election::enter_term(Term term) {
   HardState hard_state = state_.get_hard_state();
@@ -48,7 +56,7 @@ void Election::set_map_verdict(MapVerdict verdict) {
 // Old disks of all voters of an earlier view would otherwise be a quorum (V2).
 bool Election::is_suspended_for(const std::vector<NodeId>& voters) const {
   // A quorum of all voters of such a view includes the present replicas, which refuse an old log.
-  // The view may really be the last one, if a leader followed an old map.
+  // The view may really be the last one, if its move was cancelled.
   const auto is_voter = [&](NodeId node) { return absl::c_linear_search(voters, node); };
   const bool is_removed =
       map_verdict_ == MapVerdict::Removed && !absl::c_all_of(state_.get_placement(), is_voter);
@@ -57,10 +65,11 @@ bool Election::is_suspended_for(const std::vector<NodeId>& voters) const {
 }
 
 std::vector<NodeId> Election::list_voters() const {
-  std::vector<NodeId> voters;
-  for (const Member& member : state_.get_last_view().members) {
-    if (member.is_voter) {
-      voters.push_back(member.node);
+  std::vector<NodeId> voters = state_.get_last_view().get_voters();
+  std::size_t excluded_count = 0;
+  for (const auto& [node, trust] : supporting_non_voters_) {
+    if (trust != Trust::Excluded || ++excluded_count <= environment_.replica_count / 2) {
+      voters.push_back(node);
     }
   }
   return voters;
@@ -111,6 +120,7 @@ void Election::postpone_campaign() {
 
 void Election::stop_campaign() {
   attempt_count_ = 0;
+  supporting_non_voters_.clear();
   voting_batch_ = 0;
   voting_end_time_ = {};
   postpone_campaign();
@@ -175,14 +185,15 @@ void Election::start_pre_vote() {
                                   : environment_.settings.get_idle_interval());
   is_pre_candidate_ = true;
   pre_votes_.clear();
-  const VoteRequest request{.shard = state_.get_shard(),
-                            .term = get_successor(state_.get_term()),
-                            .is_pre_vote = true,
-                            .is_eligible = is_eligible(),
-                            .last_entry = state_.get_log().get_last_position(),
-                            .voters = list_voters()};
+  VoteRequest request{.shard = state_.get_shard(),
+                      .term = get_successor(state_.get_term()),
+                      .is_pre_vote = true,
+                      .is_eligible = is_eligible(),
+                      .last_entry = state_.get_log().get_last_position(),
+                      .voters = list_voters()};
   broadcast_request(request);
   // After its removal, a replica's own view may list none of the current members.
+  request.is_eligible |= is_suspended() && state_.get_trust() != Trust::Excluded;
   for (const NodeId node : state_.get_placement()) {
     if (!state_.get_last_view().has_voter(node) && node != environment_.node_id) {
       environment_.peers.send_message(node, request);
@@ -261,7 +272,7 @@ void Election::handle_pre_vote(NodeId sender, const VoteRequest& request, bool i
       is_in_voting_period()) {
     return;
   }
-  if (!is_log_current) {
+  if (!is_log_current && !send_missing_entries(sender, request)) {
     if (attempt_count_ == 0) {
       campaign_time_ = std::min(
           campaign_time_, environment_.clock.get_time() + environment_.settings.tick_interval / 2);
@@ -269,7 +280,6 @@ void Election::handle_pre_vote(NodeId sender, const VoteRequest& request, bool i
     return;
   }
   // Of two simultaneous candidates with equal logs one yields, unless the other keeps failing.
-  constexpr std::size_t max_preferred_attempts = 4;
   if (is_pre_candidate_ && is_eligible() && attempt_count_ <= max_preferred_attempts &&
       request.last_entry == state_.get_log().get_last_position() &&
       state_.get_succession_order(environment_.node_id) < state_.get_succession_order(sender)) {
@@ -280,6 +290,26 @@ void Election::handle_pre_vote(NodeId sender, const VoteRequest& request, bool i
     postpone_campaign();
   }
   grant_pre_vote(sender, request.term);
+}
+
+// A failed node's last batch may have reached one peer only, which would win all of its shards.
+bool Election::send_missing_entries(NodeId candidate, const VoteRequest& request) {
+  const Log& log = state_.get_log();
+  const PeerState& peer = environment_.peers.get_peer(candidate);
+  LogIndex index = request.last_entry.index;
+  if (attempt_count_ > max_preferred_attempts || peer.feature_level < 2 ||
+      peer.timeout_extension > Duration(0) || state_.get_trust() == Trust::Excluded ||
+      state_.get_succession_order(environment_.node_id) < state_.get_succession_order(candidate) ||
+      request.term != get_successor(request.last_entry.term) || index < log.get_base_index() ||
+      !log.has_position(request.last_entry) ||
+      log.get_byte_count(index, log.get_last_index()) > max_missing_bytes) {
+    return false;
+  }
+  while (index < log.get_last_index()) {
+    const EntryRun run = log.get_run(index + 1, log.get_last_index(), index);
+    environment_.peers.send_message(peer, MissingEntries{request.shard, run});
+  }
+  return true;
 }
 
 void Election::grant_pre_vote(NodeId candidate, Term term) {
@@ -300,9 +330,14 @@ std::optional<std::vector<Vote>> Election::handle_granted_vote(NodeId sender,
                                ? is_pre_candidate_ && reply.term == get_successor(state_.get_term())
                                : is_candidate_ && reply.term == state_.get_term();
   std::vector<Vote>& votes = reply.is_pre_vote ? pre_votes_ : votes_;
-  if (!is_expected || !is_eligible() ||
-      reply.candidate_boot_id != environment_.peers.get_own_state().boot_id ||
-      !view.has_voter(sender) ||
+  if (!is_expected || reply.candidate_boot_id != environment_.peers.get_own_state().boot_id) {
+    return std::nullopt;
+  }
+  if (!view.has_voter(sender)) {
+    supporting_non_voters_[sender] = reply.trust;
+    return std::nullopt;
+  }
+  if (!is_eligible() ||
       absl::c_any_of(votes, [&](const Vote& vote) { return vote.node == sender; })) {
     return std::nullopt;
   }

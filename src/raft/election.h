@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -80,11 +81,14 @@ class Election {
   // support until the other voters, with disks like its own, have had the time to vote.
   void begin_voting_period();
   [[nodiscard]] bool is_in_voting_period();
+  // V8: those of the last view, and the placed nodes that have found this log current.
   [[nodiscard]] std::vector<NodeId> list_voters() const;
   [[nodiscard]] bool is_yielding_to_intact_replicas() const;
   [[nodiscard]] bool is_yielding_to_fitter_replicas() const;
   void start_pre_vote();
   void handle_pre_vote(NodeId sender, const VoteRequest& request, bool is_log_current);
+  // F4. Returns true if the candidate will have this replica's whole log.
+  bool send_missing_entries(NodeId candidate, const VoteRequest& request);
   void grant_pre_vote(NodeId candidate, Term term);
   void broadcast_request(const VoteRequest& request);
   void send_vote(NodeId candidate, Position view);
@@ -104,6 +108,7 @@ class Election {
   Instant voting_end_time_;
   std::vector<Vote> pre_votes_;
   std::vector<Vote> votes_;
+  std::map<NodeId, Trust> supporting_non_voters_;  // Since the replica last knew a leader.
 };
 
 }  // namespace tandemkv

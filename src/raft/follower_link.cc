@@ -13,12 +13,20 @@ FollowerLink::FollowerLink(const RaftEnvironment& environment, const Log& log, N
       environment_(&environment),
       log_(&log),
       next_index_(log.get_last_index() + 1),
-      window_start_(next_index_ - 1),
       reply_time_(environment.clock.get_time()) {}
 
 bool FollowerLink::is_responsive() const {
   return environment_->peers.get_peer(node).is_alive &&
          environment_->clock.get_time() - reply_time_ <= environment_->settings.get_shard_timeout();
+}
+
+bool FollowerLink::is_rebuild_progressing() const {
+  // A member whose transfers keep failing must not prevent all moves of the leadership.
+  constexpr std::uint64_t max_transfer_count = 2;
+  return rebuild.transfer_count > 0 && rebuild.transfer_count <= max_transfer_count &&
+         (is_receiving_snapshot_ ||
+          (environment_->peers.get_peer(node).is_alive && gets_entries() && !is_wal_skipped_ &&
+           match_index < log_->get_base_index()));
 }
 
 void FollowerLink::send_header(Append& header, bool needs_reply) {
@@ -30,12 +38,17 @@ void FollowerLink::send_header(Append& header, bool needs_reply) {
   const LogIndex sent_index =
       std::min(next_index_ - 1, overtakes_run ? previous_run_end_ : next_index_);
   header.run = {.previous = log_->get_position(sent_index)};
-  environment_->peers.send_message(peer, header);
+  if (needs_reply) {
+    environment_->peers.send_message(peer, header);
+    is_reply_awaited_ = true;
+  } else {
+    environment_->peers.send_within(peer, environment_->settings.batch_window, header);
+  }
   sent_commit_index_ = std::min(header.commit_index, sent_index);
   contact_time_ = needs_reply ? environment_->clock.get_time() : contact_time_;
 }
 
-void FollowerLink::send_entries(Append& header, SendLimit limit, bool needs_contact) {
+void FollowerLink::send_entries(Append& header, LogIndex last_index, bool needs_contact) {
   if (is_wal_skipped_ && next_index_ <= log_->get_base_index()) {
     COVER_BRANCH("follower_behind_trimmed_log");
     next_index_ = log_->get_base_index() + 1;
@@ -44,16 +57,15 @@ void FollowerLink::send_entries(Append& header, SendLimit limit, bool needs_cont
   }
   needs_contact = std::exchange(has_new_probe_, false) || needs_contact;
   const PeerState& peer = environment_->peers.get_peer(node);
-  while (!is_suspended && next_index_ <= limit.last_index && next_index_ > log_->get_base_index() &&
-         !is_probing_ && peer.is_alive &&
-         log_->get_byte_count(window_start_, next_index_ - 1) < limit.window_bytes) {
+  while (gets_entries() && next_index_ <= last_index && next_index_ > log_->get_base_index() &&
+         !is_probing_ && peer.is_alive) {
     const std::size_t max_bytes = peer.window->request_bytes(header.shard);
     if (max_bytes == 0) {
       break;
     }
-    LogIndex run_end = std::min(limit.last_index, log_->find_last_index(next_index_, max_bytes));
-    const EntryRun run = log_->get_run(next_index_, run_end, run_end);
-    send_run(peer, header, run, run_end);
+    LogIndex run_end = std::min(last_index, log_->find_last_index(next_index_, max_bytes));
+    header.run = log_->get_run(next_index_, run_end, run_end);
+    send_run(peer, header, run_end);
     needs_contact = false;
   }
   if (needs_contact) {
@@ -61,18 +73,21 @@ void FollowerLink::send_entries(Append& header, SendLimit limit, bool needs_cont
   }
 }
 
-void FollowerLink::send_run(const PeerState& peer, Append& header, const EntryRun& run,
-                            LogIndex last_index) {
+void FollowerLink::send_run(const PeerState& peer, Append& header, LogIndex last_index) {
   header.needs_reply = true;
-  header.run = run;
+  is_reply_awaited_ = header.is_awaited;
   if (!peer.window->has_unsent_frames(header.shard)) {
     previous_run_end_ = next_index_ - 1;
   }
   // An Append that waits in the window would arrive after later sequences.
-  header.sequence = peer.window->can_send_whole(header.shard, run.entries.size())
-                        ? peer.stream->add_append(header, last_index)
-                        : 0;
-  peer.window->send_message(header.shard, header, run.entries.size());
+  const bool is_whole = peer.window->can_send_whole(header.shard, header.run.entries.size());
+  header.sequence = is_whole ? peer.stream->add_append(header, last_index) : 0;
+  // Entries from the WAL are not in the log, and may have to wait for the shard's turn.
+  if (is_whole || next_index_ <= log_->get_base_index()) [[likely]] {
+    peer.window->send_message(header.shard, header, header.run.entries.size());
+  } else {
+    peer.window->send_in_fragments(header, log_->share_run(next_index_, last_index));
+  }
   next_index_ = last_index + 1;
   sent_commit_index_ = std::min(header.commit_index, last_index);
   contact_time_ = environment_->clock.get_time();
@@ -117,7 +132,6 @@ void FollowerLink::handle_reply(const AppendReply& reply) {
     end_snapshot();
   }
   next_index_ = std::max(next_index_, match_index + 1);
-  window_start_ = match_index;
 }
 
 void FollowerLink::handle_mismatch(const AppendReply& reply) {

@@ -10,7 +10,7 @@
 namespace tandemkv {
 namespace {
 
-constexpr std::size_t chunk_bytes = 16 * 1024;
+constexpr std::size_t chunk_bytes = 16 * 1024 - 64;  // The reference count takes the rest.
 // The ring of offsets is about half full.
 constexpr std::size_t slot_bytes = 2 * sizeof(std::uint64_t);
 
@@ -54,7 +54,7 @@ std::string_view Log::get_entry(LogIndex index) const {
   return entry;
 }
 
-EntryRun Log::get_run(LogIndex index, LogIndex max_index, LogIndex& run_end) const {
+EntryRun Log::find_earlier_run(LogIndex index, LogIndex max_index, LogIndex& run_end) const {
   const Term term = get_position(index).term;
   if (term != last_term_start_.term) {
     max_index = std::min(max_index, get_last_index_of(term));
@@ -70,6 +70,26 @@ EntryRun Log::get_run(LogIndex index, LogIndex max_index, LogIndex& run_end) con
   }
   run_end = max_index;
   return {get_position(index - 1), term, {data, get_end_offset(max_index) - offset}};
+}
+
+SharedRun Log::share_run(LogIndex index, LogIndex last_index) const {
+  const Chunk& chunk =
+      index >= last_chunk_index_
+          ? chunks_.back()
+          : *std::prev(std::ranges::upper_bound(chunks_, index, {}, &Chunk::first_index));
+  const std::size_t begin = get_end_offset(index - 1) - chunk.start_offset;
+  const std::size_t end = get_end_offset(last_index) - chunk.start_offset;
+  CHECK_INVARIANT(end <= chunk.capacity, "index={} and last_index={} are in different chunks",
+                  index, last_index);
+  return {chunk.bytes, {chunk.bytes.get() + begin, end - begin}, chunk.capacity - end};
+}
+
+void Log::prefetch_headers(const char* data, LogIndex index, LogIndex last_index) const {
+  constexpr std::size_t header_bytes = 32;
+  const std::uint64_t start_offset = get_end_offset(index - 1);
+  for (; index <= last_index; ++index) {
+    prefetch_bytes(data + (get_end_offset(index - 1) - start_offset), header_bytes);
+  }
 }
 
 LogIndex Log::find_last_index(LogIndex index, std::size_t max_bytes) const {
@@ -99,30 +119,65 @@ char* Log::allocate_bytes(std::size_t size) {
   if (free_bytes_.size() < size) {
     const std::size_t capacity = std::max(size, chunk_bytes);
     last_chunk_index_ = last_index_ + 1;
-    chunks_.push_back(
-        {std::make_unique_for_overwrite<char[]>(capacity), last_chunk_index_, end_offset_});
+    chunks_.push_back({std::make_shared_for_overwrite<char[]>(capacity), capacity,
+                       last_chunk_index_, end_offset_});
     free_bytes_ = {chunks_.back().bytes.get(), capacity};
   }
   return std::exchange(free_bytes_, free_bytes_.subspan(size)).data();
 }
 
-std::string_view Log::append_entry(Term term, std::string_view entry) {
-  if (term != last_term_start_.term) {
+void Log::enter_term(Term term) {
+  if (term != last_term_start_.term) [[unlikely]] {
     CHECK_INVARIANT(term > last_term_start_.term, "term={} follows term={}", term,
                     last_term_start_.term);
     last_term_start_ = term_starts_.emplace_back(Position{term, last_index_ + 1});
   }
-  const std::size_t size = get_varint_size(entry.size()) + entry.size();
-  char* const data = allocate_bytes(size);
-  char* const payload = write_varint(data, entry.size());
-  std::copy(entry.begin(), entry.end(), payload);
-  if (last_index_ - base_index_ == end_offsets_.size()) {
+}
+
+inline void Log::add_offset(std::size_t entry_bytes) {
+  if (last_index_ - base_index_ == end_offsets_.size()) [[unlikely]] {
     resize_slots(2 * end_offsets_.size());
   }
-  end_offset_ += size;
+  end_offset_ += entry_bytes;
   end_offsets_[get_slot(++last_index_)] = end_offset_;
-  node_byte_count_ += size + slot_bytes;
+  node_byte_count_ += entry_bytes + slot_bytes;
+}
+
+std::string_view Log::append_entry(Term term, std::string_view entry) {
+  enter_term(term);
+  const std::size_t size = get_varint_size(entry.size()) + entry.size();
+  char* const payload = write_varint(allocate_bytes(size), entry.size());
+  std::copy(entry.begin(), entry.end(), payload);
+  add_offset(size);
   return {payload, entry.size()};
+}
+
+// The entries that share a chunk take one copy.
+std::string_view Log::append_entries(Term term, std::string_view entries, char stop_kind) {
+  std::string_view uncopied = entries;
+  char* target = free_bytes_.data();
+  const auto copy_entries = [&] {
+    std::copy_n(uncopied.data(), uncopied.size() - entries.size(), target);
+    uncopied = entries;
+  };
+  for (Decoder decoder(entries); !decoder.is_at_end(); entries = decoder.get_remainder()) {
+    std::string_view entry;
+    decoder(entry);
+    if (entry.empty() || entry.front() == stop_kind) [[unlikely]] {
+      break;
+    }
+    enter_term(term);
+    const std::size_t size = entries.size() - decoder.get_remainder().size();
+    if (size <= free_bytes_.size()) [[likely]] {
+      free_bytes_ = free_bytes_.subspan(size);
+    } else {
+      copy_entries();
+      target = allocate_bytes(size);
+    }
+    add_offset(size);
+  }
+  copy_entries();
+  return entries;
 }
 
 void Log::truncate_after(LogIndex index) {

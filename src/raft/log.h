@@ -15,6 +15,13 @@
 
 namespace tandemkv {
 
+// The entries of an EntryRun, which stay valid and unchanged when the log has trimmed them.
+struct SharedRun {
+  std::shared_ptr<const void> memory;
+  std::string_view entries;
+  std::size_t tail_bytes = 0;  // The part of memory that follows entries.
+};
+
 // The in-memory tail of a shard's log, and the terms of the whole log (L1). Entry bytes never move,
 // and are stored as they are sent, so that replication encodes nothing per follower.
 class Log {
@@ -43,7 +50,21 @@ class Log {
   // Precondition for these: get_base_index() < index <= get_last_index().
   [[nodiscard]] std::string_view get_entry(LogIndex index) const;
   // Returns at least the entry at index, and sets run_end to the last index of the run.
-  [[nodiscard]] EntryRun get_run(LogIndex index, LogIndex max_index, LogIndex& run_end) const;
+  [[nodiscard]] EntryRun get_run(LogIndex index, LogIndex max_index, LogIndex& run_end) const {
+    if (index <= last_term_start_.index || index < last_chunk_index_) {
+      return find_earlier_run(index, max_index, run_end);
+    }
+    const std::uint64_t offset = get_end_offset(index - 1);
+    const std::size_t byte_count = get_end_offset(max_index) - offset;
+    run_end = max_index;
+    return {{last_term_start_.term, index - 1},
+            last_term_start_.term,
+            {free_bytes_.data() - (end_offset_ - offset), byte_count}};
+  }
+  // Precondition: get_run returns the entries from index to last_index together.
+  [[nodiscard]] SharedRun share_run(LogIndex index, LogIndex last_index) const;
+  // Prefetches the start of each entry from index to last_index, which begin at data.
+  void prefetch_headers(const char* data, LogIndex index, LogIndex last_index) const;
   // Returns the last index of the entries from index on that fit into max_bytes, at least index.
   [[nodiscard]] LogIndex find_last_index(LogIndex index, std::size_t max_bytes) const;
   // The size of the retained entries after after_index up to last_index.
@@ -56,6 +77,9 @@ class Log {
   }
   // Returns the stored copy.
   std::string_view append_entry(Term term, std::string_view entry);
+  // Appends entries of an EntryRun, up to the first whose first byte is stop_kind. Returns the
+  // rest.
+  std::string_view append_entries(Term term, std::string_view entries, char stop_kind);
   void truncate_after(LogIndex index);
   void trim_through(LogIndex index);
   void reset_log(LogIndex base_index, std::vector<Position> term_starts);
@@ -64,7 +88,8 @@ class Log {
   static constexpr std::size_t min_slot_count = 64;
 
   struct Chunk {
-    std::unique_ptr<char[]> bytes;
+    std::shared_ptr<char[]> bytes;
+    std::size_t capacity = 0;
     LogIndex first_index = 0;
     std::uint64_t start_offset = 0;
   };
@@ -78,7 +103,11 @@ class Log {
     }
     return index <= base_index_ ? base_offset_ : end_offsets_[get_slot(index)];
   }
+  [[nodiscard]] EntryRun find_earlier_run(LogIndex index, LogIndex max_index,
+                                          LogIndex& run_end) const;
   void resize_slots(std::size_t slot_count);
+  void enter_term(Term term);
+  void add_offset(std::size_t entry_bytes);
   char* allocate_bytes(std::size_t size);
 
   std::size_t& node_byte_count_;

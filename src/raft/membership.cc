@@ -58,18 +58,32 @@ void change_one_voter(const RaftEnvironment& environment, const RaftState& state
   }
 }
 
+// The log may use every feature that all members support. One that has reported no level to this
+// process may have reported any to an earlier leader.
+bool can_decode_log(const RaftEnvironment& environment, const View& view, NodeId node) {
+  const std::uint32_t level = environment.peers.get_peer(node).feature_level;
+  return absl::c_any_of(view.members, [&](const Member& member) {
+    const std::uint32_t member_level = environment.peers.get_peer(member.node).feature_level;
+    return member_level != 0 && member_level <= level;
+  });
+}
+
 }  // namespace
 
 std::optional<std::vector<Member>> plan_next_view(const RaftEnvironment& environment,
                                                   const RaftState& state,
-                                                  const ProgressTracker& progress) {
+                                                  const ProgressTracker& progress,
+                                                  bool is_placement_current) {
   const View& view = state.get_last_view();
   const bool needs_boot_ids = absl::c_any_of(view.members, [&](const Member& member) {
     const PeerState& peer = environment.peers.get_peer(member.node);
     return peer.is_alive && peer.boot_id != member.boot_id;
   });
-  if (state.has_pending_view() || (!needs_boot_ids && state.is_view_settled())) {
+  if (state.has_pending_view()) {
     return std::nullopt;
+  }
+  if (!is_placement_current || state.is_view_settled()) {
+    return needs_boot_ids ? std::optional(view.members) : std::nullopt;
   }
   std::vector<Member> members = view.members;
   std::erase_if(members, [&](const Member& member) {
@@ -77,7 +91,7 @@ std::optional<std::vector<Member>> plan_next_view(const RaftEnvironment& environ
   });
   change_one_voter(environment, state, progress, members);
   for (const NodeId node : state.get_placement()) {
-    if (view.find_member(node) == nullptr) {
+    if (view.find_member(node) == nullptr && can_decode_log(environment, view, node)) {
       members.push_back({.node = node, .is_voter = false});
     }
   }

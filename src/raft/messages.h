@@ -37,10 +37,12 @@ struct Append {
   bool needs_reply = true;
   std::uint64_t sequence = 0;  // B7: unless it is 0, a StreamReply may stand for the reply.
   EntryRun run;
+  bool is_awaited = true;  // If false, no request waits for the reply, so it may come later.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.epoch, self.commit_index, self.replicated_index,
           self.view_index, self.needs_reply, self.sequence, self.run);
+    visit.visit_added(self.is_awaited);
   }
 };
 
@@ -115,6 +117,15 @@ struct VoteReply {
     visit(self.shard, self.term, self.is_pre_vote, self.is_granted, self.candidate_boot_id,
           self.trust, self.epoch, self.witness_records);
   }
+};
+
+// F4: from a voter, to a candidate that lacks the last entries of the current term.
+struct MissingEntries {
+  static constexpr MessageType type = MessageType::MissingEntries;
+  ShardId shard{};
+  EntryRun run;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.shard, self.run); }
 };
 
 enum class SignalKind : std::uint8_t {

@@ -23,33 +23,56 @@ void ProgressTracker::follow_view() {
   follow_disks();
 }
 
-// A disk that the shards have filled stops their growth, so that they keep all replicas. A disk
-// that other files have filled is one machine's fault, which a majority with ample space tolerates.
+// W3: a replica on a full disk is suspended while the others can commit. If they cannot, the shard
+// refuses additions, and full voters take its deletions.
 void ProgressTracker::follow_disks() {
-  std::array<std::size_t, disk_condition_names.size()> voter_counts{};
-  for (const FollowerLink& link : links_) {
-    const PeerState& peer = environment_.peers.get_peer(link.node);
-    const bool is_excluded = link.boot_id != BootId::None && link.trust == Trust::Excluded;
-    if (link.is_voter && peer.is_alive && (peer.disk.is_full() || !is_excluded)) {
-      ++voter_counts[to_integer(std::min(peer.disk.condition, DiskCondition::Occupied))];
-    }
-  }
-  const auto count_voters = [&](DiskCondition condition) {
-    return voter_counts[to_integer(condition)];
+  const auto get_peer = [&](const FollowerLink& link) -> const PeerState& {
+    return environment_.peers.get_peer(link.node);
   };
-  is_out_of_space_ = count_voters(DiskCondition::Full) > 0 ||
-                     (count_voters(DiskCondition::Occupied) > 0 &&
-                      count_voters(DiskCondition::Ample) <= voter_count_ / 2);
+  const auto can_commit = [&](const auto& is_included) {
+    const std::size_t count = absl::c_count_if(links_, [&](const FollowerLink& link) {
+      const bool is_excluded = link.boot_id != BootId::None && link.trust == Trust::Excluded;
+      return link.is_voter && get_peer(link).is_alive && !is_excluded && !link.needs_snapshot() &&
+             is_included(link);
+    });
+    return count > voter_count_ / 2;
+  };
+  const auto has_space = [&](const FollowerLink& link) {
+    const PeerState& peer = get_peer(link);
+    return !peer.is_alive || !peer.disk.is_full();
+  };
+  // The additions that a suspended voter has missed precede the deletions.
+  const auto can_catch_up = [&](const FollowerLink& link) {
+    const Log& log = state_.get_log();
+    const LogIndex commit_index = state_.get_commit_index();
+    return has_space(link) ||
+           (link.match_index >= log.get_base_index() &&
+            log.get_byte_count(std::min(link.match_index, commit_index), commit_index) <=
+                get_peer(link).disk.get_max_catch_up_bytes());
+  };
+  is_out_of_space_ =
+      absl::c_any_of(links_, [&](const auto& link) { return link.is_voter && !has_space(link); }) &&
+      !can_commit(has_space);
+  const bool needs_all_voters = is_out_of_space_ && !can_commit(can_catch_up);
   max_pending_bytes_ = DiskState().max_pending_bytes;
   for (FollowerLink& link : links_) {
-    const PeerState& peer = environment_.peers.get_peer(link.node);
-    link.is_suspended = peer.disk.is_full() && !(link.is_voter && is_out_of_space_);
+    link.is_suspended = !has_space(link) && !(link.is_voter && is_out_of_space_ &&
+                                              (needs_all_voters || can_catch_up(link)));
+    link.awaits_rebuild =
+        link.condition == CellCondition::Diverged && has_ready_majority_without(link.node);
     if (link.is_suspended) {
       link.end_snapshot();
-    } else if (peer.is_alive) {
+    } else if (const PeerState& peer = get_peer(link); peer.is_alive) {
       max_pending_bytes_ = std::min(max_pending_bytes_, peer.disk.max_pending_bytes);
     }
   }
+}
+
+bool ProgressTracker::has_ready_majority_without(NodeId node) const {
+  const std::size_t ready_count = absl::c_count_if(links_, [&](const FollowerLink& link) {
+    return link.is_voter && link.node != node && is_ready(link) && !is_damaged(get_condition(link));
+  });
+  return ready_count > voter_count_ / 2;
 }
 
 const FollowerLink* ProgressTracker::find_link(NodeId node) const {
@@ -131,10 +154,14 @@ bool ProgressTracker::has_successor() const {
   });
 }
 
+bool ProgressTracker::has_progressing_rebuild() const {
+  return std::ranges::any_of(links_, &FollowerLink::is_rebuild_progressing);
+}
+
 // If most voters share the fault, the few others would get every leadership.
 bool ProgressTracker::has_fitter_voters() const {
   const Fitness fitness = environment_.peers.get_own_state().fitness;
-  if (fitness == Fitness::Fit) {
+  if (!is_faulty(fitness)) {
     return false;
   }
   std::size_t live_count = 0;
@@ -164,6 +191,11 @@ NodeId ProgressTracker::choose_successor() const {
     }
   }
   return successor == nullptr ? NodeId::None : successor->node;
+}
+
+NodeId ProgressTracker::choose_intact_successor() const {
+  const FollowerLink* const link = find_link(choose_successor());
+  return link != nullptr && link->condition == CellCondition::Intact ? link->node : NodeId::None;
 }
 
 bool ProgressTracker::is_snapshot_urgent(NodeId receiver) const {

@@ -17,7 +17,7 @@ class ProgressTracker {
 
   // Call after the last view has changed. It invalidates pointers to links.
   void follow_view();
-  // W3, W4. Call once per tick.
+  // W3. Call once per tick.
   void follow_disks();
   // Call at the end of each tick.
   void record_tick() { previous_tick_commit_index_ = state_.get_commit_index(); }
@@ -36,6 +36,8 @@ class ProgressTracker {
   // Every member holds the committed log up to this index.
   [[nodiscard]] LogIndex get_replicated_index() const;
   [[nodiscard]] bool has_live_majority() const;
+  // A majority of the voters is ready and undamaged, even without node.
+  [[nodiscard]] bool has_ready_majority_without(NodeId node) const;
   // W3: writes that add data are refused.
   [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
   // What the smallest disk can take of this node's pending entries.
@@ -44,14 +46,19 @@ class ProgressTracker {
   [[nodiscard]] CellCondition get_condition(const FollowerLink& link) const {
     return link.node == environment_.node_id ? state_.get_condition() : link.condition;
   }
+  // The follower is verified and undamaged, takes entries, and is not stopping.
+  [[nodiscard]] bool is_available(const FollowerLink& link) const;
   // The member is available, and at most one tick behind the commit index.
   [[nodiscard]] bool is_ready(const FollowerLink& link) const;
   // Another voter is able to take over.
   [[nodiscard]] bool has_successor() const;
-  // H5: enough voters are fitter than the leader for a handover to be an improvement.
+  [[nodiscard]] bool has_progressing_rebuild() const;
+  // H5: the leader is faulty, and enough voters are fitter for a handover to be an improvement.
   [[nodiscard]] bool has_fitter_voters() const;
   // Returns the ready voter that should take over, or None.
   [[nodiscard]] NodeId choose_successor() const;
+  // D4: the same, but None if its cells are unconfirmed. Only a failure lets such a replica lead.
+  [[nodiscard]] NodeId choose_intact_successor() const;
   // The voters that need no snapshot are no quorum, and receiver is the one selected to add to
   // them.
   [[nodiscard]] bool is_snapshot_urgent(NodeId receiver) const;
@@ -61,7 +68,6 @@ class ProgressTracker {
   [[nodiscard]] Trust get_trust(const FollowerLink& link) const;
   template <typename Value>
   [[nodiscard]] Value get_quorum_value(Value FollowerLink::*field, Value current) const;
-  [[nodiscard]] bool is_available(const FollowerLink& link) const;
 
   const RaftEnvironment& environment_;
   const RaftState& state_;

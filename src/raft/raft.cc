@@ -114,7 +114,7 @@ RaftEvents Raft::handle_message(NodeId sender, const Append& message, bool has_c
   }
   reply.trust = state_.get_trust();
   if (message.sequence != 0 && reply == make_plain_reply(message, reply.index)) {
-    environment_.peers.confirm_append(sender, message.sequence);
+    environment_.peers.confirm_append(sender, message.sequence, message.is_awaited);
   } else if (message.needs_reply || reply.mismatch_index != 0) {
     environment_.peers.send_after_sync(sender, reply);
   }
@@ -166,6 +166,19 @@ RaftEvents Raft::handle_message(NodeId sender, const VoteReply& message) {
   return {.has_won_election = true};
 }
 
+// F4. This has the effect of a delayed Append whose reply is lost.
+RaftEvents Raft::handle_message(NodeId /*sender*/, const MissingEntries& message) {
+  if (bool has_new_entries = false; is_following(message.run.term) && !leader_ &&
+                                    state_.merge_run(message.run, has_new_entries) &&
+                                    has_new_entries) {
+    COVER_BRANCH("F4_entries_received");
+    environment_.group_commit.reserve_record(message.run.entries.size());
+    environment_.group_commit.append_record(
+        WalEntries{message.shard, state_.get_commit_index(), message.run});
+  }
+  return {};
+}
+
 RaftEvents Raft::handle_message(NodeId sender, const ShardSignal& message) {
   const bool is_from_leader =
       message.term == state_.get_term() && sender == state_.get_leader_node();
@@ -175,7 +188,7 @@ RaftEvents Raft::handle_message(NodeId sender, const ShardSignal& message) {
     case SignalKind::Campaign:
       if (is_from_leader && election_.is_eligible() && election_.start_election()) {
         COVER_BRANCH("leadership_transfer");
-        state_.mark_term_transferred();
+        ++environment_.counters.transfers;
       }
       break;
     case SignalKind::Resign:

@@ -26,6 +26,7 @@ class Raft {
   RaftEvents handle_message(NodeId sender, const AppendReply& message);
   RaftEvents handle_message(NodeId sender, const VoteRequest& message);
   RaftEvents handle_message(NodeId sender, const VoteReply& message);
+  RaftEvents handle_message(NodeId sender, const MissingEntries& message);
   RaftEvents handle_message(NodeId sender, const ShardSignal& message);
   RaftEvents handle_message(NodeId sender, const StoredIndexes& message);
   // For a message of the state machine that only the leader of term sends, such as a snapshot.

@@ -3,7 +3,6 @@
 #include <array>
 
 #include "common/config.h"
-#include "common/pacer.h"
 #include "common/random_source.h"
 #include "raft/flush_schedule.h"
 #include "raft/peer_channel.h"
@@ -13,6 +12,7 @@ namespace tandemkv {
 struct RaftCounters {
   std::uint64_t elections = 0;  // Started, after a successful pre-vote or a transfer.
   std::uint64_t won_elections = 0;
+  std::uint64_t transfers = 0;  // The elections that a leader has asked for, which lose no write.
   std::uint64_t sent_wal_bytes = 0;  // W1: entries that followers got from the WAL.
   // Entries that a later leader's log has replaced, by their first byte.
   std::array<std::uint64_t, 256> truncated_entries{};
@@ -28,7 +28,6 @@ struct RaftEnvironment {
   PeerChannel& peers;
   GroupCommit& group_commit;
   FlushSchedule& flush_schedule;
-  Pacer& transfer_pacer;  // Spreads the return of leaderships over time.
   RaftCounters& counters;
 };
 

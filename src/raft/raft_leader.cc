@@ -49,6 +49,7 @@ void RaftLeader::append_view(std::vector<Member> members) {
   append_entry(encode_view_entry({position, state_.get_hard_state().epoch, std::move(members)}));
   progress_.follow_view();
   // A new link starts at the end of the log, which must therefore be flushed.
+  is_flush_awaited_ = true;
   flush_log();
 }
 
@@ -79,42 +80,43 @@ Append RaftLeader::make_header() const {
           .view_index = state_.get_last_view().position.index};
 }
 
-FollowerLink::SendLimit RaftLeader::get_send_limit() const {
-  // The shard is unavailable until a new leader has replicated its whole log.
-  const std::size_t window_bytes = std::max(environment_.settings.follower_window_bytes,
-                                            is_serving() ? 0 : SendWindow::max_size / 2);
+LogIndex RaftLeader::get_send_limit() const {
   if (!throttle_) {
-    return {flushed_index_, window_bytes};
+    return flushed_index_;
   }
   const std::chrono::duration<double> elapsed =
       environment_.clock.get_time() - throttle_->start_time;
   const double entry_count = elapsed.count() * static_cast<double>(throttle_->entries_per_second);
-  return {std::min(flushed_index_, throttle_->start_index + static_cast<LogIndex>(entry_count)),
-          window_bytes};
+  return std::min(flushed_index_, throttle_->start_index + static_cast<LogIndex>(entry_count));
 }
 
-void RaftLeader::acknowledge_own_log() {
+void RaftLeader::acknowledge_own_log(bool is_awaited) {
   environment_.peers.send_after_sync(
-      environment_.node_id, AppendReply{.shard = state_.get_shard(),
-                                        .term = term_,
-                                        .epoch = state_.get_hard_state().epoch,
-                                        .trust = state_.get_trust(),
-                                        .index = flushed_index_,
-                                        .view_index = state_.get_last_view().position.index});
+      environment_.node_id,
+      AppendReply{.shard = state_.get_shard(),
+                  .term = term_,
+                  .epoch = state_.get_hard_state().epoch,
+                  .trust = state_.get_trust(),
+                  .index = flushed_index_,
+                  .view_index = state_.get_last_view().position.index},
+      is_awaited);
 }
 
 void RaftLeader::flush_log() {
   const LogIndex last_index = state_.get_log().get_last_index();
   Append header = make_header();
   const bool has_new_epoch = std::exchange(sent_epoch_, header.epoch) != header.epoch;
-  if (flushed_index_ < last_index || has_new_epoch) {
+  header.is_awaited = std::exchange(is_flush_awaited_, false) || has_new_epoch;
+  expedited_index_ = header.is_awaited ? last_index : expedited_index_;
+  if (flushed_index_ < last_index || header.is_awaited) {
     state_.write_entries(std::exchange(flushed_index_, last_index) + 1);
-    acknowledge_own_log();
+    acknowledge_own_log(header.is_awaited);
   }
-  const FollowerLink::SendLimit limit = get_send_limit();
+  const LogIndex limit = get_send_limit();
   for (FollowerLink& link : progress_.get_links()) {
     if (link.node != environment_.node_id) {
-      link.send_entries(header, limit, has_new_epoch);
+      link.send_entries(header, limit,
+                        has_new_epoch || (header.is_awaited && link.may_delay_reply()));
       link.send_commit_index(header);
     }
   }
@@ -127,8 +129,9 @@ void RaftLeader::send_wal_runs(FollowerLink& link, std::span<const EntryRun> run
       select_trimmed_entries(state_.get_log(), term_, link.get_next_index(), runs,
                              [&](const EntryRun& run, LogIndex last_index) {
                                COVER_BRANCH("W1_entries_sent");
-                               link.send_run(peer, header, run, last_index);
-                               link.wal_stream.record_sent_run(last_index, run.entries.size());
+                               header.run = run;
+                               link.send_run(peer, header, last_index);
+                               link.wal_stream.record_sent_run(last_index);
                                environment_.counters.sent_wal_bytes += run.entries.size();
                              });
   if (!is_contiguous) {
@@ -138,7 +141,8 @@ void RaftLeader::send_wal_runs(FollowerLink& link, std::span<const EntryRun> run
 }
 
 void RaftLeader::expedite_commit(LogIndex index) {
-  if (index > flushed_index_) {
+  if (index > std::max(expedited_index_, state_.get_commit_index())) {
+    is_flush_awaited_ = true;
     environment_.flush_schedule.schedule_urgent_flush(state_.get_shard());
   }
 }
@@ -241,12 +245,13 @@ RaftEvents RaftLeader::run_timers() {
   }
   if (is_serving()) {
     if (auto members =
-            is_paused() ? std::nullopt : plan_next_view(environment_, state_, progress_)) {
+            is_paused() ? std::nullopt
+                        : plan_next_view(environment_, state_, progress_, is_placement_current_)) {
       COVER_BRANCH("view_changed");
       append_view(std::move(*members));
     }
     if (transfer_target_ == NodeId::None) {
-      balance_leadership();
+      hand_over_if_unfit();
     } else if (!end_failed_transfer()) {
       continue_transfer();
     }
@@ -274,8 +279,8 @@ bool RaftLeader::must_resign() const {
     return true;
   }
   // H5. Its replay waits for a disk read, and a transfer needs a leader that serves.
-  if (first_view_index_ == 0 && is_faulty(environment_.peers.get_own_state().fitness) &&
-      age > environment_.settings.get_idle_interval() && progress_.has_fitter_voters()) {
+  if (first_view_index_ == 0 && age > environment_.settings.get_idle_interval() &&
+      progress_.has_fitter_voters()) {
     return true;
   }
   // A new leader's links may still be opening.
@@ -307,59 +312,44 @@ bool RaftLeader::is_drained_without_successor() const {
          !progress_.has_successor();
 }
 
-// H5. A node in probation keeps a leadership that an operator has given it.
-bool RaftLeader::should_yield() const {
-  return progress_.has_fitter_voters() && environment_.clock.get_time() >= next_yield_time_ &&
-         (is_faulty(environment_.peers.get_own_state().fitness) ||
-          !(state_.is_term_transferred() || is_paused_by_operator_));
+bool RaftLeader::is_surplus() const {
+  const View& view = state_.get_last_view();
+  return !view.has_voter(environment_.node_id) ||
+         (is_placement_current_ && view.get_voter_count() > environment_.replica_count &&
+          !state_.is_placed(environment_.node_id));
 }
 
-void RaftLeader::balance_leadership() {
-  const NodeId own_node = environment_.node_id;
-  const NodeId preferred_node = state_.get_placement().front();
-  const View& view = state_.get_last_view();
-  const FollowerLink* const own_link = progress_.find_link(own_node);
-  const bool must_hand_over = (own_link != nullptr && own_link->is_suspended) ||
-                              environment_.peers.get_own_state().is_stopping ||
-                              is_damaged(state_.get_condition());
-  const bool is_yielding = should_yield();
-  if (preferred_node == own_node && !must_hand_over && !is_yielding && view.has_voter(own_node)) {
-    return;
-  }
-  const NodeId successor = progress_.choose_successor();
-  // D4. A snapshot answers no request before it is confirmed, unless a failure requires that.
-  if (successor == NodeId::None ||
-      (!must_hand_over && progress_.find_link(successor)->condition != CellCondition::Intact)) {
-    return;
-  }
-  const Instant now = environment_.clock.get_time();
-  // V5: a leader never removes itself.
-  const bool is_surplus =
-      !view.has_voter(own_node) ||
-      (view.get_voter_count() > environment_.replica_count && !state_.is_placed(own_node));
-  const bool should_return = successor == preferred_node && !throttle_ &&
-                             environment_.transfer_pacer.is_due(now) &&
-                             environment_.peers.get_peer(successor).fitness == Fitness::Fit &&
-                             now - environment_.peers.get_peer(successor).change_time >=
-                                 environment_.settings.leader_return_delay;
-  if (must_hand_over || (is_yielding && state_.is_fitter(successor)) ||
-      ((is_surplus || should_return) && now >= next_transfer_time_ && !is_paused_by_operator_)) {
-    if (should_return) {
-      environment_.transfer_pacer.record_cost(now, environment_.settings.tick_interval);
+void RaftLeader::hand_over_if_unfit() {
+  const FollowerLink* const own_link = progress_.find_link(environment_.node_id);
+  if ((own_link != nullptr && own_link->is_suspended) ||
+      environment_.peers.get_own_state().is_stopping || is_damaged(state_.get_condition())) {
+    transfer_leadership(progress_.choose_successor());
+  } else if (progress_.has_fitter_voters() && environment_.clock.get_time() >= next_yield_time_) {
+    // A rebuild takes CPU time, so each successor could become short of it and end the rebuild too.
+    const bool awaits_rebuild = environment_.peers.get_own_state().fitness == Fitness::ShortOfCpu &&
+                                progress_.has_progressing_rebuild();
+    if (const NodeId successor = progress_.choose_intact_successor();
+        successor != NodeId::None && state_.is_fitter(successor) && !awaits_rebuild) {
+      transfer_leadership(successor);
     }
-    transfer_leadership(successor);
   }
+}
+
+bool RaftLeader::can_transfer_to(NodeId target) const {
+  const FollowerLink* link = progress_.find_link(target);
+  return is_serving() && link != nullptr && target != environment_.node_id && link->is_voter &&
+         !link->is_suspended && link->trust == Trust::Verified && link->is_responsive() &&
+         !is_damaged(link->condition);
 }
 
 bool RaftLeader::transfer_leadership(NodeId target) {
-  const FollowerLink* link = progress_.find_link(target);
-  if (!is_serving() || link == nullptr || target == environment_.node_id || !link->is_voter ||
-      link->is_suspended || link->trust != Trust::Verified || !link->is_responsive() ||
-      is_damaged(link->condition)) {
+  if (!can_transfer_to(target)) {
     return false;
   }
   transfer_target_ = target;
-  transfer_deadline_ = environment_.clock.get_time() + environment_.settings.failure_timeout;
+  // Writes that follow the deadline are lost if the signal to campaign arrives after all.
+  transfer_deadline_ = environment_.clock.get_time() + environment_.settings.failure_timeout +
+                       environment_.peers.get_peer(target).timeout_extension;
   expedite_commit(state_.get_log().get_last_index());
   continue_transfer();
   return true;
@@ -372,7 +362,6 @@ bool RaftLeader::end_failed_transfer() {
   }
   COVER_BRANCH("leadership_transfer_failed");
   transfer_target_ = NodeId::None;
-  next_transfer_time_ = now + environment_.settings.leader_return_delay;
   next_yield_time_ = now + environment_.settings.get_idle_interval();
   return true;
 }
@@ -398,7 +387,7 @@ void RaftLeader::pause_writes(Duration duration) {
 
 void RaftLeader::throttle_replication(std::uint64_t entries_per_second, Duration duration) {
   const Instant now = environment_.clock.get_time();
-  throttle_ = Throttle{entries_per_second, get_send_limit().last_index, now, now + duration};
+  throttle_ = Throttle{entries_per_second, get_send_limit(), now, now + duration};
 }
 
 }  // namespace tandemkv

@@ -27,7 +27,8 @@ class RaftLeader {
   std::string_view append_entry(std::string_view entry);
   // Writes the new entries to the WAL and sends them to the followers.
   void flush_log();
-  // Flushes with the next group commit instead of at the end of the batch window.
+  // A request waits for the commit of index, so neither its flush nor the members' replies wait for
+  // the end of a batch window.
   void expedite_commit(LogIndex index);
   // Tells the followers within a batch window once index commits.
   void announce_commit(LogIndex index) { announced_index_ = std::max(announced_index_, index); }
@@ -68,14 +69,23 @@ class RaftLeader {
   // E1: covers the election and every request that was admitted.
   [[nodiscard]] Epoch get_served_epoch() const { return served_epoch_; }
 
-  // Drains the log and hands over. Returns false unless target is a live, verified voter without
-  // damage.
+  // V9: call once the placement is that of a strong read of the cluster map which began in this
+  // term.
+  void confirm_placement() { is_placement_current_ = true; }
+  [[nodiscard]] bool is_placement_current() const { return is_placement_current_; }
+
+  // The leader serves, and target is a live, verified voter without damage.
+  [[nodiscard]] bool can_transfer_to(NodeId target) const;
+  // Drains the log and hands over. Returns can_transfer_to(target).
   bool transfer_leadership(NodeId target);
+  // V5: its replica is to be removed, which needs another leader.
+  [[nodiscard]] bool is_surplus() const;
   // Makes is_paused() true for duration. A duration of 0 resumes.
   void pause_writes(Duration duration);
   [[nodiscard]] bool is_paused_by_operator() const { return is_paused_by_operator_; }
   // Sends followers at most entries_per_second, which may be 0. A duration of 0 ends the throttle.
   void throttle_replication(std::uint64_t entries_per_second, Duration duration);
+  [[nodiscard]] bool is_throttled() const { return throttle_.has_value(); }
 
  private:
   struct Throttle {
@@ -87,14 +97,14 @@ class RaftLeader {
 
   [[nodiscard]] bool must_resign() const;
   [[nodiscard]] Append make_header() const;
-  [[nodiscard]] FollowerLink::SendLimit get_send_limit() const;
+  [[nodiscard]] LogIndex get_send_limit() const;
   void send_to_followers(const auto& message);
-  void acknowledge_own_log();
+  void acknowledge_own_log(bool is_awaited = true);
   void advance_commit(RaftEvents& events);
   void append_view(std::vector<Member> members);
   void announce_stored_indexes();
-  [[nodiscard]] bool should_yield() const;
-  void balance_leadership();
+  // H5: hands over at once if this node cannot serve well. All other transfers follow H7.
+  void hand_over_if_unfit();
   // Returns true if it has ended the transfer.
   bool end_failed_transfer();
   void continue_transfer();
@@ -107,17 +117,19 @@ class RaftLeader {
   LogIndex flushed_index_;  // Invariant: at least the commit index.
   LogIndex replicated_index_ = 0;
   LogIndex announced_index_ = 0;
+  LogIndex expedited_index_ = 0;  // The members were asked to answer at once for the log up to it.
+  bool is_flush_awaited_ = false;
   Epoch confirmed_epoch_ = Epoch::None;
   Epoch served_epoch_ = Epoch::None;
   Epoch sent_epoch_ = Epoch::None;
   NodeId transfer_target_ = NodeId::None;
   bool is_paused_by_operator_ = false;
+  bool is_placement_current_ = false;
   ProgressTracker progress_;
   std::optional<Throttle> throttle_;
   std::vector<Vote> votes_;
   Instant start_time_;
   Instant transfer_deadline_;
-  Instant next_transfer_time_;
   Instant next_yield_time_;
   Instant pause_end_time_;
   Instant next_announcement_time_;

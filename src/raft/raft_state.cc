@@ -4,7 +4,6 @@
 
 #include "common/check.h"
 #include "common/instrumentation.h"
-#include "common/keys.h"
 
 namespace tandemkv {
 
@@ -111,6 +110,14 @@ std::optional<LogIndex> RaftState::merge_run(const EntryRun& run, bool& has_new_
   }
   LogIndex index = run.previous.index;
   for (Decoder decoder(run.entries); !decoder.is_at_end();) {
+    if (index == log_.get_last_index() && !is_frozen_) [[likely]] {
+      decoder = Decoder(log_.append_entries(run.term, decoder.get_remainder(), view_entry_kind));
+      index = log_.get_last_index();
+      has_new_entries = true;
+      if (decoder.is_at_end()) {
+        break;
+      }
+    }
     std::string_view entry;
     decoder(entry);
     ++index;
@@ -207,19 +214,14 @@ bool RaftState::is_view_settled() const {
 }
 
 std::uint64_t RaftState::get_leader_priority(NodeId node) const {
-  return get_last_view().has_voter(node) ? get_voter_priority(node) : UINT64_MAX;
+  const std::uint64_t index = absl::c_find(placement_, node) - placement_.begin();
+  return get_last_view().has_voter(node) ? index + (is_placed(node) ? 0 : to_integer(node))
+                                         : UINT64_MAX;
 }
 
 std::size_t RaftState::count_preceding_leaders() const {
-  const auto precedes_own_node = [&](NodeId node) {
-    return get_voter_priority(node) < get_voter_priority(environment_.node_id);
-  };
-  return is_placed(environment_.node_id) ? absl::c_count_if(placement_, precedes_own_node)
-                                         : SIZE_MAX;
-}
-
-std::uint64_t RaftState::get_voter_priority(NodeId node) const {
-  return placement_.front() == node ? 0 : hash_bytes(encode_to_string(get_shard(), node)) | 1;
+  const auto position = absl::c_find(placement_, environment_.node_id);
+  return position != placement_.end() ? position - placement_.begin() : SIZE_MAX;
 }
 
 std::uint32_t RaftState::get_common_feature_level() const {

@@ -73,11 +73,8 @@ class RaftState {
     return leader_node_ == NodeId::None ? environment_.clock.get_time() - leader_loss_time_
                                         : Duration(0);
   }
-  // True if the current term began with a handover to this replica.
-  [[nodiscard]] bool is_term_transferred() const { return transferred_term_ == get_term(); }
-  void mark_term_transferred() { transferred_term_ = get_term(); }
 
-  // The replicas according to the cluster map, with the preferred leader first.
+  // The replicas according to the cluster map, in their order of succession (H7).
   [[nodiscard]] const std::vector<NodeId>& get_placement() const { return placement_; }
   void set_placement(std::vector<NodeId> placement) { placement_ = std::move(placement); }
   [[nodiscard]] bool is_placed(NodeId node) const;
@@ -88,11 +85,9 @@ class RaftState {
   }
   // True if no view is pending, and the members are exactly the placement, all as voters.
   [[nodiscard]] bool is_view_settled() const;
-  // Spreads the shards of a failed node over the others: in each shard the lowest priority goes
-  // first. The preferred leader has priority 0, and a node that is no voter goes last.
+  // The index of node in the placement. Other voters follow, and a node that is no voter goes last.
   [[nodiscard]] std::uint64_t get_leader_priority(NodeId node) const;
-  // The number of nodes in the placement with a lower leader priority, or SIZE_MAX if it lacks this
-  // node.
+  // The index of this node in the placement, or SIZE_MAX if that lacks it.
   [[nodiscard]] std::size_t count_preceding_leaders() const;
   // H5: the order in which members take over. The lowest goes first.
   [[nodiscard]] std::pair<int, std::uint64_t> get_succession_order(NodeId node) const {
@@ -113,8 +108,6 @@ class RaftState {
 
  private:
   void truncate_after(LogIndex index);
-  // The leader priority that node has if it is a voter.
-  [[nodiscard]] std::uint64_t get_voter_priority(NodeId node) const;
 
   const RaftEnvironment& environment_;
   HardState hard_state_;
@@ -131,7 +124,6 @@ class RaftState {
   BatchNumber trust_batch_ = 0;
   Trust previous_trust_ = Trust::Excluded;
   Instant leader_loss_time_;
-  Term transferred_term_ = Term::None;
 };
 
 }  // namespace tandemkv

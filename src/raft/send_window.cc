@@ -21,9 +21,10 @@ void SendWindow::reset_connection(ConnectionId connection, Duration latency) {
     queued_frames_.at(turn.shard).clear();
   }
   queued_bytes_ = 0;
-  unsent_fragments_ = {};
+  unsent_parts_.clear();
+  large_run_ = {};
   large_frame_ = {};
-  is_measuring_ = false;
+  is_measuring_ = is_receiver_full_ = false;
   measurement_time_.reset();
   first_delay_time_.reset();
 }
@@ -115,26 +116,53 @@ void SendWindow::send_frame(ShardId shard, ByteBuffer frame) {
     record_sent_bytes(frame.get_size());
     return;
   }
-  COVER_BRANCH("B5_frame_fragmented");
   large_frame_ = std::move(frame);
+  start_fragments(shard, {large_frame_.get_view().substr(frame_header_bytes)});
+}
+
+void SendWindow::send_in_fragments(Append append, SharedRun run) {
+  charge_turn(run.entries.size());
+  append.run.entries = {};
+  ByteBuffer frame;
+  append_frame(frame, append);
+  const std::string_view payload = frame.get_view().substr(frame_header_bytes);
+  // The decoded view shows where the entries belong. It follows their size, which is one byte here.
+  const std::size_t tail_offset =
+      decode_trusted<Append>(payload.substr(1)).run.entries.data() - payload.data();
+  large_frame_.append_bytes(payload.substr(0, tail_offset - 1));
+  encode_fields(large_frame_, run.entries.size());
+  const std::size_t head_bytes = large_frame_.get_size();
+  large_frame_.append_bytes(payload.substr(tail_offset));
+  large_run_ = std::move(run);
+  start_fragments(append.shard, {large_frame_.get_view().substr(0, head_bytes), large_run_.entries,
+                                 large_frame_.get_view().substr(head_bytes)});
+}
+
+void SendWindow::start_fragments(ShardId shard, std::vector<std::string_view> parts) {
+  COVER_BRANCH("B5_frame_fragmented");
   ++large_frame_id_;
   fragmented_shard_ = shard;
-  unsent_fragments_ = large_frame_.get_view().substr(frame_header_bytes);
+  fragment_offset_ = 0;
+  std::ranges::reverse(parts);
+  unsent_parts_ = std::move(parts);
   send_fragments();
 }
 
 void SendWindow::send_fragments() {
-  while (!unsent_fragments_.empty() && get_unused_bytes() > 0) {
-    const std::string_view bytes = unsent_fragments_.substr(
+  while (!unsent_parts_.empty() && get_unused_bytes() > 0) {
+    std::string_view& part = unsent_parts_.back();
+    const std::string_view bytes = part.substr(
         0, std::min(std::max(get_unused_bytes(), get_min_size() / 4), max_fragment_bytes));
-    const std::size_t offset =
-        large_frame_.get_size() - frame_header_bytes - unsent_fragments_.size();
-    unsent_fragments_.remove_prefix(bytes.size());
-    transport_.send_message(
-        connection_, FrameFragment{large_frame_id_, offset, unsent_fragments_.empty(), bytes});
+    if (part.remove_prefix(bytes.size()); part.empty()) {
+      unsent_parts_.pop_back();
+    }
+    transport_.send_message(connection_, FrameFragment{large_frame_id_, fragment_offset_,
+                                                       unsent_parts_.empty(), bytes});
+    fragment_offset_ += bytes.size();
     record_sent_bytes(bytes.size());
-    if (unsent_fragments_.empty()) {
+    if (unsent_parts_.empty()) {
       large_frame_ = {};
+      large_run_ = {};
     }
   }
 }
@@ -156,6 +184,7 @@ void SendWindow::handle_reply(const WindowReply& reply) {
       reply.send_time_us < 0) {
     return;
   }
+  is_receiver_full_ = reply.is_receiver_full;
   round_trip_ = now - send_time;
   latency_ = std::min(latency_, round_trip_);
   if (measurement_time_ && send_time >= *measurement_time_) {
@@ -180,8 +209,8 @@ void SendWindow::run_timers(Duration loop_delay) {
   loop_delay_ = loop_delay;
   decay_size();
   // The last probe may be lost, or the window may have shrunk below the bytes that follow it.
-  if ((get_bytes_in_flight() >= size_ / 2 || is_measuring_) &&
-      clock_.get_time() - probe_time_ >= settings_.heartbeat_interval) {
+  if (is_receiver_full_ || ((get_bytes_in_flight() >= size_ / 2 || is_measuring_) &&
+                            clock_.get_time() - probe_time_ >= settings_.heartbeat_interval)) {
     send_probe();
   }
 }

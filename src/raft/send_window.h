@@ -6,16 +6,19 @@
 #include <deque>
 #include <list>
 #include <optional>
+#include <vector>
 
 #include "common/config.h"
 #include "net/transport.h"
+#include "raft/log.h"
 #include "raft/window_messages.h"
 
 namespace tandemkv {
 
 // B5: bounds the entries and snapshot chunks in flight on one link to what the link has delivered
-// within a short horizon. A backlog then stays in the logs, and other messages do not queue behind
-// it. Shards that wait for the window take turns of equal size (journal/link-window.md).
+// within a short horizon, and to none while the receiver's disk is behind. A backlog then stays in
+// the logs, and other messages do not queue behind it. Shards that wait for the window take turns
+// of equal size (journal/link-window.md).
 class SendWindow {
  public:
   static constexpr std::size_t max_size = 8 * mebibyte;
@@ -53,10 +56,13 @@ class SendWindow {
       queued_frames_.at(shard).push_back(std::move(frame));
     }
   }
+  // Sends append in fragments, without a copy of its entries, which are those of run.
+  // Precondition: request_bytes(append.shard) > 0.
+  void send_in_fragments(Append append, SharedRun run);
   [[nodiscard]] std::size_t get_queued_bytes() const { return queued_bytes_; }
   // True while other messages would overtake one that shard has passed to send_message.
   [[nodiscard]] bool has_unsent_frames(ShardId shard) const {
-    return (!unsent_fragments_.empty() && fragmented_shard_ == shard) ||
+    return (!unsent_parts_.empty() && fragmented_shard_ == shard) ||
            (queued_bytes_ > 0 && queued_frames_.contains(shard) &&
             !queued_frames_.at(shard).empty());
   }
@@ -87,10 +93,10 @@ class SendWindow {
   [[nodiscard]] std::size_t get_idle_size() const { return 16 * get_min_size(); }
   [[nodiscard]] std::size_t get_bytes_in_flight() const { return sent_bytes_ - delivered_bytes_; }
   [[nodiscard]] std::size_t get_unused_bytes() const {
-    return is_measuring_ ? 0 : size_ - std::min(size_, get_bytes_in_flight());
+    return is_measuring_ || is_receiver_full_ ? 0 : size_ - std::min(size_, get_bytes_in_flight());
   }
   [[nodiscard]] std::size_t get_free_bytes() const {
-    return unsent_fragments_.empty() ? get_unused_bytes() : 0;
+    return unsent_parts_.empty() ? get_unused_bytes() : 0;
   }
   [[nodiscard]] bool fits_whole(std::size_t byte_count) const {
     return byte_count <= get_free_bytes() + get_min_size();
@@ -106,6 +112,7 @@ class SendWindow {
   void send_probe();
   void send_frame(ShardId shard, ByteBuffer frame);
   void send_queued_frames(ShardId shard);
+  void start_fragments(ShardId shard, std::vector<std::string_view> parts);
   void send_fragments();
   void decay_size();
 
@@ -118,8 +125,10 @@ class SendWindow {
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t probed_bytes_ = 0;
   std::uint64_t delivered_bytes_ = 0;
-  std::string_view unsent_fragments_;  // The end of large_frame_.
+  // The rest of the fragmented frame, last part first. These view large_frame_ and large_run_.
+  std::vector<std::string_view> unsent_parts_;
   bool is_measuring_ = false;
+  bool is_receiver_full_ = false;
   bool is_in_turn_ = false;       // That of turns_.front().
   bool needs_next_turn_ = false;  // Of the shard in turn.
   std::deque<Turn> turns_;
@@ -128,6 +137,8 @@ class SendWindow {
   absl::flat_hash_map<ShardId, std::list<ByteBuffer>> queued_frames_;
 
   ByteBuffer large_frame_;
+  SharedRun large_run_;
+  std::size_t fragment_offset_ = 0;
   std::uint64_t large_frame_id_ = 0;
   ShardId fragmented_shard_{};
 

@@ -15,14 +15,6 @@ class WalStream {
   // The follower's next entry does not precede it.
   [[nodiscard]] const WalBoundary& get_cursor() const { return cursor_.boundary; }
 
-  [[nodiscard]] std::size_t count_unacknowledged_bytes() const {
-    std::size_t byte_count = 0;
-    for (const SentRuns& runs : unacknowledged_) {
-      byte_count += runs.byte_count;
-    }
-    return byte_count;
-  }
-
   // The WAL has the entries from next_index on after boundary.
   void advance_cursor(const WalBoundary& boundary, LogIndex next_index) {
     if (boundary.position > cursor_.boundary.position) {
@@ -30,12 +22,11 @@ class WalStream {
     }
   }
 
-  void record_sent_run(LogIndex last_index, std::size_t byte_count) {
+  void record_sent_run(LogIndex last_index) {
     if (unacknowledged_.empty() || unacknowledged_.back().cursor.boundary != cursor_.boundary) {
       unacknowledged_.push_back({.cursor = cursor_});
     }
     unacknowledged_.back().last_index = last_index;
-    unacknowledged_.back().byte_count += byte_count;
   }
 
   // After a lost message, this moves the cursor back only to the slice that had its entries.
@@ -60,7 +51,6 @@ class WalStream {
   struct SentRuns {
     Cursor cursor;
     LogIndex last_index = 0;
-    std::size_t byte_count = 0;
   };
 
   Cursor cursor_;

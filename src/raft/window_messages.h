@@ -13,17 +13,26 @@
 
 namespace tandemkv {
 
-// The receiver returns the fields at once, whatever the state of its disk.
-template <MessageType Type>
-struct WindowMarker {
-  static constexpr MessageType type = Type;
+struct WindowProbe {
+  static constexpr MessageType type = MessageType::WindowProbe;
   std::uint64_t position = 0;     // The bytes that have passed through the window before it.
   std::int64_t send_time_us = 0;  // On the monotonic clock of the window's node.
 
   static void visit_fields(auto& self, auto& visit) { visit(self.position, self.send_time_us); }
 };
-using WindowProbe = WindowMarker<MessageType::WindowProbe>;
-using WindowReply = WindowMarker<MessageType::WindowReply>;
+
+// The receiver returns the fields of a probe at once, whatever the state of its disk.
+struct WindowReply {
+  static constexpr MessageType type = MessageType::WindowReply;
+  std::uint64_t position = 0;
+  std::int64_t send_time_us = 0;
+  bool is_receiver_full = false;  // Its disk is behind, so the window closes.
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.position, self.send_time_us);
+    visit.visit_added(self.is_receiver_full);
+  }
+};
 
 // A part of the payload of a frame that exceeds the window.
 struct FrameFragment {

@@ -3,10 +3,16 @@
 #include <pthread.h>
 #include <sched.h>
 
+#include <fstream>
+#include <mutex>
+
 #include "common/check.h"
 
 namespace tandemkv {
 namespace {
+
+std::mutex background_mutex;
+cpu_set_t background_core_set{};  // Guarded by background_mutex.
 
 cpu_set_t make_core_set(std::span<const unsigned> cores) {
   cpu_set_t core_set{};
@@ -18,9 +24,17 @@ cpu_set_t make_core_set(std::span<const unsigned> cores) {
 
 }  // namespace
 
-std::vector<unsigned> list_allowed_cores() {
+ThreadTimes read_thread_times(pid_t thread_id) {
+  std::int64_t run_time_ns = 0;
+  std::int64_t wait_time_ns = 0;
+  std::ifstream(fmt::format("/proc/self/task/{}/schedstat", thread_id)) >> run_time_ns >>
+      wait_time_ns;
+  return {std::chrono::nanoseconds(run_time_ns), std::chrono::nanoseconds(wait_time_ns)};
+}
+
+std::vector<unsigned> list_allowed_cores(pid_t thread_id) {
   cpu_set_t core_set{};
-  ::sched_getaffinity(0, sizeof core_set, &core_set);
+  ::sched_getaffinity(thread_id, sizeof core_set, &core_set);
   std::vector<unsigned> cores;
   for (unsigned core = 0; core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &core_set)) {
@@ -35,17 +49,20 @@ bool set_thread_cores(pid_t thread_id, std::span<const unsigned> cores) {
   return ::sched_setaffinity(thread_id, sizeof core_set, &core_set) == 0;
 }
 
-void set_default_thread_cores(std::span<const unsigned> cores) {
-  const cpu_set_t core_set = make_core_set(cores);
-  pthread_attr_t attributes;
-  ::pthread_getattr_default_np(&attributes);
-  ::pthread_attr_setaffinity_np(&attributes, sizeof core_set, &core_set);
-  ::pthread_setattr_default_np(&attributes);
-  ::pthread_attr_destroy(&attributes);
+void set_background_cores(std::span<const unsigned> cores) {
+  const std::lock_guard lock(background_mutex);
+  background_core_set = make_core_set(cores);
+}
+
+void move_to_background_cores(std::thread& thread) {
+  const std::lock_guard lock(background_mutex);
+  if (CPU_COUNT(&background_core_set) > 0) {
+    ::pthread_setaffinity_np(thread.native_handle(), sizeof background_core_set,
+                             &background_core_set);
+  }
 }
 
 Status pin_thread(unsigned core) {
-  set_default_thread_cores(list_allowed_cores());
   if (!set_thread_cores(0, {&core, 1})) {
     return make_error(ErrorCode::InvalidArgument, "core {} is not available to this process", core);
   }

@@ -9,25 +9,40 @@ constexpr double max_pinned_wait_share = 0.25;
 constexpr double min_free_share = 0.5;
 // The WAL and the store need up to half as much CPU time as the loops.
 constexpr std::size_t cores_per_background_core = 3;
+// Of the loop and the WAL's thread together. Sharing a core gained nothing at 0.8, and it saves up
+// to a seventh of their time, which must not reverse the choice.
+constexpr double max_run_share_to_join = 0.6;
+constexpr double max_run_share_to_stay = 0.7;
+// The loop waits while the WAL's thread runs on its core, and for the context switches.
+constexpr double loop_wait_per_wal_run_time = 1.5;
 
 std::optional<unsigned> choose_loop_core(const MachineSample& sample) {
-  if (sample.loop_core &&
-      (sample.is_loop_core_new || sample.loop_wait_share <= max_loop_wait_share)) {
+  const double wait_share =
+      sample.loop_wait_share -
+      (sample.is_wal_on_loop_core ? loop_wait_per_wal_run_time * sample.wal_run_share : 0);
+  if (sample.loop_core && (sample.is_loop_core_new || wait_share <= max_loop_wait_share)) {
     return sample.loop_core;
   }
   // The lowest, since a disk with one queue interrupts the last core.
   for (const CoreSample& core : sample.cores) {
     if (!core.is_claimed && core.core != sample.loop_core && core.free_share >= min_free_share) {
-      return core.core;
+      return sample.loop_core && sample.defers_move ? sample.loop_core : core.core;
     }
   }
-  return sample.loop_wait_share <= max_pinned_wait_share ? sample.loop_core : std::nullopt;
+  return wait_share <= max_pinned_wait_share ? sample.loop_core : std::nullopt;
 }
 
 }  // namespace
 
+bool may_share_core(double run_share, bool is_sharing) {
+  return run_share <= (is_sharing ? max_run_share_to_stay : max_run_share_to_join);
+}
+
 CoreChoice choose_cores(const MachineSample& sample) {
   CoreChoice pinned{.loop_core = choose_loop_core(sample)};
+  pinned.is_wal_on_loop_core =
+      pinned.loop_core && sample.wal_run_share > 0 &&
+      may_share_core(sample.loop_run_share + sample.wal_run_share, sample.is_wal_on_loop_core);
   CoreChoice unpinned;
   for (const CoreSample& core : sample.cores) {
     unpinned.background_cores.push_back(core.core);

@@ -17,18 +17,28 @@ struct MachineSample {
   std::size_t node_count = 1;     // Of the processes that have exactly these cores.
   std::optional<unsigned> loop_core;
   double loop_wait_share = 0;  // Of the last interval, in which the loop waited for a core.
+  double loop_run_share = 0;   // Likewise, in which it ran.
+  double wal_run_share = 0;    // Likewise for the thread that writes the WAL.
+  bool is_wal_on_loop_core = false;
   // In that interval, other nodes may still have had their background threads on loop_core.
   bool is_loop_core_new = false;
+  // Random, so that two loops on one core separate even if they do not see each other's claims.
+  bool defers_move = false;
 };
 
 struct CoreChoice {
   std::optional<unsigned> loop_core;  // Without one, the loop may use every core.
   std::vector<unsigned> background_cores;
+  bool is_wal_on_loop_core = false;  // Otherwise the WAL's thread has background_cores.
 
   bool operator==(const CoreChoice&) const = default;
 };
 
+// run_share is that of the loop and the WAL's thread together.
+bool may_share_core(double run_share, bool is_sharing);
 // Gives the event loop a core of its own if every node can have one (journal/core-pinning.md).
+// The WAL's thread shares it while both leave it idle often, since waking a thread on another idle
+// core costs more than a context switch.
 CoreChoice choose_cores(const MachineSample& sample);
 
 }  // namespace tandemkv

@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 
 #include <algorithm>
 #include <array>
@@ -12,123 +10,204 @@
 #include <fstream>
 #include <numeric>
 
-#include "runtime/core_affinity.h"
+#include "runtime/random_seed.h"
 
 namespace tandemkv {
 namespace {
 
 constexpr auto first_sample_interval = std::chrono::milliseconds(100);
 constexpr auto sample_interval = std::chrono::seconds(1);
-constexpr std::string_view core_claim_prefix = "cores";
+constexpr auto peak_check_interval = std::chrono::milliseconds(100);
 
-// attach_socket is bind or connect. The result is open if that has succeeded.
-FileDescriptor open_claim_socket(std::string_view prefix, std::size_t number, auto attach_socket) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to_n(&address.sun_path[1], sizeof address.sun_path - 1, "tandemkv/{}/{}", prefix,
-                   number);
-  FileDescriptor claim(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const bool is_attached =
-      attach_socket(claim.get_number(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0;
-  return is_attached ? std::move(claim) : FileDescriptor();
+// Returns false if a stop was requested.
+bool sleep_for(const std::stop_token& stop_token, std::chrono::milliseconds duration) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  return !std::condition_variable_any().wait_for(lock, stop_token, duration,
+                                                 [&] { return stop_token.stop_requested(); });
 }
 
-bool is_claimed(std::string_view prefix, std::size_t number) {
-  return open_claim_socket(prefix, number, ::connect).is_open();
+std::vector<pid_t> list_threads() {
+  std::vector<pid_t> thread_ids;
+  std::error_code ignored_error;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task", ignored_error)) {
+    thread_ids.push_back(std::stoi(thread.path().filename()));
+  }
+  return thread_ids;
+}
+
+std::optional<pid_t> find_thread(std::string_view thread_name) {
+  for (const pid_t thread_id : list_threads()) {
+    if (std::string name;
+        std::ifstream(fmt::format("/proc/self/task/{}/comm", thread_id)) >> name &&
+        name == thread_name) {
+      return thread_id;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
-CorePinner::CorePinner()
+CorePinner::CorePinner(std::optional<unsigned> fixed_core, std::string wal_thread_name,
+                       std::filesystem::path statistics_path)
     : loop_thread_id_(::gettid()),
-      allowed_cores_(list_allowed_cores()),
-      node_claim_prefix_(
-          fmt::format("nodes/{:x}", std::hash<std::string>()(fmt::format("{}", allowed_cores_)))),
-      choice_{.background_cores = allowed_cores_},
-      thread_([this](const std::stop_token& stop_token) { run_until_stopped(stop_token); }) {}
+      fixed_core_(fixed_core),
+      wal_thread_name_(std::move(wal_thread_name)),
+      statistics_path_(std::move(statistics_path)),
+      unpinned_thread_([this](const std::stop_token& stop_token) {
+        ::pthread_setname_np(::pthread_self(), "unpinned");
+        unpinned_thread_id_ = ::gettid();
+        unpinned_thread_id_.notify_one();
+        while (sleep_for(stop_token, std::chrono::hours(1))) {
+        }
+      }),
+      thread_([this](const std::stop_token& stop_token) { run_until_stopped(stop_token); }) {
+  set_background_cores(list_allowed_cores());
+}
 
 void CorePinner::run_until_stopped(const std::stop_token& stop_token) {
   ::pthread_setname_np(::pthread_self(), "core-pinner");
-  for (std::size_t slot = 0; slot < allowed_cores_.size() && !node_claim_.is_open(); ++slot) {
-    node_claim_ = open_claim_socket(node_claim_prefix_, slot, ::bind);
-  }
+  unpinned_thread_id_.wait(0);
+  follow_allowed_cores();
   read_sample();
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any condition;
   for (std::chrono::milliseconds interval = first_sample_interval;
-       !condition.wait_for(lock, stop_token, interval, [&] { return stop_token.stop_requested(); });
+       wait_for_sample(stop_token, interval);
        interval = std::min<std::chrono::milliseconds>(2 * interval, sample_interval)) {
-    // Nodes that start together compete for the same core.
+    follow_allowed_cores();
     MachineSample sample = read_sample();
-    for (CoreChoice choice = choose_cores(sample); !apply_choice(choice);
-         choice = choose_cores(sample)) {
-      std::ranges::find(sample.cores, choice.loop_core.value(), &CoreSample::core)->is_claimed =
-          true;
+    if (fixed_core_) {
+      choice_ = {fixed_core_, allowed_cores_};
+    } else {
+      revise_choice(std::move(sample));
+    }
+    apply_choice();
+  }
+}
+
+// In a sudden peak the loop needs its whole core, so the WAL's thread leaves before the next
+// sample.
+bool CorePinner::wait_for_sample(const std::stop_token& stop_token,
+                                 std::chrono::milliseconds interval) {
+  const auto read_run_time = [this] {
+    return read_thread_times(loop_thread_id_).run_time +
+           read_thread_times(wal_thread_id_.value_or(0)).run_time;
+  };
+  auto run_time = loop_times_.run_time + wal_times_.run_time;
+  for (auto check_time = sample_time_;
+       choice_.is_wal_on_loop_core && interval > peak_check_interval;
+       interval -= peak_check_interval) {
+    if (!sleep_for(stop_token, peak_check_interval)) {
+      return false;
+    }
+    const auto previous_run_time = std::exchange(run_time, read_run_time());
+    const auto previous_check_time = std::exchange(check_time, std::chrono::steady_clock::now());
+    const std::chrono::duration<double> elapsed_time = check_time - previous_check_time;
+    if (!may_share_core((run_time - previous_run_time) / elapsed_time, /*is_sharing=*/true)) {
+      choice_.is_wal_on_loop_core = false;
+      sampled_loop_core_.reset();  // The loop's wait in this interval must not move it.
+      apply_choice();
+    }
+  }
+  return sleep_for(stop_token, interval);
+}
+
+void CorePinner::follow_allowed_cores() {
+  const std::vector<unsigned> cores = list_allowed_cores(unpinned_thread_id_);
+  if (std::exchange(allowed_cores_, cores) == cores) {
+    return;
+  }
+  if (choice_.loop_core && !std::ranges::binary_search(cores, *choice_.loop_core)) {
+    claims_.remove_claim(*std::exchange(choice_.loop_core, std::nullopt));
+  }
+  if (node_number_) {
+    claims_.remove_claim(*std::exchange(node_number_, std::nullopt));
+  }
+  const auto hash = static_cast<std::uint32_t>(std::hash<std::string>()(fmt::format("{}", cores)));
+  first_node_number_ = (std::int64_t{hash} + 1) * CPU_SETSIZE;
+  for (std::int64_t index = 0; index < std::ssize(cores) && !node_number_; ++index) {
+    if (claims_.add_claim(first_node_number_ + index)) {
+      node_number_ = first_node_number_ + index;
+    }
+  }
+}
+
+void CorePinner::revise_choice(MachineSample sample) {
+  CoreChoice choice = choose_cores(sample);
+  // Nodes that start together compete for the same core.
+  while (choice.loop_core && choice.loop_core != choice_.loop_core &&
+         !claims_.add_claim(*choice.loop_core)) {
+    std::ranges::find(sample.cores, *choice.loop_core, &CoreSample::core)->is_claimed = true;
+    choice = choose_cores(sample);
+  }
+  if (choice_.loop_core && choice_.loop_core != choice.loop_core) {
+    spdlog::debug("the event loop leaves core {}", *choice_.loop_core);
+    claims_.remove_claim(*choice_.loop_core);
+  }
+  choice_ = std::move(choice);
+}
+
+// Also for an unchanged choice_: a new thread inherits its cores, and a cpuset can reset them.
+void CorePinner::apply_choice() const {
+  set_background_cores(choice_.background_cores);
+  const std::vector loop_cores =
+      choice_.loop_core ? std::vector{*choice_.loop_core} : allowed_cores_;
+  for (const pid_t thread_id : list_threads()) {
+    const bool has_loop_cores = thread_id == loop_thread_id_ ||
+                                (thread_id == wal_thread_id_ && choice_.is_wal_on_loop_core);
+    const std::vector<unsigned>& cores = has_loop_cores ? loop_cores : choice_.background_cores;
+    if (thread_id != unpinned_thread_id_ && list_allowed_cores(thread_id) != cores) {
+      set_thread_cores(thread_id, cores);
     }
   }
 }
 
 MachineSample CorePinner::read_sample() {
   std::map<unsigned, CoreTicks> previous_ticks = core_ticks_;
-  std::ifstream statistics("/proc/stat");
+  std::ifstream statistics(statistics_path_);
   for (std::string name; statistics.ignore(INT_MAX, '\n') >> name && name.starts_with("cpu");) {
-    std::array<std::uint64_t, 7> ticks{};
+    std::array<std::uint64_t, 8> ticks{};
     for (std::uint64_t& count : ticks) {
       statistics >> count;
     }
-    const auto [user, nice, system, idle, io_wait, interrupt, soft_interrupt] = ticks;
-    core_ticks_[std::stoul(name.substr(3))] = {nice + idle + io_wait,
-                                               std::reduce(ticks.begin(), ticks.end())};
+    const auto [user, nice, system, idle, io_wait, interrupt, soft_interrupt, stolen] = ticks;
+    core_ticks_[std::stoul(name.substr(3))] = {
+        nice + idle + io_wait, std::reduce(ticks.begin(), ticks.end()) - stolen, stolen};
   }
-  std::int64_t run_time_ns = 0;
-  std::int64_t wait_time_ns = loop_wait_time_.count();
-  std::ifstream(fmt::format("/proc/self/task/{}/schedstat", loop_thread_id_)) >> run_time_ns >>
-      wait_time_ns;
+  if (!wal_thread_id_) {
+    wal_thread_id_ = find_thread(wal_thread_name_);
+  }
+  const ThreadTimes previous_loop_times =
+      std::exchange(loop_times_, read_thread_times(loop_thread_id_));
+  const ThreadTimes previous_wal_times = std::exchange(
+      wal_times_, wal_thread_id_ ? read_thread_times(*wal_thread_id_) : ThreadTimes());
   const auto now = std::chrono::steady_clock::now();
-  const std::chrono::nanoseconds wait_time(wait_time_ns);
   const std::chrono::duration<double> interval = now - std::exchange(sample_time_, now);
 
   MachineSample sample{
-      .node_count = 0,
       .loop_core = choice_.loop_core,
-      .loop_wait_share = (wait_time - std::exchange(loop_wait_time_, wait_time)) / interval,
-      .is_loop_core_new =
-          std::exchange(sampled_loop_core_, choice_.loop_core) != choice_.loop_core};
+      .loop_wait_share = (loop_times_.wait_time - previous_loop_times.wait_time) / interval,
+      .loop_run_share = (loop_times_.run_time - previous_loop_times.run_time) / interval,
+      .wal_run_share = (wal_times_.run_time - previous_wal_times.run_time) / interval,
+      .is_wal_on_loop_core = choice_.is_wal_on_loop_core,
+      .is_loop_core_new = std::exchange(sampled_loop_core_, choice_.loop_core) != choice_.loop_core,
+      .defers_move = make_random_seed() % 2 == 0};
+  double stolen_share_sum = 0;
   for (const unsigned core : allowed_cores_) {
-    sample.node_count += is_claimed(node_claim_prefix_, sample.cores.size()) ? 1 : 0;
+    sample.node_count +=
+        claims_.is_claimed_by_other(first_node_number_ + std::ssize(sample.cores)) ? 1 : 0;
     const std::uint64_t free_ticks = core_ticks_[core].free_ticks - previous_ticks[core].free_ticks;
     const std::uint64_t ticks = core_ticks_[core].total_ticks - previous_ticks[core].total_ticks;
+    const std::uint64_t stolen_ticks =
+        core_ticks_[core].stolen_ticks - previous_ticks[core].stolen_ticks;
+    stolen_share_sum += static_cast<double>(stolen_ticks) /
+                        static_cast<double>(std::max<std::uint64_t>(ticks + stolen_ticks, 1));
     sample.cores.push_back(
-        {core, core != choice_.loop_core && is_claimed(core_claim_prefix, core),
+        {core, core != choice_.loop_core && claims_.is_claimed_by_other(core),
          static_cast<double>(free_ticks) / static_cast<double>(std::max<std::uint64_t>(ticks, 1))});
   }
+  stolen_share_ = stolen_share_sum / static_cast<double>(allowed_cores_.size());
   return sample;
-}
-
-bool CorePinner::apply_choice(const CoreChoice& choice) {
-  if (choice == choice_) {
-    return true;
-  }
-  if (!choice.loop_core) {
-    core_claim_ = {};
-  } else if (choice.loop_core != choice_.loop_core) {
-    FileDescriptor claim = open_claim_socket(core_claim_prefix, *choice.loop_core, ::bind);
-    if (!claim.is_open()) {
-      return false;
-    }
-    core_claim_ = std::move(claim);
-    spdlog::debug("the event loop moves to core {}", *choice.loop_core);
-  }
-  choice_ = choice;
-  set_default_thread_cores(choice.background_cores);
-  const std::vector loop_cores = choice.loop_core ? std::vector{*choice.loop_core} : allowed_cores_;
-  std::error_code ignored_error;
-  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task", ignored_error)) {
-    const pid_t thread_id = std::stoi(thread.path().filename());
-    set_thread_cores(thread_id,
-                     thread_id == loop_thread_id_ ? loop_cores : choice.background_cores);
-  }
-  return true;
 }
 
 }  // namespace tandemkv

@@ -2,45 +2,71 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <chrono>
+#include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <thread>
 
+#include "runtime/core_affinity.h"
 #include "runtime/core_choice.h"
-#include "runtime/file_descriptor.h"
+#include "runtime/machine_claims.h"
 
 namespace tandemkv {
 
 // Keeps the thread that constructs it on a core of its own, and the other threads of the process
-// off the cores of all such threads on the machine. A background thread revises the choice.
+// off the cores of all such threads on the machine. A background thread revises the choice, and
+// follows changes of the cores that the process may use.
 class CorePinner {
  public:
-  CorePinner();
+  // With fixed_core, the other threads keep all cores of the process. Otherwise the thread named
+  // wal_thread_name may share the loop's core; see choose_cores.
+  CorePinner(std::optional<unsigned> fixed_core, std::string wal_thread_name,
+             std::filesystem::path statistics_path = "/proc/stat");
+
+  // The share of the last sample's time that a hypervisor took from the cores of the process.
+  [[nodiscard]] double get_stolen_share() const { return stolen_share_; }
 
  private:
   struct CoreTicks {
     std::uint64_t free_ticks = 0;
-    std::uint64_t total_ticks = 0;
+    std::uint64_t total_ticks = 0;  // Without stolen_ticks.
+    std::uint64_t stolen_ticks = 0;
   };
 
   void run_until_stopped(const std::stop_token& stop_token);
+  // Returns false if a stop was requested.
+  bool wait_for_sample(const std::stop_token& stop_token, std::chrono::milliseconds interval);
+  // Also updates stolen_share_.
   MachineSample read_sample();
-  // Returns false, and changes nothing, if it cannot claim the core for the loop.
-  bool apply_choice(const CoreChoice& choice);
+  void follow_allowed_cores();
+  void revise_choice(MachineSample sample);
+  void apply_choice() const;
 
   const pid_t loop_thread_id_;
-  const std::vector<unsigned> allowed_cores_;
-  const std::string node_claim_prefix_;
-  // Claims are names of abstract sockets, which the kernel releases with the process.
-  FileDescriptor node_claim_;
-  FileDescriptor core_claim_;
+  const std::optional<unsigned> fixed_core_;
+  const std::string wal_thread_name_;
+  const std::filesystem::path statistics_path_;
+  std::optional<pid_t> wal_thread_id_;  // The thread starts at its first write.
+  std::vector<unsigned> allowed_cores_;
+  // A node claims the core of its loop, and one of a range of numbers that depends on
+  // allowed_cores_.
+  MachineClaims claims_;
+  std::int64_t first_node_number_ = 0;
+  std::optional<std::int64_t> node_number_;
   CoreChoice choice_;
   // As of the last sample.
   std::chrono::steady_clock::time_point sample_time_;
   std::optional<unsigned> sampled_loop_core_;
-  std::chrono::nanoseconds loop_wait_time_{};
+  ThreadTimes loop_times_;
+  ThreadTimes wal_times_;
   std::map<unsigned, CoreTicks> core_ticks_;
+  std::atomic<double> stolen_share_ = 0;
+  // It only sleeps, and is never pinned, so its cores are those that a cpuset or taskset allows.
+  std::atomic<pid_t> unpinned_thread_id_ = 0;
+  std::jthread unpinned_thread_;
   std::jthread thread_;  // Last, so that it ends before the other members are destroyed.
 };
 

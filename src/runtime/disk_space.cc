@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -19,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
+constexpr const char* reserve_file_name = "reserve";
 constexpr std::uint64_t release_step_bytes = 256 * kibibyte;
 // Measurements are frequent enough for a disk that fills at this rate.
 constexpr std::uint64_t max_written_bytes_per_ms = 8 * mebibyte;
@@ -29,7 +31,8 @@ std::uint64_t count_file_bytes(const fs::path& directory, std::int64_t& file_cou
   std::error_code error;
   for (fs::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
-    if (struct stat file = {}; ::stat(entry->path().c_str(), &file) == 0) {
+    if (struct stat file = {}; entry->path().filename() != reserve_file_name &&
+                               ::stat(entry->path().c_str(), &file) == 0) {
       byte_count += file.st_size;
       ++file_count;
     }
@@ -43,15 +46,44 @@ fs::space_info get_space(const fs::path& directory) {
   return fs::space(directory, ignored_error);
 }
 
+// The remaining inodes are for the files that a deletion needs.
+bool lacks_inodes(const fs::path& directory) {
+  struct statvfs file_system = {};
+  return ::statvfs(directory.c_str(), &file_system) == 0 &&
+         file_system.f_favail < std::min<fsfilcnt_t>(file_system.f_files / 16, 1024);
+}
+
+// A directory that does not exist yet will be on the device of its parent.
+dev_t get_device(const fs::path& directory) {
+  struct stat attributes = {};
+  if (::stat(directory.c_str(), &attributes) != 0) {
+    ::stat(directory.parent_path().c_str(), &attributes);
+  }
+  return attributes.st_dev;
+}
+
 }  // namespace
 
-DiskSpace::DiskSpace(const fs::path& data_directory, fs::path wal_directory,
-                     fs::path store_directory)
-    : data_directory_(data_directory),
+FileSystems open_file_systems(const fs::path& data_directory) {
+  const fs::path wal = data_directory / "wal";
+  const fs::path store = data_directory / "store";
+  const auto get_reserve_directory = [&](const fs::path& directory) {
+    return get_device(directory) == get_device(data_directory) ? data_directory : directory;
+  };
+  if (get_device(wal) == get_device(store)) {
+    const auto space = std::make_shared<DiskSpace>(get_reserve_directory(store), wal, store);
+    return {space, space};
+  }
+  return {std::make_shared<DiskSpace>(get_reserve_directory(wal), wal, fs::path()),
+          std::make_shared<DiskSpace>(get_reserve_directory(store), fs::path(), store)};
+}
+
+DiskSpace::DiskSpace(const fs::path& directory, fs::path wal_directory, fs::path store_directory)
+    : directory_(directory),
       wal_directory_(std::move(wal_directory)),
       store_directory_(std::move(store_directory)),
       reserve_file_(
-          ::open((data_directory / "reserve").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)),
+          ::open((directory / reserve_file_name).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)),
       reserve_bytes_(std::max<off_t>(::lseek(reserve_file_.get_number(), 0, SEEK_END), 0)) {
   measure_budget();
   thread_ = std::jthread([this](const std::stop_token& stop) { run_measurements(stop); });
@@ -75,11 +107,7 @@ void DiskSpace::run_measurements(const std::stop_token& stop) {
 
 DiskBudget DiskSpace::measure_budget() {
   const std::lock_guard file_lock(file_mutex_);
-  fs::space_info space = get_space(data_directory_);
-  for (const fs::path& directory :
-       {wal_directory_, store_directory_}) {  // It may be on another file system.
-    space = std::ranges::min(space, get_space(directory), {}, &fs::space_info::available);
-  }
+  const fs::space_info space = get_space(directory_);
   const std::uint64_t available_bytes =
       std::min<std::uint64_t>(space.available, DiskBudget().free_bytes);
   DiskBudget budget{.free_bytes = available_bytes + reserve_bytes_};
@@ -106,7 +134,7 @@ DiskBudget DiskSpace::measure_budget() {
 }
 
 void DiskSpace::resize_reserve(std::uint64_t available_bytes) {
-  if (available_bytes < release_step_bytes) {
+  if (available_bytes < release_step_bytes || lacks_inodes(directory_)) {
     record_exhaustion();
   }
   const std::uint64_t missing_bytes =
@@ -134,7 +162,7 @@ void DiskSpace::record_exhaustion() {
   if (!std::exchange(is_exhausted_, true)) {
     spdlog::error(
         "{}: No space left on device; writes use the {} bytes of the reserve file, and then wait",
-        data_directory_.native(), reserve_bytes_);
+        directory_.native(), reserve_bytes_);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <mutex>
 #include <thread>
 
@@ -14,12 +15,13 @@ namespace tandemkv {
 // The eighths of the reserve file that a kind of write must leave to more important ones.
 enum class SpacePriority : std::uint8_t { Batch = 4, Compaction = 2, WalSegment = 1, Metadata = 0 };
 
-// Measures the file system of a data directory, and keeps a reserve file there. Its space lets the
+// Measures one file system of a node, and keeps a reserve file there. Its space lets the
 // node start and delete records after another program has filled the disk. Thread-safe.
 class DiskSpace {
  public:
-  // The last two need not exist yet.
-  DiskSpace(const std::filesystem::path& data_directory, std::filesystem::path wal_directory,
+  // The reserve file is in directory. The other two are empty unless they are on its file system,
+  // and need not exist yet.
+  DiskSpace(const std::filesystem::path& directory, std::filesystem::path wal_directory,
             std::filesystem::path store_directory);
 
   // The latest measurement, which is more frequent the fuller the disk is. Does no I/O.
@@ -35,7 +37,7 @@ class DiskSpace {
   void resize_reserve(std::uint64_t available_bytes);
   void record_exhaustion();
 
-  const std::filesystem::path data_directory_;
+  const std::filesystem::path directory_;
   const std::filesystem::path wal_directory_;
   const std::filesystem::path store_directory_;
 
@@ -55,6 +57,15 @@ class DiskSpace {
   DiskBudget budget_;
   std::jthread thread_;  // Last, so that it ends first.
 };
+
+// The file systems of a data directory. Both members are equal if there is one.
+struct FileSystems {
+  std::shared_ptr<DiskSpace> wal;
+  std::shared_ptr<DiskSpace> store;
+};
+
+// Blocks.
+FileSystems open_file_systems(const std::filesystem::path& data_directory);
 
 // Call after ENOSPC, before the next attempt. space may be null.
 void wait_for_disk_space(DiskSpace* space, SpacePriority priority);

@@ -1,11 +1,11 @@
 #include "runtime/event_loop.h"
 
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <system_error>
-#include <thread>
 #include <utility>
 
 #include "common/check.h"
@@ -17,34 +17,50 @@ constexpr Duration max_sleep = std::chrono::hours(1);
 // Keeps timers and output on schedule when input arrives faster than it is handled.
 constexpr Duration max_dispatch_duration = std::chrono::milliseconds(10);
 
+timespec to_timespec(Duration duration) {
+  return {duration.count() / 1000000, duration.count() % 1000000 * 1000};
+}
+
 }  // namespace
 
 EventLoop::EventLoop(Duration poll_duration)
     : polling_policy_(poll_duration),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
-      wake_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  // Edge-triggered, so the counter never has to be read. Its subscription has no handler.
-  const int descriptor = wake_event_.get_number();
-  epoll_event event{EPOLLIN | EPOLLET, {.u64 = static_cast<std::uint32_t>(descriptor)}};
-  if (!epoll_.is_open() || !wake_event_.is_open() ||
-      ::epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot create an event loop");
+      wake_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      timer_(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
+  // Edge-triggered, so their counters never have to be read. Their subscriptions have no handler.
+  for (const int descriptor : {wake_event_.get_number(), timer_.get_number()}) {
+    epoll_event event{EPOLLIN | EPOLLET, {.u64 = static_cast<std::uint32_t>(descriptor)}};
+    if (!epoll_.is_open() || descriptor < 0 ||
+        ::epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot create an event loop");
+    }
   }
-  subscriptions_.resize(descriptor + 1);
+  subscriptions_.resize(std::max(wake_event_.get_number(), timer_.get_number()) + 1);
   update_time();
 }
 
 // A step back, as libfaketime or a faulty clock source makes, would otherwise stop every timer.
-Instant EventLoop::read_monotonic_time() {
+Instant EventLoop::read_monotonic_time() const {
   const Instant reading = std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
   clock_correction_ += std::max(std::exchange(last_clock_reading_, reading) - reading, Duration(0));
   return reading + clock_correction_;
 }
 
-void EventLoop::update_time() {
-  time_ = read_monotonic_time();
-  wall_time_ =
-      std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
+// A stall between the two readings would look like a jump of the wall clock, so a change of their
+// difference counts only when the next readings repeat it.
+void EventLoop::update_time() const {
+  constexpr Duration max_offset_change = std::chrono::microseconds(500);
+  constexpr int max_attempt_count = 4;
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    const Duration previous_offset = wall_time_ - time_.time_since_epoch();
+    time_ = read_monotonic_time();
+    wall_time_ =
+        std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
+    if (abs(wall_time_ - time_.time_since_epoch() - previous_offset) <= max_offset_change) {
+      return;
+    }
+  }
 }
 
 void EventLoop::add_work_hook(std::function<Instant()> hook) {
@@ -67,9 +83,10 @@ void EventLoop::run_iteration(Duration timeout) {
   const Instant wait_start = time_;
   update_time();
   iteration_start_ = time_;
+  idle_time_ += std::clamp(deadline, wait_start, time_) - wait_start;
   // Work that is already due says nothing about how soon input arrives.
   if (deadline > wait_start || event_count > 0) {
-    polling_policy_.record_wait(time_ - wait_start);
+    polling_policy_.record_wait(time_ - wait_start, event_count);
   }
 
   dispatch_events();
@@ -142,15 +159,10 @@ void EventLoop::remove_io_hook(IoHook& hook) { std::erase(io_hooks_, &hook); }
 
 int EventLoop::wait_for_events(Instant deadline) {
   Instant now = time_;
-  if (const Instant pause_end = std::min(deadline, iteration_start_ + iteration_interval_);
-      now < pause_end && !is_backlogged_) {
-    std::this_thread::sleep_for(pause_end - now);
-    now = read_monotonic_time();
+  if (defers_wake_ups_ && defers_wake_ups_()) {
+    return collect_events(std::max(deadline, now) - now);
   }
-  const Instant poll_deadline =
-      iteration_interval_ > Duration::zero()
-          ? now
-          : std::min(deadline, now + polling_policy_.choose_poll_duration(now));
+  const Instant poll_deadline = std::min(deadline, now + polling_policy_.choose_poll_duration(now));
   while (now < poll_deadline) {
     const int event_count = collect_events(Duration::zero());
     if (event_count > 0 || state_.load() == State::Notified) {
@@ -161,16 +173,37 @@ int EventLoop::wait_for_events(Instant deadline) {
   State expected = State::Awake;
   const bool may_sleep =
       now < deadline && state_.compare_exchange_strong(expected, State::Sleeping);
-  return collect_events(may_sleep ? deadline - now : Duration::zero());
+  return may_sleep ? sleep_until(deadline, now) : collect_events(Duration::zero());
 }
 
-int EventLoop::collect_events(Duration timeout) {
-  const timespec limit{timeout.count() / 1000000, timeout.count() % 1000000 * 1000};
-  const int event_count = ::epoll_pwait2(epoll_.get_number(), events_.data(),
-                                         static_cast<int>(events_.size()), &limit, nullptr);
+// A timeout of epoll programs the hardware timer at the start and at the end of a sleep, which is
+// slow in a virtual machine. So a deadline that outlasts one sleep gets timer_, which stays set
+// (journal/small-nodes.md).
+int EventLoop::sleep_until(Instant deadline, Instant now) {
+  if (std::exchange(sleep_deadline_, deadline) == deadline && timer_deadline_ != deadline) {
+    const itimerspec setting{.it_value = to_timespec(deadline - now)};
+    ::timerfd_settime(timer_.get_number(), 0, &setting, nullptr);
+    timer_deadline_ = deadline;
+  }
+  return collect_events(timer_deadline_ == deadline ? std::nullopt : std::optional(deadline - now));
+}
+
+int EventLoop::collect_events(std::optional<Duration> timeout) {
+  const timespec limit = to_timespec(timeout.value_or(Duration::zero()));
+  const int event_count =
+      ::epoll_pwait2(epoll_.get_number(), events_.data(), static_cast<int>(events_.size()),
+                     timeout ? &limit : nullptr, nullptr);
   CHECK_INVARIANT(event_count >= 0 || errno == EINTR,
                   "epoll_pwait2, which needs Linux 5.11, failed with errno={}", errno);
-  return std::max(event_count, 0);
+  const auto events = std::span(events_).first(std::max(event_count, 0));
+  const auto new_end =
+      std::remove_if(events.begin(), events.end(), [this](const epoll_event& event) {
+        return static_cast<int>(event.data.u64) == timer_.get_number();
+      });
+  if (new_end != events.end()) {
+    timer_deadline_ = Instant();  // The clock of this process may not have reached it yet.
+  }
+  return static_cast<int>(new_end - events.begin());
 }
 
 void EventLoop::dispatch_events() {

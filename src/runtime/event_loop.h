@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -46,19 +47,27 @@ class EventLoop final : public Clock {
   // Both are cached for one iteration.
   [[nodiscard]] Instant get_time() const override { return time_; }
   [[nodiscard]] Duration get_wall_time() const override { return wall_time_; }
+  void refresh_time() const override { update_time(); }
   // Refreshes the cached times, for a caller that uses the clock between iterations.
-  void update_time();
+  void update_time() const;
 
+  // The time since the end of this iteration's wait.
+  [[nodiscard]] Duration measure_iteration() { return read_monotonic_time() - iteration_start_; }
   // True if this iteration has not handled every descriptor that was ready when it began.
   [[nodiscard]] bool is_backlogged() const { return is_backlogged_; }
+
+  // The total time for which the loop has had nothing to do, whether it polled or slept.
+  [[nodiscard]] Duration get_idle_time() const { return idle_time_; }
 
   // hook runs in every iteration and returns the latest time for the next one, or Instant::max().
   // Not callable from a hook.
   void add_work_hook(std::function<Instant()> hook);
 
-  // Events wait until interval after the start of the previous iteration, or until a hook is due.
-  // Meanwhile the loop does not poll, and senders need not wake it.
-  void set_iteration_interval(Duration interval) { iteration_interval_ = interval; }
+  // An iteration that starts while predicate holds is not ended early by wake_up or post_task. A
+  // hook's deadline must then be near.
+  void defer_wake_ups_while(std::function<bool()> predicate) {
+    defers_wake_ups_ = std::move(predicate);
+  }
 
   // Waits at most timeout. The first iteration, and the one after wake_up, do not wait.
   void run_iteration(Duration timeout = Duration::max());
@@ -90,21 +99,27 @@ class EventLoop final : public Clock {
   };
 
   int wait_for_events(Instant deadline);
-  int collect_events(Duration timeout);
+  int sleep_until(Instant deadline, Instant now);
+  // Without timeout, it waits for an event.
+  int collect_events(std::optional<Duration> timeout);
   void dispatch_events();
-  Instant read_monotonic_time();
+  Instant read_monotonic_time() const;
   void run_tasks();
 
   PollingPolicy polling_policy_;
   FileDescriptor epoll_;
   FileDescriptor wake_event_;
-  Instant time_;
-  Duration wall_time_{};
-  Instant last_clock_reading_;
-  Duration clock_correction_{};  // The sum of the backward steps of the monotonic clock.
+  FileDescriptor timer_;
+  Instant timer_deadline_;  // For which timer_ is set, if it is.
+  Instant sleep_deadline_;  // Of the last sleep.
+  mutable Instant time_;
+  mutable Duration wall_time_{};
+  mutable Instant last_clock_reading_;
+  mutable Duration clock_correction_{};  // The sum of the backward steps of the monotonic clock.
+  Duration idle_time_{};
   Instant hook_deadline_;
   Instant iteration_start_;
-  Duration iteration_interval_{};
+  std::function<bool()> defers_wake_ups_;
   std::array<epoll_event, 256> events_;
   std::span<const epoll_event> unhandled_events_;  // A part of events_.
   bool is_backlogged_ = false;

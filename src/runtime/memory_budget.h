@@ -18,10 +18,12 @@ enum class MemoryPool : std::uint8_t {
   LargeInput,            // Larger ones.
   WaitingRequests,       // Unexecuted requests, and results that wait for a commit (B2).
   LargeWaitingRequests,  // Those above max_usual_request_bytes.
+  PacedWaitingRequests,  // Those that U7 paces, which may wait for seconds.
   PendingEntries,        // Uncommitted, in the shards that the node leads (B1).
   Output,                // Unsent replies.
   ClientTables,          // What shards keep to answer retries (R3, R7).
   Transactions,    // Locks in a node (T1). Open transactions and partial results in a gateway.
+  Subscriptions,   // The keys of streams (Z6). The cache lends all of it.
   WitnessRecords,  // Must be the last.
 };
 inline constexpr std::size_t memory_pool_count =
@@ -29,15 +31,15 @@ inline constexpr std::size_t memory_pool_count =
 
 // Larger requests and results have pools of their own, so that they cannot displace the others.
 inline constexpr std::size_t max_usual_request_bytes = 128 * kibibyte;
+// U7: a busy node paces larger requests. This covers the main job's saves of up to 1 MiB.
+inline constexpr std::size_t max_unpaced_bytes = mebibyte + 256 * kibibyte;
 
-constexpr MemoryPool get_waiting_pool(std::size_t byte_count) {
-  return byte_count > max_usual_request_bytes ? MemoryPool::LargeWaitingRequests
-                                              : MemoryPool::WaitingRequests;
-}
-
-// Bytes of one pool, which the destructor releases. The budget must outlive it.
+// Bytes of one pool, which the destructor releases. pool_bytes must outlive it.
 class Reservation {
  public:
+  Reservation(std::size_t& pool_bytes, std::size_t byte_count) : pool_bytes_(&pool_bytes) {
+    set_byte_count(byte_count);
+  }
   Reservation(Reservation&& other) noexcept
       : pool_bytes_(other.pool_bytes_), byte_count_(std::exchange(other.byte_count_, 0)) {}
   Reservation& operator=(Reservation&& other) noexcept {
@@ -54,11 +56,6 @@ class Reservation {
   }
 
  private:
-  friend class MemoryBudget;
-  Reservation(std::size_t& pool_bytes, std::size_t byte_count) : pool_bytes_(&pool_bytes) {
-    set_byte_count(byte_count);
-  }
-
   std::size_t* pool_bytes_;
   std::size_t byte_count_ = 0;
 };
@@ -73,7 +70,10 @@ class MemoryBudget {
   void set_node_limits(const Settings& settings);
   void set_gateway_limits(std::size_t memory_bytes);
   void set_limit(MemoryPool pool, std::size_t max_bytes) { get_pool(pool).max_bytes = max_bytes; }
+  // For the kernel's buffers of clients. Beyond it, the connections with the most are closed.
+  void set_socket_limit(std::size_t max_bytes) { max_socket_bytes_ = max_bytes; }
 
+  [[nodiscard]] std::size_t get_socket_limit() const { return max_socket_bytes_; }
   [[nodiscard]] std::size_t get_limit(MemoryPool pool) const { return get_pool(pool).max_bytes; }
   [[nodiscard]] std::size_t get_used_bytes(MemoryPool pool) const {
     return get_pool(pool).used_bytes;
@@ -90,10 +90,14 @@ class MemoryBudget {
   [[nodiscard]] bool is_half_full(MemoryPool pool) const {
     return get_used_bytes(pool) >= get_limit(pool) / 2;
   }
-  // The setting cache_bytes, less what connections and client tables have borrowed.
+  // The setting cache_bytes, less what other pools have borrowed.
   [[nodiscard]] std::size_t get_cache_limit() const {
-    return cache_bytes_ - get_borrowed_bytes(MemoryPool::Connections) -
-           get_borrowed_bytes(MemoryPool::ClientTables);
+    std::size_t limit = cache_bytes_ - get_borrowed_bytes(MemoryPool::Connections) -
+                        get_borrowed_bytes(MemoryPool::ClientTables);
+    for (const MemoryPool pool : {MemoryPool::Subscriptions, MemoryPool::PacedWaitingRequests}) {
+      limit -= std::min({get_used_bytes(pool), get_limit(pool), limit});
+    }
+    return limit;
   }
   void add_metrics(MetricList& list) const;
 
@@ -121,6 +125,7 @@ class MemoryBudget {
   std::size_t cache_bytes_ = Pool().max_bytes;
   std::size_t client_bytes_ = 0;  // See MemoryPlan.
   std::size_t max_borrowed_bytes_ = 0;
+  std::size_t max_socket_bytes_ = SIZE_MAX;
 };
 
 }  // namespace tandemkv

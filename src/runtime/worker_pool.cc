@@ -7,6 +7,7 @@
 
 #include <utility>
 
+#include "runtime/core_affinity.h"
 #include "runtime/event_loop.h"
 
 namespace tandemkv {
@@ -87,7 +88,7 @@ void WorkerPool::wake_thread(std::unique_lock<std::mutex>& lock) {
     is_wake_up_pending_ = true;
   } else if (is_needed && threads_.size() < max_thread_count_) {
     is_wake_up_pending_ = true;
-    threads_.emplace_back([this] { run_tasks(); });
+    move_to_background_cores(threads_.emplace_back([this] { run_tasks(); }));
   }
   lock.unlock();
   if (should_notify) {

@@ -39,6 +39,19 @@ void add_region([[maybe_unused]] std::size_t byte_count) {
 #endif
 }
 
+// By default, freed memory returns to the kernel after 25 ms, and the page faults of its next use
+// are most of the stall of a large request. This costs up to 130 MiB (journal/fair-queue.md).
+void retain_freed_memory() {
+#ifdef TANDEMKV_USES_MIMALLOC
+  constexpr long decommit_delay_ms = 20'000;
+#if MI_MALLOC_VERSION < 212
+  mi_option_set(mi_option_decommit_delay, decommit_delay_ms);
+#else
+  mi_option_set(mi_option_purge_delay, decommit_delay_ms);
+#endif
+#endif
+}
+
 }  // namespace
 
 HeapReserve::HeapReserve(EventLoop& loop, const Settings& settings)
@@ -46,7 +59,11 @@ HeapReserve::HeapReserve(EventLoop& loop, const Settings& settings)
                      ? 0
                      : std::min((settings.cache_bytes + settings.retained_log_bytes) / 4 * 5,
                                 max_reserve_bytes)),
-      worker_(loop, "heap-reserve", 1, background_nice_value) {}
+      worker_(loop, "heap-reserve", 1, background_nice_value) {
+  if (max_bytes_ > 0) {
+    retain_freed_memory();
+  }
+}
 
 void HeapReserve::follow_usage(std::size_t used_bytes) {
   const std::size_t target_bytes = std::min(used_bytes / 4 * 5 + min_used_bytes, max_bytes_);

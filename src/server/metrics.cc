@@ -41,14 +41,22 @@ void add_request_metrics(MetricList& list, const Counters& counters) {
                    counters.rolled_back_replies);
   list.add_counter("slow_requests_total", "Requests that ran or waited for slow_request_threshold",
                    counters.slow_requests.get_slow_count());
-  list.add_counter("postponed_requests_total", "Waits of large requests for stall_per_mille",
+  list.add_counter("postponed_requests_total", "Waits of requests for their connection's share",
                    counters.postponed_requests);
   list.add_counter("lock_timeouts_total", "Locks that outlasted lock_timeout",
                    counters.lock_timeouts);
   list.add_counter("expired_records_total", "Records that expired", counters.expired_records);
+  list.add_gauge("subscription_streams", "Pairs of a client and a shard with subscriptions",
+                 counters.subscription_stream_count);
+  list.add_counter("change_notices_total", "Changes sent to subscribed clients",
+                   counters.change_notices);
+  list.add_counter("subscription_gaps_total", "Streams that could not resume without a gap",
+                   counters.subscription_gaps);
 }
 
 void add_replication_metrics(MetricList& list, const Node& node) {
+  list.add_gauge("history_age_seconds", "How far back the retained WAL reaches",
+                 node.get_worker().get_wal_history().get_history_age_ms() / 1000);
   const NodeReport report = build_node_report(node, /*is_summary=*/false);
   LogIndex max_lag = 0;
   std::size_t degraded_count = 0;
@@ -92,6 +100,11 @@ void add_replication_metrics(MetricList& list, const Node& node) {
     list.add_gauge("unfit_to_lead", "1 while the node avoids leaderships for this reason",
                    report.fitness == name ? 1 : 0, {{"reason", name}});
   }
+  const NodeLoad& load = node.get_links().get_own_state().load;
+  list.add_gauge("loop_busy_ratio", "Share of the last seconds in which the event loop had work",
+                 load.busy_percent / 100.0);
+  list.add_gauge("loop_cpu_wait_ratio", "Share of the last seconds in which it had work but no CPU",
+                 load.cpu_wait_percent / 100.0);
   list.add_gauge("limited_links", "Links to peers whose bandwidth limits replication",
                  node.get_links().count_limited_links());
   list.add_gauge("map_version", "Version of the cluster map", report.map_version);
@@ -103,6 +116,8 @@ void add_replication_metrics(MetricList& list, const Node& node) {
   list.add_counter("replayed_writes_total", "Strong writes recovered from witnesses",
                    counters.replayed_writes);
   list.add_counter("elections_total", "Elections started", counters.elections);
+  list.add_counter("leadership_transfers_total", "Elections started at the request of a leader",
+                   counters.transfers);
   list.add_counter("won_elections_total", "Elections won", counters.won_elections);
   list.add_counter("installed_snapshots_total", "Replicas rebuilt", counters.installed_snapshots);
   list.add_counter("sent_wal_bytes_total", "Sent from the WAL to followers that catch up",
@@ -154,6 +169,9 @@ void add_storage_metrics(MetricList& list, const Node& node, const Wal& wal) {
   list.add_counter("cache_evictions_total", "Records evicted", cache.eviction_count);
   list.add_counter("written_cells_total", "Cells written to the store", cache.written_cell_count);
   list.add_counter("checkpoints_total", "Checkpoints completed", node.get_counters().checkpoints);
+  list.add_gauge("checkpoint_backlog_ratio",
+                 "What awaits checkpoints, as a share of its limit. Writes slow down above 0.625",
+                 node.get_worker().get_checkpoint_pacer().get_backlog_ratio());
   list.add_gauge("wal_bytes", "WAL since the last checkpoint", wal.get_live_bytes());
 }
 

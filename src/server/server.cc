@@ -22,6 +22,7 @@
 #include "server/heap_reserve.h"
 #include "server/http_endpoint.h"
 #include "server/metrics.h"
+#include "server/obsolete_record_remover.h"
 #include "server/version.h"
 #include "store/posix/table_store.h"
 #include "wal/posix/posix_wal.h"
@@ -33,7 +34,7 @@ constexpr Duration shutdown_timeout = std::chrono::seconds(3);
 
 struct Storage {
   FileDescriptor lock;
-  std::unique_ptr<DiskSpace> disk_space;
+  FileSystems file_systems;
   std::unique_ptr<Wal> wal;
   std::unique_ptr<RecordStore> store;
 };
@@ -57,12 +58,11 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   }
   spdlog::info("data directory {}, runtime marker {}", options.data_directory.native(),
                marker_path->native());
-  auto disk_space = std::make_unique<DiskSpace>(
-      options.data_directory, options.data_directory / "wal", options.data_directory / "store");
+  FileSystems file_systems = open_file_systems(options.data_directory);
   auto wal = open_posix_wal({.directory = options.data_directory / "wal",
                              .marker_file = *marker_path,
                              .segment_bytes = config.settings.wal_segment_bytes,
-                             .disk_space = disk_space.get(),
+                             .disk_space = file_systems.wal.get(),
                              .accepts_damage = config.replica_count > 1},
                             loop);
   if (!wal.is_ok()) {
@@ -74,12 +74,12 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
                                  .last_shard = config.get_metadata_shard(),
                                  .index_cache_bytes = plan.index_cache_bytes,
                                  .max_loaded_bytes = plan.max_loaded_bytes,
-                                 .disk_space = disk_space.get()},
+                                 .disk_space = file_systems.store.get()},
                                 loop);
   if (!store.is_ok()) {
     return store.get_status();
   }
-  return Storage{std::move(*lock), std::move(disk_space), std::move(*wal), std::move(*store)};
+  return Storage{std::move(*lock), std::move(file_systems), std::move(*wal), std::move(*store)};
 }
 
 HttpEndpoint::Page make_health_page(const Node& node, const Security& security) {
@@ -113,13 +113,15 @@ void add_process_report(const Security& security, NodeReport& report) {
   }
 }
 
-// A fraction of the cost of the precise clock, which matters once per request. It ticks every few
-// ms.
-Duration read_coarse_clock() {
+Duration read_clock(clockid_t clock) {
   timespec time{};
-  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+  ::clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
 }
+
+// A fraction of the cost of the precise clock, which matters once per request. It ticks every few
+// ms.
+Duration read_coarse_clock() { return read_clock(CLOCK_MONOTONIC_COARSE); }
 
 // Returns when a planned stop is complete or has timed out, or at a second signal.
 void serve_until_signal(EventLoop& loop, const SignalWatcher& signals, Node& node) {
@@ -159,17 +161,12 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
     return listener.get_status();
   }
 
-  if (Status status = options.loop_core ? pin_thread(*options.loop_core) : Status();
-      !status.is_ok()) {
-    return status;
-  }
   EventLoop loop(config.settings.poll_duration);
   SignalWatcher signals(loop, security->credentials);
-  std::optional<CorePinner> core_pinner;
-  if (!options.loop_core) {
-    core_pinner.emplace();
-  }
   MemoryBudget memory_budget;
+  const std::size_t memory_bytes = config.settings.memory_bytes;
+  memory_budget.set_socket_limit(std::max(find_memory_limit(), memory_bytes / 10 * 11) -
+                                 memory_bytes);
   TcpTransport transport(loop, *security, &memory_budget);
   Result<Storage> storage = open_storage(config, options, loop);
   if (!storage.is_ok()) {
@@ -177,7 +174,7 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   }
   // Recovery precedes the DiskLimiter's first tick, and would otherwise create spare segments for
   // twice the recovered bytes.
-  storage->wal->limit_spare_bytes(storage->disk_space->get_budget().get_max_wal_bytes());
+  storage->wal->limit_spare_bytes(storage->file_systems.wal->get_budget().get_max_wal_bytes());
   loop.update_time();
   HeapReserve heap_reserve(loop, config.settings);
   const Result<std::unique_ptr<Node>> node = Node::open_node(
@@ -190,20 +187,22 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   (*node)->get_worker().get_counters().read_coarse_clock = read_coarse_clock;
   (*node)->get_worker().get_counters().slow_requests =
       SlowRequestLog(config.settings.slow_request_threshold, log_warning);
-  (*node)->get_worker().get_disk_limiter().set_budget_source(
-      std::bind_front(&DiskSpace::get_budget, storage->disk_space.get()));
+  (*node)->get_worker().get_disk_limiter().set_budget_source([spaces = storage->file_systems] {
+    return DiskLimiter::Budgets{spaces.wal->get_budget(), spaces.store->get_budget()};
+  });
   AdminService admin(**node);
   admin.complete_report = std::bind_front(add_process_report, *security);
   ProcessMonitor monitor(**node, *storage->wal, options.data_directory);
   admin.add_command("process", [&](const nlohmann::json&, const AdminResponder& responder) {
     responder.send_json(monitor.get_usage());
   });
+  ObsoleteRecordRemover record_remover(**node);
   loop.add_work_hook([&] {
+    record_remover.run_pending_work();
     heap_reserve.follow_usage((*node)->get_worker().count_used_bytes());
     const Instant admin_time = admin.run_pending_work();
     const Instant node_time = (*node)->run_pending_work();
     monitor.record_iteration();
-    loop.set_iteration_interval((*node)->get_worker().get_pacing().get_iteration_interval());
     return std::min(admin_time, node_time);
   });
   HttpEndpoint endpoint(loop);
@@ -216,6 +215,16 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
         !status.is_ok()) {
       return status;
     }
+  }
+  // Only now, since the threads of recovery would inherit the loop's core.
+  CorePinner core_pinner(options.loop_core, wal_commit_thread_name);
+  (*node)->get_fitness_monitor().set_loop_time_source([&] {
+    return LoopTimes{loop.get_idle_time(), read_clock(CLOCK_THREAD_CPUTIME_ID),
+                     core_pinner.get_stolen_share()};
+  });
+  if (Status status = options.loop_core ? pin_thread(*options.loop_core) : Status();
+      !status.is_ok()) {
+    return status;
   }
   while (!(*node)->is_ready()) {
     loop.run_iteration();

@@ -1,6 +1,9 @@
 #include "shard/admission_control.h"
 
+#include <fmt/format.h>
+
 #include "common/instrumentation.h"
+#include "wire/idempotency_record.h"
 
 namespace tandemkv {
 namespace {
@@ -17,13 +20,26 @@ std::optional<TransactionId> find_transaction(const ClientRequest& request) {
                                       : std::optional(TransactionId{request.shard, request.id});
 }
 
+// W3. A deletion may come with an idempotency key, which expires.
+bool adds_data(const Operation& operation) {
+  return get_traits(operation.kind).has_flag(OperationTraits::AddsData) &&
+         !is_idempotency_record(operation.key);
+}
+
+// Such a client's write replaces an earlier completion soon, so full client tables take it.
+bool has_few_completions(const Claimant& claimant) {
+  const std::optional<std::size_t> count =
+      claimant.state.count_completions(claimant.request.id.client, claimant.request.watermark);
+  return count && *count <= max_usual_completion_count;
+}
+
 }  // namespace
 
 AdmissionControl::AdmissionControl(const Settings& settings, const Clock& clock,
                                    const Transport& transport, MemoryBudget& budget,
                                    const CacheAccount& cache,
                                    const CheckpointSignals& checkpoint_signals,
-                                   const GroupCommit& group_commit)
+                                   const GroupCommit& group_commit, FairQueue& fair_queue)
     : settings_(settings),
       clock_(clock),
       transport_(transport),
@@ -31,44 +47,201 @@ AdmissionControl::AdmissionControl(const Settings& settings, const Clock& clock,
       cache_(cache),
       checkpoint_signals_(checkpoint_signals),
       group_commit_(group_commit),
+      fair_queue_(fair_queue),
       new_output_(budget.reserve_bytes(MemoryPool::Output, 0)) {}
 
-Verdict AdmissionControl::check_backlog(AdmissionClass admission_class, std::size_t entry_count,
-                                        std::size_t entry_bytes, std::size_t max_disk_bytes) const {
+Verdict AdmissionControl::reserve_capacity(const Demand& demand, const Claimant& claimant) {
+  if (const std::optional<RefusalReason> shortage = find_shortage(demand, claimant)) [[unlikely]] {
+    if (shortage != RefusalReason::Backlog) {
+      return *shortage;
+    }
+    return FairQueue::make_item(claimant.request_bytes > max_usual_request_bytes
+                                    ? WaitReason::LargeBacklog
+                                    : WaitReason::Backlog,
+                                claimant.connection, claimant.request, claimant.request_bytes);
+  }
+  if (demand.holds_request || demand.entry == AdmissionClass::Control) {
+    return Admitted();
+  }
+  return charge_shares(demand, claimant);
+}
+
+// A request pays its whole cost, as far as that is known. It waits for each resource only once.
+Verdict AdmissionControl::charge_shares(const Demand& demand, const Claimant& claimant) {
+  const ClientRequest& request = claimant.request;
+  RequestCost cost{};
+  cost[WriteBytes] = demand.entry && checkpoint_signals_.is_shard_limited(request.shard)
+                         ? claimant.request_bytes
+                         : 0;
+  cost[StallNanoseconds] = estimate_stall_nanoseconds(
+      claimant.operations,
+      claimant.request_bytes + (demand.is_result_copied ? demand.result_bytes : 0));
+  if (cost == RequestCost()) [[likely]] {
+    return Admitted();
+  }
+  FairQueue::Item item =
+      FairQueue::make_item(WaitReason::Share, claimant.connection, request, claimant.request_bytes);
+  // U7 makes no request fail. The other parts of a transaction would hold locks meanwhile.
+  if (claimant.paid_cost[StallNanoseconds] == 0 && request.kind != RequestKind::Prepare &&
+      request.participants.empty()) {
+    item.stall_deadline = claimant.arrival_time + std::chrono::milliseconds(request.timeout_ms / 2);
+  }
+  for (const SharedResource resource : shared_resources) {
+    item.cost[resource] = cost[resource] - std::min(cost[resource], claimant.paid_cost[resource]);
+    claimant.paid_cost[resource] += item.cost[resource];
+  }
+  return fair_queue_.charge_cost(item, clock_.get_time()) ? Verdict(Admitted()) : item;
+}
+
+std::optional<RefusalReason> AdmissionControl::find_shortage(const Demand& demand,
+                                                             const Claimant& claimant) {
+  const ClientRequest& request = claimant.request;
+  if (demand.entry && demand.entry != AdmissionClass::Control) {
+    if (claimant.is_out_of_space && std::ranges::any_of(claimant.operations, adds_data)) {
+      COVER_BRANCH("W3_disk_full");
+      return RefusalReason::DiskFull;
+    }
+    if (budget_.is_full(MemoryPool::ClientTables) && !has_few_completions(claimant)) {
+      COVER_BRANCH("R7_client_tables_full");
+      return RefusalReason::ClientTable;
+    }
+    if (request.kind == RequestKind::Prepare &&
+        budget_.is_full_for(MemoryPool::Transactions,
+                            request.operations.size() + request.part_outcomes.size())) {
+      return RefusalReason::LockTable;
+    }
+  }
+  if (demand.entry &&
+      !has_backlog_capacity(*demand.entry, claimant.request_bytes > max_usual_request_bytes,
+                            claimant.backlog)) {
+    COVER_BRANCH("B1_backlog_full");
+    return RefusalReason::Backlog;
+  }
+  if (demand.loads_records && !has_load_capacity(request)) {
+    COVER_BRANCH("B2_load_queue_slow");
+    return RefusalReason::LoadQueue;
+  }
+  if (demand.holds_request &&
+      !admit_to_waiting_pool(
+          claimant, get_waiting_pool(claimant.operations.size(), claimant.request_bytes))) {
+    COVER_BRANCH("B2_wait_queue_full");
+    return RefusalReason::WaitQueue;
+  }
+  // The backlog bounds the replies that wait for their own entries.
+  if (demand.holds_reply &&
+      !admit_to_waiting_pool(claimant, get_waiting_pool(0, demand.result_bytes))) {
+    COVER_BRANCH("B2_reply_queue_full");
+    return RefusalReason::ReplyQueue;
+  }
+  if (demand.result_bytes > max_small_result_bytes) {
+    if (!has_output_capacity(claimant.connection, demand.result_bytes)) {
+      COVER_BRANCH("B2_output_full");
+      return RefusalReason::Output;
+    }
+    new_output_.set_byte_count(new_output_.get_byte_count() + demand.result_bytes);
+  }
+  return std::nullopt;
+}
+
+// A shard may take twice as much as it leaves free, so one without a quorum cannot stop the others.
+// Every follower copies a large write to its link, log, WAL and cache, and a node follows several
+// leaders, so each leader may have few of those in progress.
+bool AdmissionControl::has_backlog_capacity(AdmissionClass admission_class, bool is_large,
+                                            const ShardBacklog& backlog) const {
   const auto is_below = [&](std::size_t value, std::size_t capacity) {
     return 8 * value < to_integer(admission_class) * capacity;
   };
-  return is_below(entry_count, settings_.max_shard_pending_entries) &&
-                 is_below(entry_bytes, settings_.max_shard_pending_bytes) &&
-                 is_below(
-                     budget_.get_used_bytes(MemoryPool::PendingEntries),
-                     std::min(budget_.get_limit(MemoryPool::PendingEntries), max_disk_bytes)) &&
-                 (admission_class == AdmissionClass::Control ||
-                  !checkpoint_signals_.is_cache_exhausted())
-             ? Verdict()
-             : RefusalReason::Backlog;
-}
-
-bool AdmissionControl::has_large_write_capacity() const {
-  const std::size_t byte_count =
-      std::max(budget_.get_used_bytes(MemoryPool::PendingEntries), group_commit_.get_open_bytes());
-  return byte_count <= settings_.max_pending_bytes / 8;
+  const std::size_t node_bytes = budget_.get_used_bytes(MemoryPool::PendingEntries);
+  const std::size_t limit = budget_.get_limit(MemoryPool::PendingEntries);
+  // Pending entries become dirty records, before a checkpoint or the write rate can react.
+  const bool has_cache_capacity =
+      !checkpoint_signals_.is_at_limit(ReplicaRole::Leader) &&
+      node_bytes < budget_.get_cache_limit() + settings_.checkpoint_batch_bytes;
+  return is_below(backlog.entry_count, settings_.get_max_shard_pending_entries()) &&
+         is_below(node_bytes + backlog.entry_bytes / 2, limit) &&
+         is_below(node_bytes, backlog.max_disk_bytes) &&
+         (!is_large || std::max(node_bytes, group_commit_.get_open_bytes()) <= limit / 8) &&
+         (admission_class == AdmissionClass::Control || has_cache_capacity);
 }
 
 // A quorum can commit without this node, so the leaders' limits do not bound its open WAL batch.
-bool AdmissionControl::has_follower_capacity(std::size_t entry_bytes) const {
-  return !checkpoint_signals_.is_cache_exhausted() &&
-         group_commit_.get_open_bytes() <=
-             settings_.max_pending_bytes / (entry_bytes > max_usual_request_bytes ? 2 : 1);
+bool AdmissionControl::admit_entries(std::size_t entry_bytes) {
+  if (checkpoint_signals_.is_at_limit(ReplicaRole::Follower) || disk_quota_bytes_ <= 0 ||
+      group_commit_.get_open_bytes() >
+          settings_.max_pending_bytes / (entry_bytes > max_usual_request_bytes ? 2 : 1)) {
+    return false;
+  }
+  disk_quota_bytes_ -= static_cast<std::int64_t>(entry_bytes);
+  return true;
+}
+
+// Its entry has only the names, but each deleted cell takes memory until the next checkpoint.
+bool AdmissionControl::admit_deletion_step(ShardId shard, std::size_t work) {
+  constexpr std::size_t memory_bytes_per_work_unit = 8;
+  FairQueue::Item item;
+  item.cost[WriteBytes] = work * memory_bytes_per_work_unit;
+  return !checkpoint_signals_.is_shard_limited(shard) ||
+         fair_queue_.charge_cost(item, clock_.get_time());
+}
+
+SnapshotFit AdmissionControl::admit_snapshot(const SnapshotChunk& chunk, std::uint64_t old_bytes) {
+  // The shard can grow meanwhile, and the cells that change are sent twice.
+  const auto required_bytes =
+      static_cast<std::int64_t>(std::min(chunk.total_bytes, DiskBudget().free_bytes) * 9 / 8);
+  const std::int64_t available_bytes = get_available_bytes(chunk.get_priority());
+  disk_shortages_.erase(chunk.shard);
+  if (required_bytes <= available_bytes) {
+    return SnapshotFit::Fits;
+  }
+  COVER_BRANCH("W4_snapshot_refused");
+  // Every replica of a full disk gets optional offers, whether or not it is behind.
+  if (chunk.get_priority() != SnapshotPriority::Optional || disk_budget_.get_spare_bytes() > 0) {
+    disk_shortages_[chunk.shard] = {required_bytes - available_bytes, clock_.get_time()};
+    last_refused_bytes_ = required_bytes;
+  }
+  // Each replica must free only its share of what the node lacks.
+  const double share = available_bytes >= 0
+                           ? 1
+                           : static_cast<double>(old_bytes) /
+                                 static_cast<double>(std::max(
+                                     {disk_budget_.own_bytes, old_bytes, std::uint64_t{1}}));
+  return static_cast<double>(required_bytes) <
+                 share * static_cast<double>(available_bytes) + static_cast<double>(old_bytes)
+             ? SnapshotFit::FitsWithoutOldCells
+             : SnapshotFit::DoesNotFit;
+}
+
+bool AdmissionControl::has_space_for_move() const {
+  return get_available_bytes(SnapshotPriority::Optional) >=
+         last_refused_bytes_ + static_cast<std::int64_t>(disk_budget_.get_unit_bytes());
+}
+
+std::string AdmissionControl::describe_disk_shortage() const {
+  std::size_t shard_count = 0;
+  std::uint64_t min_missing_bytes = UINT64_MAX;
+  for (const auto& [shard, shortage] : disk_shortages_) {
+    // Leaders repeat their offers.
+    if (clock_.get_time() - shortage.time < settings_.get_shard_timeout()) {
+      ++shard_count;
+      min_missing_bytes = std::min<std::uint64_t>(min_missing_bytes, shortage.missing_bytes);
+    }
+  }
+  return shard_count == 0
+             ? std::string()
+             : fmt::format(
+                   "{} of its replicas stay behind, since their snapshots do not fit; the first "
+                   "needs {} MiB more",
+                   shard_count, min_missing_bytes / mebibyte + 1);
 }
 
 // The request that fills a pool may exceed its limit. That includes the other parts of its
 // transaction, which would otherwise be refused in every attempt, even by an idle node.
-bool AdmissionControl::admit_to_waiting_pool(const ClientRequest& request, std::size_t byte_count) {
-  const MemoryPool pool = get_waiting_pool(byte_count);
-  std::optional<TransactionId>& last_transaction =
-      pool == MemoryPool::WaitingRequests ? last_usual_transaction_ : last_large_transaction_;
-  const std::optional<TransactionId> transaction = find_transaction(request);
+bool AdmissionControl::admit_to_waiting_pool(const Claimant& claimant, MemoryPool pool) {
+  if (claimant.held_count >= settings_.get_max_shard_waiting_requests()) {
+    return false;
+  }
+  std::optional<TransactionId>& last_transaction = last_transactions_[to_integer(pool)];
+  const std::optional<TransactionId> transaction = find_transaction(claimant.request);
   if (budget_.is_full(pool)) {
     return transaction && transaction == last_transaction;
   }
@@ -76,52 +249,16 @@ bool AdmissionControl::admit_to_waiting_pool(const ClientRequest& request, std::
   return true;
 }
 
-Verdict AdmissionControl::admit_waiter(const ClientRequest& request, std::size_t waiter_count,
-                                       std::size_t request_bytes) {
-  if (waiter_count < settings_.max_shard_waiting_requests &&
-      admit_to_waiting_pool(request, request_bytes)) {
-    return {};
-  }
-  COVER_BRANCH("B2_wait_queue_full");
-  return RefusalReason::WaitQueue;
-}
-
-// The backlog bounds the replies that wait for their own entries. This bounds all others.
-Verdict AdmissionControl::admit_reply(const ClientRequest& request, std::size_t reply_count,
-                                      std::size_t result_bytes) {
-  if (reply_count < settings_.max_shard_waiting_requests &&
-      admit_to_waiting_pool(request, result_bytes)) {
-    return {};
-  }
-  COVER_BRANCH("B2_reply_queue_full");
-  return RefusalReason::ReplyQueue;
-}
-
 // Loads beyond the store's capacity would queue until each finished after its request's timeout.
-Verdict AdmissionControl::check_load(const ClientRequest& request) const {
-  if (cache_.load_start_times.empty() || clock_.get_time() - cache_.load_start_times.front() <=
-                                             std::chrono::milliseconds(request.timeout_ms) / 4) {
-    return {};
+bool AdmissionControl::has_load_capacity(const ClientRequest& request) const {
+  if (cache_.load_start_times.empty()) {
+    return true;
   }
-  COVER_BRANCH("B2_load_queue_slow");
-  return RefusalReason::LoadQueue;
-}
-
-Verdict AdmissionControl::check_control_state(const ClientRequest& request,
-                                              const ControlState& state) const {
-  if (budget_.is_full(MemoryPool::ClientTables)) [[unlikely]] {
-    if (const std::optional<std::size_t> count =
-            state.count_completions(request.id.client, request.watermark);
-        !count || *count > max_usual_completion_count) {
-      COVER_BRANCH("R7_client_tables_full");
-      return RefusalReason::ClientTable;
-    }
+  Duration max_age = std::chrono::milliseconds(request.timeout_ms) / 4;
+  if (cache_.load_start_times.size() > FairQueue::min_length_limit) {
+    max_age = std::min(max_age, FairQueue::get_target_delay(request.timeout_ms));
   }
-  if (request.kind == RequestKind::Prepare &&
-      budget_.is_full_for(MemoryPool::Transactions, request.operations.size())) {
-    return RefusalReason::LockTable;
-  }
-  return {};
+  return clock_.get_time() - cache_.load_start_times.front() <= max_age;
 }
 
 // The last quarter of the pool is for results of usual size, on connections that keep up. A result
@@ -136,15 +273,6 @@ bool AdmissionControl::has_output_capacity(ConnectionId connection,
   const std::size_t queued_bytes = transport_.get_queued_bytes(connection);
   return (used_bytes < limit && queued_bytes + result_bytes <= limit / 32) ||
          (queued_bytes == 0 && result_bytes <= settings_.large_value_bytes);
-}
-
-Verdict AdmissionControl::reserve_large_output(ConnectionId connection, std::size_t result_bytes) {
-  if (!has_output_capacity(connection, result_bytes)) {
-    COVER_BRANCH("B2_output_full");
-    return RefusalReason::Output;
-  }
-  new_output_.set_byte_count(new_output_.get_byte_count() + result_bytes);
-  return {};
 }
 
 }  // namespace tandemkv

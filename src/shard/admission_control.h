@@ -1,10 +1,17 @@
 #pragma once
 
+#include <array>
+#include <map>
 #include <optional>
+#include <string>
+#include <variant>
 
+#include "common/disk_budget.h"
 #include "net/transport.h"
 #include "runtime/memory_budget.h"
 #include "shard/control_state.h"
+#include "shard/fair_queue.h"
+#include "shard/messages.h"
 #include "shard/shard_services.h"
 #include "wal/group_commit.h"
 #include "wire/messages.h"
@@ -14,45 +21,107 @@ namespace tandemkv {
 // B1: the share of the backlog's capacity, in eighths, that a kind of entry may fill.
 enum class AdmissionClass : std::uint8_t { Causal = 8, Strong = 10, Control = 12 };
 
-// Empty if a request may take a resource.
-using Verdict = std::optional<RefusalReason>;
+// What the next step of a request takes.
+struct Demand {
+  std::optional<AdmissionClass> entry;  // It appends an entry, for a write unless that is Control.
+  std::size_t result_bytes = 0;
+  bool is_result_copied = true;
+  bool holds_reply = false;  // The reply waits for the entry of another request.
+  bool holds_request = false;
+  bool loads_records = false;
+};
 
-// B1, B2: decides for all shards of a worker whether a request may take a resource. Each check
-// precedes the request's first effect. RequestGate::admit_attempt sends the refusals.
+struct ShardBacklog {
+  std::size_t entry_count = 0;
+  std::size_t entry_bytes = 0;
+  // Bounds the pending entries of the node, so that they fit the shard's disks (W5).
+  std::size_t max_disk_bytes = 0;
+};
+
+// The request that makes a Demand, and what its shard has in use.
+struct Claimant {
+  ConnectionId connection;
+  const ClientRequest& request;
+  std::size_t request_bytes;
+  Operations operations;
+  Instant arrival_time;
+  RequestCost& paid_cost;  // In this and earlier attempts.
+  const ControlState& state;
+  ShardBacklog backlog;
+  std::size_t held_count;  // Of requests or replies, as demanded.
+  bool is_out_of_space;    // W3.
+};
+
+struct Admitted {};
+// The request proceeds, waits in the FairQueue as that item, or is refused.
+using Verdict = std::variant<Admitted, FairQueue::Item, RefusalReason>;
+
+enum class SnapshotFit : std::uint8_t { Fits, FitsWithoutOldCells, DoesNotFit };
+
+// B1, B2, W4, W5: the limits on the memory and the disk that the requests, the entries and the
+// snapshots of all shards of a worker take.
 class AdmissionControl {
  public:
   AdmissionControl(const Settings& settings, const Clock& clock, const Transport& transport,
                    MemoryBudget& budget, const CacheAccount& cache,
-                   const CheckpointSignals& checkpoint_signals, const GroupCommit& group_commit);
+                   const CheckpointSignals& checkpoint_signals, const GroupCommit& group_commit,
+                   FairQueue& fair_queue);
 
-  // The counts and sizes are those of the request's shard. max_disk_bytes bounds the pending
-  // entries of the node, so that they fit the shard's disks (W5).
-  [[nodiscard]] Verdict check_backlog(AdmissionClass admission_class, std::size_t entry_count,
-                                      std::size_t entry_bytes, std::size_t max_disk_bytes) const;
-  // For a write above max_usual_request_bytes. Every follower copies it to its link, log, WAL and
-  // cache, and a node follows several leaders, so each leader may have few of them in progress.
-  [[nodiscard]] bool has_large_write_capacity() const;
+  // Applies every limit and share. Call it before the request's first effect. An admitted result
+  // counts as output until finish_iteration.
+  [[nodiscard]] Verdict reserve_capacity(const Demand& demand, const Claimant& claimant);
+  // True if reserve_capacity would admit demand and charge nothing, whatever is in use.
+  static bool is_free(const Demand& demand, std::size_t operation_count,
+                      std::size_t request_bytes) {
+    return !demand.entry && !demand.holds_reply && !demand.holds_request &&
+           demand.result_bytes <= max_small_result_bytes &&
+           !causes_stall(operation_count, request_bytes);
+  }
+  // is_large: the request is above max_usual_request_bytes.
+  [[nodiscard]] bool has_backlog_capacity(AdmissionClass admission_class, bool is_large,
+                                          const ShardBacklog& backlog) const;
   // False if a follower must ignore entries of this total size. The leader then sends them again.
-  [[nodiscard]] bool has_follower_capacity(std::size_t entry_bytes) const;
-  [[nodiscard]] Verdict admit_waiter(const ClientRequest& request, std::size_t waiter_count,
-                                     std::size_t request_bytes);
-  [[nodiscard]] Verdict admit_reply(const ClientRequest& request, std::size_t reply_count,
-                                    std::size_t result_bytes);
-  [[nodiscard]] Verdict check_load(const ClientRequest& request) const;
-  // For the completion and the lock that a write or a prepare would add to state.
-  [[nodiscard]] Verdict check_control_state(const ClientRequest& request,
-                                            const ControlState& state) const;
-  // If it admits the result, that counts as output until finish_iteration.
-  [[nodiscard]] Verdict reserve_output(ConnectionId connection, std::size_t result_bytes) {
-    return result_bytes <= max_small_result_bytes ? Verdict()
-                                                  : reserve_large_output(connection, result_bytes);
+  [[nodiscard]] bool admit_entries(std::size_t entry_bytes);
+  // X4, B8: the later steps of all large deletions are one flow of the write rate. Returns false,
+  // with no effect, if that has exceeded its share. work is that of the previous step.
+  [[nodiscard]] bool admit_deletion_step(ShardId shard, std::size_t work);
+  // old_bytes is the size of the cells that the snapshot of chunk replaces. Records a shortage.
+  [[nodiscard]] SnapshotFit admit_snapshot(const SnapshotChunk& chunk, std::uint64_t old_bytes);
+  // For what an admitted snapshot has yet to write.
+  [[nodiscard]] Reservation reserve_disk_bytes(std::size_t byte_count) {
+    return {reserved_disk_bytes_, byte_count};
   }
   // Call it before output is sent. The transport then charges what remains unsent.
   void finish_iteration() { new_output_.set_byte_count(0); }
 
+  // Call once per tick. budget counts the cells that checkpoints have yet to write. Followers may
+  // take entry_bytes until the next call, less any earlier excess.
+  void set_disk_budget(const DiskBudget& budget, std::uint64_t entry_bytes) {
+    disk_budget_ = budget;
+    disk_quota_bytes_ =
+        std::min<std::int64_t>(disk_quota_bytes_, 0) + static_cast<std::int64_t>(entry_bytes);
+  }
+  [[nodiscard]] const DiskBudget& get_disk_budget() const { return disk_budget_; }
+  // The last snapshot that was refused would now fit as a move, with one unit to spare.
+  [[nodiscard]] bool has_space_for_move() const;
+  // Empty unless a snapshot was refused recently.
+  [[nodiscard]] std::string describe_disk_shortage() const;
+
  private:
-  bool admit_to_waiting_pool(const ClientRequest& request, std::size_t byte_count);
-  Verdict reserve_large_output(ConnectionId connection, std::size_t result_bytes);
+  struct DiskShortage {
+    std::int64_t missing_bytes = 0;
+    Instant time;
+  };
+
+  // What another snapshot may add. Negative by the amount that is lacking.
+  [[nodiscard]] std::int64_t get_available_bytes(SnapshotPriority priority) const {
+    return disk_budget_.get_snapshot_bytes(priority) -
+           static_cast<std::int64_t>(reserved_disk_bytes_);
+  }
+  std::optional<RefusalReason> find_shortage(const Demand& demand, const Claimant& claimant);
+  Verdict charge_shares(const Demand& demand, const Claimant& claimant);
+  bool admit_to_waiting_pool(const Claimant& claimant, MemoryPool pool);
+  [[nodiscard]] bool has_load_capacity(const ClientRequest& request) const;
   [[nodiscard]] bool has_output_capacity(ConnectionId connection, std::size_t result_bytes) const;
 
   const Settings& settings_;
@@ -62,10 +131,15 @@ class AdmissionControl {
   const CacheAccount& cache_;
   const CheckpointSignals& checkpoint_signals_;
   const GroupCommit& group_commit_;
+  FairQueue& fair_queue_;
   Reservation new_output_;
   // Of the last request that each waiting pool admitted, if that was a part of one.
-  std::optional<TransactionId> last_usual_transaction_;
-  std::optional<TransactionId> last_large_transaction_;
+  std::array<std::optional<TransactionId>, memory_pool_count> last_transactions_;
+  DiskBudget disk_budget_;
+  std::int64_t disk_quota_bytes_ = INT64_MAX;
+  std::size_t reserved_disk_bytes_ = 0;
+  std::map<ShardId, DiskShortage> disk_shortages_;
+  std::int64_t last_refused_bytes_ = 0;
 };
 
 }  // namespace tandemkv

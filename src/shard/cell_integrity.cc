@@ -38,6 +38,11 @@ bool CellIntegrity::record_damage(CellCondition condition) {
   return true;
 }
 
+void CellIntegrity::record_discarded_cells(StoreBatch batch) {
+  raft_.set_condition(CellCondition::Diverged);
+  write_to_store(std::move(batch));
+}
+
 void CellIntegrity::record_complete_read() {
   if (get_condition() == CellCondition::Unreadable) {
     raft_.set_condition(CellCondition::Unconfirmed);
@@ -57,10 +62,9 @@ void CellIntegrity::set_hash_conflict(const std::string& description) {
   }
 }
 
-void CellIntegrity::write_to_store() {
+void CellIntegrity::write_to_store(StoreBatch batch) {
   const StoredIntegrity stored{state_.get_generation(), get_condition(), scrub_time_ms_,
                                hash_conflict_};
-  StoreBatch batch;
   encode_fields(batch.pairs,
                 StorePair{get_integrity_key(raft_.get_shard()), encode_to_string(stored)});
   store_.write_batch(std::move(batch), [] {});

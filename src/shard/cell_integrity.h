@@ -26,11 +26,13 @@ class CellIntegrity {
 
   // Returns false, with no effect, unless condition is worse than the present one.
   bool record_damage(CellCondition condition);
+  // batch is the result of ShardState::discard_cells.
+  void record_discarded_cells(StoreBatch batch);
   // A scrub has read all cells, so an earlier read error was transient.
   void record_complete_read();
   void record_confirmation(std::int64_t scrub_time_ms);
   void set_hash_conflict(const std::string& description);
-  void write_to_store();
+  void write_to_store(StoreBatch batch = {});
 
  private:
   RecordStore& store_;

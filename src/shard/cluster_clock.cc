@@ -22,6 +22,10 @@ constexpr Duration agreement_tolerance = 250ms;
 constexpr Duration max_wall_clock_error = 1s;
 // A count and not a duration, since a jump of the monotonic clock makes every peer seem silent.
 constexpr std::size_t min_isolated_tick_count = 20;
+// X7: synchronized clocks differ by less, so their requests cost no heartbeat.
+constexpr std::int64_t client_tolerance_ms = 20;
+// Frees the entries of closed connections, and notices a clock that was corrected.
+constexpr Duration clock_error_lifetime = 1min;
 
 // The lowest value has rank 1.
 Duration select_lowest(Durations& values, std::size_t rank) {
@@ -140,10 +144,42 @@ void ClusterClock::update_bounds() {
   min_earliest_time_ =
       quorum_size <= times.size() ? select_highest(times, quorum_size) : Duration::min();
   max_earliest_time_ = quorum_size > 1 ? select_highest(times, quorum_size - 1) : Duration::max();
+  times.clear();
+  for (const auto& [clock, sample] : samples_) {
+    times.push_back(sample.request_time.time_since_epoch());
+  }
+  confirmed_request_time_ =
+      quorum_size > 1 ? Instant(select_lowest(times, quorum_size - 1)) : Instant::max();
+}
+
+bool ClusterClock::needs_new_samples(const TimeBounds& bounds, ConnectionId connection,
+                                     std::uint64_t client_time_ms, Instant arrival_time) {
+  // An operating system that resumes sets its wall clock, but not its monotonic clock.
+  const std::int64_t time_ms =
+      std::max(static_cast<std::int64_t>(std::min<std::uint64_t>(client_time_ms, INT64_MAX / 2)) +
+                   to_milliseconds(clock_.get_time() - arrival_time),
+               clock_.get_wall_time_ms());
+  if (time_ms - client_tolerance_ms <= bounds.latest_ms) [[likely]] {
+    return false;
+  }
+  std::int64_t& error_ms = clock_errors_ms_[connection];
+  if (time_ms - client_tolerance_ms - error_ms <= bounds.latest_ms) {
+    return false;
+  }
+  if (confirmed_request_time_ <= arrival_time) {
+    COVER_BRANCH("X7_request_waits_for_samples");
+    return true;
+  }
+  error_ms = time_ms - bounds.latest_ms;
+  return false;
 }
 
 void ClusterClock::run_timers() {
   isolated_tick_count_ = samples_.empty() ? isolated_tick_count_ + 1 : 0;
+  if (clock_.get_time() >= clock_error_expiry_time_) {
+    clock_error_expiry_time_ = clock_.get_time() + clock_error_lifetime;
+    clock_errors_ms_.clear();
+  }
   update_bounds();
 }
 
@@ -157,6 +193,22 @@ TimeBounds ClusterClock::get_bounds() const {
   const bool is_precise = abs(now + steady_range_->max_upper - earliest) <= max_uncertainty_;
   const Duration latest = now + (is_precise ? latest_offset_ : steady_range_->max_upper);
   return {to_milliseconds(earliest), to_milliseconds(std::max(latest, earliest)), is_precise};
+}
+
+std::int64_t ClusterClock::get_history_time_ms() const {
+  if (is_confirmed_) [[likely]] {
+    return to_milliseconds(get_steady_time());
+  }
+  // A leader's first sample precedes its entries.
+  Duration time = get_steady_time();
+  for (const auto& [clock, sample] : samples_) {
+    time = std::max(time, sample.steady_time + (clock_.get_time() - sample.max_read_time));
+  }
+  return std::max(to_milliseconds(time), stored_time_ms_);
+}
+
+void ClusterClock::add_stored_time(std::int64_t time_ms) {
+  stored_time_ms_ = std::max(stored_time_ms_, time_ms);
 }
 
 Duration ClusterClock::get_wall_clock_error() const {

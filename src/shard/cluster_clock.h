@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -24,6 +26,9 @@ struct ClockSample {
   // The peer read them between these instants of this node's monotonic clock.
   Instant min_read_time;
   Instant max_read_time;
+  // The peer read them after it had received what this node sent at this instant. Unlike the range
+  // above, this holds even if a clock has stood still.
+  Instant request_time;
 };
 
 // The nodes of one machine read the same clock, which must count once. A clock is identified by
@@ -57,10 +62,21 @@ class ClusterClock {
 
   [[nodiscard]] TimeBounds get_bounds() const;
   [[nodiscard]] Duration get_steady_time() const { return get_monotonic_time() + steady_offset_; }
+  // Y4: the Unix time for the history of changes. It may be late, which hides no write from a
+  // search.
+  [[nodiscard]] std::int64_t get_history_time_ms() const;
+  // Call in recovery with the history times that this node has stored.
+  void add_stored_time(std::int64_t time_ms);
   // Positive if this node's wall clock is ahead.
   [[nodiscard]] Duration get_wall_clock_error() const;
   // Returns what an operator must correct, or an empty string.
   [[nodiscard]] std::string describe_problem() const;
+
+  // X7: true if this node's clocks may have stood still before a request arrived. That is so if its
+  // client or the wall clock is further ahead of bounds than before, until the peers have answered
+  // a heartbeat from after arrival_time.
+  bool needs_new_samples(const TimeBounds& bounds, ConnectionId connection,
+                         std::uint64_t client_time_ms, Instant arrival_time);
 
   // A request waits for narrower bounds, so the node asks its peers for heartbeats.
   void request_samples() { has_sample_request_ = true; }
@@ -93,6 +109,7 @@ class ClusterClock {
   std::map<NodeId, PeerSample> samples_;  // The latest of each other clock.
   Duration steady_offset_;
   bool is_confirmed_ = false;  // A quorum of wall clocks has agreed since the start.
+  std::int64_t stored_time_ms_ = 0;
   std::size_t isolated_tick_count_ = 0;
 
   std::optional<OffsetRange> steady_range_;  // Absent without a quorum.
@@ -100,6 +117,10 @@ class ClusterClock {
   // The lower bound is this node's steady time, limited to this range by the peers' samples.
   Duration min_earliest_time_{};
   Duration max_earliest_time_{};
+  Instant confirmed_request_time_;  // Each quorum has a sample with this request_time or a later.
+  // X7: by how many ms the clocks of a connection's requests are known to be ahead.
+  absl::flat_hash_map<ConnectionId, std::int64_t> clock_errors_ms_;
+  Instant clock_error_expiry_time_;
   bool has_sample_request_ = false;
 };
 

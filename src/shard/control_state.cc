@@ -1,7 +1,6 @@
 #include "shard/control_state.h"
 
 #include <algorithm>
-#include <span>
 
 #include "common/instrumentation.h"
 #include "wire/messages.h"
@@ -9,131 +8,66 @@
 namespace tandemkv {
 namespace {
 
-// Bounds the elements that one insertion moves.
-constexpr std::size_t max_insertion_distance = 16;
-
-std::size_t get_memory_bytes(const Completion& completion) {
-  return sizeof(Completion) + completion.result.size();
-}
-
 std::size_t get_memory_bytes(const Lock& lock) {
-  return 4 * sizeof(Lock) + lock.operations.size() + lock.prepared_effects.size();
+  return 3 * sizeof(Lock) + lock.operations.size() + lock.prepared_effects.size() +
+         lock.other_parts.size() * sizeof(TransactionId);
 }
+
+// These two hold the fields of feature level 2. A state that never had any has the encoding of
+// release 0.2.0, so that the replicas of both releases exchange snapshots and agree on hashes.
+struct KeptResultExtension {
+  RequestId id;
+  TransactionId transaction;
+  std::string_view shared_outcome;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.id, self.transaction, self.shared_outcome);
+  }
+};
+
+struct LockExtension {
+  TransactionId transaction;
+  RequestId prepare_id;
+  std::vector<TransactionId> other_parts;
+  bool collects_outcomes = false;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.transaction, self.prepare_id, self.other_parts, self.collects_outcomes);
+  }
+};
 
 }  // namespace
 
-void ControlState::raise_watermark(ClientTable::value_type& item, std::uint64_t watermark,
-                                   FreedResults freed_results) {
-  ClientState& client = item.second;
-  client.watermark = std::max(client.watermark, watermark);
-  const auto free_completion = [&](const Completion& completion) {
-    completion_bytes_ -= get_memory_bytes(completion);
-    if (completion.has_result_record() && freed_results != nullptr &&
-        !kept_results_.contains({item.first, completion.sequence})) [[unlikely]] {
-      freed_results->push_back(completion.index);
+void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults freed_results) {
+  const auto free_result = [&](const RequestId& id, LogIndex result_index) {
+    if (freed_results != nullptr && !kept_results_.contains(id)) {
+      freed_results->push_back(result_index);
     }
   };
-  auto& completions = client.completions;
-  std::size_t& first_live = client.first_live;
-  for (; first_live < completions.size() && completions[first_live].sequence < client.watermark;
-       ++first_live) {
-    free_completion(completions[first_live]);
-  }
-  if (2 * first_live >= completions.size()) {
-    completions.erase(completions.begin(), completions.begin() + first_live);
-    first_live = 0;
-  }
-  for (auto& late = client.late_completions;
-       !late.empty() && late.begin()->first < client.watermark; late.erase(late.begin())) {
-    free_completion(late.begin()->second);
-  }
-}
-
-std::size_t ControlState::ClientState::find_lower_bound(std::uint64_t sequence) const {
-  if (completions.empty() || completions.back().sequence < sequence) {
-    return completions.size();
-  }
-  const auto* const completion =
-      std::partition_point(completions.begin() + first_live, completions.end(),
-                           [&](const Completion& other) { return other.sequence < sequence; });
-  return static_cast<std::size_t>(completion - completions.begin());
-}
-
-Completion& ControlState::ClientState::insert_completion(std::uint64_t sequence) {
-  const std::size_t slot = find_lower_bound(sequence);
-  if (slot == completions.size()) {
-    return completions.emplace_back();
-  }
-  return completions.size() - slot <= max_insertion_distance
-             ? *completions.emplace(completions.begin() + slot)
-             : late_completions[sequence];
-}
-
-const Completion* ControlState::ClientState::find_completion(std::uint64_t sequence) const {
-  if (const std::size_t slot = find_lower_bound(sequence);
-      slot < completions.size() && completions[slot].sequence == sequence) {
-    return &completions[slot];
-  }
-  const auto late = late_completions.find(sequence);
-  return late == late_completions.end() ? nullptr : &late->second;
-}
-
-// Encodes one vector, sorted by sequence.
-void ControlState::ClientState::encode_completions(ByteBuffer& output) const {
-  encode_fields(output, completions.size() - first_live + late_completions.size());
-  auto late = late_completions.begin();
-  for (std::size_t slot = first_live;
-       slot < completions.size() || late != late_completions.end();) {
-    const bool is_late_next =
-        late != late_completions.end() &&
-        (slot == completions.size() || late->first < completions[slot].sequence);
-    encode_fields(output, is_late_next ? (late++)->second : completions[slot++]);
-  }
-}
-
-const Completion& ControlState::add_completion(const Entry& entry, LogIndex index,
-                                               FreedResults freed_results) {
-  auto& item = *clients_.try_emplace(entry.id.client).first;
-  ClientState& client = item.second;
-  client.last_index = index;
-  raise_watermark(item, std::min(entry.watermark, entry.id.sequence), freed_results);
-  Completion& completion = client.insert_completion(entry.id.sequence);
-  completion.sequence = entry.id.sequence;
-  completion.index = index;
-  completion.is_cancelled = entry.kind == EntryKind::Cancel;
-  completion.outcome = entry.outcome;
-  if (!entry.result.empty()) {
-    completion.result = entry.result;
-  }
-  completion_bytes_ += get_memory_bytes(completion);
-  return completion;
-}
-
-void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults freed_results) {
   switch (entry.kind) {
     case EntryKind::CausalWrite:
     case EntryKind::Cancel:
-      add_completion(entry, index, freed_results);
+      clients_.add_completion(entry, index, free_result);
       break;
     case EntryKind::StrongWrite: {
-      const Completion& completion = add_completion(entry, index, freed_results);
+      clients_.add_completion(entry, index, free_result);
       auto detail = decode_trusted<StrongWriteDetail>(entry.detail);
       entry_epoch_ = std::max(entry_epoch_, detail.epoch);
       if (entry.outcome == ErrorCode::Ok && !detail.participants.empty()) {
-        kept_results_[entry.id] = {completion, std::move(detail.participants)};
+        keep_result(entry, index,
+                    {.participants = std::move(detail.participants),
+                     .shared_outcome = std::string(detail.shared_outcome)});
       }
       break;
     }
     case EntryKind::Prepare:
-      add_completion(entry, index, freed_results);
+      clients_.add_completion(entry, index, free_result);
       if (entry.outcome == ErrorCode::Ok) {
-        const auto detail = decode_trusted<PrepareDetail>(entry.detail);
-        insert_lock(detail.transaction,
-                    {index, std::string(detail.operations), std::string(detail.prepared_effects)});
+        apply_yes_vote(entry, index);
       }
       break;
     case EntryKind::Decision:
-      erase_lock(decode_trusted<TransactionId>(entry.detail));
+      apply_decision(decode_trusted<DecisionDetail>(entry.detail), freed_results);
       break;
     case EntryKind::DiscardResults:
       for (const RequestId& id : decode_trusted<std::vector<RequestId>>(entry.detail)) {
@@ -141,11 +75,14 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       }
       break;
     case EntryKind::ExpireClients:
-      expire_clients(decode_trusted<ClientExpiryDetail>(entry.detail), freed_results);
+      clients_.expire_clients(decode_trusted<ClientExpiryDetail>(entry.detail), free_result);
       break;
     case EntryKind::View:
       view_ = decode_trusted<View>(entry.detail);
       entry_epoch_ = std::max(entry_epoch_, view_.epoch);
+      break;
+    case EntryKind::FeatureLevel:
+      has_extensions_ = true;
       break;
     case EntryKind::ExpireRecord:
     case EntryKind::Marker:
@@ -153,8 +90,39 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
   }
 }
 
+void ControlState::keep_result(const Entry& entry, LogIndex index, KeptResult kept) {
+  kept.completion = {entry.id.sequence, index, false, entry.outcome, std::string(entry.result)};
+  shared_outcome_bytes_ += kept.shared_outcome.size();
+  has_extensions_ |= !kept.shared_outcome.empty();
+  kept_results_[entry.id] = std::move(kept);
+}
+
+void ControlState::apply_yes_vote(const Entry& entry, LogIndex index) {
+  auto detail = decode_trusted<PrepareDetail>(entry.detail);
+  entry_epoch_ = std::max(entry_epoch_, detail.epoch);
+  if (!detail.other_parts.empty()) {
+    KeptResult kept{.transaction = detail.transaction,
+                    .shared_outcome = std::string(detail.shared_outcome)};
+    for (const TransactionId& part : detail.other_parts) {
+      kept.participants.push_back(part.decider);
+    }
+    keep_result(entry, index, std::move(kept));
+  }
+  insert_lock(detail.transaction,
+              {index, std::string(detail.operations), std::string(detail.prepared_effects),
+               entry.id, std::move(detail.other_parts), detail.collects_outcomes});
+}
+
+void ControlState::apply_decision(const DecisionDetail& detail, FreedResults freed_results) {
+  if (detail.discards_vote) {
+    discard_kept_result(locks_.find_item(detail.transaction)->prepare_id, freed_results);
+  }
+  erase_lock(detail.transaction);
+}
+
 void ControlState::insert_lock(const TransactionId& transaction, Lock lock) {
   erase_lock(transaction);
+  has_extensions_ |= lock.has_extension();
   lock_bytes_ += get_memory_bytes(lock);
   locks_.insert_item(transaction, std::move(lock));
 }
@@ -168,126 +136,104 @@ void ControlState::erase_lock(const TransactionId& transaction) {
 
 void ControlState::discard_kept_result(const RequestId& id, FreedResults freed_results) {
   const auto kept = kept_results_.extract(id);
+  shared_outcome_bytes_ -= kept.empty() ? 0 : kept.mapped().shared_outcome.size();
   if (!kept.empty() && kept.mapped().completion.has_result_record() && freed_results != nullptr &&
-      find_request(id).completion == nullptr) {
+      !find_request(id).completion) {
     freed_results->push_back(kept.mapped().completion.index);
   }
 }
 
-void ControlState::expire_clients(const ClientExpiryDetail& detail, FreedResults freed_results) {
-  const auto erase_client = [&](ClientTable::iterator item) {
-    raise_watermark(*item, UINT64_MAX, freed_results);
-    if (item->first > client_floor_) {
-      client_floor_ = item->first;
-    }
-    clients_.erase(item);
-  };
-  for (const ClientId& id : detail.closed_clients) {
-    if (const auto item = clients_.find(id); item != clients_.end()) {
-      erase_client(item);
-    }
-  }
-  for (auto next = clients_.begin(); detail.idle_index != 0 && next != clients_.end();) {
-    if (const auto item = next++; item->second.last_index <= detail.idle_index) {
-      erase_client(item);
-    }
-  }
-  if (clients_.size() < clients_.capacity() / 4) {
-    clients_.rehash(0);
-  }
+const KeptResult* ControlState::find_kept_result(const RequestId& id) const {
+  const auto item = kept_results_.find(id);
+  return item != kept_results_.end() ? &item->second : nullptr;
 }
 
-std::optional<std::size_t> ControlState::count_completions(const ClientId& id,
-                                                           std::uint64_t watermark) const {
-  const auto item = clients_.find(id);
-  if (item == clients_.end()) {
-    return std::nullopt;
+std::vector<std::pair<RequestId, const KeptResult*>> ControlState::list_kept_results() const {
+  std::vector<std::pair<RequestId, const KeptResult*>> results;
+  results.reserve(kept_results_.size());
+  for (const auto& [id, kept] : kept_results_) {
+    results.emplace_back(id, &kept);
   }
-  const ClientState& client = item->second;
-  const auto& late = client.late_completions;
-  return client.completions.size() - client.find_lower_bound(watermark) +
-         (late.empty() || late.rbegin()->first < watermark ? 0 : late.size());
-}
-
-bool ControlState::has_idle_client(LogIndex index) const {
-  return std::any_of(clients_.begin(), clients_.end(),
-                     [&](const auto& client) { return client.second.last_index <= index; });
-}
-
-void ControlState::prefetch_completions(const ClientId& id) const {
-  constexpr std::size_t max_head_count = 6;
-  if (const auto item = clients_.find(id); item != clients_.end()) {
-    const ClientState& client = item->second;
-    const std::span live = std::span(client.completions).subspan(client.first_live);
-    prefetch_bytes(live.data(), std::min(live.size(), max_head_count) * sizeof(Completion));
-    prefetch_bytes(live.data() + live.size() - (live.empty() ? 0 : 1), 2 * sizeof(Completion));
-  }
+  absl::c_sort(results);
+  return results;
 }
 
 RequestLookup ControlState::find_request(const RequestId& id) const {
-  RequestState state = RequestState::BelowWatermark;
-  const auto found = clients_.find(id.client);
-  if (found == clients_.end()) {
-    if (id.client > client_floor_) {
-      return {};
+  RequestLookup lookup = clients_.find_request(id);
+  if (lookup.state != RequestState::New && !lookup.completion) {
+    if (const KeptResult* kept = find_kept_result(id)) {
+      COVER_BRANCH("T4_kept_result_outlives_completion");
+      lookup = {RequestState::Executed, kept->completion};
     }
-    state = RequestState::Expired;
-  } else if (const ClientState& client = found->second; id.sequence >= client.watermark) {
-    const Completion* completion = client.find_completion(id.sequence);
-    if (completion == nullptr) {
-      return {};
-    }
-    return {completion->is_cancelled ? RequestState::Cancelled : RequestState::Executed,
-            completion};
   }
-  const auto kept = kept_results_.find(id);
-  if (kept != kept_results_.end()) {
-    COVER_BRANCH("T4_kept_result_outlives_completion");
-    return {RequestState::Executed, &kept->second.completion};
-  }
-  return {state};
+  return lookup;
 }
 
 std::string ControlState::encode_state() const {
   ByteBuffer buffer;
-  encode_fields(buffer, view_, entry_epoch_, client_floor_, clients_.size(), kept_results_.size(),
-                locks_.get_items().size());
-  std::vector<std::pair<ClientId, const ClientState*>> clients;
-  clients.reserve(clients_.size());
-  for (const auto& [id, client] : clients_) {
-    clients.emplace_back(id, &client);
-  }
-  std::sort(clients.begin(), clients.end());
-  for (const auto& [id, client] : clients) {
-    encode_fields(buffer, id, client->watermark, client->last_index);
-    client->encode_completions(buffer);
-  }
-  for (const auto& [id, kept] : kept_results_) {
-    encode_fields(buffer, id, kept);
+  encode_fields(buffer, view_, entry_epoch_, clients_.get_floor(), clients_.get_client_count(),
+                kept_results_.size(), locks_.get_items().size());
+  clients_.encode_clients(buffer);
+  for (const auto& [id, kept] : list_kept_results()) {
+    encode_fields(buffer, id, *kept);
   }
   for (const auto& [transaction, lock] : locks_.list_items()) {
     encode_fields(buffer, transaction, *lock);
   }
+  encode_extensions(buffer);
   return std::string(buffer.get_view());
+}
+
+void ControlState::encode_extensions(ByteBuffer& output) const {
+  std::vector<KeptResultExtension> results;
+  for (const auto& [id, kept] : list_kept_results()) {
+    if (kept->is_vote() || !kept->shared_outcome.empty()) {
+      results.push_back({id, kept->transaction, kept->shared_outcome});
+    }
+  }
+  std::vector<LockExtension> locks;
+  for (const auto& [transaction, lock] : locks_.list_items()) {
+    if (lock->has_extension()) {
+      locks.push_back({transaction, lock->prepare_id, lock->other_parts, lock->collects_outcomes});
+    }
+  }
+  if (has_extensions_) {
+    encode_fields(output, results, locks);
+  }
+}
+
+void ControlState::decode_extensions(Decoder& decoder) {
+  std::vector<KeptResultExtension> results;
+  std::vector<LockExtension> locks;
+  has_extensions_ = !decoder.is_at_end();
+  decoder.visit_added(results, locks);
+  for (const KeptResultExtension& extension : results) {
+    KeptResult& kept = kept_results_[extension.id];
+    kept.transaction = extension.transaction;
+    kept.shared_outcome = extension.shared_outcome;
+    shared_outcome_bytes_ += kept.shared_outcome.size();
+  }
+  for (LockExtension& extension : locks) {
+    const Lock* const stored_lock = locks_.find_item(extension.transaction);
+    CHECK_INVARIANT(stored_lock != nullptr, "the extension of sequence={} has no lock",
+                    extension.transaction.request.sequence);
+    Lock lock = *stored_lock;
+    lock.prepare_id = extension.prepare_id;
+    lock.other_parts = std::move(extension.other_parts);
+    lock.collects_outcomes = extension.collects_outcomes;
+    insert_lock(extension.transaction, std::move(lock));
+  }
 }
 
 ControlState ControlState::decode_state(std::string_view bytes) {
   ControlState state;
   Decoder decoder(bytes);
+  ClientId client_floor;
   std::size_t client_count = 0;
   std::size_t kept_count = 0;
   std::size_t lock_count = 0;
-  decoder(state.view_, state.entry_epoch_, state.client_floor_, client_count, kept_count,
-          lock_count);
-  for (; client_count > 0 && decoder.is_ok(); --client_count) {
-    ClientId id;
-    decoder(id);
-    ClientState& client = state.clients_[id];
-    decoder(client.watermark, client.last_index, client.completions);
-    for (const Completion& completion : client.completions) {
-      state.completion_bytes_ += get_memory_bytes(completion);
-    }
-  }
+  decoder(state.view_, state.entry_epoch_, client_floor, client_count, kept_count, lock_count);
+  state.clients_ = ClientTable::decode_clients(decoder, client_floor, client_count);
   for (; kept_count > 0 && decoder.is_ok(); --kept_count) {
     RequestId id;
     decoder(id);
@@ -299,6 +245,7 @@ ControlState ControlState::decode_state(std::string_view bytes) {
     decoder(transaction, lock);
     state.insert_lock(transaction, std::move(lock));
   }
+  state.decode_extensions(decoder);
   CHECK_INVARIANT(decoder.is_ok() && decoder.is_at_end(), "control state of {} bytes is malformed",
                   bytes.size());
   return state;

@@ -1,11 +1,8 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,30 +10,20 @@
 
 #include "common/types.h"
 #include "data/footprint_table.h"
+#include "shard/client_table.h"
 #include "shard/entry.h"
-#include "shard/result_record.h"
 
 namespace tandemkv {
 
-// R3: the stored outcome of one request id.
-struct Completion {
-  std::uint64_t sequence = 0;
-  LogIndex index = 0;
-  bool is_cancelled = false;
-  ErrorCode outcome = ErrorCode::Ok;
-  std::string result;
-
-  [[nodiscard]] bool has_result_record() const { return result == result_record_marker; }
-  static void visit_fields(auto& self, auto& visit) {
-    visit(self.sequence, self.index, self.is_cancelled, self.outcome, self.result);
-  }
-};
-
-// T4: the success of a decider's part, kept until no participant holds a lock for it.
+// T4: the success of a part, kept until no other shard holds a lock of its transaction.
 struct KeptResult {
   Completion completion;
-  std::vector<ShardId> participants;
+  std::vector<ShardId> participants;  // The other shards.
+  // The remaining fields are encoded apart, in a KeptResultExtension.
+  TransactionId transaction;   // Of a prepare. Unset for a decider's part, whose own id it is.
+  std::string shared_outcome;  // I5.
 
+  [[nodiscard]] bool is_vote() const { return transaction != TransactionId{}; }
   static void visit_fields(auto& self, auto& visit) { visit(self.completion, self.participants); }
 };
 
@@ -44,7 +31,17 @@ struct Lock {
   LogIndex index = 0;  // Of the prepare.
   std::string operations;
   std::string prepared_effects;
+  // The remaining fields are encoded apart, in a LockExtension.
+  RequestId prepare_id;                    // Valid only with other_parts.
+  std::vector<TransactionId> other_parts;  // T4: empty if the decider's part alone decides.
+  bool collects_outcomes = false;          // I5.
 
+  [[nodiscard]] bool has_extension() const { return !other_parts.empty() || collects_outcomes; }
+  // T4: the parts that must all succeed, for the lock of transaction.
+  [[nodiscard]] std::vector<TransactionId> get_deciding_parts(
+      const TransactionId& transaction) const {
+    return other_parts.empty() ? std::vector{transaction} : other_parts;
+  }
   [[nodiscard]] std::string_view get_operations() const { return operations; }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.index, self.operations, self.prepared_effects);
@@ -52,13 +49,6 @@ struct Lock {
 };
 
 using LockTable = FootprintTable<TransactionId, Lock>;
-
-enum class RequestState : std::uint8_t { New, Executed, Cancelled, BelowWatermark, Expired };
-
-struct RequestLookup {
-  RequestState state = RequestState::New;
-  const Completion* completion = nullptr;  // If Executed or Cancelled.
-};
 
 // Everything that a log prefix determines, except cell values. Every replica has one for its
 // committed entries, and a leader has a second for its whole log.
@@ -69,75 +59,65 @@ class ControlState {
   void apply_entry(const Entry& entry, LogIndex index,
                    std::vector<LogIndex>* freed_results = nullptr);
 
-  // A lookup is a chain of misses. These two start them, in this order.
-  void prefetch_client(const ClientId& id) const {
-    clients_.prefetch(id);
-    asm volatile("");  // As in prefetch_line.
+  void prefetch_client(const ClientId& id, PrefetchList& list) const {
+    clients_.prefetch_client(id, list);
   }
-  void prefetch_completions(const ClientId& id) const;
   [[nodiscard]] RequestLookup find_request(const RequestId& id) const;
   // True if some client has no entry after index.
-  [[nodiscard]] bool has_idle_client(LogIndex index) const;
+  [[nodiscard]] bool has_idle_client(LogIndex index) const {
+    return clients_.has_idle_client(index);
+  }
 
-  [[nodiscard]] std::size_t get_client_count() const { return clients_.size(); }
+  [[nodiscard]] std::size_t get_client_count() const { return clients_.get_client_count(); }
   // Counts those that the client would keep after watermark. Returns nothing for an unknown client.
   [[nodiscard]] std::optional<std::size_t> count_completions(const ClientId& id,
-                                                             std::uint64_t watermark) const;
+                                                             std::uint64_t watermark) const {
+    return clients_.count_completions(id, watermark);
+  }
   // Estimates of the memory, with the free slots of the tables.
   [[nodiscard]] std::size_t get_client_bytes() const {
-    return clients_.size() * sizeof(ClientTable::value_type) * 3 / 2 + completion_bytes_ +
-           kept_results_.size() * 2 * sizeof(KeptResult);
+    return clients_.get_memory_bytes() + kept_results_.size() * 2 * sizeof(KeptResult) +
+           shared_outcome_bytes_;
   }
   [[nodiscard]] std::size_t get_lock_bytes() const { return lock_bytes_; }
-  [[nodiscard]] ClientId get_client_floor() const { return client_floor_; }
+  [[nodiscard]] ClientId get_client_floor() const { return clients_.get_floor(); }
   [[nodiscard]] const LockTable& get_locks() const { return locks_; }
-  [[nodiscard]] const std::map<RequestId, KeptResult>& get_kept_results() const {
-    return kept_results_;
-  }
+  // Returns null if there is none.
+  [[nodiscard]] const KeptResult* find_kept_result(const RequestId& id) const;
+  // Sorted by id.
+  [[nodiscard]] std::vector<std::pair<RequestId, const KeptResult*>> list_kept_results() const;
   // Has no members until a view entry is applied.
   [[nodiscard]] const View& get_view() const { return view_; }
   // E3: the highest epoch in any entry.
   [[nodiscard]] Epoch get_entry_epoch() const { return entry_epoch_; }
+
+  // T6, I5, Q2: true once an entry has needed feature level 2.
+  [[nodiscard]] bool has_extensions() const { return has_extensions_; }
 
   // Equal states have equal encodings.
   [[nodiscard]] std::string encode_state() const;
   static ControlState decode_state(std::string_view bytes);
 
  private:
-  struct ClientState {
-    [[nodiscard]] std::size_t find_lower_bound(std::uint64_t sequence) const;
-    Completion& insert_completion(std::uint64_t sequence);
-    [[nodiscard]] const Completion* find_completion(std::uint64_t sequence) const;
-    void encode_completions(ByteBuffer& output) const;
-
-    std::uint64_t watermark = 0;
-    LogIndex last_index = 0;
-    // Sorted by sequence. Those before first_live are below the watermark and await erasure.
-    std::size_t first_live = 0;
-    absl::InlinedVector<Completion, 1> completions;
-    // By sequence: those that arrived far out of order, as cancels do after an outage.
-    absl::btree_map<std::uint64_t, Completion> late_completions;
-  };
-
-  using ClientTable = absl::flat_hash_map<ClientId, ClientState>;
   using FreedResults = std::vector<LogIndex>*;
 
-  void raise_watermark(ClientTable::value_type& item, std::uint64_t watermark,
-                       FreedResults freed_results);
-  const Completion& add_completion(const Entry& entry, LogIndex index, FreedResults freed_results);
+  void keep_result(const Entry& entry, LogIndex index, KeptResult kept);
+  void apply_yes_vote(const Entry& entry, LogIndex index);
+  void apply_decision(const DecisionDetail& detail, FreedResults freed_results);
+  void encode_extensions(ByteBuffer& output) const;
+  void decode_extensions(Decoder& decoder);
   void discard_kept_result(const RequestId& id, FreedResults freed_results);
-  void expire_clients(const ClientExpiryDetail& detail, FreedResults freed_results);
   void insert_lock(const TransactionId& transaction, Lock lock);
   void erase_lock(const TransactionId& transaction);
 
   ClientTable clients_;
-  std::size_t completion_bytes_ = 0;
   std::size_t lock_bytes_ = 0;
-  ClientId client_floor_;  // An unknown id that is not greater has expired.
-  std::map<RequestId, KeptResult> kept_results_;
+  std::size_t shared_outcome_bytes_ = 0;
+  absl::node_hash_map<RequestId, KeptResult> kept_results_;
   LockTable locks_;
   View view_;
   Epoch entry_epoch_ = Epoch::None;
+  bool has_extensions_ = false;
 };
 
 }  // namespace tandemkv

@@ -87,6 +87,9 @@ struct Counters : RaftCounters {
   std::uint64_t damaged_replicas = 0;
   std::uint64_t sent_snapshot_bytes = 0;
   std::uint64_t checkpoints = 0;
+  std::uint64_t change_notices = 0;
+  std::uint64_t subscription_gaps = 0;
+  std::uint64_t subscription_stream_count = 0;                 // At present.
   std::array<std::uint64_t, refusal_reason_count> refusals{};  // They total overloaded_replies.
   // Indexed by SlowReason. None counts fast entries and accepted records.
   std::array<std::uint64_t, slow_reason_names.size()> leader_verdicts{};
@@ -102,7 +105,7 @@ struct Counters : RaftCounters {
   std::uint64_t keyed_requests = 0;
   // U1. The work of evaluations, and a ring with the key of every work_sample_period-th unit.
   std::uint64_t sliced_requests = 0;
-  std::uint64_t postponed_requests = 0;  // U7: delayed by StallPacer.
+  std::uint64_t postponed_requests = 0;  // U7: delayed by FairQueue.
   std::uint64_t iteration_work = 0;
   std::uint64_t max_iteration_work = 0;
   std::uint64_t unsampled_work = 0;

@@ -23,13 +23,17 @@ enum class EntryKind : std::uint8_t {
   Prepare = 3,      // PrepareDetail.
   Cancel = 4,
   // These have none.
-  Decision = 5,        // TransactionId. A commit has the prepared effects.
-  DiscardResults = 6,  // A vector of the deciders' RequestIds.
-  ExpireRecord = 7,
+  Decision = 5,            // DecisionDetail. A commit has the prepared effects.
+  DiscardResults = 6,      // A vector of the deciders' RequestIds.
+  ExpireRecord = 7,        // Empty, or continued_removal_detail.
   ExpireClients = 8,       // ClientExpiryDetail.
   View = view_entry_kind,  // View.
   Marker = 10,             // An operator's label. Replicas can freeze their state at this entry.
+  FeatureLevel = 11,       // Q2: all members have reported level 2.
 };
+
+// X4: an earlier entry has begun the record's removal.
+inline constexpr std::string_view continued_removal_detail = "\x01";
 
 struct Entry {
   EntryKind kind = EntryKind::CausalWrite;
@@ -53,8 +57,12 @@ struct Entry {
 struct StrongWriteDetail {
   Epoch epoch = Epoch::None;  // The request's, in a replay entry (E3).
   std::vector<ShardId> participants;
+  std::string_view shared_outcome;  // I5.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.epoch, self.participants); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.epoch, self.participants);
+    visit.visit_added_if(!self.shared_outcome.empty(), self.shared_outcome);
+  }
 };
 
 struct ClientExpiryDetail {
@@ -67,13 +75,30 @@ struct ClientExpiryDetail {
   }
 };
 
+struct DecisionDetail {
+  TransactionId transaction;
+  bool discards_vote = false;  // T4: the abort of a prepare whose result is kept.
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.transaction);
+    visit.visit_added_if(self.discards_vote, self.discards_vote);
+  }
+};
+
 struct PrepareDetail {
   TransactionId transaction;
   std::string_view operations;  // The footprint to lock.
   std::string_view prepared_effects;
+  // These two are as in Lock.
+  std::vector<TransactionId> other_parts;
+  bool collects_outcomes = false;
+  Epoch epoch = Epoch::None;        // The request's, in a replay entry with other_parts (T6).
+  std::string_view shared_outcome;  // I5.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.transaction, self.operations, self.prepared_effects);
+    visit.visit_added_if(!self.other_parts.empty() || self.collects_outcomes, self.other_parts,
+                         self.collects_outcomes, self.epoch, self.shared_outcome);
   }
 };
 

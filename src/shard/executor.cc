@@ -6,8 +6,10 @@
 
 #include "common/instrumentation.h"
 #include "data/cells.h"
+#include "data/footprint.h"
 #include "data/record_deletion.h"
-#include "wire/results.h"
+#include "data/stored_outcome.h"
+#include "shard/transaction_parts.h"
 
 namespace tandemkv {
 
@@ -20,7 +22,7 @@ Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, R
       state_(state),
       cache_(state.get_cache()),
       latest_(state.get_committed()),
-      versions_(cache_),
+      versions_(cache_, leader.get_term()),
       pending_entries_(environment.memory_budget.reserve_bytes(MemoryPool::PendingEntries, 0)),
       client_table_(environment.memory_budget.reserve_bytes(MemoryPool::ClientTables, 0)) {
   CHECK_INVARIANT(state.get_applied_index() == raft.get_commit_index(),
@@ -30,6 +32,7 @@ Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, R
     const std::string_view stored_entry = log_.get_entry(index);
     add_pending_entry(decode_trusted<Entry>(stored_entry), stored_entry, index);
   }
+  state.get_cells().set_versions(&versions_);
 }
 
 void Executor::add_pending_entry(const Entry& entry, std::string_view stored_entry,
@@ -77,18 +80,18 @@ void Executor::release_entries() {
   versions_.release_versions(state_.get_cached_index());
 }
 
-bool Executor::find_records(Operations operations, std::vector<Record*>& records) {
+std::size_t Executor::find_records(Operations operations, std::vector<Record*>& records) {
   records.clear();
-  bool is_loaded = true;
+  std::size_t unloaded_count = 0;
   Record* record = nullptr;
   for (const Operation& operation : operations) {
     if (record == nullptr || record->get_key() != operation.key) {
       record = &cache_.get_record(operation.key);
-      is_loaded = is_loaded && cache_.is_loaded(*record, deadline_cell_name);
+      unloaded_count += cache_.is_loaded(*record, deadline_cell_name) ? 0 : 1;
     }
     records.push_back(record);
   }
-  return is_loaded;
+  return unloaded_count;
 }
 
 void Executor::load_records(std::span<Record* const> records, std::vector<CellLoad> loads,
@@ -133,14 +136,15 @@ std::string_view Executor::encode_detail(const auto& detail) {
 
 std::optional<Evaluation> Executor::find_transaction_conflict(const ClientRequest& request,
                                                               BoundOperations bound,
-                                                              std::int64_t time_ms) {
+                                                              std::int64_t time_ms,
+                                                              bool has_queued) {
   const bool is_prepare = request.kind == RequestKind::Prepare;
-  // T1, T2: parts of transactions that waited for each other's locks could deadlock.
+  // T7: parts of transactions that waited for each other's locks could deadlock.
   if ((is_prepare || !request.participants.empty()) &&
       (latest_.get_locks().find_conflict(bound.operations) != nullptr ||
        follows_deadline(bound.records, time_ms) ||
-       (is_prepare &&
-        write_intents_.blocks_prepare(bound.operations, environment_.clock.get_time())))) {
+       (is_prepare && !has_queued &&
+        lock_intents_.blocks_prepare(request, bound.operations, environment_.clock.get_time())))) {
     return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
   }
   return std::nullopt;
@@ -157,17 +161,19 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
   if (request.is_read_only && entry.outcome == ErrorCode::Ok &&
       entry.result.size() > environment_.settings.large_value_bytes) {
     COVER_BRANCH("T5_result_omitted");
-    static const std::string omitted_result = encode_to_string(ResultItem{ResultItemKind::Omitted});
-    entry.result = omitted_result;
+    entry.result = get_omitted_result();
   }
+  const std::string shared_outcome = make_shared_outcome(request, evaluation);
+  const Epoch epoch = is_replay ? request.epoch : Epoch::None;
   if (is_prepare) {
     entry.kind = EntryKind::Prepare;
-    entry.detail = encode_detail(PrepareDetail{request.transactions.front(), request.operations,
-                                               std::exchange(entry.effects, {})});
+    entry.detail =
+        encode_detail(PrepareDetail{request.transactions.front(), encode_footprint(operations),
+                                    std::exchange(entry.effects, {}), list_other_parts(request),
+                                    request.collects_outcomes, epoch, shared_outcome});
   } else if (request.kind != RequestKind::CausalWrite) {
     entry.kind = EntryKind::StrongWrite;
-    entry.detail = encode_detail(
-        StrongWriteDetail{is_replay ? request.epoch : Epoch::None, request.participants});
+    entry.detail = encode_detail(StrongWriteDetail{epoch, request.participants, shared_outcome});
   }
   ByteBuffer effects;
   if (entry.result.size() > max_small_result_bytes) {
@@ -184,19 +190,18 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
   }
 }
 
-void Executor::execute_decision(const TransactionId& transaction, bool is_commit) {
-  const Lock lock = *latest_.get_locks().find_item(transaction);
+void Executor::execute_decision(const ClientRequest& decision) {
+  const TransactionId& transaction = decision.transactions.front();
+  Lock lock = *latest_.get_locks().find_item(transaction);
+  add_part_outcomes(lock.prepared_effects, decision.part_outcomes);
+  const bool is_commit = decision.kind == RequestKind::CommitTransaction;
   append_entry({.kind = EntryKind::Decision,
-                .detail = encode_detail(transaction),
+                .detail = encode_detail(
+                    DecisionDetail{transaction, !is_commit && !lock.other_parts.empty()}),
                 .effects = is_commit ? std::string_view(lock.prepared_effects) : ""});
   std::vector<Operation>& operations = environment_.scratch.lock_operations;
   decode_trusted_operations(lock.operations, operations);
   versions_.mark_records(operations, log_.get_last_index());
-}
-
-std::optional<std::int64_t> Executor::get_deadline(const Record& record, ReadPoint point) const {
-  const Cell* cell = record.find_deadline();
-  return cell == nullptr ? std::nullopt : parse_deadline(versions_.read_cell(*cell, point));
 }
 
 std::optional<std::int64_t> Executor::find_first_deadline(std::span<Record* const> records) const {
@@ -232,9 +237,11 @@ bool Executor::is_expired(const Record& record) const {
 ExpiryStep Executor::expire_record(Record& record) {
   const auto item = unfinished_expiries_.try_emplace(std::string(record.get_key())).first;
   ExpiryProgress& progress = item->second;
-  if (progress.step_index > raft_.get_commit_index()) {
+  if (progress.step_index > raft_.get_commit_index() ||
+      !environment_.admission.admit_deletion_step(raft_.get_shard(), progress.unpaid_work)) {
     return {};
   }
+  progress.unpaid_work = 0;
   Workspace& workspace = environment_.scratch.expiry_workspace;
   workspace.begin_request(versions_, {});
   std::string next_name = progress.next_name;
@@ -244,14 +251,16 @@ ExpiryStep Executor::expire_record(Record& record) {
     step.missing_cells = {workspace.get_missing_cells()};
     return step;
   }
-  append_entry({.kind = EntryKind::ExpireRecord, .effects = workspace.get_effects()});
+  append_entry({.kind = EntryKind::ExpireRecord,
+                .detail = get_deadline(record) == removal_deadline ? continued_removal_detail : "",
+                .effects = workspace.get_effects()});
   if (step.is_last) {
     COVER_BRANCH("record_expired");
     ++environment_.counters.expired_records;
     unfinished_expiries_.erase(item);
   } else {
     COVER_BRANCH("record_expires_in_steps");
-    progress = {std::move(next_name), log_.get_last_index()};
+    progress = {std::move(next_name), log_.get_last_index(), step.work};
   }
   return step;
 }

@@ -5,9 +5,10 @@
 #include <memory>
 #include <optional>
 
+#include "data/cells.h"
 #include "raft/raft_leader.h"
+#include "shard/lock_intents.h"
 #include "shard/shard_state.h"
-#include "shard/write_intents.h"
 
 namespace tandemkv {
 
@@ -30,15 +31,18 @@ class Executor {
   // Precondition: state has applied every committed entry.
   Executor(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
            const ShardState& state);
+  Executor(const Executor&) = delete;
+  Executor& operator=(const Executor&) = delete;
+  ~Executor() { state_.get_cells().set_versions(nullptr); }
 
   [[nodiscard]] const ControlState& get_latest() const { return latest_; }
   [[nodiscard]] const PendingVersions& get_versions() const { return versions_; }
   [[nodiscard]] std::size_t get_pending_bytes() const { return pending_entries_.get_byte_count(); }
   [[nodiscard]] CellCache& get_cache() const { return cache_; }
-  WriteIntents& get_write_intents() { return write_intents_; }
+  LockIntents& get_lock_intents() { return lock_intents_; }
 
-  // Fills records. Returns true if their deadline cells are loaded.
-  bool find_records(Operations operations, std::vector<Record*>& records);
+  // Fills records. Returns how many lack their deadline cell.
+  std::size_t find_records(Operations operations, std::vector<Record*>& records);
   // Pins records, and runs load_cells for `loads` and the first chunk of each record that lacks it.
   void load_records(std::span<Record* const> records, std::vector<CellLoad> loads, RecordPins& pins,
                     LoadCallback callback);
@@ -47,7 +51,8 @@ class Executor {
   void load_cells(const std::vector<CellLoad>& loads, LoadCallback callback);
 
   void begin_evaluation(Evaluator& evaluator, const EvaluationInput& input) const {
-    evaluator.begin_request(input, versions_, environment_.settings.expiry_step_cells);
+    evaluator.begin_request(input, versions_, environment_.settings.expiry_step_cells,
+                            &permits_collections_);
   }
   // Increases when a record with is_watched changes. A commit does not change the latest state.
   [[nodiscard]] std::uint64_t count_watched_changes(bool is_latest_state) const {
@@ -55,14 +60,15 @@ class Executor {
            (is_latest_state ? 0 : cache_.get_watched_write_count());
   }
   // Returns the outcome Conflict if request is a prepare or a decider's part, and meets a lock or a
-  // deadline at or before time_ms.
+  // deadline at or before time_ms. LockIntents do not apply to a prepare that has_queued.
   std::optional<Evaluation> find_transaction_conflict(const ClientRequest& request,
-                                                      BoundOperations bound, std::int64_t time_ms);
+                                                      BoundOperations bound, std::int64_t time_ms,
+                                                      bool has_queued = false);
   // Precondition: request.id is new, and evaluation is that of the latest state.
   void append_write(const ClientRequest& request, Operations operations,
                     const Evaluation& evaluation, bool is_replay);
   // Precondition: the latest state has the transaction's lock.
-  void execute_decision(const TransactionId& transaction, bool is_commit);
+  void execute_decision(const ClientRequest& decision);
   void append_entry(const Entry& entry);
   // R7: the client has closed. Only this leader knows that, so a failover leaves it to expire.
   void add_closed_client(const ClientId& client);
@@ -73,7 +79,10 @@ class Executor {
 
   // Precondition: the record's deadline cell is loaded.
   [[nodiscard]] std::optional<std::int64_t> get_deadline(const Record& record,
-                                                         ReadPoint point = {}) const;
+                                                         ReadPoint point = {}) const {
+    const Cell* const cell = record.find_deadline();
+    return cell == nullptr ? std::nullopt : parse_deadline(versions_.read_cell(*cell, point));
+  }
   [[nodiscard]] std::optional<std::int64_t> find_first_deadline(
       std::span<Record* const> records) const;
   // True if one of records has a deadline at or before time_ms.
@@ -82,13 +91,15 @@ class Executor {
   [[nodiscard]] const TransactionId* find_lock(const Record& record) const;
   // True if the record's deadline has certainly passed, and no lock delays its deletion.
   [[nodiscard]] bool is_expired(const Record& record) const;
-  // Appends the next step of an expired record's deletion, unless the previous step is pending.
+  // Appends the next step of an expired record's deletion, unless the previous step is pending, or
+  // the write rate delays it (B8). The caller tries again after each commit and tick.
   [[nodiscard]] ExpiryStep expire_record(Record& record);
 
  private:
   struct ExpiryProgress {
     std::string next_name;
     LogIndex step_index = 0;
+    std::size_t unpaid_work = 0;
   };
 
   void add_pending_entry(const Entry& entry, std::string_view stored_entry, LogIndex index);
@@ -102,10 +113,14 @@ class Executor {
   CellCache& cache_;
   ControlState latest_;
   PendingVersions versions_;
+  // Q2. A leader that has restarted does not know the level of a member that is down.
+  const std::function<bool()> permits_collections_ = [this] {
+    return latest_.has_extensions() || raft_.get_common_feature_level() >= collection_feature_level;
+  };
   Reservation pending_entries_;
   Reservation client_table_;  // Of latest_.
   std::vector<ClientId> closed_clients_;
-  WriteIntents write_intents_;
+  LockIntents lock_intents_;
   std::map<std::string, ExpiryProgress> unfinished_expiries_;  // By key.
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };

@@ -9,48 +9,86 @@
 namespace tandemkv {
 namespace {
 
-constexpr std::size_t deadline_scan_bytes = 8 * kibibyte;
+constexpr std::size_t deadline_scan_bytes = 16 * kibibyte;
+// A scan costs about as much as this many deletions.
+constexpr std::size_t records_per_scan = 16;
+// A player's load waits for at most this many.
+constexpr std::size_t max_load_count = 32;
+// Scans do not pause while one record in this many has expired, which bounds the wasted space.
+constexpr std::size_t max_records_per_expired_record = 8;
 
 }  // namespace
 
-void ExpiryScanner::continue_expiries() {
-  const std::size_t max_work = environment_.settings.expiry_step_cells * cell_write_work;
+bool ExpiryScanner::is_due() const {
+  const Instant now = environment_.clock.get_time();
+  if (is_reading_ || (expired_records_.empty() && expired_keys_.empty() && now < next_scan_time_ &&
+                      !has_due_check())) {
+    return false;
+  }
+  // Players keep most of the backlog and of the store's reads.
+  return !expired_records_.empty() ||
+         (environment_.work_scheduler.may_run(Activity::Expiry) &&
+          !environment_.checkpoint_signals.is_at_limit(ReplicaRole::Leader) &&
+          executor_.get_pending_bytes() <= environment_.settings.max_pending_bytes / 64 &&
+          environment_.cache_account.load_start_times.size() <= max_load_count);
+}
+
+std::size_t ExpiryScanner::run_slice(std::size_t max_work) {
   std::size_t work = 0;
-  std::vector<CellLoad> loads;
-  std::erase_if(expired_records_, [&](Record* record) {
-    if (!executor_.is_expired(*record)) {
-      return true;
-    }
+  while (is_due()) {
     if (work >= max_work) {
-      return false;
+      environment_.work_scheduler.schedule_slice(shard_);
+      break;
     }
-    COVER_BRANCH("record_expired_in_background");
-    const ExpiryStep step = executor_.expire_record(*record);
-    work += step.work;
-    loads.insert(loads.end(), step.missing_cells.begin(), step.missing_cells.end());
-    return step.is_last;
-  });
-  if (!loads.empty()) {
-    load_records(std::exchange(expired_records_, {}), std::move(loads));
+    if (!expired_records_.empty()) {
+      work += expire_records(max_work - work);
+      if (work < max_work && !expired_records_.empty()) {
+        break;  // X4: their next steps follow a commit.
+      }
+    } else if (!expired_keys_.empty() || has_due_check()) {
+      work += load_next_records();
+    } else {
+      start_scan();
+    }
+  }
+  return work;
+}
+
+void ExpiryScanner::schedule_check(std::string_view key, std::int64_t time_ms) {
+  auto& [stored_key, stored_time_ms] = *check_times_.try_emplace(std::string(key)).first;
+  check_queue_.erase({std::exchange(stored_time_ms, time_ms), stored_key});
+  check_queue_.emplace(time_ms, stored_key);
+}
+
+void ExpiryScanner::cancel_check(std::string_view key) {
+  if (const auto item = check_times_.find(key); item != check_times_.end()) {
+    check_queue_.erase({item->second, key});
+    check_times_.erase(item);
   }
 }
 
-void ExpiryScanner::run_timers() {
-  if (!expired_records_.empty()) {
-    continue_expiries();
-    if (is_scanning_ || !expired_records_.empty()) {
-      return;
-    }
-    pins_.release_records();
-  }
-  const Instant now = environment_.clock.get_time();
-  if (is_scanning_ || now < next_scan_time_ || !environment_.expiry_scan_pacer.is_due(now) ||
-      executor_.get_pending_bytes() > environment_.settings.max_shard_pending_bytes / 2) {
+bool ExpiryScanner::has_due_check() const {
+  return !check_queue_.empty() &&
+         check_queue_.begin()->first <= environment_.cluster_clock.get_bounds().earliest_ms;
+}
+
+void ExpiryScanner::finish_check(const Record& record) {
+  if (!check_times_.contains(record.get_key())) {
     return;
   }
-  is_scanning_ = true;
-  environment_.expiry_scan_pacer.record_cost(now, environment_.settings.tick_interval / 2);
-  KeyRange range = get_prefix_range(cache_.get_generation_prefix() + expiry_section);
+  if (const std::optional<std::int64_t> deadline = executor_.get_deadline(record)) {
+    // A lock can keep a record beyond its deadline.
+    schedule_check(record.get_key(),
+                   std::max(*deadline, environment_.cluster_clock.get_bounds().earliest_ms + 1));
+  } else {
+    cancel_check(record.get_key());
+  }
+}
+
+void ExpiryScanner::start_scan() {
+  is_reading_ = true;
+  environment_.work_scheduler.charge_activity(Activity::Expiry, records_per_scan);
+  KeyRange range = get_prefix_range(executor_.get_cache().get_generation_prefix() + expiry_section);
   range.begin = std::max(range.begin, next_scan_key_);
   environment_.store.scan_range(
       std::move(range), deadline_scan_bytes, nullptr,
@@ -58,43 +96,102 @@ void ExpiryScanner::run_timers() {
         if (lifetime.expired()) {
           return;
         }
+        is_reading_ = false;
         if (result.is_ok()) {
-          load_expired_records(*result);
-        } else {
-          is_scanning_ = false;
+          collect_expired_keys(*result);
+          environment_.work_scheduler.schedule_slice(shard_);
         }
       });
 }
 
-void ExpiryScanner::load_expired_records(const ScanResult& result) {
+void ExpiryScanner::collect_expired_keys(const ScanResult& result) {
   const std::int64_t earliest_ms = environment_.cluster_clock.get_bounds().earliest_ms;
-  std::vector<Record*> records;
-  for (Decoder decoder(result.pairs.get_view()); !decoder.is_at_end();) {
+  std::size_t record_count = 0;
+  for (Decoder decoder(result.pairs.get_view()); !decoder.is_at_end(); ++record_count) {
     StorePair pair;
     decoder(pair);
     if (parse_deadline(pair.value) <= earliest_ms) {
-      records.push_back(&cache_.get_record(pair.key.substr(generation_prefix_bytes + 1)));
+      expired_keys_.emplace_back(pair.key.substr(generation_prefix_bytes + 1));
     }
   }
   next_scan_key_ = result.next_key;
-  const Duration pause = next_scan_key_.empty() ? environment_.settings.checkpoint_interval / 8
-                         : records.empty()      ? environment_.settings.get_retransmit_interval()
-                                                : Duration(0);
+  Duration pause = environment_.settings.checkpoint_interval / 8;
+  if (!next_scan_key_.empty()) {
+    // While nothing has expired, the node makes at most one scan per tick.
+    const std::size_t paid_count = max_records_per_expired_record * expired_keys_.size();
+    const auto scale_duration = [&](Duration duration) -> Duration {
+      return duration * (record_count - std::min(record_count, paid_count)) / (record_count + 1);
+    };
+    const Duration tick = environment_.settings.tick_interval;
+    pause = scale_duration(4 * tick + environment_.work_scheduler.charge_activity(
+                                          Activity::IdleScan, scale_duration(tick).count()));
+  }
   next_scan_time_ = environment_.clock.get_time() + environment_.random.add_jitter(pause);
+}
+
+// The index lists a deleted or renewed record until the next checkpoint. The cache has those.
+std::size_t ExpiryScanner::load_next_records() {
+  CellCache& cache = executor_.get_cache();
+  std::vector<Record*> records;
+  std::size_t work = 0;
+  for (std::size_t count = 0; count < max_load_count && has_due_check(); ++count) {
+    expired_keys_.emplace_back(check_queue_.begin()->second);
+    check_queue_.erase(check_queue_.begin());
+  }
+  for (; !expired_keys_.empty() && records.size() < max_load_count; expired_keys_.pop_back()) {
+    Record& record = cache.get_record(expired_keys_.back());
+    work += cell_write_work;
+    if (!cache.is_loaded(record, deadline_cell_name) || executor_.is_expired(record)) {
+      records.push_back(&record);
+    } else {
+      finish_check(record);
+    }
+  }
+  environment_.work_scheduler.charge_activity(Activity::Expiry, std::ssize(records));
   load_records(records, {});
+  return work;
 }
 
 void ExpiryScanner::load_records(const std::vector<Record*>& records, std::vector<CellLoad> loads) {
-  is_scanning_ = true;
+  is_reading_ = true;
   pins_.release_records();
   executor_.load_records(records, std::move(loads), pins_, [this, records](bool is_loaded) {
+    is_reading_ = false;
     if (is_loaded) {
       expired_records_ = records;
+      environment_.work_scheduler.schedule_slice(shard_);
     } else {
       pins_.release_records();
     }
-    is_scanning_ = false;
   });
+}
+
+std::size_t ExpiryScanner::expire_records(std::size_t max_work) {
+  std::size_t work = 0;
+  std::vector<CellLoad> loads;
+  std::erase_if(expired_records_, [&](Record* record) {
+    if (work >= max_work) {
+      return false;
+    }
+    if (!executor_.is_expired(*record)) {
+      finish_check(*record);
+      return true;
+    }
+    COVER_BRANCH("record_expired_in_background");
+    const ExpiryStep step = executor_.expire_record(*record);
+    work += step.work > 0 ? attempt_work + step.work : 0;
+    loads.insert(loads.end(), step.missing_cells.begin(), step.missing_cells.end());
+    if (step.is_last) {
+      finish_check(*record);
+    }
+    return step.is_last;
+  });
+  if (!loads.empty()) {
+    load_records(std::exchange(expired_records_, {}), std::move(loads));
+  } else if (expired_records_.empty()) {
+    pins_.release_records();
+  }
+  return work;
 }
 
 }  // namespace tandemkv

@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "common/instrumentation.h"
+#include "wire/collection_arguments.h"
+#include "wire/idempotency_record.h"
 
 namespace tandemkv {
 namespace {
@@ -19,6 +21,43 @@ void send_control_request(const ShardEnvironment& environment, ClientRequest req
   environment.client.send_control_request(std::move(request), 2 * environment.settings.lock_timeout,
                                           std::move(callback));
 }
+
+// T4: the answers to one round of cancellations for a lock.
+struct LockResolution {
+  const ShardEnvironment& environment;
+  ShardId shard;
+  TransactionId transaction;
+  bool collects_outcomes = false;
+  std::size_t part_count = 0;
+  std::size_t answer_count = 0;  // Timeouts included.
+  std::size_t success_count = 0;
+  std::string part_outcomes;
+
+  void handle_answer(const ClientReply& reply) {
+    ++answer_count;
+    if (reply.kind < ReplyKind::Committed || reply.kind > ReplyKind::Expired) {
+      return;
+    }
+    if (reply.kind != ReplyKind::Committed || reply.outcome != ErrorCode::Ok) {
+      send_decision(RequestKind::AbortTransaction, {});
+      return;
+    }
+    part_outcomes += collects_outcomes ? reply.result : "";
+    if (++success_count == part_count) {
+      COVER_BRANCH("T4_lock_committed");
+      send_decision(RequestKind::CommitTransaction, part_outcomes);
+    }
+  }
+
+  // The decision travels as a request, so it passes E2 with the epochs of all answers (E1).
+  void send_decision(RequestKind kind, std::string_view encoded_outcomes) const {
+    const auto outcomes = std::make_shared<std::string>(encoded_outcomes);
+    send_control_request(
+        environment,
+        {.kind = kind, .shard = shard, .transactions = {transaction}, .part_outcomes = *outcomes},
+        [outcomes](const ClientReply& /*reply*/) {});
+  }
+};
 
 }  // namespace
 
@@ -42,6 +81,10 @@ void Maintenance::run_timers() {
     confirm_kept_results(index);
   }
   expire_clients();
+  if (!executor_.get_latest().has_extensions() && raft_.get_last_view().members.size() > 1 &&
+      raft_.get_common_feature_level() >= collection_feature_level) {
+    executor_.append_entry({.kind = EntryKind::FeatureLevel});
+  }
 }
 
 // R7. Every expiry can make the outcome of a delayed retry unknowable, so none is early unless the
@@ -68,51 +111,55 @@ void Maintenance::expire_clients() {
   }
 }
 
-// The decision travels as a request, so it passes E2 with the epoch of the decider's answer.
 void Maintenance::resolve_locks(LogIndex old_index) {
-  for (const auto& item : executor_.get_latest().get_locks().get_items()) {
-    const TransactionId transaction = item.first;
-    if (item.second.index > old_index || !resolving_transactions_->insert(transaction).second) {
+  for (const auto& [transaction, lock] : executor_.get_latest().get_locks().get_items()) {
+    if (lock.index > old_index || !resolving_transactions_->insert(transaction).second) {
       continue;
     }
     COVER_BRANCH("T4_lock_timeout");
     ++environment_.counters.lock_timeouts;
-    send_control_request(
-        environment_,
-        {.kind = RequestKind::Cancel,
-         .shard = transaction.decider,
-         .id = transaction.request,
-         .transactions = {transaction}},
-        [&environment = environment_, shard = raft_.get_shard(), transaction,
-         resolving = resolving_transactions_](const ClientReply& reply) {
-          resolving->erase(transaction);
-          if (reply.kind < ReplyKind::Committed || reply.kind > ReplyKind::Expired) {
-            return;
-          }
-          const bool is_commit =
-              reply.kind == ReplyKind::Committed && reply.outcome == ErrorCode::Ok;
-          send_control_request(
-              environment,
-              {.kind = is_commit ? RequestKind::CommitTransaction : RequestKind::AbortTransaction,
-               .shard = shard,
-               .epoch = reply.epoch,
-               .transactions = {transaction}},
-              nullptr);
-        });
+    const std::vector<TransactionId> parts = lock.get_deciding_parts(transaction);
+    const auto resolution = std::make_shared<LockResolution>(LockResolution{
+        environment_, raft_.get_shard(), transaction, lock.collects_outcomes, parts.size()});
+    for (const TransactionId& part : parts) {
+      send_control_request(
+          environment_,
+          {.kind = RequestKind::Cancel,
+           .shard = part.decider,
+           .id = part.request,
+           .transactions = {transaction},
+           .collects_outcomes = lock.collects_outcomes},
+          [resolution, resolving = resolving_transactions_](const ClientReply& reply) {
+            resolution->handle_answer(reply);
+            if (resolution->answer_count == resolution->part_count) {
+              resolving->erase(resolution->transaction);
+            }
+          });
+    }
   }
 }
 
 // Normally the client discards a result. This finds those of clients that failed.
 void Maintenance::confirm_kept_results(LogIndex old_index) {
   const ShardId shard = raft_.get_shard();
-  const auto unconfirmed_counts = std::make_shared<std::map<TransactionId, std::size_t>>();
+  struct Confirmation {
+    RequestId kept_id;
+    std::size_t missing_count = 0;
+  };
+  const ControlState& latest = executor_.get_latest();
+  const auto confirmations = std::make_shared<std::map<TransactionId, Confirmation>>();
   std::map<ShardId, std::vector<TransactionId>> transactions_by_participant;
-  for (const auto& [id, kept] : executor_.get_latest().get_kept_results()) {
-    if (kept.completion.index <= old_index &&
-        unconfirmed_counts->size() < max_confirmations_per_round) {
-      (*unconfirmed_counts)[{shard, id}] = kept.participants.size();
-      for (const ShardId participant : kept.participants) {
-        transactions_by_participant[participant].push_back({shard, id});
+  for (const auto& [id, kept] : latest.list_kept_results()) {
+    const TransactionId transaction =
+        kept->is_vote() ? kept->transaction : TransactionId{shard, id};
+    // Before the decision, a shard that lacks the lock may still receive its prepare.
+    if (kept->completion.index <= old_index &&
+        confirmations->size() < max_confirmations_per_round &&
+        latest.get_locks().find_item(transaction) == nullptr &&
+        confirmations->try_emplace(transaction, Confirmation{id, kept->participants.size()})
+            .second) {
+      for (const ShardId participant : kept->participants) {
+        transactions_by_participant[participant].push_back(transaction);
       }
     }
   }
@@ -124,15 +171,16 @@ void Maintenance::confirm_kept_results(LogIndex old_index) {
          .shard = item.first,
          .epoch = raft_.get_hard_state().epoch,
          .transactions = item.second},
-        [&environment = environment_, shard, unconfirmed_counts,
+        [&environment = environment_, shard, confirmations,
          transactions = item.second](const ClientReply& reply) {
           if (reply.kind != ReplyKind::Committed || reply.outcome != ErrorCode::Ok) {
             return;
           }
           ClientRequest discard{.kind = RequestKind::DiscardResults, .shard = shard};
           for (const TransactionId& transaction : transactions) {
-            if (--(*unconfirmed_counts)[transaction] == 0) {
-              discard.transactions.push_back(transaction);
+            if (Confirmation& confirmation = confirmations->at(transaction);
+                --confirmation.missing_count == 0) {
+              discard.transactions.push_back({shard, confirmation.kept_id});
             }
           }
           if (!discard.transactions.empty()) {

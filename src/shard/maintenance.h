@@ -9,8 +9,8 @@
 
 namespace tandemkv {
 
-// A serving leader's background work: abandoned locks and kept results (T4), and idle clients (R7).
-// Age is measured in log indexes, so no state needs a timestamp.
+// A serving leader's background work: abandoned locks and kept results (T4), idle clients (R7), and
+// the feature level (Q2). Age is measured in log indexes, so no state needs a timestamp.
 class Maintenance {
  public:
   Maintenance(const ShardEnvironment& environment, const RaftState& raft, Executor& executor)

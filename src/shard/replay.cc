@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/instrumentation.h"
+#include "shard/transaction_parts.h"
 
 namespace tandemkv {
 
@@ -59,7 +60,7 @@ void Replay::replay_requests(std::function<void()> callback) {
 void Replay::handle_load(bool is_loaded) {
   if (is_loaded) {
     is_loading_ = false;
-    run_slice(environment_.slice_scheduler.get_slice_work());
+    run_slice(environment_.work_scheduler.get_slice_work());
   }
 }
 
@@ -79,7 +80,7 @@ std::size_t Replay::run_slice(std::size_t max_work) {
     switch (slice_end) {
       case SliceEnd::WorkLimit:
         COVER_BRANCH("F2_replay_sliced");
-        environment_.slice_scheduler.schedule_shard(raft_.get_shard());
+        environment_.work_scheduler.schedule_slice(raft_.get_shard());
         return work;
       case SliceEnd::MissingCells:
         is_loading_ = true;
@@ -90,7 +91,9 @@ std::size_t Replay::run_slice(std::size_t max_work) {
         break;
     }
     const ClientRequest request = open_request(requests_.front());
-    executor_.append_write(request, operations_, evaluator_->get_evaluation(), /*is_replay=*/true);
+    Evaluation evaluation = evaluator_->get_evaluation();
+    limit_shared_result(request, evaluation);
+    executor_.append_write(request, operations_, evaluation, /*is_replay=*/true);
     evaluator_.reset();
   }
   pins_.release_records();

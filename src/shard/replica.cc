@@ -36,33 +36,39 @@ void Replica::prefetch_state(int depth) const {
   }
 }
 
-void Replica::prefetch_request(const ClientRequest& request, int depth) const {
-  const bool is_write = request.id.sequence != 0;
-  if (depth == 0) {
-    prefetch_object(this);
+void Replica::prefetch_request(const ClientRequest& request, int depth, PrefetchList& list) const {
+  const bool is_stamped = request.view.is_set();
+  if (depth == 0 && request.kind == RequestKind::Witness) {
+    list.add_object(witness_);
+    list.add_object(raft_.get_state());
+    list.add_bytes(&state_.get_committed(), sizeof(ClientTable));
+    list.add_object(leader_);
+  } else if (depth == 0) {
+    list.add_object(*this);
   } else if (depth == 1) {
-    prefetch_object(raft_.get_leader());
-    witness_.get_records().prefetch_index();
-    if (request.view.is_set()) {
-      witness_.get_records().prefetch_tail();
-      prefetch_line(get_raft_state().get_last_view().members.data());
-      state_.get_committed().prefetch_client(request.id.client);
+    const Witness::Records& records = witness_.get_records();
+    if (is_stamped || !records.is_empty()) {
+      records.prefetch_index(list);
+    }
+    if (is_stamped) {
+      records.prefetch_items(list);
+      const std::span members = get_raft_state().get_last_view().members;
+      list.add_bytes(members.data(), members.size_bytes());
+      state_.get_committed().prefetch_client(request.id.client, list);
     }
     if (leader_) {
-      leader_->prefetch_members();
-      state_.get_committed().get_locks().prefetch_index();
+      list.add_object(*raft_.get_leader());
+      cells_.get_cache().prefetch_members(list);
+      leader_->prefetch_members(list);
     }
-  } else if (is_write && depth == 2 && leader_) {
-    leader_->get_latest().prefetch_client(request.id.client);
-    leader_->get_latest().get_locks().prefetch_index();
+  } else if (leader_ && request.id.sequence != 0) {
+    const ControlState& latest = leader_->get_latest();
+    latest.prefetch_client(request.id.client, list);
+    if (is_stamped || !latest.get_locks().is_empty()) {
+      latest.get_locks().prefetch_index(list);
+    }
+    cells_.get_cache().prefetch_dirty_list(list);
     get_raft_state().get_log().prefetch_tail();
-  } else if (is_write && depth == 3) {
-    if (leader_) {
-      leader_->get_latest().prefetch_completions(request.id.client);
-    }
-    if (request.view.is_set()) {
-      state_.get_committed().prefetch_completions(request.id.client);
-    }
   }
 }
 
@@ -72,15 +78,15 @@ void Replica::handle_events(RaftEvents events) {
     std::exchange(leader_, nullptr)->interrupt_requests();
   }
   if (snapshot_receiver_ && snapshot_receiver_->get_term() != raft.get_term()) {
-    snapshot_receiver_.reset();
+    end_snapshot_reception();
   }
   if (events.has_won_election) {
     CHECK_INVARIANT(cells_.is_ready_to_lead(), "shard={} was won in term={} with deferred effects",
                     get_shard(), raft.get_term());
     apply_entries();
     state_.apply_effect_slice(SIZE_MAX);
-    leader_ =
-        std::make_unique<ShardLeader>(environment_, raft, *raft_.get_leader(), state_, witness_);
+    leader_ = std::make_unique<ShardLeader>(environment_, raft, *raft_.get_leader(), state_,
+                                            witness_, retention_);
     leader_->set_hash_conflict(integrity_.get_hash_conflict());
   }
   if (events.has_committed && (leader_ || has_full_batch())) {
@@ -92,9 +98,23 @@ void Replica::handle_events(RaftEvents events) {
   if (events.has_retired) {
     erase_state();
   }
+  announce_leader_change();
 }
 
-// A view drops witness records, so it does not wait. The byte limit bounds the copy of A1.
+void Replica::announce_leader_change() {
+  leader_watchers_.announce_change(get_raft_state(), environment_.clock,
+                                   [this](ConnectionId connection) {
+                                     COVER_BRANCH("H8_leader_change_announced");
+                                     send_shard_info(connection);
+                                   });
+}
+
+void Replica::watch_leader(ConnectionId connection) {
+  announce_leader_change();
+  leader_watchers_.add_watcher(connection, get_raft_state(), environment_.clock.get_time());
+}
+
+// A view drops witness records, so it does not wait. The byte limit bounds the copies to the cache.
 bool Replica::has_full_batch() const {
   constexpr std::size_t max_batch_bytes = 64 * kibibyte;
   const RaftState& raft = raft_.get_state();
@@ -122,7 +142,8 @@ std::size_t Replica::run_slice(std::size_t max_work) {
 }
 
 void Replica::trim_log(LogIndex min_entry_count) {
-  const LogIndex index = std::min(raft_.get_replicated_index(), state_.get_cached_index());
+  const LogIndex index =
+      std::min({raft_.get_replicated_index(), state_.get_cached_index(), retention_.get_index()});
   if (index >= get_raft_state().get_log().get_base_index() + min_entry_count) {
     raft_.get_state().trim_log(index);
   }
@@ -131,7 +152,7 @@ void Replica::trim_log(LogIndex min_entry_count) {
 void Replica::erase_state() {
   COVER_BRANCH("V5_replica_retired");
   spdlog::info("node {} erases its replica of shard {}", environment_.node_id, get_shard());
-  snapshot_receiver_.reset();
+  end_snapshot_reception();
   witness_.drop_all_records();
   state_.open_generation();
   state_.replace_state({}, {.control_state = ControlState().encode_state()}, 0);
@@ -140,7 +161,26 @@ void Replica::erase_state() {
 void Replica::handle_message(NodeId sender, const Append& message) {
   received_bytes_ += message.run.entries.size();
   handle_events(raft_.handle_message(
-      sender, message, environment_.admission.has_follower_capacity(message.run.entries.size())));
+      sender, message, environment_.admission.admit_entries(message.run.entries.size())));
+}
+
+bool Replica::admit_snapshot(const SnapshotChunk& chunk) {
+  const SnapshotFit fit = environment_.admission.admit_snapshot(
+      chunk, environment_.store.count_group_bytes(state_.get_cache().get_generation_prefix()));
+  if (fit == SnapshotFit::FitsWithoutOldCells && chunk.may_discard_cells) {
+    COVER_BRANCH("W4_cells_discarded");
+    spdlog::warn(
+        "node {} deletes its old copy of shard {}, since a snapshot does not fit beside it",
+        environment_.node_id, get_shard());
+    integrity_.record_discarded_cells(state_.discard_cells());
+  }
+  return fit == SnapshotFit::Fits;
+}
+
+void Replica::end_snapshot_reception() {
+  if (snapshot_receiver_) {
+    std::exchange(snapshot_receiver_, nullptr)->delete_received_cells();
+  }
 }
 
 void Replica::handle_message(NodeId sender, const SnapshotChunk& message) {
@@ -148,16 +188,19 @@ void Replica::handle_message(NodeId sender, const SnapshotChunk& message) {
   if (!raft_.is_following(message.term)) {
     return;
   }
-  if (message.sequence == 1 &&
-      (!snapshot_receiver_ || snapshot_receiver_->get_transfer_id() < message.transfer_id)) {
+  if (snapshot_receiver_ && snapshot_receiver_->get_transfer_id() < message.transfer_id) {
+    end_snapshot_reception();
+  }
+  const bool lacks_space = !snapshot_receiver_ && message.sequence <= 1 && !admit_snapshot(message);
+  if (!snapshot_receiver_ && message.sequence == 1 && !lacks_space) {
     snapshot_receiver_ = std::make_unique<SnapshotReceiver>(environment_, raft_.get_state(), state_,
                                                             sender, message);
   }
   if (!snapshot_receiver_ || snapshot_receiver_->get_transfer_id() != message.transfer_id) {
     environment_.peers.send_message(
-        sender, SnapshotReply{message.shard, message.term, message.transfer_id, 0});
+        sender, SnapshotReply{message.shard, message.term, message.transfer_id, 0, lacks_space});
   } else if (snapshot_receiver_->handle_chunk(message)) {
-    snapshot_receiver_.reset();
+    end_snapshot_reception();
   }
 }
 
@@ -171,6 +214,11 @@ void Replica::handle_message(NodeId /*sender*/, const StaleRecord& message) {
   if (leader_ && message.term == get_term()) {
     leader_->cancel_stale_record(message.id);
   }
+}
+
+void Replica::handle_message(NodeId /*sender*/, const RetentionNotice& message) {
+  retention_.extend_retention(environment_.clock.get_time(),
+                              std::chrono::milliseconds(message.duration_ms));
 }
 
 std::vector<std::uint32_t> Replica::list_live_generations() const {
@@ -199,35 +247,68 @@ SlowReason Replica::record_request(const ClientRequest& request, Operations oper
   return witness_.record_request(request, operations, 0, raft, state_.get_committed());
 }
 
+ClientReply Replica::make_reply(ReplyKind kind, const ClientRequest& request) const {
+  return {.kind = kind,
+          .shard = request.shard,
+          .tag = request.tag,
+          .term = get_term(),
+          .view = get_raft_state().get_last_view().position,
+          .trust = get_raft_state().get_trust()};
+}
+
 void Replica::handle_request(ConnectionId connection, const ClientRequest& request,
                              std::string_view encoded_request, Operations operations) {
-  const bool is_for_any_replica =
-      request.kind == RequestKind::Witness || request.kind == RequestKind::Probe;
   // R1: an attempt that was delayed beyond its term must not execute, since its client has retried.
   const bool is_own_term = request.term == get_term();
-  if (!is_for_any_replica && leader_ && is_own_term) {
+  if (request.kind == RequestKind::Witness) {
+    handle_witness_request(connection, request, encoded_request, operations,
+                           environment_.clock.get_time());
+  } else if (request.kind == RequestKind::Probe) {
+    environment_.transport.send_message(connection, make_reply(ReplyKind::ProbeAnswer, request));
+  } else if (leader_ && is_own_term) {
+    ++request_count_;
     leader_->handle_request(connection, request, encoded_request, operations);
+  } else {
+    send_shard_info(connection);
+    environment_.transport.send_message(connection, make_reply(ReplyKind::NotLeader, request));
+  }
+}
+
+void Replica::handle_witness_request(ConnectionId connection, const ClientRequest& request,
+                                     std::string_view encoded_request, Operations operations,
+                                     Instant arrival_time) {
+  // The nth request in time_queue_ may have an nth of this size. Others take the slow path.
+  constexpr std::size_t time_queue_limit_bytes = 16 * kibibyte;
+  ClusterClock& cluster_clock = environment_.cluster_clock;
+  SlowReason reason = SlowReason::Time;
+  if (!cluster_clock.needs_new_samples(cluster_clock.get_bounds(), connection,
+                                       request.client_time_ms, arrival_time)) {
+    reason = record_request(request, operations);
+  } else if ((time_queue_.size() + 1) * encoded_request.size() <= time_queue_limit_bytes &&
+             environment_.clock.get_time() - arrival_time < environment_.settings.failure_timeout) {
+    time_queue_.push_back({connection, std::string(encoded_request), arrival_time});
+    cluster_clock.request_samples();
     return;
   }
-  ClientReply reply{.kind = ReplyKind::ProbeAnswer,
-                    .shard = request.shard,
-                    .tag = request.tag,
-                    .term = get_term(),
-                    .view = get_raft_state().get_last_view().position,
-                    .trust = get_raft_state().get_trust()};
-  if (!is_for_any_replica) {
-    send_shard_info(connection);
-    reply.kind = ReplyKind::NotLeader;
-  } else if (request.kind == RequestKind::Witness) {
-    const SlowReason reason = record_request(request, operations);
-    ++environment_.counters.witness_verdicts[to_integer(reason)];
-    reply.kind = reason == SlowReason::None ? ReplyKind::Accepted : ReplyKind::Rejected;
+  ++environment_.counters.witness_verdicts[to_integer(reason)];
+  if (reason != SlowReason::None) {
+    environment_.transport.send_message(connection, make_reply(ReplyKind::Rejected, request));
+    return;
   }
-  if (reply.kind == ReplyKind::Accepted) {
-    reply.time_ms = witness_.get_records().find_item(request.id)->time_ms;
-    environment_.group_commit.send_after_sync(connection, reply);
-  } else {
-    environment_.transport.send_message(connection, reply);
+  ClientReply reply = make_reply(ReplyKind::Accepted, request);
+  reply.time_ms = witness_.get_records().find_item(request.id)->time_ms;
+  environment_.group_commit.send_after_sync(connection, reply);
+}
+
+void Replica::handle_time_change() {
+  if (leader_) {
+    leader_->handle_time_change();
+  }
+  std::vector<Operation> operations;
+  for (const auto& [connection, encoded_request, arrival_time] : std::exchange(time_queue_, {})) {
+    const auto request = decode_trusted<ClientRequest>(encoded_request);
+    decode_trusted_operations(request.operations, operations);
+    handle_witness_request(connection, request, encoded_request, operations, arrival_time);
   }
 }
 
@@ -254,15 +335,17 @@ void Replica::run_timers() {
   handle_events(raft_.run_timers());
   const Instant now = environment_.clock.get_time();
   const bool is_report_due = now >= next_report_time_;
-  const LogIndex commit_index = get_raft_state().get_commit_index();
   if (leader_) {
     leader_->run_timers();
-  } else if (std::exchange(previous_tick_commit_index_, commit_index) == commit_index ||
-             is_report_due) {
+  } else if (!has_progress_ || is_report_due) {
     apply_entries();  // The batch will not fill soon.
   }
   cells_.run_timers(!leader_ && get_raft_state().get_leader_node() != NodeId::None);
+  retention_.run_timers(now, get_raft_state().get_commit_index());
   trim_log(1);
+  if (snapshot_receiver_ && snapshot_receiver_->has_timed_out()) {
+    end_snapshot_reception();
+  }
   if (is_report_due) {
     next_report_time_ =
         now + environment_.random.add_jitter(environment_.settings.witness_report_delay / 2);

@@ -5,6 +5,7 @@
 
 #include "raft/raft.h"
 #include "shard/cell_integrity.h"
+#include "shard/leader_watchers.h"
 #include "shard/messages.h"
 #include "shard/shard_leader.h"
 #include "shard/snapshot_receiver.h"
@@ -27,21 +28,34 @@ class Replica {
   void handle_message(NodeId sender, const SnapshotChunk& message);
   void handle_message(NodeId sender, const SnapshotReply& message);
   void handle_message(NodeId sender, const StaleRecord& message);
+  void handle_message(NodeId sender, const RetentionNotice& message);
   // request is valid. It and its operations are decoded from encoded_request.
   void handle_request(ConnectionId connection, const ClientRequest& request,
                       std::string_view encoded_request, Operations operations);
-  // Called by the SliceScheduler. Returns the work that was done.
+  // Called by the WorkScheduler. Returns the work that was done.
   std::size_t run_slice(std::size_t max_work);
   void run_timers();
+  // Call once per tick. True for a follower with a leader whose commit index has risen since the
+  // previous call.
+  bool take_follower_progress() {
+    const RaftState& raft = get_raft_state();
+    has_progress_ = std::exchange(previous_tick_commit_index_, raft.get_commit_index()) !=
+                    raft.get_commit_index();
+    return has_progress_ && !leader_ && raft.get_leader_node() != NodeId::None;
+  }
   void set_placement(std::vector<NodeId> placement);
+  // Call after ClusterClock::update_bounds, while samples are requested.
+  void handle_time_change();
   void send_shard_info(ConnectionId connection) const;
+  // H8: sends another ShardInfo if the leader changes soon.
+  void watch_leader(ConnectionId connection);
 
   // Prefetches the objects that are depth pointers away, after those of lower depths.
   static constexpr int max_prefetch_depth = 2;
   void prefetch_state(int depth) const;
   // Likewise, for the handling of a request with operations.
-  static constexpr int max_request_prefetch_depth = 3;
-  void prefetch_request(const ClientRequest& request, int depth) const;
+  static constexpr int max_request_prefetch_depth = 2;
+  void prefetch_request(const ClientRequest& request, int depth, PrefetchList& list) const;
 
   [[nodiscard]] ShardId get_shard() const { return raft_.get_state().get_shard(); }
   [[nodiscard]] Term get_term() const { return raft_.get_state().get_term(); }
@@ -49,9 +63,12 @@ class Replica {
   [[nodiscard]] const RaftState& get_raft_state() const { return raft_.get_state(); }
   [[nodiscard]] ShardState& get_state() { return state_; }
   [[nodiscard]] const ShardState& get_state() const { return state_; }
+  [[nodiscard]] ShardCells& get_cells() { return cells_; }
   [[nodiscard]] CellIntegrity& get_integrity() { return integrity_; }
   [[nodiscard]] const CellIntegrity& get_integrity() const { return integrity_; }
   [[nodiscard]] const Witness& get_witness() const { return witness_; }
+  // The requests that it has received as a leader.
+  [[nodiscard]] std::uint64_t get_request_count() const { return request_count_; }
   // These two are null unless this replica leads.
   [[nodiscard]] ShardLeader* get_leader() const { return leader_.get(); }
   [[nodiscard]] RaftLeader* get_raft_leader() const { return raft_.get_leader(); }
@@ -59,13 +76,27 @@ class Replica {
   [[nodiscard]] std::vector<std::uint32_t> list_live_generations() const;
 
  private:
+  struct WitnessRequest {
+    ConnectionId connection = ConnectionId::None;
+    std::string encoded_request;
+    Instant arrival_time;
+  };
+
   void handle_events(RaftEvents events);
+  void announce_leader_change();
   [[nodiscard]] bool has_full_batch() const;
   void apply_entries();
   // Frees the applied entries that every member has, if there are at least min_entry_count.
   void trim_log(LogIndex min_entry_count);
   void erase_state();
+  // W4: returns false if the snapshot does not fit yet. May discard the cells, so that it will.
+  bool admit_snapshot(const SnapshotChunk& chunk);
+  void end_snapshot_reception();
   SlowReason record_request(const ClientRequest& request, Operations operations);
+  void handle_witness_request(ConnectionId connection, const ClientRequest& request,
+                              std::string_view encoded_request, Operations operations,
+                              Instant arrival_time);
+  [[nodiscard]] ClientReply make_reply(ReplyKind kind, const ClientRequest& request) const;
   void report_stale_records();
 
   const ShardEnvironment& environment_;
@@ -74,11 +105,16 @@ class Replica {
   Raft raft_;
   ShardState state_;
   CellIntegrity integrity_;
+  LogRetention retention_;
   std::unique_ptr<ShardLeader> leader_;
+  LeaderWatchers leader_watchers_;
+  std::uint64_t request_count_ = 0;
   std::size_t received_bytes_ = 0;  // Of entries, since apply_entries last ran.
   std::unique_ptr<SnapshotReceiver> snapshot_receiver_;
   LogIndex previous_tick_commit_index_ = 0;
+  bool has_progress_ = false;  // Between the last two ticks.
   Instant next_report_time_;
+  std::vector<WitnessRequest> time_queue_;  // X7: they wait for new clock samples.
 };
 
 }  // namespace tandemkv

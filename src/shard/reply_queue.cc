@@ -64,8 +64,8 @@ void ReplyQueue::queue_reply(ReplyAddress address, ClientReply reply, LogIndex i
   pending_replies_.emplace_hint(
       pending_replies_.end(), index,
       PendingReply{address, reply, std::string(reply.result), environment_.clock.get_time(),
-                   environment_.memory_budget.reserve_bytes(get_waiting_pool(reply.result.size()),
-                                                            reply.result.size())});
+                   environment_.memory_budget.reserve_bytes(
+                       get_waiting_pool(0, reply.result.size()), reply.result.size())});
 }
 
 void ReplyQueue::handle_commit() {

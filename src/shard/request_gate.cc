@@ -4,39 +4,71 @@
 #include "common/keys.h"
 #include "data/footprint.h"
 #include "shard/request_validation.h"
-#include "wire/idempotency_record.h"
 
 namespace tandemkv {
 namespace {
 
-// Beyond this many writes that wait for capacity in the backlog, the next is refused at once.
-constexpr std::size_t max_backlog_waiter_count = 1024;
+// Returns the hash of a cell for which operations meet a lock, if one of the first few does.
+std::optional<std::uint64_t> hash_locked_cell(const LockTable& locks, Operations operations) {
+  for (const Operation& operation : operations.first(std::min<std::size_t>(operations.size(), 8))) {
+    if (locks.find_conflict({&operation, 1}) != nullptr) {
+      return hash_bytes(encode_to_string(operation.key, operation.field));
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
-void RequestGate::refuse_attempt(const Attempt& attempt, RefusalReason reason) {
-  replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Overloaded,
-                                              .is_contended = reason == RefusalReason::Backlog,
-                                              .refusal_reason = reason});
+void RequestGate::refuse_request(ReplyAddress address, RefusalReason reason) {
+  replies_.send_reply(address, {.kind = ReplyKind::Overloaded,
+                                .is_contended = reason == RefusalReason::Backlog,
+                                .refusal_reason = reason});
 }
 
-Waiter* RequestGate::suspend_attempt(Attempt& attempt) {
+Verdict RequestGate::request_verdict(Attempt& attempt, const Demand& demand) {
+  return environment_.admission.reserve_capacity(
+      demand,
+      {.connection = attempt.connection,
+       .request = attempt.request,
+       .request_bytes = attempt.encoded_request.size(),
+       .operations = attempt.operations,
+       .arrival_time =
+           attempt.waiter != nullptr ? attempt.waiter->arrival_time : environment_.clock.get_time(),
+       .paid_cost = attempt.paid_cost,
+       .state = executor_.get_latest(),
+       .backlog = demand.entry ? get_backlog() : ShardBacklog(),
+       .held_count = demand.holds_request ? queues_.get_waiters().size() : replies_.get_size(),
+       .is_out_of_space = demand.entry && leader_.get_progress().is_out_of_space() &&
+                          raft_.get_shard() != environment_.metadata_shard});
+}
+
+Waiter* RequestGate::suspend_attempt(Attempt& attempt, bool loads_records) {
   if (attempt.waiter == nullptr) {
-    if (!admit_attempt(attempt, environment_.admission.admit_waiter(
-                                    attempt.request, queues_.get_waiters().size(),
-                                    attempt.encoded_request.size()))) {
+    const Verdict verdict =
+        request_verdict(attempt, {.holds_request = true, .loads_records = loads_records});
+    if (const auto* shortage = std::get_if<RefusalReason>(&verdict)) {
+      refuse_request(attempt.get_address(), *shortage);
       return nullptr;
     }
-    attempt.waiter =
-        &queues_.add_waiter(attempt.connection, attempt.request, attempt.encoded_request);
+    attempt.waiter = &queues_.add_waiter(attempt.connection, attempt.request,
+                                         attempt.encoded_request, attempt.operations.size());
   }
   attempt.is_waiting = true;
+  attempt.waiter->paid_cost = attempt.paid_cost;
   return attempt.waiter;
 }
 
 void RequestGate::await_admission(Attempt& attempt) {
   if (const Waiter* waiter = suspend_attempt(attempt)) {
     queues_.admission_queue.push_back(waiter->id);
+  }
+}
+
+void RequestGate::await_key_page(Attempt& attempt) {
+  if (const Waiter* waiter = suspend_attempt(attempt, /*loads_records=*/true)) {
+    queues_.scan_queue.push_back(waiter->id);
+    environment_.work_scheduler.schedule_slice(raft_.get_shard());
   }
 }
 
@@ -49,9 +81,21 @@ void RequestGate::await_commit(Attempt& attempt, LogIndex index) {
 
 void RequestGate::await_lock(Attempt& attempt, const TransactionId& transaction) {
   COVER_BRANCH("T3_request_waits_for_lock");
-  if (const Waiter* waiter = suspend_attempt(attempt)) {
-    queues_.lock_queue.emplace(transaction, waiter->id);
+  executor_.get_lock_intents().add_waiter(attempt.request, attempt.operations,
+                                          environment_.clock.get_time());
+  Waiter* const waiter = suspend_attempt(attempt);
+  if (waiter == nullptr) {
+    return;
   }
+  if (attempt.request.kind == RequestKind::Prepare) {
+    const std::optional<std::uint64_t> cell_hash =
+        hash_locked_cell(executor_.get_latest().get_locks(), attempt.operations);
+    if (cell_hash && queues_.follow_rival(*waiter, *cell_hash)) {
+      COVER_BRANCH("T7_prepare_follows_rival");
+      return;
+    }
+  }
+  queues_.lock_queue.emplace(transaction, waiter->id);
 }
 
 void RequestGate::await_time(Attempt& attempt, std::int64_t deadline_ms) {
@@ -62,48 +106,35 @@ void RequestGate::await_time(Attempt& attempt, std::int64_t deadline_ms) {
   }
 }
 
-bool RequestGate::has_backlog_capacity(AdmissionClass admission_class) const {
-  return !environment_.admission.check_backlog(
-      admission_class, raft_.get_log().get_last_index() - raft_.get_commit_index(),
-      executor_.get_pending_bytes(), leader_.get_progress().get_max_pending_bytes());
-}
-
-// W3. A deletion may come with an idempotency key or a gateway's record, both of which expire.
-bool RequestGate::admit_to_full_disk(const Attempt& attempt) {
-  if (std::ranges::none_of(
-          attempt.operations,
-          [](const Operation& operation) {
-            return get_traits(operation.kind).has_flag(OperationTraits::AddsData) &&
-                   !is_gateway_record(operation.key) && !is_idempotency_record(operation.key);
-          }) ||
-      raft_.get_shard() == environment_.metadata_shard) {
-    return true;
+void RequestGate::await_capacity(Attempt& attempt, FairQueue::Item item) {
+  if (Waiter* waiter = suspend_attempt(attempt)) {
+    item.waiter_id = waiter->id;
+    waiter->ticket.emplace(environment_.fair_queue, item);
   }
-  COVER_BRANCH("W3_disk_full");
-  refuse_attempt(attempt, RefusalReason::DiskFull);
-  return false;
 }
 
-// At the cap, writes wait in arrival order for commits to free capacity, which paces them.
-bool RequestGate::reserve_entry(Attempt& attempt, AdmissionClass admission_class) {
-  if (leader_.is_paused()) {
+bool RequestGate::admit_demand(Attempt& attempt, const Demand& demand) {
+  if (demand.entry && leader_.is_paused()) {
     await_admission(attempt);
     return false;
   }
-  const bool is_large = attempt.encoded_request.size() > max_usual_request_bytes;
-  if (has_backlog_capacity(admission_class) &&
-      (!is_large || environment_.admission.has_large_write_capacity())) {
+  // Its entry was admitted when its turn began. The cells that it has created since then may fill
+  // the cache, in every repetition.
+  if (demand.entry && sliced_requests_.has_evaluation(attempt.waiter)) [[unlikely]] {
     return true;
   }
-  COVER_BRANCH("B1_backlog_full");
-  leader_.expedite_commit(raft_.get_log().get_last_index());
-  std::deque<WaiterId>& queue = is_large ? queues_.large_write_queue : queues_.backlog_queue;
-  if (queue.size() >= max_backlog_waiter_count) {
-    refuse_attempt(attempt, RefusalReason::Backlog);
-  } else if (const Waiter* waiter = suspend_attempt(attempt)) {
-    queue.push_back(waiter->id);
+  const Verdict verdict = request_verdict(attempt, demand);
+  if (const auto* shortage = std::get_if<RefusalReason>(&verdict)) [[unlikely]] {
+    refuse_request(attempt.get_address(), *shortage);
+  } else if (const auto* item = std::get_if<FairQueue::Item>(&verdict)) [[unlikely]] {
+    if (item->reason == WaitReason::Share) {
+      ++environment_.counters.postponed_requests;
+    } else {
+      leader_.expedite_commit(raft_.get_log().get_last_index());
+    }
+    await_capacity(attempt, *item);
   }
-  return false;
+  return std::holds_alternative<Admitted>(verdict);
 }
 
 bool RequestGate::open_records(Attempt& attempt) {
@@ -119,10 +150,10 @@ bool RequestGate::open_records(Attempt& attempt) {
     return false;
   }
   std::vector<Record*>& records = environment_.scratch.records;
-  const bool is_loaded = executor_.find_records(attempt.operations, records);
+  const std::size_t unloaded_count = executor_.find_records(attempt.operations, records);
   attempt.records = records;
-  if (!is_loaded) {
-    await_records(attempt);
+  if (unloaded_count > 0) {
+    await_first_loads(attempt, unloaded_count);
     return false;
   }
   return enforce_deadlines(attempt);
@@ -155,9 +186,12 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
   Evaluator& evaluator = environment_.scratch.evaluator;
   executor_.begin_evaluation(evaluator, input);
   const Record* const first_record = attempt.records.front();
+  WorkScheduler& scheduler = environment_.work_scheduler;
   const SliceEnd slice_end = evaluator.run_slice(
-      {sliced_requests_.get_immediate_work_limit(first_record), /*must_progress=*/false});
-  sliced_requests_.record_immediate_work(evaluator.get_slice_key(), evaluator.get_slice_work());
+      {scheduler.get_immediate_work_limit(first_record), /*must_progress=*/false});
+  scheduler.record_immediate_work(evaluator.get_slice_work());
+  environment_.counters.record_work(raft_.get_shard(), evaluator.get_slice_key(),
+                                    evaluator.get_slice_work(), environment_.clock);
   switch (slice_end) {
     case SliceEnd::Complete:
       return evaluator.get_evaluation();
@@ -165,10 +199,7 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
       await_records(attempt, evaluator.list_missing_cells());
       break;
     case SliceEnd::WorkLimit:
-      if (const Waiter* waiter = suspend_attempt(attempt)) {
-        sliced_requests_.add_waiter(*waiter, attempt.request, first_record,
-                                    evaluator.get_slice_key());
-      }
+      await_turn(attempt, evaluator.get_slice_key());
       break;
   }
   return std::nullopt;
@@ -198,13 +229,33 @@ std::optional<std::string_view> RequestGate::read_result_record(Attempt& attempt
   return std::nullopt;
 }
 
+void RequestGate::await_turn(Attempt& attempt, std::string_view key) {
+  FairQueue::Item item = FairQueue::make_item(WaitReason::Turn, attempt.connection, attempt.request,
+                                              attempt.encoded_request.size());
+  item.key_hash = hash_bytes(key);
+  await_capacity(attempt, item);
+  COVER_BRANCH("U1_request_sliced");
+  ++environment_.counters.sliced_requests;
+  environment_.work_scheduler.record_sliced_request(attempt.records.front());
+  environment_.work_scheduler.schedule_slice(raft_.get_shard());
+}
+
+void RequestGate::await_first_loads(Attempt& attempt, std::size_t record_count) {
+  if (sliced_requests_.has_turn(attempt.waiter)) {
+    COVER_BRANCH("U1_turn_loads_records");
+    attempt.is_waiting = true;
+    executor_.load_records(attempt.records, {}, attempt.waiter->pins,
+                           sliced_requests_.suspend_for_load());
+  } else if (!environment_.work_scheduler.may_load_at_once(record_count)) {
+    await_turn(attempt, attempt.records.front()->get_key());
+  } else {
+    await_records(attempt);
+  }
+}
+
 void RequestGate::await_records(Attempt& attempt, std::vector<CellLoad> loads) {
   COVER_BRANCH("request_waits_for_load");
-  if (attempt.waiter == nullptr &&
-      !admit_attempt(attempt, environment_.admission.check_load(attempt.request))) {
-    return;
-  }
-  if (Waiter* waiter = suspend_attempt(attempt)) {
+  if (Waiter* waiter = suspend_attempt(attempt, /*loads_records=*/true)) {
     waiter->pins.release_records();
     executor_.load_records(attempt.records, std::move(loads), waiter->pins,
                            [this, id = waiter->id](bool is_loaded) {
@@ -212,24 +263,23 @@ void RequestGate::await_records(Attempt& attempt, std::vector<CellLoad> loads) {
                                queues_.record_failed_load(id);
                              }
                              queues_.ready_queue.push_back(id);
-                             environment_.waiter_scheduler.schedule_shard(raft_.get_shard());
+                             environment_.work_scheduler.schedule_waiters(raft_.get_shard());
                            });
   }
 }
 
 bool RequestGate::expire_record(Attempt& attempt, Record& record) {
-  if (!reserve_entry(attempt, AdmissionClass::Control)) {
+  if (!reserve_capacity(attempt, {.entry = AdmissionClass::Control})) {
     return false;
   }
   const Log& log = raft_.get_log();
   // Beyond the quota, commits pace the deletions of many records.
   ExpiryStep step;
-  if ((sliced_requests_.has_quota() &&
-       attempt.expiry_work < 4 * environment_.slice_scheduler.get_slice_work()) ||
-      log.get_last_index() == raft_.get_commit_index()) {
+  if (environment_.work_scheduler.has_quota() || log.get_last_index() == raft_.get_commit_index()) {
     step = executor_.expire_record(record);
-    attempt.expiry_work += step.work;
-    sliced_requests_.record_immediate_work(record.get_key(), step.work);
+    environment_.work_scheduler.charge_quota(step.work);
+    environment_.counters.record_work(raft_.get_shard(), record.get_key(), step.work,
+                                      environment_.clock);
   }
   if (!step.missing_cells.empty()) {
     await_records(attempt, std::move(step.missing_cells));
@@ -241,12 +291,25 @@ bool RequestGate::expire_record(Attempt& attempt, Record& record) {
 
 // X3: no request runs on a record whose deadline may have passed.
 bool RequestGate::enforce_deadlines(Attempt& attempt) {
+  const std::ptrdiff_t deadline_count = count_times_to_live(attempt.operations);
+  if (deadline_count > 0 && attempt.waiter == nullptr) {
+    // So deletion keeps up with any rate of creation, and a mass expiry costs the players little.
+    environment_.work_scheduler.charge_activity(Activity::Expiry, -2 * deadline_count);
+  }
   attempt.time = environment_.cluster_clock.get_bounds();
-  if (!attempt.time.is_precise && has_time_to_live(attempt.operations)) {
+  const auto needs_new_samples = [&] {
+    return environment_.cluster_clock.needs_new_samples(
+        attempt.time, attempt.connection, attempt.request.client_time_ms,
+        attempt.waiter != nullptr ? attempt.waiter->arrival_time : environment_.clock.get_time());
+  };
+  if (deadline_count > 0 && (!attempt.time.is_precise || needs_new_samples())) {
     await_time(attempt, 0);
     return false;
   }
   for (Record* record : attempt.records) {
+    if (record->find_deadline() == nullptr) [[likely]] {
+      continue;
+    }
     // The replacement of a record may have expired too.
     while (executor_.is_expired(*record)) {
       if (!expire_record(attempt, *record)) {
@@ -254,7 +317,14 @@ bool RequestGate::enforce_deadlines(Attempt& attempt) {
       }
     }
     const std::optional<std::int64_t> deadline = executor_.get_deadline(*record);
-    if (!deadline || *deadline > attempt.time.latest_ms) {
+    if (!deadline) {
+      continue;
+    }
+    if (*deadline > attempt.time.latest_ms) {
+      if (needs_new_samples()) {
+        await_time(attempt, 0);
+        return false;
+      }
       continue;
     }
     if (const TransactionId* transaction = executor_.find_lock(*record)) {

@@ -18,7 +18,7 @@ struct Attempt {
   // These two are set by RequestGate::open_records.
   std::span<Record* const> records;
   TimeBounds time;
-  std::size_t expiry_work = 0;
+  RequestCost paid_cost = waiter != nullptr ? waiter->paid_cost : RequestCost();
 
   [[nodiscard]] ReplyAddress get_address() const { return {connection, request.tag}; }
   [[nodiscard]] BoundOperations get_bound_operations() const { return {operations, records}; }
@@ -44,12 +44,17 @@ class RequestGate {
   [[nodiscard]] const std::string& get_hash_conflict() const { return hash_conflict_; }
   void set_hash_conflict(std::string description) { hash_conflict_ = std::move(description); }
 
-  [[nodiscard]] bool has_backlog_capacity(AdmissionClass admission_class) const;
-
-  bool reserve_disk_space(const Attempt& attempt) {
-    return !leader_.get_progress().is_out_of_space() || admit_to_full_disk(attempt);
+  [[nodiscard]] bool has_backlog_capacity(AdmissionClass admission_class,
+                                          bool is_large = false) const {
+    return environment_.admission.has_backlog_capacity(admission_class, is_large, get_backlog());
   }
-  bool reserve_entry(Attempt& attempt, AdmissionClass admission_class);
+
+  // B1, B2, U7: carries out AdmissionControl's verdict on the next step of the attempt.
+  bool reserve_capacity(Attempt& attempt, const Demand& demand) {
+    return AdmissionControl::is_free(demand, attempt.operations.size(),
+                                     attempt.encoded_request.size()) ||
+           admit_demand(attempt, demand);
+  }
   bool open_records(Attempt& attempt);
   bool open_records_for_write(Attempt& attempt);
   // Returns nothing if the attempt waits or was refused. Precondition: its records are open. The
@@ -57,34 +62,29 @@ class RequestGate {
   std::optional<Evaluation> evaluate_attempt(Attempt& attempt, ReadPoint point = {});
   // R9: returns the result of the committed entry at index, or nothing as evaluate_attempt does.
   std::optional<std::string_view> read_result_record(Attempt& attempt, LogIndex index);
-  bool reserve_reply(const Attempt& attempt, std::size_t result_bytes = 0) {
-    return admit_attempt(attempt, environment_.admission.admit_reply(
-                                      attempt.request, replies_.get_size(), result_bytes));
-  }
-  bool reserve_output(const Attempt& attempt, std::size_t result_bytes) {
-    return admit_attempt(attempt,
-                         environment_.admission.reserve_output(attempt.connection, result_bytes));
-  }
-  bool admit_attempt(const Attempt& attempt, Verdict verdict) {
-    if (verdict) [[unlikely]] {
-      refuse_attempt(attempt, *verdict);
-    }
-    return !verdict;
-  }
-  void refuse_attempt(const Attempt& attempt, RefusalReason reason);
+  void refuse_request(ReplyAddress address, RefusalReason reason);
 
   // These refuse the attempt if the wait queues are full.
   // For the first view, an epoch or the end of a pause.
   void await_admission(Attempt& attempt);
+  void await_key_page(Attempt& attempt);
   void await_commit(Attempt& attempt, LogIndex index);
   void await_lock(Attempt& attempt, const TransactionId& transaction);
 
  private:
   // Returns the waiter, which the caller puts in a queue, or null after a refusal.
-  Waiter* suspend_attempt(Attempt& attempt);
+  Waiter* suspend_attempt(Attempt& attempt, bool loads_records = false);
+  [[nodiscard]] ShardBacklog get_backlog() const {
+    return {raft_.get_log().get_last_index() - raft_.get_commit_index(),
+            executor_.get_pending_bytes(), leader_.get_progress().get_max_pending_bytes()};
+  }
+  Verdict request_verdict(Attempt& attempt, const Demand& demand);
+  bool admit_demand(Attempt& attempt, const Demand& demand);
+  void await_capacity(Attempt& attempt, FairQueue::Item item);
+  void await_turn(Attempt& attempt, std::string_view key);
+  void await_first_loads(Attempt& attempt, std::size_t record_count);
   void await_records(Attempt& attempt, std::vector<CellLoad> loads = {});
   void await_time(Attempt& attempt, std::int64_t deadline_ms);
-  bool admit_to_full_disk(const Attempt& attempt);
   bool enforce_deadlines(Attempt& attempt);
   bool expire_record(Attempt& attempt, Record& record);
 

@@ -7,10 +7,15 @@
 #include "common/instrumentation.h"
 #include "data/footprint.h"
 #include "shard/fast_path.h"
+#include "shard/key_page.h"
 #include "shard/request_validation.h"
+#include "shard/transaction_parts.h"
 
 namespace tandemkv {
 namespace {
+
+constexpr Demand held_reply{.holds_reply = true};
+constexpr Demand control_entry{.entry = AdmissionClass::Control};
 
 ClientReply make_reply(ReplyKind kind, const Evaluation& evaluation, LogIndex index = 0) {
   return {.kind = kind, .index = index, .outcome = evaluation.outcome, .result = evaluation.result};
@@ -60,6 +65,8 @@ void RequestRules::run_attempt(Attempt& attempt) {
       return run_discard(attempt);
     case RequestKind::CloseClient:
       return executor_.add_closed_client(request.id.client);
+    case RequestKind::Subscribe:
+      return handle_subscription_(attempt);
     case RequestKind::Witness:
     case RequestKind::Probe:
       break;
@@ -72,22 +79,43 @@ void RequestRules::handle_commit() {
                 [&](LogIndex index) { return index <= raft_.get_commit_index(); });
 }
 
+// K2. A key scan continues as the read of its candidates, under the rules of any other read.
+bool RequestRules::open_read(Attempt& attempt) {
+  if (attempt.waiter != nullptr && attempt.waiter->key_page) [[unlikely]] {
+    attempt.operations = attempt.waiter->key_page->get_operations();
+  } else if (attempt.operations.front().kind == OperationKind::ScanKeys) [[unlikely]] {
+    gate_.await_key_page(attempt);
+    return false;
+  }
+  return gate_.open_records(attempt);
+}
+
+std::optional<Evaluation> RequestRules::evaluate_read(Attempt& attempt, ReadPoint point) {
+  if (attempt.waiter == nullptr || !attempt.waiter->key_page) [[likely]] {
+    return gate_.evaluate_attempt(attempt, point);
+  }
+  std::optional<Evaluation> evaluation =
+      attempt.operations.empty() ? Evaluation() : gate_.evaluate_attempt(attempt, point);
+  if (evaluation && evaluation->outcome == ErrorCode::Ok) {
+    evaluation->result = attempt.waiter->key_page->build_result(evaluation->result);
+    evaluation->result_buffer = nullptr;
+  }
+  return evaluation;
+}
+
 // C2. Beyond the commit index, the read sees only what is lost together with the session's own
 // write.
 void RequestRules::run_causal_read(Attempt& attempt) {
-  if (!gate_.open_records(attempt)) {
+  if (!open_read(attempt)) {
     return;
   }
   ReadPoint point{std::max(raft_.get_commit_index(), attempt.request.dependency.index)};
   // T3. The session may have seen another part of the lock's transaction. A transaction commits
   // only after its prepares are committed or fast, and C3 covers the fast ones.
-  const TransactionId* transaction = committed_.get_locks().find_conflict(attempt.operations);
-  if (transaction != nullptr) {
-    if (latest_.get_locks().find_item(*transaction) != nullptr) {
-      gate_.await_lock(attempt, *transaction);
-    } else {
-      gate_.await_commit(attempt, log_.get_last_index());
-    }
+  if (committed_.get_locks().find_conflict(attempt.operations) != nullptr) {
+    // T7: a decision commits together with the next queued prepare, so only the latest state is
+    // ever without a lock.
+    run_strong_read(attempt);
     return;
   }
   if (await_fast_entries(attempt, point)) {
@@ -103,8 +131,10 @@ void RequestRules::run_causal_read(Attempt& attempt) {
       return;
     }
   }
-  const std::optional<Evaluation> evaluation = gate_.evaluate_attempt(attempt, point);
-  if (evaluation && gate_.reserve_output(attempt, evaluation->result.size())) {
+  const std::optional<Evaluation> evaluation = evaluate_read(attempt, point);
+  if (evaluation &&
+      gate_.reserve_capacity(attempt, {.result_bytes = evaluation->result.size(),
+                                       .is_result_copied = evaluation->result_buffer == nullptr})) {
     ++environment_.counters.causal_reads;
     const ClientReply reply = make_reply(ReplyKind::Executed, *evaluation);
     if (evaluation->result_buffer != nullptr) [[unlikely]] {
@@ -157,7 +187,7 @@ bool RequestRules::await_fast_entries(Attempt& attempt, ReadPoint& point) {
 
 // S5. The reply waits until no failover can lose what it shows, or the session's earlier writes.
 void RequestRules::run_strong_read(Attempt& attempt) {
-  if (!gate_.open_records(attempt)) {
+  if (!open_read(attempt)) {
     return;
   }
   const TransactionId* transaction = latest_.get_locks().find_conflict(attempt.operations);
@@ -165,17 +195,21 @@ void RequestRules::run_strong_read(Attempt& attempt) {
     gate_.await_lock(attempt, *transaction);
     return;
   }
-  const std::optional<Evaluation> evaluation = gate_.evaluate_attempt(attempt);
+  const std::optional<Evaluation> evaluation = evaluate_read(attempt);
   if (!evaluation) {
     return;
   }
-  const std::size_t result_bytes = evaluation->result.size();
   const LogIndex index = std::max(evaluation->last_write_index, attempt.request.dependency.index);
-  if ((index <= raft_.get_commit_index() || gate_.reserve_reply(attempt, result_bytes)) &&
-      gate_.reserve_output(attempt, result_bytes)) {
-    ++environment_.counters.strong_reads;
+  const bool is_pending = index > raft_.get_commit_index();
+  const Demand demand{.result_bytes = evaluation->result.size(),
+                      .is_result_copied = evaluation->result_buffer == nullptr || is_pending,
+                      .holds_reply = is_pending};
+  if (gate_.reserve_capacity(attempt, demand)) {
+    Counters& counters = environment_.counters;
+    ++(attempt.request.kind == RequestKind::StrongRead ? counters.strong_reads
+                                                       : counters.causal_reads);
     ClientReply reply = make_reply(ReplyKind::Executed, *evaluation);
-    if (evaluation->result_buffer != nullptr && index <= raft_.get_commit_index()) [[unlikely]] {
+    if (!demand.is_result_copied) [[unlikely]] {
       reply.view = raft_.get_last_view().position;
       replies_.send_read_reply(attempt.get_address(), reply, std::move(*evaluation->result_buffer));
     } else {
@@ -193,15 +227,23 @@ void RequestRules::run_write(Attempt& attempt) {
     answer_known_request(attempt, lookup, /*is_urgent=*/true);
     return;
   }
+  // T7: no decision would follow, so the lock would stay until T4 frees it.
+  if (attempt.waiter != nullptr && attempt.waiter->is_aborted) {
+    COVER_BRANCH("T7_waiter_aborted");
+    replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::TimedOut});
+    return;
+  }
   const bool is_causal = request.kind == RequestKind::CausalWrite;
-  if (!gate_.reserve_disk_space(attempt) ||
-      !gate_.admit_attempt(attempt, environment_.admission.check_control_state(request, latest_)) ||
-      !gate_.reserve_entry(attempt, is_causal ? AdmissionClass::Causal : AdmissionClass::Strong) ||
+  if (!gate_.reserve_capacity(
+          attempt, {.entry = is_causal ? AdmissionClass::Causal : AdmissionClass::Strong}) ||
       !gate_.open_records_for_write(attempt)) {
     return;
   }
-  if (request.waits_for_lock) {
-    executor_.get_write_intents().add_intents(attempt.operations, environment_.clock.get_time());
+  // T7: each queued prepare of a client that has crashed would hold the lock until T4 frees it.
+  if (request.waits_for_lock && attempt.waiter != nullptr &&
+      environment_.transport.get_output(attempt.connection) == nullptr) {
+    COVER_BRANCH("T7_waiter_disconnected");
+    return;
   }
   // T3: the lock's transaction has voted on the present values.
   if (waits_for_locks(request)) {
@@ -212,17 +254,18 @@ void RequestRules::run_write(Attempt& attempt) {
   }
   const std::int64_t first_deadline_ms =
       request.view.is_set() ? executor_.find_first_deadline(attempt.records).value_or(0) : 0;
-  std::optional<Evaluation> result = executor_.find_transaction_conflict(
-      request, attempt.get_bound_operations(), attempt.time.latest_ms);
-  result = result ? result : gate_.evaluate_attempt(attempt);
+  std::optional<Evaluation> conflict = executor_.find_transaction_conflict(
+      request, attempt.get_bound_operations(), attempt.time.latest_ms,
+      /*has_queued=*/request.waits_for_lock && attempt.waiter != nullptr);
+  std::optional<Evaluation> result = conflict ? conflict : gate_.evaluate_attempt(attempt);
   if (!result) {
     return;
   }
+  limit_shared_result(request, *result);
   const Evaluation& evaluation = *result;
   // The entry of a read-only part is small, so B1 does not bound its reply.
-  const std::size_t result_bytes = evaluation.result.size();
-  if ((request.is_read_only && !gate_.reserve_reply(attempt, result_bytes)) ||
-      !gate_.reserve_output(attempt, result_bytes)) {
+  if (!gate_.reserve_capacity(attempt, {.result_bytes = evaluation.result.size(),
+                                        .holds_reply = request.is_read_only})) {
     return;
   }
   executor_.append_write(request, attempt.operations, evaluation, /*is_replay=*/false);
@@ -255,6 +298,15 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
   reply.is_contended =
       evaluation.last_write_index > std::max(commit_index, request.dependency.index) ||
       reason == SlowReason::WitnessConflict || !gate_.has_backlog_capacity(AdmissionClass::Causal);
+  // The pending entry may be the session's own decision, which must not keep it in queues.
+  if (request.kind == RequestKind::Prepare && request.waits_for_lock) {
+    reply.is_contended = attempt.waiter != nullptr && attempt.waiter->contended_cell_hash;
+  }
+  if (request.kind == RequestKind::Prepare || !request.participants.empty()) {
+    // A leader that has restarted does not know the level of a member that is down.
+    reply.feature_level = std::max(raft_.get_common_feature_level(),
+                                   committed_.has_extensions() ? parallel_commit_feature_level : 0);
+  }
   replies_.queue_reply(attempt.get_address(), reply, index);
   // The commit of a fast entry is urgent only if a witness rejects it, and the client then says so.
   if (reason != SlowReason::None) {
@@ -275,17 +327,26 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
 void RequestRules::answer_known_request(Attempt& attempt, const RequestLookup& lookup,
                                         bool is_urgent) {
   COVER_BRANCH("R3_known_request");
-  const Completion* completion = lookup.completion;
-  const LogIndex index = completion != nullptr ? completion->index : log_.get_last_index();
+  const std::optional<Completion>& completion = lookup.completion;
+  const LogIndex index = completion ? completion->index : log_.get_last_index();
   const bool is_pending = index > raft_.get_commit_index();
   ClientReply reply{.kind = ReplyKind::Committed};
   switch (lookup.state) {
     case RequestState::Executed:
+      reply.outcome = completion->outcome;
+      // T4, I5: another shard needs no result, or the shared outcome.
+      if (const ClientRequest& request = attempt.request;
+          request.kind == RequestKind::Cancel && !request.transactions.empty()) {
+        if (const KeptResult* kept = latest_.find_kept_result(request.id);
+            kept != nullptr && request.collects_outcomes) {
+          reply.result = kept->shared_outcome;
+        }
+        break;
+      }
       if (completion->has_result_record()) {
         answer_from_result_record(attempt, *completion);
         return;
       }
-      reply.outcome = completion->outcome;
       reply.result = completion->result;
       if (attempt.request.kind == RequestKind::CausalWrite && is_pending) {
         reply.kind = ReplyKind::Executed;
@@ -308,7 +369,7 @@ void RequestRules::answer_known_request(Attempt& attempt, const RequestLookup& l
       CHECK_INVARIANT(false, "sequence={} of shard={} has no verdict", attempt.request.id.sequence,
                       raft_.get_shard());
   }
-  if (is_pending && !gate_.reserve_reply(attempt)) {
+  if (is_pending && !gate_.reserve_capacity(attempt, held_reply)) {
     return;
   }
   if (is_urgent) {
@@ -323,18 +384,13 @@ void RequestRules::answer_from_result_record(Attempt& attempt, const Completion&
     gate_.await_commit(attempt, completion.index);
     return;
   }
-  ClientReply reply{.kind = ReplyKind::Committed, .outcome = completion.outcome};
-  // T4: a participant needs only the outcome.
-  if (attempt.request.kind != RequestKind::Cancel || attempt.request.transactions.empty()) {
-    const std::optional<std::string_view> result =
-        gate_.read_result_record(attempt, completion.index);
-    if (!result) {
-      return;
-    }
-    reply.result = *result;
-  }
-  if (gate_.reserve_output(attempt, reply.result.size())) {
-    replies_.queue_reply(attempt.get_address(), reply, completion.index);
+  const std::optional<std::string_view> result =
+      gate_.read_result_record(attempt, completion.index);
+  if (result && gate_.reserve_capacity(attempt, {.result_bytes = result->size()})) {
+    replies_.queue_reply(
+        attempt.get_address(),
+        {.kind = ReplyKind::Committed, .outcome = completion.outcome, .result = *result},
+        completion.index);
   }
 }
 
@@ -349,7 +405,7 @@ void RequestRules::run_flush(Attempt& attempt) {
                              ? dependency.index
                              : log_.get_last_index_of(dependency.term);
   ++environment_.counters.flushes;
-  if (index <= raft_.get_commit_index() || gate_.reserve_reply(attempt)) {
+  if (index <= raft_.get_commit_index() || gate_.reserve_capacity(attempt, held_reply)) {
     replies_.send_reply_after_commit(attempt.get_address(),
                                      {.kind = ReplyKind::Committed, .index = index}, index);
   }
@@ -359,7 +415,7 @@ void RequestRules::run_flush(Attempt& attempt) {
 void RequestRules::run_cancel(Attempt& attempt) {
   const ClientRequest& request = attempt.request;
   if (latest_.find_request(request.id).state == RequestState::New) {
-    if (!gate_.reserve_entry(attempt, AdmissionClass::Control)) {
+    if (!gate_.reserve_capacity(attempt, control_entry)) {
       return;
     }
     COVER_BRANCH("R5_id_cancelled");
@@ -375,13 +431,15 @@ void RequestRules::run_cancel(Attempt& attempt) {
 void RequestRules::run_decision(Attempt& attempt) {
   const TransactionId& transaction = attempt.request.transactions.front();
   const bool has_lock = latest_.get_locks().find_item(transaction) != nullptr;
-  if (has_lock ? !gate_.reserve_entry(attempt, AdmissionClass::Control)
-               : !gate_.reserve_reply(attempt)) {
+  if (has_lock ? !gate_.reserve_capacity(attempt, control_entry)
+               : !gate_.reserve_capacity(attempt, held_reply)) {
     return;
   }
   if (has_lock) {
-    executor_.execute_decision(transaction, attempt.request.kind == RequestKind::CommitTransaction);
+    executor_.execute_decision(attempt.request);
     queues_.wake_lock_queue(transaction);
+  } else if (attempt.request.kind == RequestKind::AbortTransaction) {
+    queues_.abort_prepares(transaction);
   }
   // Without a lock, the prepare and its decision may both be pending, and a failover would replay
   // only the prepare. Any request that needs the decision committed expedites it.
@@ -395,7 +453,7 @@ void RequestRules::run_confirmation(Attempt& attempt) {
   const bool has_lock = absl::c_any_of(attempt.request.transactions, [&](const TransactionId& id) {
     return locks.find_item(id) != nullptr;
   });
-  if (gate_.reserve_reply(attempt)) {
+  if (gate_.reserve_capacity(attempt, held_reply)) {
     replies_.send_reply_after_commit(
         attempt.get_address(),
         {.kind = ReplyKind::Committed, .outcome = has_lock ? ErrorCode::Conflict : ErrorCode::Ok},
@@ -406,11 +464,11 @@ void RequestRules::run_confirmation(Attempt& attempt) {
 void RequestRules::run_discard(Attempt& attempt) {
   std::vector<RequestId> ids;
   for (const TransactionId& transaction : attempt.request.transactions) {
-    if (latest_.get_kept_results().contains(transaction.request)) {
+    if (latest_.find_kept_result(transaction.request) != nullptr) {
       ids.push_back(transaction.request);
     }
   }
-  if (!ids.empty() && gate_.reserve_entry(attempt, AdmissionClass::Control)) {
+  if (!ids.empty() && gate_.reserve_capacity(attempt, control_entry)) {
     executor_.append_entry({.kind = EntryKind::DiscardResults, .detail = encode_to_string(ids)});
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "shard/request_gate.h"
@@ -12,7 +13,8 @@ class RequestRules {
  public:
   RequestRules(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
                const ShardState& state, Witness& witness, Executor& executor, WaitQueues& queues,
-               ReplyQueue& replies, RequestGate& gate)
+               ReplyQueue& replies, RequestGate& gate,
+               std::function<void(const Attempt&)> handle_subscription)
       : environment_(environment),
         raft_(raft),
         log_(raft.get_log()),
@@ -23,7 +25,8 @@ class RequestRules {
         executor_(executor),
         queues_(queues),
         replies_(replies),
-        gate_(gate) {}
+        gate_(gate),
+        handle_subscription_(std::move(handle_subscription)) {}
 
   // Precondition: the request is valid, and names the leader's term.
   void run_attempt(Attempt& attempt);
@@ -32,6 +35,9 @@ class RequestRules {
   void cancel_stale_record(const RequestId& id);
 
  private:
+  // As RequestGate::open_records and evaluate_attempt, also for a key scan.
+  bool open_read(Attempt& attempt);
+  std::optional<Evaluation> evaluate_read(Attempt& attempt, ReadPoint point = {});
   void run_causal_read(Attempt& attempt);
   // Returns true if the read waits. Otherwise adds to point the fast entries that it must see.
   bool await_fast_entries(Attempt& attempt, ReadPoint& point);
@@ -61,6 +67,7 @@ class RequestRules {
   RequestGate& gate_;
   std::vector<LogIndex> completed_indexes_;  // C3: pending fast entries reported as complete.
   std::vector<LogIndex> visible_indexes_;    // Those of them that the current read sees.
+  std::function<void(const Attempt&)> handle_subscription_;
 };
 
 }  // namespace tandemkv

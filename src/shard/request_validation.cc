@@ -7,7 +7,9 @@
 #include "common/check.h"
 #include "common/keys.h"
 #include "data/footprint.h"
+#include "wire/key_scan.h"
 #include "wire/operations.h"
+#include "wire/subscriptions.h"
 
 namespace tandemkv {
 namespace {
@@ -20,8 +22,22 @@ constexpr std::uint64_t creation_time_allowance_ms = std::uint64_t{1} << 51;
 constexpr std::uint64_t max_clock_difference_ms = std::uint64_t{1} << 42;  // 139 years.
 constexpr std::uint64_t max_sequence = std::uint64_t{1} << 62;
 
+Status validate_key_scan(const ClientRequest& request, const ClusterConfig& config,
+                         const Operation& operation) {
+  const Result<ScanCursor> start = find_scan_start(operation, config.shard_count);
+  if (start.is_ok() &&
+      (start->shard != request.shard ||
+       (request.kind != RequestKind::CausalRead && request.kind != RequestKind::StrongRead))) {
+    return make_error(invalid, "a key scan must be a read of shard {}", start->shard);
+  }
+  return start.get_status();
+}
+
 Status validate_operations(const ClientRequest& request, const ClusterConfig& config,
                            Operations operations) {
+  if (operations.front().kind == OperationKind::ScanKeys) [[unlikely]] {
+    return validate_key_scan(request, config, operations.front());
+  }
   std::string_view previous_key;
   for (const Operation& operation : operations) {
     if (operation.key != previous_key && request.shard != config.get_metadata_shard() &&
@@ -44,24 +60,41 @@ Status validate_operations(const ClientRequest& request, const ClusterConfig& co
              : Status{};
 }
 
+// T6. The part of a shard is the only holder of the transaction's lock there.
+bool has_valid_part_list(const ClientRequest& request) {
+  const std::vector<TransactionId>& parts = request.transactions;
+  const auto is_local = [&](const TransactionId& part) { return part.decider == request.shard; };
+  return parts.size() <= 1 ||
+         (parts.size() <= max_listed_part_count && parts.front().request.sequence != 0 &&
+          absl::c_count_if(parts, is_local) == 1 &&
+          absl::c_find_if(parts, is_local)->request == request.id);
+}
+
 }  // namespace
 
 Status validate_request(const ClientRequest& request, const ClusterConfig& config,
                         std::vector<Operation>& operations) {
   using enum RequestKind;
+  operations.clear();  // Those of an earlier request may point to freed bytes.
   const RequestKind kind = request.kind;
-  if (kind < CausalRead || kind > CloseClient) {
+  if (kind < CausalRead || kind > Subscribe) {
     return make_error(invalid, "request kind={} is out of range", kind);
   }
   const auto is_data_shard = [&](ShardId shard) { return shard < config.get_metadata_shard(); };
   const auto has_decider = [&](const TransactionId& id) { return is_data_shard(id.decider); };
   if (!absl::c_all_of(request.participants, is_data_shard) ||
       !absl::c_all_of(request.transactions, has_decider) ||
-      (kind >= Prepare && kind <= AbortTransaction && request.transactions.size() != 1) ||
+      (kind == Prepare && request.transactions.empty()) ||
+      ((kind == Prepare || kind == Witness) && !has_valid_part_list(request)) ||
+      ((kind == CommitTransaction || kind == AbortTransaction) &&
+       request.transactions.size() != 1) ||
       // A witness record with a transaction is replayed as a prepare (F2).
       (kind == StrongWrite && !request.transactions.empty()) ||
       (!request.participants.empty() && kind != StrongWrite && kind != Witness)) {
     return make_error(invalid, "the transaction of a request of kind={} is malformed", kind);
+  }
+  if (kind == Subscribe) [[unlikely]] {
+    return validate_subscription_update(request, config.shard_count);
   }
   if (!has_operations(kind)) {
     return {};

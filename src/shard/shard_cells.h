@@ -2,10 +2,12 @@
 
 #include <memory>
 #include <string_view>
+#include <utility>
 
-#include "data/effect_buffer.h"
 #include "data/effect_queue.h"
+#include "data/pending_versions.h"
 #include "raft/election.h"
+#include "shard/entry_buffer.h"
 #include "shard/shard_environment.h"
 
 namespace tandemkv {
@@ -26,6 +28,9 @@ class ShardCells final : public CandidateState {
   // True if add_effects leaves the cache alone.
   [[nodiscard]] bool is_deferring() const;
   void set_rank(LeaderRank rank) { rank_ = rank; }
+  // A leader's versions know the cells of its entries. They are null at a follower.
+  void set_versions(PendingVersions* versions) { versions_ = versions; }
+  [[nodiscard]] const PendingVersions* get_versions() const { return versions_; }
   // Discards all cells, and continues with those of another generation of the store.
   void reset_cells(std::uint32_t generation);
 
@@ -33,6 +38,9 @@ class ShardCells final : public CandidateState {
   // holds effects that are not in the log.
   void add_effects(LogIndex index, std::string_view effects,
                    std::unique_ptr<ByteBuffer> storage = nullptr);
+  // Takes the place of add_effects for the entries of run. Precondition: is_deferring().
+  void defer_entries(SharedRun run);
+  [[nodiscard]] bool has_deferred_entries() const { return !buffer_.is_empty(); }
   [[nodiscard]] const EffectQueue& get_queue() const { return queue_; }
   // Moves effects to the cache, and schedules the shard if more remain. Returns the work.
   std::size_t apply_slice(std::size_t max_work);
@@ -40,6 +48,7 @@ class ShardCells final : public CandidateState {
 
   bool prepare_to_lead() override;
   [[nodiscard]] bool is_ready_to_lead() const;
+  [[nodiscard]] bool is_leader_or_candidate() const { return is_candidate_; }
   // Call once per tick. is_following: another node is known to lead.
   void run_timers(bool is_following);
 
@@ -48,7 +57,24 @@ class ShardCells final : public CandidateState {
   void begin_write_back();
   void begin_freeze();
   [[nodiscard]] bool is_freezing() const { return is_freezing_; }
-  bool write_back_records(ByteBuffer& pairs, std::size_t max_record_count);
+  bool write_back_records(ByteBuffer& pairs, DeferredPairs& deferred_pairs,
+                          std::size_t max_record_count);
+  [[nodiscard]] bool has_entries_in_open_batch() const {
+    return buffer_store_batch_ == environment_.cache_account.open_store_batch;
+  }
+  // An estimate of the bytes that write_back_records has yet to append.
+  [[nodiscard]] std::size_t estimate_selected_bytes() const;
+  // A3: true if the replica cannot lead before write_back_records has returned true.
+  [[nodiscard]] bool is_awaiting_write_back() const {
+    return needs_cache() && buffer_.has_selection();
+  }
+
+  // This replica's part of CacheAccount::replay_bytes.
+  [[nodiscard]] std::int64_t get_replay_bytes() const {
+    return replay_bytes_ + cache_->get_replay_bytes();
+  }
+  // Call when the checkpoint of the last begin_write_back has stored the replica's metadata.
+  void release_replay_bytes() { add_replay_bytes(-std::exchange(captured_replay_bytes_, 0)); }
 
  private:
   [[nodiscard]] bool needs_cache() const {
@@ -58,14 +84,19 @@ class ShardCells final : public CandidateState {
   [[nodiscard]] bool can_apply_buffer() const;
   void replace_cache(std::string generation_prefix);
   void select_buffer();
+  void add_replay_bytes(std::int64_t byte_count);
+  void reserve_entry_replay();
 
   const ShardEnvironment& environment_;
   const ShardId shard_;
   std::unique_ptr<CellCache> cache_;
+  PendingVersions* versions_ = nullptr;
   EffectQueue queue_;
-  EffectBuffer buffer_;
-  // The effects since the last checkpoint that a recovery would not defer with today's placement.
-  std::size_t cached_effect_bytes_ = 0;
+  EntryBuffer buffer_;
+  // What the entries since the last begin_write_back would take in the buffer.
+  std::int64_t entry_replay_bytes_ = 0;
+  std::int64_t captured_replay_bytes_ = 0;  // What precedes that call, until it is released.
+  std::int64_t replay_bytes_ = 0;           // Without what cache_ has added, so it may be negative.
   // The last batch with effects of the buffer. Until it is durable, a load could miss them.
   StoreBatchNumber buffer_store_batch_ = 0;
   Instant candidacy_end_time_;

@@ -11,11 +11,10 @@
 #include "shard/commit_notices.h"
 #include "shard/counters.h"
 #include "shard/entry.h"
+#include "shard/fair_queue.h"
 #include "shard/shard_info_sender.h"
 #include "shard/shard_services.h"
-#include "shard/slice_scheduler.h"
-#include "shard/snapshot_limiter.h"
-#include "shard/stall_pacer.h"
+#include "shard/work_scheduler.h"
 #include "store/prefetcher.h"
 #include "store/record_store.h"
 
@@ -47,12 +46,10 @@ struct ShardEnvironment : RaftEnvironment {
   AdmissionControl& admission;
   CacheAccount& cache_account;
   CheckpointSignals& checkpoint_signals;
-  WaiterScheduler& waiter_scheduler;
-  SliceScheduler& slice_scheduler;
-  StallPacer& stall_pacer;
-  SnapshotLimiter& snapshot_limiter;
-  Pacer& expiry_scan_pacer;
+  WorkScheduler& work_scheduler;
+  FairQueue& fair_queue;
   MarkerListener& marker_listener;
+  const RetainedWal& retained_wal;
   Counters& counters;
   ScratchBuffers& scratch;
   ShardId metadata_shard;

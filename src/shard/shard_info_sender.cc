@@ -22,7 +22,8 @@ void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState
              .leader = replica.get_leader_node(),
              .view = view.position,
              .client_floor = client_floor,
-             .leaderless_ms = leaderless_ms},
+             .leaderless_ms = leaderless_ms,
+             .feature_level = view.position.is_set() ? replica.get_common_feature_level() : 0},
             view.position.is_set() ? view.get_voters() : map_.placement[to_integer(shard)]);
 }
 

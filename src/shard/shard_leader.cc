@@ -1,12 +1,14 @@
 #include "shard/shard_leader.h"
 
 #include "common/instrumentation.h"
+#include "shard/change_publisher.h"
 #include "shard/request_validation.h"
 
 namespace tandemkv {
 
 ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& raft,
-                         RaftLeader& leader, ShardState& state, Witness& witness)
+                         RaftLeader& leader, ShardState& state, Witness& witness,
+                         LogRetention& retention)
     : environment_(environment),
       raft_(raft),
       leader_(leader),
@@ -15,15 +17,25 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
       sliced_requests_(environment, raft.get_shard(), executor_, queues_),
       replies_(environment, raft, leader, state),
       gate_(environment, raft, leader, executor_, queues_, sliced_requests_, replies_),
-      rules_(environment, raft, leader, state, witness, executor_, queues_, replies_, gate_),
+      rules_(environment, raft, leader, state, witness, executor_, queues_, replies_, gate_,
+             [this, &retention](const Attempt& attempt) {
+               if (!publisher_) {
+                 publisher_ = std::make_unique<ChangePublisher>(
+                     environment_, raft_, leader_, replies_, expiry_scanner_, retention);
+               }
+               publisher_->handle_request(attempt.connection, attempt.request);
+             }),
       maintenance_(environment, raft, executor_),
-      expiry_scanner_(environment, state.get_cache(), executor_),
+      expiry_scanner_(environment, raft.get_shard(), executor_),
+      key_scanner_(environment, raft.get_shard(), executor_, state.get_committed(), queues_),
       snapshot_transfers_(environment, raft, leader, state),
       replay_(environment, raft, executor_, leader.get_votes()) {
   leader.start_term(std::max(executor_.get_latest().get_entry_epoch(), replay_.get_epoch()));
   replay_.replay_requests([&leader] { leader.append_first_view(); });
   leader.flush_log();
 }
+
+ShardLeader::~ShardLeader() = default;
 
 void ShardLeader::handle_request(ConnectionId connection, const ClientRequest& request,
                                  std::string_view encoded_request, Operations operations) {
@@ -40,6 +52,9 @@ void ShardLeader::run_timed_attempt(Attempt& attempt) {
   SlowRequestLog& log = environment_.counters.slow_requests;
   const Duration start_time = environment_.counters.read_coarse_clock();
   rules_.run_attempt(attempt);
+  if (publisher_) {
+    publisher_->expedite_new_entries();
+  }
   const Duration run_time = environment_.counters.read_coarse_clock() - start_time;
   if (log.is_slow(run_time)) [[unlikely]] {
     log.record_stall(environment_.clock.get_time(), attempt.request, run_time);
@@ -50,7 +65,9 @@ void ShardLeader::resume_waiter(Waiter& waiter) {
   const auto request = decode_trusted<ClientRequest>(waiter.encoded_request);
   std::vector<Operation>& operations = environment_.scratch.resumed_operations;
   operations.clear();
-  if (has_operations(request.kind)) {
+  if (sliced_requests_.has_evaluation(&waiter)) {
+    operations = sliced_requests_.get_operations();
+  } else if (has_operations(request.kind)) {
     decode_trusted_operations(request.operations, operations);
   }
   Attempt attempt{waiter.connection, request, waiter.encoded_request, operations, &waiter};
@@ -67,41 +84,74 @@ void ShardLeader::resume_waiter(Waiter& waiter) {
   queues_.erase_waiter(waiter.id);
 }
 
+Waiter* ShardLeader::pop_ready_waiter() {
+  if (Waiter* waiter = queues_.pop_waiter(queues_.ready_queue)) {
+    return waiter;
+  }
+  for (const WaitReason reason : {WaitReason::Backlog, WaitReason::LargeBacklog}) {
+    if (environment_.fair_queue.has_waiter(reason, raft_.get_shard()) &&
+        gate_.has_backlog_capacity(AdmissionClass::Causal, reason == WaitReason::LargeBacklog)) {
+      return queues_.find_waiter(environment_.fair_queue.pop_waiter(reason, raft_.get_shard()));
+    }
+  }
+  return nullptr;
+}
+
 void ShardLeader::run_ready_waiters() {
-  WaiterScheduler& scheduler = environment_.waiter_scheduler;
-  while (scheduler.has_budget()) {
-    Waiter* waiter = queues_.pop_waiter(queues_.ready_queue);
-    if (waiter == nullptr && !queues_.backlog_queue.empty() &&
-        gate_.has_backlog_capacity(AdmissionClass::Causal)) {
-      waiter = queues_.pop_waiter(queues_.backlog_queue);
-    }
-    if (waiter == nullptr && !queues_.large_write_queue.empty() &&
-        gate_.has_backlog_capacity(AdmissionClass::Causal) &&
-        environment_.admission.has_large_write_capacity()) {
-      waiter = queues_.pop_waiter(queues_.large_write_queue);
-    }
+  WorkScheduler& scheduler = environment_.work_scheduler;
+  while (scheduler.may_resume_waiter()) {
+    Waiter* const waiter = pop_ready_waiter();
     if (waiter == nullptr) {
       return;
     }
-    scheduler.record_resumption();
+    scheduler.record_resumption(attempt_work +
+                                waiter->encoded_request.size() / bytes_per_work_unit);
     resume_waiter(*waiter);
   }
   COVER_BRANCH("B2_waiter_budget_exhausted");
-  scheduler.schedule_shard(raft_.get_shard());
+  scheduler.schedule_waiters(raft_.get_shard());
+}
+
+void ShardLeader::wake_waiter(WaiterId id) {
+  queues_.ready_queue.push_back(id);
+  environment_.work_scheduler.schedule_waiters(raft_.get_shard());
+}
+
+void ShardLeader::refuse_waiter(const FairQueue::Item& item) {
+  const Waiter& waiter = *queues_.find_waiter(item.waiter_id);
+  const bool awaits_loop = item.reason == WaitReason::Turn ||
+                           (item.reason == WaitReason::Share && item.cost[WriteBytes] == 0);
+  gate_.refuse_request({waiter.connection, waiter.tag},
+                       awaits_loop ? RefusalReason::WaitQueue : RefusalReason::Backlog);
+  queues_.erase_waiter(waiter.id);
 }
 
 std::size_t ShardLeader::run_slice(std::size_t max_work) {
   executor_.release_entries();
-  return replay_.is_complete() ? sliced_requests_.run_slice(
-                                     max_work, [this](Waiter& waiter) { resume_waiter(waiter); },
-                                     [this] { run_ready_waiters(); })
-                               : replay_.run_slice(max_work);
+  if (!replay_.is_complete()) {
+    return replay_.run_slice(max_work);
+  }
+  const std::size_t work = (is_expiry_due() ? expiry_scanner_.run_slice(max_work / 2 + 1) : 0) +
+                           key_scanner_.run_slice(max_work / 2 + 1) +
+                           (publisher_ ? publisher_->run_slice(max_work / 2) : 0);
+  return work + sliced_requests_.run_slice(
+                    max_work - std::min(work, max_work / 2),
+                    [this](Waiter& waiter) { resume_waiter(waiter); },
+                    [this] { run_ready_waiters(); });
+}
+
+bool ShardLeader::is_expiry_due() const {
+  return expiry_scanner_.is_due() && leader_.is_serving() && !leader_.is_paused() &&
+         !is_damaged(raft_.get_condition()) && get_hash_conflict().empty();
 }
 
 void ShardLeader::handle_commit() {
   executor_.release_entries();
   replies_.handle_commit();
   rules_.handle_commit();
+  if (publisher_) {
+    publisher_->handle_commit();
+  }
   if (!queues_.get_waiters().empty()) {
     queues_.wake_commit_queue(raft_.get_commit_index());
     run_ready_waiters();
@@ -127,7 +177,13 @@ void ShardLeader::admit_requests() {
 
 void ShardLeader::run_timers() {
   snapshot_transfers_.run_timers();
-  sliced_requests_.resume_postponed_requests();
+  sliced_requests_.run_timers();
+  key_scanner_.run_timers();
+  if (publisher_ && publisher_->has_streams()) {
+    publisher_->run_timers();
+  } else {
+    publisher_ = nullptr;
+  }
   queues_.expire_waiters([&](const Waiter& waiter) {
     COVER_BRANCH("B2_waiter_timed_out");
     SlowRequestLog& log = environment_.counters.slow_requests;
@@ -137,12 +193,13 @@ void ShardLeader::run_timers() {
     }
     replies_.send_reply({waiter.connection, waiter.tag}, {.kind = ReplyKind::TimedOut});
   });
+  queues_.wake_commit_queue(raft_.get_commit_index());  // See Executor::expire_record.
   run_ready_waiters();
   if (leader_.is_serving() && !leader_.is_paused()) {
     maintenance_.run_timers();
-    if (!is_damaged(raft_.get_condition()) && get_hash_conflict().empty()) {
-      expiry_scanner_.run_timers();
-    }
+  }
+  if (is_expiry_due()) {
+    environment_.work_scheduler.schedule_slice(raft_.get_shard());
   }
 }
 
@@ -151,6 +208,9 @@ void ShardLeader::interrupt_requests() {
     replies_.redirect_request({waiter.connection, waiter.tag}, ReplyKind::NotLeader);
   }
   replies_.interrupt_replies();
+  if (publisher_) {
+    publisher_->end_streams();
+  }
 }
 
 void ShardLeader::pause_writes(Duration duration) {

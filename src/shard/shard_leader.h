@@ -1,6 +1,8 @@
 #pragma once
 
 #include "shard/expiry_scanner.h"
+#include "shard/key_scanner.h"
+#include "shard/log_retention.h"
 #include "shard/maintenance.h"
 #include "shard/replay.h"
 #include "shard/request_rules.h"
@@ -8,13 +10,16 @@
 
 namespace tandemkv {
 
+class ChangePublisher;
+
 // What a replica runs on top of a RaftLeader for one term: the failover, client requests,
 // background entries and snapshot transfers.
 class ShardLeader {
  public:
   // Starts the failover (F2, F3). Precondition: state has applied every committed entry.
   ShardLeader(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
-              ShardState& state, Witness& witness);
+              ShardState& state, Witness& witness, LogRetention& retention);
+  ~ShardLeader();
 
   // As Replica::handle_request, for the leader's own term.
   void handle_request(ConnectionId connection, const ClientRequest& request,
@@ -22,11 +27,11 @@ class ShardLeader {
   void cancel_stale_record(const RequestId& id) { rules_.cancel_stale_record(id); }
 
   // Prefetches the members that most requests use.
-  void prefetch_members() const {
-    prefetch_bytes(this, sizeof(Executor));
-    prefetch_line(&queues_.ready_queue);
-    prefetch_bytes(&sliced_requests_, sizeof(SlicedRequests) + sizeof(ReplyQueue) +
-                                          sizeof(RequestGate) + sizeof(RequestRules));
+  void prefetch_members(PrefetchList& list) const {
+    list.add_bytes(this, 1);
+    list.add_object(executor_);
+    list.add_object(queues_.ready_queue);
+    list.add_members(sliced_requests_, rules_);
   }
 
   // Call after the committed entries have been applied.
@@ -35,8 +40,11 @@ class ShardLeader {
   void handle_time_change();
   // Call when the leader starts to serve, confirms an epoch or ends a pause.
   void admit_requests();
-  // Resumes requests while the WaiterScheduler has budget, and schedules the shard if more remain.
+  // Resumes requests while the WorkScheduler has budget, and schedules the shard if more remain.
   void run_ready_waiters();
+  // For the items that the FairQueue has removed.
+  void wake_waiter(WaiterId id);
+  void refuse_waiter(const FairQueue::Item& item);
   // As Replica::run_slice. Call after ShardState::apply_effect_slice.
   std::size_t run_slice(std::size_t max_work);
   void run_timers();
@@ -63,11 +71,14 @@ class ShardLeader {
 
  private:
   void run_timed_attempt(Attempt& attempt);
+  [[nodiscard]] bool is_expiry_due() const;
+  Waiter* pop_ready_waiter();
   void resume_waiter(Waiter& waiter);
 
   const ShardEnvironment& environment_;
   const RaftState& raft_;
   RaftLeader& leader_;
+  std::unique_ptr<ChangePublisher> publisher_;  // Null while the shard has no subscriber.
   Executor executor_;
   WaitQueues queues_;
   SlicedRequests sliced_requests_;
@@ -76,6 +87,7 @@ class ShardLeader {
   RequestRules rules_;
   Maintenance maintenance_;
   ExpiryScanner expiry_scanner_;
+  KeyScanner key_scanner_;
   SnapshotTransfers snapshot_transfers_;
   Replay replay_;
 };

@@ -2,14 +2,18 @@
 
 // The limits and signals that the replicas of one worker share.
 
+#include <algorithm>
+#include <array>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "common/config.h"
-#include "common/pacer.h"
-#include "common/shard_queue.h"
+#include "raft/peer_channel.h"
 
 namespace tandemkv {
+
+enum class ReplicaRole : std::uint8_t { Leader, Follower };
 
 // What replicas and the checkpointer tell each other.
 class CheckpointSignals {
@@ -18,45 +22,42 @@ class CheckpointSignals {
   // Returns true once after any number of requests.
   bool take_request() { return std::exchange(is_requested_, false); }
 
-  // A paced checkpoint can keep a store batch open for seconds.
+  // A paced checkpoint can take many seconds for a shard, and keep a store batch open as long.
   void request_batch_submission() { is_submission_requested_ = true; }
+  [[nodiscard]] bool has_submission_request() const { return is_submission_requested_; }
   bool take_submission_request() { return std::exchange(is_submission_requested_, false); }
 
-  // Dirty records fill the cache, so the node takes no entries until a checkpoint makes room.
-  [[nodiscard]] bool is_cache_exhausted() const { return is_cache_exhausted_; }
-  void set_cache_exhausted(bool is_exhausted) { is_cache_exhausted_ = is_exhausted; }
+  // B8: the bytes of entries per second that this node may append to the logs of all limited shards
+  // together. It is unlimited_write_rate if there is none.
+  [[nodiscard]] std::uint64_t get_write_rate() const { return write_rate_; }
+  [[nodiscard]] bool is_shard_limited(ShardId shard) const {
+    return std::ranges::binary_search(limited_shards_, shard);
+  }
+  // limited_shards is sorted.
+  void set_write_rate(std::uint64_t rate, std::vector<ShardId> limited_shards) {
+    write_rate_ = rate;
+    limited_shards_ = std::move(limited_shards);
+  }
+
+  // B8: the node takes no entries in role until its checkpoint makes progress.
+  [[nodiscard]] bool is_at_limit(ReplicaRole role) const { return is_at_limit_[to_integer(role)]; }
+  void set_at_limit(ReplicaRole role, bool is_at_limit) {
+    is_at_limit_[to_integer(role)] = is_at_limit;
+  }
 
  private:
   bool is_requested_ = false;
   bool is_submission_requested_ = false;
-  bool is_cache_exhausted_ = false;
+  std::array<bool, 2> is_at_limit_{};
+  std::uint64_t write_rate_ = unlimited_write_rate;
+  std::vector<ShardId> limited_shards_;
 };
 
-// B2: bounds the waiting requests that resume in one loop iteration. A full wait queue would
-// otherwise delay heartbeats beyond failure_timeout. Shards that have more take turns.
-class WaiterScheduler {
+class RetainedWal {
  public:
-  explicit WaiterScheduler(const ClusterConfig& config)
-      : settings_(config.settings), ready_shards_(config.get_metadata_shard()) {}
-
-  // Renews the budget, and calls resume_waiters(shard) for the scheduled shards while it lasts.
-  void run_turns(const auto& resume_waiters) {
-    remaining_count_ = settings_.max_shard_waiting_requests / 16 + 1;
-    while (has_budget() && has_scheduled_shard()) {
-      resume_waiters(ready_shards_.pop_shard());
-    }
-  }
-
-  [[nodiscard]] bool has_budget() const { return remaining_count_ > 0; }
-  // Precondition: has_budget().
-  void record_resumption() { --remaining_count_; }
-  void schedule_shard(ShardId shard) { ready_shards_.push_shard(shard); }
-  [[nodiscard]] bool has_scheduled_shard() const { return ready_shards_.get_size() > 0; }
-
- private:
-  const Settings& settings_;
-  ShardQueue ready_shards_;
-  std::size_t remaining_count_ = 0;
+  virtual ~RetainedWal() = default;
+  // W1: a follower can get this entry and all later ones. Precondition: shard has a replica here.
+  [[nodiscard]] virtual bool has_entry(ShardId shard, LogIndex index) const = 0;
 };
 
 class MarkerListener {

@@ -24,15 +24,31 @@ void ShardState::update_reservations() {
 
 std::span<const Entry> ShardState::decode_entries() {
   constexpr std::size_t max_prefetched_bytes = 8 * kibibyte;
-  const bool is_deferring = cells_.is_deferring();
+  const PendingVersions* const versions = cells_.get_versions();
+  const bool needs_lookups = versions == nullptr && !cells_.is_deferring();
+  PrefetchList& list = environment_.scratch.prefetcher.get_list();
   LogIndex run_end = 0;
   const std::string_view run =
       raft_.get_log().get_run(applied_index_ + 1, raft_.get_commit_index(), run_end).entries;
-  prefetch_bytes(run.data(), std::min(run.size(), max_prefetched_bytes));
+  if (cells_.is_deferring()) {
+    raft_.get_log().prefetch_headers(run.data(), applied_index_ + 1,
+                                     std::min(run_end, applied_index_ + Prefetcher::capacity));
+  } else {
+    list.add_bytes(run.data(), std::min(run.size(), max_prefetched_bytes));
+  }
   std::vector<Entry>& entries = environment_.scratch.entries;
   Prefetcher& prefetcher = environment_.scratch.prefetcher;
   entries.clear();
-  witness_.get_records().prefetch_index();
+  witness_.get_records().prefetch_index(list);
+  witness_.get_records().prefetch_items(list);
+  if (versions != nullptr) {
+    versions->prefetch_oldest(std::min<std::size_t>(run_end - applied_index_, Prefetcher::capacity),
+                              list);
+  }
+  if (versions != nullptr || needs_lookups) {
+    get_cache().prefetch_members(list);
+  }
+  list.prefetch_ranges();
   for (Decoder decoder(run);
        !decoder.is_at_end() && !prefetcher.is_full() && entries.size() < Prefetcher::capacity;) {
     std::string_view bytes;
@@ -40,15 +56,24 @@ std::span<const Entry> ShardState::decode_entries() {
     Entry& entry = entries.emplace_back();
     CHECK_INVARIANT(decode_fields(bytes, entry), "an entry after index={} is malformed",
                     applied_index_);
-    committed_.prefetch_client(entry.id.client);
-    if (!is_deferring) {
+    committed_.prefetch_client(entry.id.client, list);
+    if (entry.kind == EntryKind::Prepare || entry.kind == EntryKind::Decision) {
+      committed_.get_locks().prefetch_index(list);
+      committed_.get_locks().prefetch_items(list);
+    }
+    if (needs_lookups && entry.effects.size() <= max_prefetched_bytes) {
       visit_effects(entry.effects, [&](const Effect& effect, bool /*is_new_record*/) {
         prefetcher.add_target(get_cache().get_table(), effect.key, effect.cell_name);
       });
     }
+    if (entry.kind == EntryKind::Marker) {
+      break;  // The buffer must have no later entry when the marker is applied.
+    }
   }
-  for (const Entry& entry : entries) {
-    committed_.prefetch_completions(entry.id.client);
+  if (needs_lookups) {
+    get_cache().prefetch_dirty_list(list);
+  } else if (versions != nullptr) {
+    versions->prefetch_commits(applied_index_ + entries.size(), list);
   }
   prefetcher.prefetch_targets();
   return entries;
@@ -65,10 +90,12 @@ void ShardState::delete_result_records(std::vector<LogIndex>& freed_results) {
   cells_.add_effects(applied_index_, view, std::move(effects));
 }
 
-void ShardState::apply_entry(const Entry& entry) {
+void ShardState::apply_entry(const Entry& entry, bool is_deferred) {
   std::vector<LogIndex>& freed_results = environment_.scratch.freed_results;
   committed_.apply_entry(entry, ++applied_index_, &freed_results);
-  cells_.add_effects(applied_index_, entry.effects);
+  if (!is_deferred) {
+    cells_.add_effects(applied_index_, entry.effects);
+  }
   if (!freed_results.empty()) [[unlikely]] {
     delete_result_records(freed_results);
   }
@@ -89,8 +116,16 @@ void ShardState::apply_entries() {
     return;
   }
   while (applied_index_ < raft_.get_commit_index()) {
-    for (const Entry& entry : decode_entries()) {
-      apply_entry(entry);
+    const std::span<const Entry> entries = decode_entries();
+    const bool is_deferred = cells_.is_deferring();
+    const auto has_effects = [](const Entry& entry) { return !entry.effects.empty(); };
+    if (is_deferred &&
+        (cells_.has_deferred_entries() || std::ranges::any_of(entries, has_effects))) {
+      cells_.defer_entries(
+          raft_.get_log().share_run(applied_index_ + 1, applied_index_ + entries.size()));
+    }
+    for (const Entry& entry : entries) {
+      apply_entry(entry, is_deferred);
     }
   }
   advance_cached_index();
@@ -108,7 +143,7 @@ void ShardState::advance_cached_index() {
   if (!cells_.get_queue().is_empty()) {
     COVER_BRANCH("U6_effects_queued");
     cached_index_ = cells_.get_queue().get_first_index() - 1;
-    environment_.slice_scheduler.schedule_shard(raft_.get_shard());
+    environment_.work_scheduler.schedule_slice(raft_.get_shard());
   }
 }
 
@@ -168,6 +203,17 @@ void ShardState::replace_state(StoreBatch batch, ShardMetadata metadata,
     // A checkpoint in progress may add cells to the old generation, so its end deletes them again.
     environment_.store.write_batch({.deleted_ranges = {get_stale_range()}}, [] {});
   });
+}
+
+StoreBatch ShardState::discard_cells() {
+  generation_ = environment_.store.allocate_generation(generation_);
+  cells_.reset_cells(generation_);
+  cached_index_ = checkpoint_index_ = applied_index_;
+  has_stale_generation_ = true;  // As in replace_state.
+  StoreBatch batch{.deleted_ranges = {get_stale_range()}};
+  encode_fields(batch.pairs, StorePair{get_shard_metadata_key(raft_.get_shard()),
+                                       encode_to_string(get_metadata())});
+  return batch;
 }
 
 void ShardState::recover_record(std::string_view payload) {

@@ -73,6 +73,9 @@ class ShardState {
   // Freezes the log, writes batch and metadata to the store, and then installs the metadata.
   // The cells may reflect entries up to newest_cell_index.
   void replace_state(StoreBatch batch, ShardMetadata metadata, LogIndex newest_cell_index);
+  // W4: continues in an empty generation, and keeps the log and the control state. The caller
+  // writes the result at once, together with the condition Diverged.
+  [[nodiscard]] StoreBatch discard_cells();
 
   // Recovery calls these in order.
   void recover_metadata(const ShardMetadata& metadata) { install_metadata(metadata); }
@@ -83,7 +86,7 @@ class ShardState {
   void install_metadata(const ShardMetadata& metadata);
   // Returns some of the unapplied committed entries, and prefetches their cells.
   std::span<const Entry> decode_entries();
-  void apply_entry(const Entry& entry);
+  void apply_entry(const Entry& entry, bool is_deferred);
   void advance_cached_index();
   void update_reservations();
   // R9: deletes the records of freed_results, and clears it.

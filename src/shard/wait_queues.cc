@@ -5,7 +5,7 @@
 namespace tandemkv {
 
 Waiter& WaitQueues::add_waiter(ConnectionId connection, const ClientRequest& request,
-                               std::string_view encoded_request) {
+                               std::string_view encoded_request, std::size_t operation_count) {
   Waiter& waiter = waiters_.try_emplace(waiters_.end(), ++last_id_)->second;
   waiter.id = last_id_;
   waiter.connection = connection;
@@ -14,10 +14,15 @@ Waiter& WaitQueues::add_waiter(ConnectionId connection, const ClientRequest& req
   if (request.id.sequence != 0) {
     request_ids_.insert(request.id);
   }
+  if (request.kind == RequestKind::Prepare) {
+    waiter.transaction = request.transactions.front();
+    prepares_.emplace(request.transactions.front(), waiter.id);
+  }
   waiter.encoded_request = encoded_request;
   waiter.arrival_time = clock_.get_time();
-  waiter.reservation = budget_.reserve_bytes(get_waiting_pool(encoded_request.size()),
-                                             2 * sizeof(Waiter) + encoded_request.size());
+  waiter.reservation =
+      budget_.reserve_bytes(get_waiting_pool(operation_count, encoded_request.size()),
+                            2 * sizeof(Waiter) + encoded_request.size());
   const std::chrono::milliseconds timeout(std::min(request.timeout_ms, max_leader_wait_ms));
   deadlines_.emplace(waiter.arrival_time + timeout, waiter.id);
   return waiter;
@@ -28,7 +33,34 @@ void WaitQueues::erase_waiter(WaiterId id) {
   if (const RequestId& request_id = waiter->second.request_id; request_id.sequence != 0) {
     request_ids_.erase(request_ids_.find(request_id));
   }
+  if (const std::optional<TransactionId>& transaction = waiter->second.transaction) {
+    prepares_.erase({*transaction, id});
+  }
+  if (waiter->second.next_rival != 0) {
+    ready_queue.push_back(waiter->second.next_rival);
+  } else if (const std::optional<std::uint64_t> hash = waiter->second.contended_cell_hash) {
+    last_rivals_.erase(*hash);
+  }
   waiters_.erase(waiter);
+}
+
+bool WaitQueues::follow_rival(Waiter& waiter, std::uint64_t cell_hash) {
+  if (waiter.contended_cell_hash) {
+    return false;
+  }
+  waiter.contended_cell_hash = cell_hash;
+  Waiter* const predecessor = find_waiter(std::exchange(last_rivals_[cell_hash], waiter.id));
+  if (predecessor != nullptr) {
+    predecessor->next_rival = waiter.id;
+  }
+  return predecessor != nullptr;
+}
+
+void WaitQueues::abort_prepares(const TransactionId& transaction) {
+  for (auto item = prepares_.lower_bound({transaction, 0});
+       item != prepares_.end() && item->first == transaction; ++item) {
+    waiters_.at(item->second).is_aborted = true;
+  }
 }
 
 void WaitQueues::wake_admission_queue() {
@@ -82,15 +114,12 @@ void WaitQueues::expire_waiters(const std::function<void(const Waiter&)>& handle
       erase_waiter(waiter->first);
     }
   }
-  const std::size_t id_count = admission_queue.size() + backlog_queue.size() +
-                               large_write_queue.size() + commit_queue.size() + lock_queue.size() +
-                               time_queue.size();
+  const std::size_t id_count =
+      admission_queue.size() + commit_queue.size() + lock_queue.size() + time_queue.size();
   if (id_count > 2 * waiters_.size()) {
     const auto is_gone = [&](WaiterId id) { return !waiters_.contains(id); };
     const auto is_item_gone = [&](const auto& item) { return is_gone(item.second); };
     std::erase_if(admission_queue, is_gone);
-    std::erase_if(backlog_queue, is_gone);
-    std::erase_if(large_write_queue, is_gone);
     absl::erase_if(commit_queue, is_item_gone);
     absl::erase_if(time_queue, is_item_gone);
     std::erase_if(lock_queue, is_item_gone);

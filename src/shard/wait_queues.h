@@ -16,12 +16,13 @@
 #include "common/config.h"
 #include "runtime/memory_budget.h"
 #include "shard/cluster_clock.h"
+#include "shard/fair_queue.h"
 #include "store/cell_cache.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
 
-using WaiterId = std::uint64_t;
+class KeyPage;
 
 // A request that has not executed yet.
 struct Waiter {
@@ -34,17 +35,26 @@ struct Waiter {
   bool has_awaited_fast_entries = false;  // C3: a causal read waits for them only once.
   bool has_failed_load = false;           // D1: the store could not read one of its records.
   RecordPins pins;
+  std::shared_ptr<KeyPage> key_page;  // K1: set once a key scan has its candidates.
   std::optional<Reservation> reservation;
+  RequestCost paid_cost{};
+  std::optional<FairQueue::Ticket> ticket;
+  // See WaitQueues::follow_rival.
+  std::optional<std::uint64_t> contended_cell_hash;
+  WaiterId next_rival = 0;
+  std::optional<TransactionId> transaction;  // Set for a prepare.
+  bool is_aborted = false;                   // T7: the abort of transaction has arrived.
 };
 
-// B2: the waiting requests of one leader, each with a deadline. A waiter is in one queue at a time.
-// Queues hold ids, and skip those of waiters that have timed out.
+// B2: the waiting requests of one leader, each with a deadline. A waiter is in one queue at a time,
+// here or in the worker's FairQueue. Queues hold ids, and skip those of waiters that have timed
+// out.
 class WaitQueues {
  public:
   WaitQueues(const Clock& clock, MemoryBudget& budget) : clock_(clock), budget_(budget) {}
 
   Waiter& add_waiter(ConnectionId connection, const ClientRequest& request,
-                     std::string_view encoded_request);
+                     std::string_view encoded_request, std::size_t operation_count);
   void erase_waiter(WaiterId id);
   // Returns null if the waiter has timed out.
   Waiter* find_waiter(WaiterId id) {
@@ -60,6 +70,13 @@ class WaitQueues {
   [[nodiscard]] const std::map<WaiterId, Waiter>& get_waiters() const { return waiters_; }
   [[nodiscard]] bool has_request(const RequestId& id) const { return request_ids_.contains(id); }
 
+  // T7: the prepares that wait to lock one cell form a chain, so that a decision resumes only the
+  // first. Returns true if waiter, which joins at most one chain, now waits for its predecessor's
+  // end.
+  bool follow_rival(Waiter& waiter, std::uint64_t cell_hash);
+  // Sets is_aborted in each waiting prepare of transaction.
+  void abort_prepares(const TransactionId& transaction);
+
   // These move ids to the ready queue.
   void wake_admission_queue();
   void wake_commit_queue(LogIndex commit_index);
@@ -72,10 +89,9 @@ class WaitQueues {
   void expire_waiters(const std::function<void(const Waiter&)>& handle_timeout);
 
   std::deque<WaiterId> ready_queue;
-  std::vector<WaiterId> admission_queue;   // For the first view, an epoch or the end of a pause.
-  std::deque<WaiterId> backlog_queue;      // B1: writes that wait for commits to free capacity.
-  std::deque<WaiterId> large_write_queue;  // B1. Smaller writes pass these.
+  std::vector<WaiterId> admission_queue;  // For the first view, an epoch or the end of a pause.
   absl::btree_multimap<LogIndex, WaiterId> commit_queue;
+  std::deque<WaiterId> scan_queue;                    // For the KeyScanner.
   std::multimap<TransactionId, WaiterId> lock_queue;  // T3: by the holder of the lock.
   // X3: by the deadline that is within the time bounds, or 0 to wait for precise bounds.
   absl::btree_multimap<std::int64_t, WaiterId> time_queue;
@@ -87,7 +103,9 @@ class WaitQueues {
   MemoryBudget& budget_;
   WaiterId last_id_ = 0;
   std::map<WaiterId, Waiter> waiters_;
-  absl::btree_multiset<RequestId> request_ids_;  // Of the waiters that have one.
+  absl::btree_multiset<RequestId> request_ids_;           // Of the waiters that have one.
+  absl::btree_map<std::uint64_t, WaiterId> last_rivals_;  // By contended_cell_hash.
+  absl::btree_set<std::pair<TransactionId, WaiterId>> prepares_;
   std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
 };
 

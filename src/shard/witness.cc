@@ -5,6 +5,7 @@
 #include "common/instrumentation.h"
 #include "data/footprint.h"
 #include "raft/wal_records.h"
+#include "wire/collection_arguments.h"
 
 namespace tandemkv {
 namespace {
@@ -73,6 +74,11 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   if (const SlowReason reason = check_stamp(request, replica); reason != SlowReason::None) {
     return reason;
   }
+  // Q2: a vote could carry the record to a candidate that cannot decode it.
+  if (!committed.has_extensions() && has_collection_operation(operations) &&
+      replica.get_common_feature_level() < collection_feature_level) {
+    return SlowReason::OldView;
+  }
   if (committed.find_request(request.id).state != RequestState::New) {
     return SlowReason::AlreadyResolved;
   }
@@ -90,26 +96,29 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   // X5: a replay runs at the time at which the witnesses received the request.
   ClientRequest timed_request = request;
   timed_request.witness_time_ms = time.latest_ms;
+  // Release 0.2 cannot decode a record that has these fields.
+  timed_request.client_time_ms = 0;
+  timed_request.settings_version_bound = 0;
   ByteBuffer& encoded_request = environment_.scratch.encoded_record;
   encoded_request.clear_contents();
   encode_fields(encoded_request, timed_request);
-  add_record(encoded_request.get_view(),
+  add_record(timed_request, operations, encoded_request.get_view(),
              environment_.clock.get_time() + environment_.settings.witness_report_delay,
              fast_index);
   environment_.group_commit.append_record(WalWitness{shard_, encoded_request.get_view()});
   return SlowReason::None;
 }
 
-void Witness::add_record(std::string_view encoded_request, Instant report_time,
+void Witness::add_record(const ClientRequest& request, Operations operations,
+                         std::string_view encoded_request, Instant report_time,
                          LogIndex fast_index) {
-  const auto request = decode_trusted<ClientRequest>(encoded_request);
   drop_record(request.id);
   reservation_.set_byte_count(reservation_.get_byte_count() + sizeof(WitnessRecord) +
                               encoded_request.size());
-  const auto offset = static_cast<std::size_t>(request.operations.data() - encoded_request.data());
-  records_.insert_item(
-      request.id, {std::string(encoded_request), offset, request.operations.size(), request.view,
-                   request.witness_time_ms, report_time, fast_index});
+  records_.insert_item(request.id,
+                       {std::string(encoded_request), request.view, request.witness_time_ms,
+                        report_time, fast_index},
+                       operations);
 }
 
 void Witness::drop_record(const RequestId& id) {
@@ -147,7 +156,7 @@ void Witness::recover_record(std::string_view encoded_request, const ControlStat
   const auto request = decode_trusted<ClientRequest>(encoded_request);
   if (request.view >= committed.get_view().position &&
       committed.find_request(request.id).state == RequestState::New) {
-    add_record(encoded_request, environment_.clock.get_time(), 0);
+    add_record(request, {}, encoded_request, environment_.clock.get_time(), 0);
   }
 }
 

@@ -12,15 +12,13 @@ namespace tandemkv {
 
 struct WitnessRecord {
   std::string request;  // The encoded ClientRequest.
-  std::size_t operations_offset = 0;
-  std::size_t operations_size = 0;
   Position view;
   std::int64_t time_ms = 0;  // ClientRequest::witness_time_ms.
   Instant report_time;       // S4: when to report the record to the leader.
   LogIndex fast_index = 0;   // At the leader, the record's entry.
 
   [[nodiscard]] std::string_view get_operations() const {
-    return std::string_view(request).substr(operations_offset, operations_size);
+    return decode_trusted<ClientRequest>(request).operations;
   }
 };
 
@@ -55,7 +53,8 @@ class Witness final : public VoteRecordSource {
                                        const RaftState& replica) const;
   [[nodiscard]] SlowReason check_footprint(const ClientRequest& request,
                                            Operations operations) const;
-  void add_record(std::string_view encoded_request, Instant report_time, LogIndex fast_index);
+  void add_record(const ClientRequest& request, Operations operations,
+                  std::string_view encoded_request, Instant report_time, LogIndex fast_index);
 
   const ShardEnvironment& environment_;
   const ShardId shard_;

@@ -5,6 +5,7 @@
 
 #include "common/instrumentation.h"
 #include "common/keys.h"
+#include "common/prefetch.h"
 #include "store/store_keys.h"
 #include "wire/codec.h"
 
@@ -26,8 +27,8 @@ bool is_in_use(const Record& record) { return record.pin_count > 0; }
 
 CellCache::CellCache(RecordStore& store, CacheAccount& account, std::string generation_prefix,
                      bool is_store_empty)
-    : store_(store),
-      account_(account),
+    : account_(account),
+      store_(store),
       generation_prefix_(std::move(generation_prefix)),
       is_fully_cached_(is_store_empty) {}
 
@@ -60,17 +61,19 @@ Cell& CellCache::get_cell(Record& record, std::string_view name) {
   return cell;
 }
 
-void CellCache::write_cell(Record& record, std::string_view name, std::string_view value) {
-  Cell& cell = get_cell(record, name);
+void CellCache::write_cell(Record& record, Cell& cell, std::string_view value) {
+  mark_dirty(record);
   if (is_freezing_ || !slot_deletions_.is_empty() || !selected_slot_deletions_.empty())
       [[unlikely]] {
     prepare_overwrite(record, cell);
   }
   watched_write_count_ += record.is_watched ? 1 : 0;
   change_memory_bytes(record, cell.get_value().size(), value.size());
-  account_.replay_bytes -= cell.is_dirty ? static_cast<std::int64_t>(cell.get_memory_bytes()) : 0;
+  // During a write-back, a dirty value may belong to the checkpoint, which releases its bytes.
+  const std::size_t old_bytes =
+      cell.is_dirty && count_selected_records() == 0 ? cell.get_memory_bytes() : 0;
   cell.set_value(value);
-  account_.replay_bytes += static_cast<std::int64_t>(cell.get_memory_bytes());
+  change_replay_bytes(old_bytes, cell.get_memory_bytes());
   cell.is_written = true;
   cell.is_dirty = true;
   cell.freeze_parity = freeze_parity_;
@@ -94,9 +97,12 @@ void CellCache::mark_dirty(Record& record) {
   if (!record.is_dirty) {
     record.is_dirty = true;
     dirty_records_.push_back(&record);
-    account_.replay_bytes += static_cast<std::int64_t>(get_empty_record_bytes(record));
+    change_replay_bytes(0, get_empty_record_bytes(record));
     dirty_bytes_ += record.memory_bytes;
     account_.dirty_bytes += record.memory_bytes;
+    if (observer_ != nullptr) [[unlikely]] {
+      observer_->add_record(record);
+    }
   }
 }
 
@@ -119,6 +125,19 @@ std::string_view CellCache::get_loaded_end(const Record& record, std::string_vie
   const std::string* const end =
       names != loaded_names_.end() ? names->second.find_end(name) : nullptr;
   return end != nullptr ? std::string_view(*end) : name;
+}
+
+KeyRange CellCache::find_unloaded_names(const Record& record, std::string_view end_name) const {
+  KeyRange gap{"", std::string(record.is_complete ? "" : end_name)};
+  if (const auto names = loaded_names_.find(&record); names != loaded_names_.end()) {
+    const auto& ranges = names->second.get_ranges();
+    auto next = ranges.lower_bound(gap.end);
+    if (next != ranges.begin() && std::prev(next)->second >= gap.end) {
+      gap.end = (--next)->first;
+    }
+    gap.begin = next != ranges.begin() ? std::prev(next)->second : "";
+  }
+  return gap;
 }
 
 void CellCache::set_store_prefix(std::string_view key) {
@@ -279,19 +298,37 @@ void CellCache::truncate_slice(Record& record, std::string_view first_name) {
   }
 }
 
+bool CellCache::is_evictable(const Record& record) const {
+  return !record.is_dirty && record.newest_version < first_live_version && !is_in_use(record) &&
+         is_stored(record);
+}
+
+bool CellCache::report_next_record() {
+  if (unreported_count_ == 0) {
+    return false;
+  }
+  if (const Record& record = *clock_queue_[--unreported_count_]; !is_evictable(record)) {
+    observer_->add_record(record);
+  }
+  return true;
+}
+
 bool CellCache::evict_records(std::size_t max_record_count) {
   bool has_progress = false;
   for (std::size_t count = std::min(max_record_count, clock_queue_.size()); count > 0; --count) {
     prefetch_line(clock_queue_[std::min(eviction_prefetch_distance, clock_queue_.size() - 1)]);
     Record& record = *clock_queue_.front();
     clock_queue_.pop_front();
-    const bool is_evictable = !record.is_dirty && record.newest_version < first_live_version &&
-                              !is_in_use(record) && is_stored(record);
-    has_progress |= is_evictable;
-    if (is_evictable && !std::exchange(record.is_referenced, false)) {
+    if (unreported_count_ > 0) [[unlikely]] {
+      --unreported_count_;
+      observer_->add_record(record);
+    }
+    has_progress |= is_evictable(record);
+    if (is_evictable(record) && !std::exchange(record.is_referenced, false)) {
       if (record.cells.has_several_chunks()) {
         erase_tail(record);
         clock_queue_.push_front(&record);
+        unreported_count_ += unreported_count_ > 0 ? 1 : 0;
         break;
       }
       erase_record(record);
@@ -319,6 +356,9 @@ void CellCache::erase_tail(Record& record) {
 
 void CellCache::erase_record(Record& record) {
   loaded_names_.erase(&record);
+  if (observer_ != nullptr) [[unlikely]] {
+    observer_->erase_record(record);
+  }
   COVER_BRANCH("cache_eviction");
   ++account_.eviction_count;
   is_fully_cached_ = is_fully_cached_ && record.cells.is_empty();

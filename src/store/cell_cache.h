@@ -12,6 +12,8 @@
 #include <vector>
 
 #include "common/byte_buffer.h"
+#include "common/check.h"
+#include "common/prefetch_list.h"
 #include "common/range_set.h"
 #include "common/types.h"
 #include "store/record.h"
@@ -32,7 +34,7 @@ struct CacheAccount {
   std::size_t max_record_bytes = SIZE_MAX;
   std::size_t total_bytes = 0;
   std::size_t dirty_bytes = 0;   // Of dirty records and buffers, which cannot be evicted.
-  std::size_t buffer_bytes = 0;  // The part of dirty_bytes that is in EffectBuffers.
+  std::size_t buffer_bytes = 0;  // The part of dirty_bytes that is in EntryBuffers.
   // The memory that replaying the WAL from the last checkpoint would take, approximately.
   std::int64_t replay_bytes = 0;
   // When the outstanding loads began, the oldest first. The store runs them about in that order.
@@ -45,6 +47,19 @@ struct CacheAccount {
   StoreBatchNumber durable_store_batch = 0;
   std::vector<RecordTable> discarded_tables;  // Of destroyed caches.
 
+  void add_buffer_bytes(std::size_t byte_count) {
+    total_bytes += byte_count;
+    dirty_bytes += byte_count;
+    buffer_bytes += byte_count;
+  }
+  void remove_buffer_bytes(std::size_t byte_count) { add_buffer_bytes(-byte_count); }  // Modular.
+  void check_consistency() const {
+    CHECK_INVARIANT(
+        buffer_bytes <= dirty_bytes && dirty_bytes <= total_bytes && total_bytes <= SIZE_MAX / 2 &&
+            replay_bytes >= 0,
+        "the cache has buffer_bytes={}, dirty_bytes={}, total_bytes={}, replay_bytes={}",
+        buffer_bytes, dirty_bytes, total_bytes, replay_bytes);
+  }
   // Frees a slice of discarded_tables. Returns true if more remains.
   bool free_discarded_records() {
     if (!discarded_tables.empty() && discarded_tables.back().destroy_slice()) {
@@ -63,6 +78,14 @@ struct CellLoad {
   std::size_t max_cell_count = SIZE_MAX;  // slice_cell_count limits it too.
 };
 
+// Learns which records of a cache may differ from the store. It may get a record many times.
+class RecordObserver {
+ public:
+  virtual ~RecordObserver() = default;
+  virtual void add_record(const Record& record) = 0;
+  virtual void erase_record(const Record& record) = 0;
+};
+
 // The write-back cache of one generation of one shard. It holds committed values only. References
 // to records stay valid until evict_records; references to cells until the record next changes.
 class CellCache {
@@ -77,7 +100,10 @@ class CellCache {
   Record& get_record(std::string_view key);
   // Returns the cell, which is created as absent if it is not cached.
   Cell& get_cell(Record& record, std::string_view name);
-  void write_cell(Record& record, std::string_view name, std::string_view value);
+  void write_cell(Record& record, std::string_view name, std::string_view value) {
+    write_cell(record, get_cell(record, name), value);
+  }
+  void write_cell(Record& record, Cell& cell, std::string_view value);
   // Takes constant time: the write-back deletes the cells. Precondition: no list header covers them
   // once the entry is applied.
   void delete_slots(Record& record, std::string_view field, SlotRange range);
@@ -85,6 +111,8 @@ class CellCache {
   // Returns the first name from name on whose cell only the store may have, or cell_name_end. The
   // view is valid until the next load or eviction.
   [[nodiscard]] std::string_view get_loaded_end(const Record& record, std::string_view name) const;
+  // Returns the last range of such names before end_name. Its end is empty if there is none.
+  [[nodiscard]] KeyRange find_unloaded_names(const Record& record, std::string_view end_name) const;
   // True if record has the cell, possibly with a truncated value, or the cell does not exist.
   [[nodiscard]] bool is_loaded(const Record& record, std::string_view name) const {
     return record.is_complete || get_loaded_end(record, name) != name;
@@ -99,6 +127,10 @@ class CellCache {
   // Precondition: !is_freezing().
   void begin_freeze();
   [[nodiscard]] bool is_freezing() const { return is_freezing_; }
+  // The selected records that write_back_records has not finished.
+  [[nodiscard]] std::size_t count_selected_records() const {
+    return selected_count_ + (write_back_cursor_.record != nullptr ? 1 : 0);
+  }
   // Appends a slice of the selected cells, from up to max_record_count records, to pairs, which
   // belongs to the open store batch. Returns true when none is left.
   bool write_back_records(ByteBuffer& pairs, std::size_t max_record_count);
@@ -114,12 +146,30 @@ class CellCache {
   std::string release_cells(Record& record, std::string_view first_name, std::string_view end_name);
   [[nodiscard]] bool is_nearly_all_dirty() const { return dirty_bytes_ >= total_bytes_ / 8 * 7; }
 
+  // observer, which may be null, gets each record that becomes dirty or is evicted from now on.
+  void set_observer(RecordObserver* observer) {
+    observer_ = observer;
+    unreported_count_ = observer != nullptr ? clock_queue_.size() : 0;
+  }
+  // Tests one of the records that precede set_observer. Returns false if none remains.
+  bool report_next_record();
+
   [[nodiscard]] const std::string& get_generation_prefix() const { return generation_prefix_; }
 
-  // The last batch to which write_back_records has added a record.
-  [[nodiscard]] StoreBatchNumber get_last_store_batch() const { return last_store_batch_; }
+  // What this cache has added to CacheAccount::replay_bytes.
+  [[nodiscard]] std::int64_t get_replay_bytes() const { return replay_bytes_; }
 
+  [[nodiscard]] bool is_fully_cached() const { return is_fully_cached_; }
   [[nodiscard]] const RecordTable& get_table() const { return table_; }
+  // These two prefetch, in this order, what a write needs apart from its record.
+  void prefetch_members(PrefetchList& list) const {
+    list.add_members(first_live_version, freeze_parity_);
+  }
+  void prefetch_dirty_list(PrefetchList& list) const {
+    if (!dirty_records_.empty()) {
+      list.add_bytes(&dirty_records_.back(), 64);
+    }
+  }
 
   // Counts the writes to records with is_watched.
   [[nodiscard]] std::uint64_t get_watched_write_count() const { return watched_write_count_; }
@@ -145,10 +195,16 @@ class CellCache {
   };
 
   void mark_dirty(Record& record);
+  void change_replay_bytes(std::size_t old_bytes, std::size_t new_bytes) {
+    const auto difference = static_cast<std::int64_t>(new_bytes - old_bytes);
+    replay_bytes_ += difference;
+    account_.replay_bytes += difference;
+  }
   void change_memory_bytes(Record& record, std::size_t old_bytes, std::size_t new_bytes);
   void classify_value(Record& record, Cell& cell) const;
   static void queue_truncation(Record& record, std::deque<Record*>& queue);
   [[nodiscard]] bool is_stored(const Record& record) const;
+  [[nodiscard]] bool is_evictable(const Record& record) const;
   void truncate_values(Record& record);
   void truncate_slice(Record& record, std::string_view first_name);
   void merge_stored_cells(Record& record, std::string_view first_name, const ScanResult& result);
@@ -163,34 +219,38 @@ class CellCache {
   void erase_tail(Record& record);
   void erase_record(Record& record);
 
-  RecordStore& store_;
+  // Every write uses the members up to store_.
   CacheAccount& account_;
+  RecordTable table_;
+  std::uint64_t watched_write_count_ = 0;
+  std::size_t total_bytes_ = 0;
+  std::size_t dirty_bytes_ = 0;
+  std::int64_t replay_bytes_ = 0;
+  RecordObserver* observer_ = nullptr;
+  std::deque<Record*> dirty_records_;
+  std::size_t selected_count_ = 0;  // A prefix of dirty_records_.
+  RecordCursor write_back_cursor_;  // Its record has left dirty_records_, or is null.
+  SlotDeletions slot_deletions_;
+  std::vector<SlotDeletions> selected_slot_deletions_;
+  // While freezing, a dirty cell with this parity was written after begin_freeze.
+  bool is_freezing_ = false;
+  bool freeze_parity_ = false;
+
+  RecordStore& store_;
   const std::string generation_prefix_;
   // True while every record of the store is cached and complete, so that a miss needs no read.
   bool is_fully_cached_;
-  RecordTable table_;
   std::deque<Record*> clock_queue_;
-  std::deque<Record*> dirty_records_;
+  std::size_t unreported_count_ = 0;  // A prefix of clock_queue_.
   // These await truncation, and each entry holds a pin. A paced checkpoint can keep a batch open
   // for many seconds, so loaded records must not queue behind written ones.
   std::deque<Record*> loaded_records_;
   std::deque<Record*> written_records_;
   std::deque<RecordCursor> unfinished_truncations_;
   std::deque<RecordCursor> large_records_;  // Each at most once. See max_record_bytes.
-  std::size_t selected_count_ = 0;          // A prefix of dirty_records_.
-  RecordCursor write_back_cursor_;          // Its record has left dirty_records_, or is null.
-  SlotDeletions slot_deletions_;
-  std::vector<SlotDeletions> selected_slot_deletions_;
-  // While freezing, a dirty cell with this parity was written after begin_freeze.
-  bool is_freezing_ = false;
-  bool freeze_parity_ = false;
-  ByteBuffer frozen_pairs_;  // The values that such writes replaced.
+  ByteBuffer frozen_pairs_;                 // The values that writes during a freeze replaced.
   // The names whose cells are cached, of each record that is partly loaded.
   absl::flat_hash_map<const Record*, RangeSet<std::string>> loaded_names_;
-  std::uint64_t watched_write_count_ = 0;
-  std::size_t total_bytes_ = 0;
-  std::size_t dirty_bytes_ = 0;
-  StoreBatchNumber last_store_batch_ = 0;
   std::string store_key_;
   std::size_t store_prefix_size_ = 0;
   // Store callbacks hold weak references, which expire with the cache.

@@ -6,8 +6,8 @@
 
 #include "common/instrumentation.h"
 #include "common/keys.h"
+#include "common/prefetch.h"
 #include "store/cell_cache.h"
-#include "store/prefetcher.h"
 #include "store/store_keys.h"
 #include "wire/codec.h"
 
@@ -80,6 +80,13 @@ bool CellCache::write_back_records(ByteBuffer& pairs, std::size_t max_record_cou
       if (selected_count_ == 0) {
         break;
       }
+      // A record cannot shrink until its batch is durable. Between consecutive checkpoints that
+      // leaves too little time, so the write-back lets it finish first.
+      if (!large_records_.empty() &&
+          std::ranges::count(large_records_, dirty_records_.front(), &RecordCursor::record) > 0 &&
+          shrink_large_records()) [[unlikely]] {
+        break;
+      }
       prefetch_dirty_records();
       Record& record = *(write_back_cursor_.record = dirty_records_.front());
       dirty_records_.pop_front();
@@ -92,9 +99,6 @@ bool CellCache::write_back_records(ByteBuffer& pairs, std::size_t max_record_cou
     }
     write_back_cells(slice);
   }
-  if (pairs.get_size() > old_size) {
-    last_store_batch_ = account_.open_store_batch;
-  }
   const bool is_complete = selected_count_ == 0 && write_back_cursor_.record == nullptr &&
                            selected_slot_deletions_.empty();
   is_freezing_ &= !is_complete;
@@ -105,6 +109,7 @@ bool CellCache::write_back_records(ByteBuffer& pairs, std::size_t max_record_cou
 void CellCache::prefetch_dirty_records() const {
   constexpr std::size_t step_distance = 5;
   constexpr std::size_t max_cell_count = 64;
+  constexpr std::size_t max_value_bytes = 256;
   if (dirty_records_.size() <= 3 * step_distance) {
     return;
   }
@@ -118,8 +123,8 @@ void CellCache::prefetch_dirty_records() const {
     prefetch_bytes(cells.data(), cells.size_bytes());
   }
   for (const Cell& cell : get_cells(step_distance)) {
-    if (cell.is_dirty) {
-      prefetch_cell(cell);
+    if (const std::string_view block = cell.get_block(); cell.is_dirty && !block.empty()) {
+      prefetch_bytes(block.data(), std::min(block.size(), max_value_bytes));
     }
   }
 }

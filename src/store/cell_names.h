@@ -8,6 +8,7 @@
 //   "de" slot:2 field       as the next, for the slots from overflow_slot_base on
 //   'e' slot:2 field        'b' and one list element
 //   'f' field               'b' and the bytes, or 'l' and a ListHeader
+//   'm' and 'n'             the items and tree nodes of collections: see data/collection_cells.h
 
 #include <cstdint>
 #include <optional>
@@ -21,7 +22,9 @@ inline constexpr std::string_view replacement_cell_name = "da";
 inline constexpr std::string_view overflow_cell_prefix = "de";
 inline constexpr char element_cell_tag = 'e';
 inline constexpr char field_cell_tag = 'f';
-inline constexpr std::string_view cell_name_end = "g";  // Follows every name.
+inline constexpr char item_cell_tag = 'm';
+inline constexpr char node_cell_tag = 'n';
+inline constexpr std::string_view cell_name_end = "o";  // Follows every name.
 inline constexpr char bytes_value_tag = 'b';
 inline constexpr std::uint32_t overflow_slot_base = 1 << 16;
 
@@ -34,7 +37,10 @@ inline std::string_view make_field_cell_name(std::string& buffer, std::string_vi
 
 inline std::string_view make_element_cell_name(std::string& buffer, std::string_view field,
                                                std::uint32_t slot) {
-  buffer = {element_cell_tag, static_cast<char>(slot >> 8), static_cast<char>(slot)};
+  buffer.clear();
+  buffer += element_cell_tag;
+  buffer += static_cast<char>(slot >> 8);
+  buffer += static_cast<char>(slot);
   if (slot >= overflow_slot_base) {
     buffer.replace(0, 1, overflow_cell_prefix);
   }

@@ -22,4 +22,10 @@ void PairHash::add_pairs(std::string_view pairs) {
   }
 }
 
+std::uint64_t hash_chunk(std::string_view pairs, std::string_view next_key) {
+  PairHash hash;
+  hash.add_pairs(pairs);
+  return hash_bytes(encode_to_string(hash.cell_hash, hash.index_hash, next_key));
+}
+
 }  // namespace tandemkv

@@ -15,4 +15,7 @@ struct PairHash {
   std::uint64_t index_hash = 0;  // Of all pairs that are not cells.
 };
 
+// The hash of the result of one scan of cells. next_key lacks its generation prefix.
+std::uint64_t hash_chunk(std::string_view pairs, std::string_view next_key);
+
 }  // namespace tandemkv

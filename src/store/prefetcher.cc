@@ -1,6 +1,5 @@
 #include "store/prefetcher.h"
 
-#include <span>
 #include <utility>
 
 #include "common/keys.h"
@@ -8,78 +7,81 @@
 namespace tandemkv {
 namespace {
 
-// A longer range of cells is bisected instead of fetched whole.
-constexpr std::size_t max_fetched_cells = CellList::small_cell_count;
-
-void prefetch_cells(const Cell* first_cell, std::size_t cell_count) {
-  if (cell_count > max_fetched_cells) {
-    prefetch_line(first_cell + cell_count / 2);
-  } else if (cell_count > 0) {
-    prefetch_bytes(first_cell, cell_count * sizeof(Cell));
-  }
-}
+// Such a range of cells is bisected instead of fetched whole.
+bool is_long(std::span<const Cell> cells) { return cells.size() > CellList::small_cell_count; }
 
 }  // namespace
 
 void Prefetcher::add_target(const RecordTable& table, std::string_view key,
-                            std::string_view cell_name) {
+                            const NamePrefix& name_prefix) {
   if (!is_full()) {
     const std::uint64_t hash = hash_bytes(key);
-    table.prefetch_slot(hash);
-    targets_[target_count_++] = {&table, hash, NamePrefix(cell_name)};
+    list_.add_bytes(table.get_first_slot(hash), RecordTable::usual_probe_bytes);
+    targets_[target_count_++] = {&table, hash, name_prefix};
   }
 }
 
-bool Prefetcher::narrow_cells(Target& target) {
-  if (target.cell_count > max_fetched_cells) {
-    const std::size_t half = target.cell_count / 2;
-    const bool is_after = target.first_cell[half].get_prefix() < target.name_prefix;
-    target.first_cell += is_after ? half + 1 : 0;
-    target.cell_count = is_after ? target.cell_count - half - 1 : half + 1;
-    prefetch_cells(target.first_cell, target.cell_count);
-    return true;
+inline void Prefetcher::add_cells(std::span<const Cell> cells) {
+  if (is_long(cells)) {
+    list_.add_object(cells[cells.size() / 2]);
+  } else {
+    list_.add_bytes(cells.data(), cells.size_bytes());
   }
-  for (const Cell& cell : std::span(target.first_cell, std::exchange(target.cell_count, 0))) {
-    if (cell.get_prefix() == target.name_prefix) {
-      prefetch_cell(cell);
+}
+
+inline bool Prefetcher::narrow_cells(Target& target) {
+  const std::span<const Cell> cells = target.cells;
+  const NamePrefix& prefix = target.name_prefix;
+  if (const Cell* const cell = std::exchange(target.guessed_cell, nullptr)) {
+    if (cell->get_prefix() == prefix) [[likely]] {
+      prefetch_value(*cell, list_);
+      return false;
     }
+  } else if (is_long(cells)) {
+    const std::size_t half = cells.size() / 2;
+    target.cells =
+        cells[half].get_prefix() < prefix ? cells.subspan(half + 1) : cells.first(half + 1);
+  } else {
+    if (const std::size_t index = find_prefix(cells, prefix);
+        index < cells.size() && cells[index].get_prefix() == prefix) {
+      prefetch_value(cells[index], list_);
+    }
+    return false;
   }
-  return false;
+  add_cells(target.cells);
+  return true;
 }
 
 void Prefetcher::prefetch_targets() {
-  const auto guess_cell = [](const Target& target) -> const Cell& {
-    return target.first_cell[std::min(target.name_prefix.guess_index(), target.cell_count - 1)];
-  };
   const std::span targets(targets_.data(), std::exchange(target_count_, 0));
+  list_.prefetch_ranges();
   for (Target& target : targets) {
     target.record = target.table->guess_record(target.hash);
     if (target.record != nullptr) {
-      prefetch_bytes(target.record, sizeof(Record));
+      list_.add_object(*target.record);
     }
   }
+  list_.prefetch_ranges();
+  std::array<Target*, capacity> unfinished;
+  std::size_t unfinished_count = 0;
   for (Target& target : targets) {
-    if (target.record != nullptr) {
-      target.first_cell = target.record->cells.get_first_chunk().data();
-      target.cell_count = target.record->cells.get_first_chunk().size();
-      prefetch_line(target.first_cell);  // The deadline.
-      prefetch_cells(target.first_cell, target.cell_count);
-      if (target.cell_count > max_fetched_cells) {
-        prefetch_bytes(&guess_cell(target), sizeof(Cell));
+    if (target.record == nullptr) {
+      continue;
+    }
+    unfinished[unfinished_count++] = &target;
+    target.cells = target.record->cells.get_first_chunk();
+    target.guessed_cell = target.record->cells.guess_cell(target.name_prefix);
+    if (target.guessed_cell != nullptr) {
+      list_.add_object(*target.guessed_cell);
+    } else {
+      add_cells(target.cells);
+    }
+  }
+  for (list_.prefetch_ranges(); unfinished_count > 0; list_.prefetch_ranges()) {
+    for (Target* const target : std::span(unfinished).first(std::exchange(unfinished_count, 0))) {
+      if (narrow_cells(*target)) {
+        unfinished[unfinished_count++] = target;
       }
-    }
-  }
-  for (Target& target : targets) {
-    if (target.cell_count > max_fetched_cells &&
-        guess_cell(target).get_prefix() == target.name_prefix) {
-      target.first_cell = &guess_cell(target);
-      target.cell_count = 1;
-    }
-  }
-  for (bool has_work = true; has_work;) {
-    has_work = false;
-    for (Target& target : targets) {
-      has_work |= narrow_cells(target);
     }
   }
 }

@@ -3,37 +3,46 @@
 #include <iterator>
 #include <limits>
 
+#include "common/size_classes.h"
+
 namespace tandemkv {
-namespace {
 
-constexpr std::size_t capacity_unit_bytes = 16;
-
-}  // namespace
-
-Cell::Cell(std::string_view name, std::string_view value)
-    : name_prefix_(name), name_size_(static_cast<std::uint16_t>(name.size())) {
-  allocate_bytes(name, value.size());
+Cell::Cell(std::string_view name, std::string_view value) {
+  name.copy(name_start_.data(), name_start_.size());
+  if (name.size() > name_start_.size()) {
+    replace_block(name, value.size());
+    value_size_ = static_cast<std::uint32_t>(value.size());
+  }
+  name_size_ = static_cast<std::uint16_t>(name.size());
   set_value(value);
 }
 
-void Cell::allocate_bytes(std::string_view name, std::size_t value_size) {
-  const std::size_t unit_count = (name.size() + value_size) / capacity_unit_bytes + 1;
-  auto bytes = std::make_unique_for_overwrite<char[]>(unit_count * capacity_unit_bytes);
-  std::copy(name.begin(), name.end(), bytes.get());
-  bytes_ = std::move(bytes);
-  value_size_ = static_cast<std::uint32_t>(value_size);
-  capacity_units_ = unit_count <= std::numeric_limits<std::uint8_t>::max() ? unit_count : 0;
+void Cell::replace_block(std::string_view long_name, std::size_t value_size) {
+  const std::size_t size = long_name.size() + value_size;
+  const std::size_t unit_count = get_size_class(size).byte_count / capacity_unit_bytes;
+  const bool is_small = unit_count <= std::numeric_limits<std::uint8_t>::max();
+  char* const block =
+      std::allocator<char>().allocate(is_small ? unit_count * capacity_unit_bytes : size);
+  long_name.copy(block, long_name.size());
+  free_block();
+  storage_.block = block;
+  capacity_units_ = is_small ? unit_count : 0;
 }
 
 // A value of similar size is overwritten in place, since a new block would be another cache miss.
 void Cell::set_value(std::string_view value) {
-  const std::size_t size = name_size_ + value.size();
-  const std::size_t capacity = capacity_units_ * capacity_unit_bytes;
-  if (value.size() != value_size_ && (size > capacity || 2 * size + 64 < capacity)) {
-    allocate_bytes(get_name(), value.size());
+  const std::size_t size = get_value_offset() + value.size();
+  if (size <= max_short_value_bytes) {
+    free_block();
+    storage_.short_value = {};
+  } else if (value.size() != value_size_ &&
+             (!has_block() || capacity_units_ == 0 || size > get_capacity() ||
+              2 * size + 64 < get_capacity())) {
+    replace_block(get_name().substr(0, get_value_offset()), value.size());
   }
   value_size_ = static_cast<std::uint32_t>(value.size());
-  std::copy(value.begin(), value.end(), bytes_.get() + name_size_);
+  value.copy(has_block() ? storage_.block + get_value_offset() : storage_.short_value.data(),
+             value.size());
 }
 
 CellList::Location CellList::find_lower_bound(std::string_view name) const {
@@ -57,21 +66,39 @@ CellList::Location CellList::find_lower_bound(std::string_view name) const {
     chunk_index = chunks.last_found_index + 1;
   }
   const Chunk& cells = get_chunk(chunk_index);
-  std::size_t index = std::min(prefix.guess_index(), cells.size() - 1);
-  if (cells.size() > small_cell_count && cells[index].has_name(name, prefix)) {
-    return {chunk_index, index, true};
+  const auto index =
+      static_cast<std::size_t>(std::ranges::partition_point(cells, is_before) - cells.begin());
+  const bool is_equal = index < cells.size() && cells[index].has_name(name, prefix);
+  if (is_equal && chunk_index == 0 && cells.size() > small_cell_count && !prefix.is_element()) {
+    hints_.add_recent_index(prefix.get_fingerprint(), static_cast<std::uint16_t>(index));
   }
-  index = static_cast<std::size_t>(std::partition_point(cells.begin(), cells.end(), is_before) -
-                                   cells.begin());
-  return {chunk_index, index, index < cells.size() && cells[index].has_name(name, prefix)};
+  return {chunk_index, index, is_equal};
 }
 
 const Cell* CellList::find_cell(std::string_view name) const {
+  const NamePrefix prefix(name);
+  if (const Cell* const cell = guess_cell(prefix);
+      cell != nullptr && cell->has_name(name, prefix)) {
+    return cell;
+  }
   const Location location = find_lower_bound(name);
   return location.is_equal ? &get_chunk(location.chunk)[location.index] : nullptr;
 }
 
+const Cell* CellList::find_previous_cell(std::string_view name) const {
+  const Location location = find_lower_bound(name);
+  if (location.index > 0) {
+    return &get_chunk(location.chunk)[location.index - 1];
+  }
+  return location.chunk > 0 ? &get_chunk(location.chunk - 1).back() : nullptr;
+}
+
 std::pair<Cell&, bool> CellList::insert_cell(std::string_view name, std::string_view value) {
+  const NamePrefix prefix(name);
+  if (const Cell* const cell = guess_cell(prefix);
+      cell != nullptr && cell->has_name(name, prefix)) {
+    return {first_chunk_.begin()[cell - first_chunk_.data()], false};
+  }
   const Location location = find_lower_bound(name);
   Chunk& chunk = get_chunk(location.chunk);
   if (location.is_equal) {
@@ -81,8 +108,21 @@ std::pair<Cell&, bool> CellList::insert_cell(std::string_view name, std::string_
     split_chunk(location);
     return insert_cell(name, value);
   }
-  return {*chunk.emplace(chunk.begin() + static_cast<std::ptrdiff_t>(location.index), name, value),
-          true};
+  Cell& cell =
+      *chunk.emplace(chunk.begin() + static_cast<std::ptrdiff_t>(location.index), name, value);
+  if (location.chunk == 0) {
+    update_fingerprints(location.index);
+  }
+  return {cell, true};
+}
+
+void CellList::update_fingerprints(std::size_t first_index) {
+  const std::size_t cell_count = first_chunk_.size();
+  const std::size_t end_index = cell_count <= small_cell_count ? small_cell_count : 1;
+  for (std::size_t index = first_index; index < end_index; ++index) {
+    hints_.set_fingerprint(
+        index, index < cell_count ? first_chunk_[index].get_prefix().get_fingerprint() : 0);
+  }
 }
 
 void CellList::split_chunk(Location insertion) {

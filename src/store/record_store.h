@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/byte_buffer.h"
+#include "common/types.h"
 #include "tandemkv/status.h"
 
 namespace tandemkv {
@@ -37,8 +38,14 @@ struct StoreBatch {
   // Whole generations that are never read again, except through an earlier StoreSnapshot.
   std::vector<KeyRange> deleted_ranges;
   ByteBuffer pairs;  // Encoded StorePairs in any order. The last one of a key wins.
+  // Unless it is null, the store calls it beside the event loop to append further pairs. While it
+  // returns false, the store writes the pairs as a batch of their own, and calls it with none.
+  std::function<bool(ByteBuffer& pairs)> complete_pairs;
   // Unless it is null, it receives the buffer of pairs before the callback runs, for reuse.
   std::shared_ptr<ByteBuffer> returned_buffer;
+  // The store spreads the writes over this time, or over more on a congested disk. That ends
+  // when a snapshot or a batch without a write_duration is submitted.
+  Duration write_duration{};
 };
 
 struct ScanResult {
@@ -79,14 +86,21 @@ class RecordStore {
   // Returns up to max_pair_count pairs, and stops once they reach max_load_bytes. range is within
   // the cells of one record.
   virtual void load_cells(KeyRange range, std::size_t max_pair_count, ScanCallback callback) = 0;
+  // As scan_range without a snapshot, but with empty values. It reads no large value from the disk.
+  virtual void scan_keys(KeyRange range, std::size_t max_bytes, ScanCallback callback) = 0;
   // Returns pairs until they reach max_bytes; at least one if there is any. snapshot may be null.
   // Scans never delay load_cells.
   virtual void scan_range(KeyRange range, std::size_t max_bytes,
                           std::shared_ptr<const StoreSnapshot> snapshot, ScanCallback callback) = 0;
   // Batches become durable, and call back, in the order of the calls. A batch is atomic.
   virtual void write_batch(StoreBatch batch, std::function<void()> callback) = 0;
+  // While this is set, the store ignores StoreBatch::write_duration.
+  virtual void set_urgent(bool /*is_urgent*/) {}
   // Freezes range after all earlier batches and before all later ones.
   virtual void open_snapshot(KeyRange range, SnapshotCallback callback) = 0;
+  // Estimates the disk space of one generation. Does not block.
+  [[nodiscard]] virtual std::uint64_t count_group_bytes(
+      std::string_view generation_prefix) const = 0;
 
   // Returns a generation above previous_generation that is unused in every shard.
   std::uint32_t allocate_generation(std::uint32_t previous_generation);

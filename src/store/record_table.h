@@ -6,25 +6,22 @@
 #include <string_view>
 #include <vector>
 
-#include "common/prefetch.h"
+#include "common/probing_table.h"
 #include "store/record.h"
 
 namespace tandemkv {
 
-// Owns records, by key. Linear probing with the hash beside the pointer lets a prefetch reach a
-// record through one cache line, where a Swiss table needs two dependent ones.
+// Owns records, by key. The hash is beside the pointer, so a prefetch reaches a record through one
+// cache line.
 class RecordTable {
  public:
-  RecordTable() : slots_(min_slot_count) {}
+  static constexpr std::size_t usual_probe_bytes = 64;  // Four slots.
 
   // These take hash_bytes(key). The first returns null if there is no such record.
   [[nodiscard]] Record* find_record(std::string_view key, std::uint64_t hash) const {
-    for (std::size_t index = hash & get_mask(); slots_[index].record; index = get_next(index)) {
-      if (slots_[index].hash == hash && slots_[index].record->get_key() == key) {
-        return slots_[index].record.get();
-      }
-    }
-    return nullptr;
+    return get_record(table_.find_slot(hash, [&](const Slot& slot) {
+      return slot.hash == hash && slot.record->get_key() == key;
+    }));
   }
   // Precondition: no record has this key.
   Record& add_record(std::string_view key, std::uint64_t hash);
@@ -32,30 +29,39 @@ class RecordTable {
   // Frees a bounded part of the table, which no lookup may use afterwards. Returns true at the end.
   bool destroy_slice();
 
-  void prefetch_slot(std::uint64_t hash) const { prefetch_line(&slots_[hash & get_mask()]); }
+  // Calls visit with the records from the slot at cursor on, until it returns false. Returns the
+  // next cursor, or 0 at the end. A change of the table between calls may skip or repeat records.
+  std::size_t visit_records(std::size_t cursor, const auto& visit) const {
+    for (const std::span<const Slot> slots = table_.get_slots(); cursor < slots.size(); ++cursor) {
+      if (slots[cursor].record && !visit(*slots[cursor].record)) {
+        return cursor + 1;
+      }
+    }
+    return 0;
+  }
+
+  [[nodiscard]] const void* get_first_slot(std::uint64_t hash) const {
+    return table_.get_first_slot(hash);
+  }
   // Like find_record, but does not read the record, so its key may differ.
   [[nodiscard]] const Record* guess_record(std::uint64_t hash) const {
-    std::size_t index = hash & get_mask();
-    while (slots_[index].record && slots_[index].hash != hash) {
-      index = get_next(index);
-    }
-    return slots_[index].record.get();
+    return get_record(table_.find_slot(hash, [&](const Slot& slot) { return slot.hash == hash; }));
   }
 
  private:
-  static constexpr std::size_t min_slot_count = 8;
-
   struct Slot {
     std::uint64_t hash = 0;
     std::unique_ptr<Record> record;
+
+    [[nodiscard]] bool is_used() const { return record != nullptr; }
+    [[nodiscard]] std::uint64_t get_hash() const { return hash; }
   };
 
-  [[nodiscard]] std::size_t get_mask() const { return slots_.size() - 1; }
-  [[nodiscard]] std::size_t get_next(std::size_t index) const { return (index + 1) & get_mask(); }
-  Record& insert_slot(Slot slot);
+  static Record* get_record(const Slot* slot) {
+    return slot != nullptr ? slot->record.get() : nullptr;
+  }
 
-  std::vector<Slot> slots_;  // A power of two, at most three quarters full.
-  std::size_t record_count_ = 0;
+  ProbingTable<Slot, 8> table_;
 };
 
 }  // namespace tandemkv

@@ -93,6 +93,7 @@ void BatchSorter::visit_groups(std::string_view encoded_pairs,
     std::size_t pair_count = 0;
     std::for_each(run, end, [&](const GroupRun& other) { pair_count += other.pair_count; });
     pairs_.clear();
+    samples_.clear();
     slots_.assign(std::bit_ceil(pair_count + pair_count / 2 + 1), {});
     shared_bytes_ = SIZE_MAX;
     for (; run != end; ++run) {
@@ -108,7 +109,7 @@ void BatchSorter::visit_groups(std::string_view encoded_pairs,
 
 // A replica that defers its effects has one pair for each write, so about half are overwritten.
 void BatchSorter::add_pair(const StorePair& pair) {
-  const std::uint32_t hash = get_sample_hash(pair.key);
+  const std::uint32_t hash = get_live_sample(pair.key);
   const std::size_t mask = slots_.size() - 1;
   std::size_t index = hash & mask;
   for (; slots_[index].pair_index != no_pair; index = (index + 1) & mask) {
@@ -119,18 +120,14 @@ void BatchSorter::add_pair(const StorePair& pair) {
   }
   slots_[index] = {hash, static_cast<std::uint32_t>(pairs_.size())};
   pairs_.push_back(pair);
+  samples_.push_back(hash);
   shared_bytes_ = count_shared_bytes(pairs_.front().key.substr(0, shared_bytes_), pair.key);
 }
 
-const StorePair* BatchSorter::find_pair(std::uint32_t sample_hash) const {
-  const std::size_t mask = slots_.size() - 1;
-  for (std::size_t index = sample_hash & mask; slots_[index].pair_index != no_pair;
-       index = (index + 1) & mask) {
-    if (slots_[index].key_hash == sample_hash) {
-      return &pairs_[slots_[index].pair_index];
-    }
+void BatchSorter::list_samples(std::vector<Sample>& written, std::vector<Sample>& deleted) const {
+  for (std::size_t index = 0; index < pairs_.size(); ++index) {
+    (pairs_[index].value.empty() ? deleted : written).push_back(samples_[index]);
   }
-  return nullptr;
 }
 
 void BatchSorter::sort_group() {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "store/record_store.h"
+#include "store/table_format.h"
 
 namespace tandemkv {
 
@@ -18,8 +19,8 @@ class BatchSorter {
   void visit_groups(std::string_view encoded_pairs,
                     const std::function<void(std::span<const StorePair>)>& visit_group);
 
-  // During visit_group: returns a pair of that group whose key has sample_hash, or null.
-  [[nodiscard]] const StorePair* find_pair(std::uint32_t sample_hash) const;
+  // During visit_group: appends the sample of each key of that group to one of the two.
+  void list_samples(std::vector<Sample>& written, std::vector<Sample>& deleted) const;
 
  private:
   static constexpr std::uint32_t no_pair = UINT32_MAX;
@@ -51,6 +52,7 @@ class BatchSorter {
 
   std::vector<StorePair> pairs_;  // Their keys are distinct.
   std::size_t shared_bytes_ = 0;  // The common prefix of those.
+  std::vector<Sample> samples_;   // Of those.
   std::vector<Slot> slots_;
   std::vector<StorePair> sorted_pairs_;
   std::vector<Item> items_;

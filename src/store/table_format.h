@@ -6,7 +6,6 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
-#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,10 +15,11 @@
 
 namespace tandemkv {
 
-inline constexpr std::uint32_t store_format_version = 1;
+inline constexpr std::uint32_t store_format_version = 2;
 
-// Numbers table files and value files together.
 using FileNumber = std::uint64_t;
+// Within a group, an entry hides those of its key in the runs with lower numbers.
+using RunNumber = std::uint64_t;
 
 // Returns the generation of key, or metadata_prefix. No file has keys of two groups, so damage and
 // the deletion of a generation affect no other.
@@ -27,6 +27,9 @@ inline std::string_view get_key_group(std::string_view key) {
   return key.starts_with(metadata_prefix) ? metadata_prefix
                                           : key.substr(0, generation_prefix_bytes);
 }
+
+// Returns a key after all keys of group, in which a letter follows the prefix.
+inline std::string get_group_end(const std::string& group) { return group + '\xFF'; }
 
 // Returns the size of the common prefix.
 inline std::size_t count_shared_bytes(std::string_view left, std::string_view right) {
@@ -58,7 +61,7 @@ struct BlockHandle {
   }
 };
 
-// Where a table's entry has its large value.
+// Where an entry has its large value: in its own table, or in a value file of format 1.
 struct ValueLocation {
   FileNumber file = 0;
   BlockHandle block;
@@ -77,44 +80,79 @@ struct ValueFileUsage {
   }
 };
 
-inline std::uint32_t get_sample_hash(std::string_view key) {
-  return static_cast<std::uint32_t>(hash_bytes(key));
+// The hash of a live entry's key, or one of the three values below.
+using Sample = std::uint32_t;
+inline constexpr Sample overwritten_sample = 0;  // Also that of an entry that is a deletion.
+inline constexpr Sample deleted_sample = 1;
+inline constexpr Sample merged_sample = 2;  // No slice has the entry any more.
+
+inline Sample get_live_sample(std::uint64_t key_hash) {
+  return std::max(static_cast<Sample>(key_hash), merged_sample + 1);
 }
+inline Sample get_live_sample(std::string_view key) { return get_live_sample(hash_bytes(key)); }
 
 // One immutable sorted file.
 struct TableInfo {
   FileNumber file = 0;
   std::uint64_t file_bytes = 0;
   BlockHandle root;
-  std::uint64_t inline_large_bytes = 0;  // Of large values that were too few for a value file.
-  std::vector<ValueFileUsage> value_files;
-  // Keys are sampled in proportion to their entries' sizes, to estimate the garbage. A later write
-  // of a key removes its hash from live_samples, and a deletion also counts it.
-  std::uint32_t sample_count = 0;
-  std::uint32_t deleted_sample_count = 0;
-  std::vector<std::uint32_t> live_samples;
+  std::vector<ValueFileUsage> value_files;  // Only tables of format 1 have any.
+  std::vector<Sample> samples;              // At equal distances, to estimate the garbage.
+  // Of the records of every other one of those. A newer entry of any cell overwrites it.
+  std::vector<Sample> record_samples;
 
+  // With its part of the value files.
+  [[nodiscard]] std::uint64_t count_bytes() const {
+    std::uint64_t byte_count = file_bytes;
+    for (const ValueFileUsage& values : value_files) {
+      byte_count += values.used_bytes;
+    }
+    return byte_count;
+  }
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.file, self.file_bytes, self.root, self.inline_large_bytes, self.value_files,
-          self.sample_count, self.deleted_sample_count, self.live_samples);
+    visit(self.file, self.file_bytes, self.root, self.value_files, self.samples,
+          self.record_samples);
   }
 };
 
-// The keys of one group from first_key up to the next partition. A merge stays within one.
-struct Partition {
+// The entries of a table from first_key up to but excluding end_key.
+struct SliceInfo {
+  RunNumber run = 0;
+  FileNumber file = 0;
   std::string first_key;
-  std::vector<TableInfo> tables;  // The oldest first.
-  // These oldest tables are not merged, since one of them was unreadable. It is not stored.
-  std::size_t unmergeable_count = 0;
+  std::string end_key;
 
-  [[nodiscard]] bool is_metadata() const { return first_key.starts_with(metadata_prefix); }
-  static void visit_fields(auto& self, auto& visit) { visit(self.first_key, self.tables); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.run, self.file, self.first_key, self.end_key);
+  }
 };
 
-// In key order. A partition's files exist while there is a reference to it.
-using PartitionList = std::vector<std::shared_ptr<const Partition>>;
+// The keys from first_key up to but excluding end_key, in consecutive runs of one group.
+struct Region {
+  std::string group;
+  RunNumber first_run = 0;
+  RunNumber last_run = UINT64_MAX;
+  std::string first_key;
+  std::string end_key;
 
-// Returns the partition of key, or else the first one after it.
-PartitionList::const_iterator find_partition(const PartitionList& partitions, std::string_view key);
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.group, self.first_run, self.last_run, self.first_key, self.end_key);
+  }
+};
+
+// One atomic change of the store, or its whole state.
+struct CatalogEdit {
+  std::uint64_t sequence = 0;
+  FileNumber next_file = 1;
+  std::uint32_t highest_generation = max_format_2_generation;
+  std::vector<Region> removed_regions;
+  std::vector<TableInfo> tables;  // New ones, and those whose samples have changed.
+  std::vector<SliceInfo> added_slices;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.sequence, self.next_file, self.highest_generation, self.removed_regions, self.tables,
+          self.added_slices);
+  }
+};
 
 }  // namespace tandemkv

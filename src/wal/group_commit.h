@@ -2,8 +2,11 @@
 
 #include <functional>
 #include <string_view>
+#include <utility>
 
+#include "common/batch_timer.h"
 #include "common/byte_buffer.h"
+#include "common/config.h"
 #include "net/transport.h"
 #include "wal/wal.h"
 #include "wire/frame.h"
@@ -17,28 +20,55 @@ class GroupCommit {
   // The destination of a node's messages to itself.
   static constexpr ConnectionId own_connection{~std::uint64_t{0}};
 
-  GroupCommit(Wal& wal, Transport& transport) : wal_(wal), transport_(transport) {}
+  GroupCommit(const Settings& settings, const Clock& clock, Wal& wal, Transport& transport)
+      : settings_(settings), clock_(clock), wal_(wal), transport_(transport) {}
 
   // A buffer that grew to the exact size of a large record would be copied for the next small one.
   void reserve_record(std::size_t byte_count) {
     wal_.get_open_buffer().reserve_tail(byte_count + byte_count / 4);
   }
+  // Its write starts within get_max_write_delay(), or sooner for a waiter.
   void append_record(const auto& record) { append_frame(wal_.get_open_buffer(), record); }
 
+  // For a client's reply.
   void send_after_sync(ConnectionId connection, const auto& message) {
-    ByteBuffer& queue = wal_.get_open_buffer().is_empty() ? writing_queue_ : open_queue_;
-    encode_fields(queue, connection);
+    record_waiter(connection);
+    send_to_peer_after_sync(connection, message, true);
+  }
+  // Unless a request awaits message, it hastens no write, and accompanies the connection's next
+  // packet within batch_window.
+  void send_to_peer_after_sync(ConnectionId connection, const auto& message, bool is_awaited) {
+    const bool needs_write = !wal_.get_open_buffer().is_empty();
+    has_waiter_ |= needs_write && is_awaited;
+    ByteBuffer& queue = needs_write ? open_queue_ : writing_queue_;
+    encode_fields(queue, connection, is_awaited);
     append_frame(queue, message);
   }
+  // A request of source waits for the next write. The parts of one transaction count once.
+  void record_waiter(ConnectionId source) {
+    if (const std::pair waiter(clock_.get_time(), source);
+        std::exchange(last_waiter_, waiter) != waiter) {
+      batch_timer_.add_item(waiter.first, timing_);
+    }
+  }
 
-  // True from start_write until release_messages has seen the batch durable.
+  // True from the start of a write until release_messages has seen the batch durable.
   [[nodiscard]] bool is_writing() const { return wal_.get_open_batch() - 1 > released_batch_; }
   // The batch that holds the records appended last, unless a write has started since.
   [[nodiscard]] BatchNumber get_open_batch() const { return wal_.get_open_batch(); }
   [[nodiscard]] std::size_t get_open_bytes() const { return wal_.get_open_buffer().get_size(); }
   [[nodiscard]] bool is_durable(BatchNumber batch) const { return batch <= released_batch_; }
-  // Starts to write the open batch, unless it is empty or a write is in progress.
-  void start_write();
+  [[nodiscard]] Duration get_max_write_delay() const;
+  // From start_due_write to the release of the messages.
+  [[nodiscard]] Duration get_median_write_duration() const { return timing_.round_trip; }
+  // When a waiter's write can start. Instant::max() during a write.
+  [[nodiscard]] Instant get_ready_time() const {
+    return is_writing() ? Instant::max() : batch_timer_.get_start_time(timing_);
+  }
+  // Call in each iteration. Starts to write the open batch if it is due. Returns when it will be,
+  // or Instant::max() if it is empty or waits for the write in progress.
+  // The batch ends with time_ms, for the history.
+  Instant start_due_write(std::int64_t time_ms);
   // Sends the messages whose records are durable.
   void release_messages(const std::function<void(std::string_view)>& handle_own_frame);
   [[nodiscard]] bool has_releasable_messages() const {
@@ -46,10 +76,21 @@ class GroupCommit {
   }
 
  private:
+  void record_finished_write();
+
+  const Settings& settings_;
+  const Clock& clock_;
   Wal& wal_;
   Transport& transport_;
   BatchNumber released_batch_ = 0;
-  // Each item is a connection id and a frame.
+  BatchTimer batch_timer_;
+  std::pair<Instant, ConnectionId> last_waiter_;
+  RoundTripMedian write_duration_;
+  BatchTiming timing_;
+  Instant write_time_;                      // Of the last write's start.
+  Instant open_deadline_ = Instant::max();  // For the write of the open batch.
+  bool has_waiter_ = false;                 // For the open batch.
+  // Each item is a connection id, is_awaited and a frame.
   ByteBuffer open_queue_;
   ByteBuffer writing_queue_;  // For the last closed batch, which may be durable already.
   ByteBuffer released_queue_;

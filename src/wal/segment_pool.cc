@@ -13,6 +13,8 @@ namespace {
 constexpr std::uint64_t min_segment_blocks = 16;
 constexpr std::uint64_t segment_size_ratio = 32;  // Largest to smallest.
 constexpr std::uint64_t segment_limit_bytes = std::uint64_t{1} << 30;
+// Filling the blocks of such a batch takes the disk longer than the metadata write that it saves.
+constexpr std::uint64_t large_batch_bytes = max_fragment_bytes / 2;
 constexpr WalPosition max_position = {std::numeric_limits<SegmentNumber>::max(), 0};
 
 std::uint64_t round_to_blocks(std::uint64_t byte_count, const WalDisk& disk) {
@@ -39,7 +41,7 @@ SegmentPool::SegmentPool(WalDisk& disk, std::size_t max_segment_bytes,
 WalPosition SegmentPool::append_segment(SegmentNumber min_segment) {
   const SegmentNumber segment = std::max(next_segment_, min_segment + 1);
   next_segment_ = segment + 1;
-  segments_[segment] = disk_.create_segment(segment, min_segment_bytes_, /*is_urgent=*/false);
+  segments_[segment] = disk_.create_segment(segment, min_segment_bytes_);
   disk_.sync_directory();
   spare_bytes_ += segments_[segment];
   return {segment, 0};
@@ -54,6 +56,7 @@ void SegmentPool::set_live_range(WalPosition start, WalPosition end) {
 
 void SegmentPool::extend_live_range(WalPosition end, std::uint64_t byte_count) {
   end_ = end;
+  is_last_batch_large_ = byte_count >= large_batch_bytes;
   live_bytes_ += byte_count;
   spare_bytes_ -= byte_count;
 }
@@ -81,6 +84,9 @@ void SegmentPool::limit_spare_bytes(std::uint64_t byte_count) {
 }
 
 void SegmentPool::start_maintenance(std::uint64_t blocked_bytes) {
+  // Filling doubles the WAL's bytes, and batches are large when the disk is saturated.
+  disk_.set_creation_urgent(is_last_batch_large_ || blocked_bytes > 0 ||
+                            spare_bytes_ < get_min_spare_bytes() / 4 * 3);
   if (!is_job_running_ && std::exchange(is_recycling_due_, false)) {
     start_recycling();
   }
@@ -108,11 +114,11 @@ std::uint64_t SegmentPool::get_min_spare_bytes() const {
       max_spare_bytes_);
 }
 
-// Keeps the spare space for one more checkpoint cycle like the last, and removes the rest. A
-// checkpoint releases in uneven steps, which a third of the live space bridges.
+// A removal discards blocks, which stalls every sync on the device, and the segment that later
+// replaces it must be filled. So the WAL shrinks only once its demand has fallen by about half.
 void SegmentPool::start_recycling() {
   const std::uint64_t target_bytes =
-      std::min(std::max(cycle_bytes_, live_bytes_ / 3), max_spare_bytes_) + get_min_spare_bytes();
+      std::min(get_demand_bytes() / 8 * 9, max_spare_bytes_) + get_min_spare_bytes();
   std::vector<SegmentNumber> removals;
   std::vector<std::pair<SegmentNumber, SegmentNumber>> renames;
   SegmentMap added_segments;
@@ -158,10 +164,8 @@ void SegmentPool::start_creation(std::uint64_t blocked_bytes) {
           max_spare_bytes_ / 2 + blocked_bytes),
       disk_));
   const SegmentNumber segment = next_segment_++;
-  // Filling doubles the WAL's bytes, which a saturated disk cannot afford (journal/disk-stalls.md).
-  const bool is_urgent = blocked_bytes > 0 || spare_bytes_ < get_min_spare_bytes() / 4 * 3;
-  start_job([&disk = disk_, segment, byte_count, is_urgent] {
-    const std::uint32_t created_bytes = disk.create_segment(segment, byte_count, is_urgent);
+  start_job([&disk = disk_, segment, byte_count] {
+    const std::uint32_t created_bytes = disk.create_segment(segment, byte_count);
     disk.sync_directory();
     return SegmentMap{{segment, created_bytes}};
   });

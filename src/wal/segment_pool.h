@@ -62,6 +62,7 @@ class SegmentPool {
   std::uint64_t cycle_bytes_ = 0;  // Freed by the last checkpoint that has freed any.
   bool is_new_cycle_ = true;
   bool is_recycling_due_ = false;
+  bool is_last_batch_large_ = false;
   bool is_job_running_ = false;
 };
 

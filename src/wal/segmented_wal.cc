@@ -12,6 +12,8 @@ namespace tandemkv {
 namespace {
 
 constexpr std::size_t max_retained_buffer_bytes = 8 * mebibyte;
+// Each write has a sync, and on a saturated disk waits for a request of every other writer.
+constexpr std::size_t max_write_bytes = 4 * mebibyte;
 constexpr std::size_t recovery_readahead_bytes = 4 * mebibyte;
 
 }  // namespace
@@ -193,24 +195,43 @@ bool SegmentedWal::allocate_fragments() {
   return false;
 }
 
+void SegmentedWal::encode_fragment(const Fragment& fragment, WalPosition batch_start,
+                                   std::string_view& remainder, std::span<char> blocks) {
+  const auto [position, payload_bytes] = fragment;
+  char* const payload = blocks.data() + sizeof(FragmentHeader);
+  std::fill(std::copy_n(remainder.data(), payload_bytes, payload), std::to_address(blocks.end()),
+            '\0');
+  remainder.remove_prefix(payload_bytes);
+  end_.checksum = extend_checksum(end_.checksum, {payload, payload_bytes});
+  encode_fragment_header({.is_last = remainder.empty(),
+                          .payload_bytes = payload_bytes,
+                          .batch_start = batch_start,
+                          .checksum = end_.checksum},
+                         end_.log_id, position, blocks.data());
+  end_.position = {position.segment, static_cast<std::uint32_t>(position.offset + blocks.size())};
+}
+
 void SegmentedWal::write_fragments() {
   const WalPosition batch_start = end_.position;
   std::string_view remainder = closed_buffer_.get_view();
-  for (const auto [position, payload_bytes] : fragments_) {
-    const std::size_t fragment_bytes = get_fragment_bytes(payload_bytes, block_bytes_);
-    char* const blocks = reserve_blocks(staging_buffer_, fragment_bytes, block_bytes_).data();
-    char* const payload = blocks + sizeof(FragmentHeader);
-    std::fill(std::copy_n(remainder.data(), payload_bytes, payload), blocks + fragment_bytes, '\0');
-    remainder.remove_prefix(payload_bytes);
-    end_.checksum = extend_checksum(end_.checksum, {payload, payload_bytes});
-    encode_fragment_header({.is_last = remainder.empty(),
-                            .payload_bytes = payload_bytes,
-                            .batch_start = batch_start,
-                            .checksum = end_.checksum},
-                           end_.log_id, position, blocks);
-    disk_.write_blocks(position, {blocks, fragment_bytes});
-    end_.position = {position.segment,
-                     static_cast<std::uint32_t>(position.offset + fragment_bytes)};
+  const auto get_bytes = [&](const Fragment& fragment) {
+    return get_fragment_bytes(fragment.payload_bytes, block_bytes_);
+  };
+  for (auto fragment = fragments_.begin(), end = fragment; fragment != fragments_.end();) {
+    const WalPosition start = fragment->position;
+    std::size_t byte_count = 0;
+    for (; end != fragments_.end() && end->position.segment == start.segment &&
+           byte_count < max_write_bytes;
+         ++end) {
+      byte_count += get_bytes(*end);
+    }
+    const std::span<char> blocks = reserve_blocks(staging_buffer_, byte_count, block_bytes_);
+    for (; fragment != end; ++fragment) {
+      encode_fragment(
+          *fragment, batch_start, remainder,
+          blocks.subspan(fragment->position.offset - start.offset, get_bytes(*fragment)));
+    }
+    disk_.write_blocks(start, {blocks.data(), blocks.size()});
   }
   closed_buffer_.clear_contents();
   if (closed_buffer_.get_capacity() > max_retained_buffer_bytes) {

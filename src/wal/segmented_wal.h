@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "wal/segment_pool.h"
@@ -55,6 +56,9 @@ class SegmentedWal final : public Wal {
   bool allocate_fragments();
   // Blocks. Writes closed_buffer_ and advances end_.
   void write_fragments();
+  // Fills blocks with fragment, whose payload it removes from remainder, and advances end_.
+  void encode_fragment(const Fragment& fragment, WalPosition batch_start,
+                       std::string_view& remainder, std::span<char> blocks);
 
   WalDisk& disk_;
   SegmentPool pool_;

@@ -79,7 +79,7 @@ class Wal {
   // Keeps the segments from start on although they are released. Replaces the previous call.
   virtual void retain_segments(WalPosition start) = 0;
   // Reads about max_bytes of durable batches beside the event loop. A failed read does not stop the
-  // process. Precondition: start precedes the durable end, and no other read is in progress.
+  // process. Precondition: start precedes the durable end.
   virtual void read_slice(const WalBoundary& start, std::size_t max_bytes,
                           std::function<void(const WalSlice&)> callback) = 0;
 };

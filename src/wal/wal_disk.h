@@ -53,14 +53,15 @@ class WalDisk {
   // Durable on return. The address and the size of blocks are aligned.
   virtual void write_blocks(WalPosition position, std::string_view blocks) = 0;
 
-  // Each is atomic, and durable after sync_directory. A created segment reads as zeros. An urgent
-  // creation is quick, but may make the first write of each block slower. On a full disk, a
-  // creation waits for space, and returns a size below byte_count.
-  virtual std::uint32_t create_segment(SegmentNumber segment, std::uint32_t byte_count,
-                                       bool is_urgent) = 0;
+  // Each is atomic, and durable after sync_directory. A created segment reads as zeros. On a full
+  // disk, a creation waits for space, and returns a size below byte_count.
+  virtual std::uint32_t create_segment(SegmentNumber segment, std::uint32_t byte_count) = 0;
   virtual void rename_segment(SegmentNumber old_number, SegmentNumber new_number) = 0;
   virtual void remove_segment(SegmentNumber segment) = 0;
   virtual void sync_directory() = 0;
+  // An urgent creation is quick, but may make the first write of each block slower. Does not block,
+  // and also applies to a creation that is running.
+  virtual void set_creation_urgent(bool is_urgent) = 0;
 
   // Runs job beside the event loop, then completion on it. At most one job per queue at a time.
   virtual void start_job(DiskQueue queue, std::function<void()> job,

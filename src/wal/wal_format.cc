@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "common/check.h"
+#include "common/checksum.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
@@ -20,7 +21,7 @@ std::uint64_t get_header_checksum(FragmentHeader header, std::uint64_t log_id,
 }  // namespace
 
 std::uint64_t extend_checksum(std::uint64_t previous_checksum, std::string_view payload) {
-  return XXH3_64bits_withSeed(payload.data(), payload.size(), previous_checksum);
+  return compute_checksum(payload, previous_checksum);
 }
 
 void encode_fragment_header(FragmentHeader header, std::uint64_t log_id, WalPosition position,

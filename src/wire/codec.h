@@ -35,32 +35,43 @@ inline char* write_varint(char* cursor, std::uint64_t value) {
   return cursor;
 }
 
-class Encoder {
- public:
-  explicit Encoder(ByteBuffer& output) : output_(output) {}
-
+// Encodes into reserved space or, without IsWriting, bounds the size. Its cursor stays in a
+// register, whereas any byte that is stored could alias the members of a ByteBuffer.
+template <bool IsWriting>
+struct FieldWriter {
   void operator()(const auto&... fields) { (write_field(fields), ...); }
 
   void visit_added(const auto&... fields) { (*this)(fields...); }
+  // Without is_used, the encoding stays that of the release which lacks the fields.
+  void visit_added_if(bool is_used, const auto&... fields) {
+    if (is_used) {
+      (*this)(fields...);
+    }
+  }
 
   void visit_fixed(std::uint64_t value) {
-    std::memcpy(output_.reserve_tail(sizeof value), &value, sizeof value);
-    output_.set_size(output_.get_size() + sizeof value);
+    write_bytes({reinterpret_cast<const char*>(&value), sizeof value});
   }
+
+  std::conditional_t<IsWriting, char*, std::size_t> cursor{};
 
  private:
   template <typename Field>
   void write_field(const Field& field) {
     if constexpr (std::is_enum_v<Field> || std::is_unsigned_v<Field>) {
-      append_varint(static_cast<std::uint64_t>(field));
+      if constexpr (IsWriting) {
+        cursor = write_varint(cursor, static_cast<std::uint64_t>(field));
+      } else {
+        cursor += max_varint_bytes;
+      }
     } else if constexpr (std::same_as<Field, std::int64_t>) {
-      append_varint((static_cast<std::uint64_t>(field) << 1) ^
-                    static_cast<std::uint64_t>(field >> 63));
+      write_field((static_cast<std::uint64_t>(field) << 1) ^
+                  static_cast<std::uint64_t>(field >> 63));
     } else if constexpr (std::convertible_to<Field, std::string_view>) {
-      append_varint(field.size());
-      output_.append_bytes(field);
+      write_field(field.size());
+      write_bytes(field);
     } else if constexpr (requires { field.begin(); }) {
-      append_varint(field.size());
+      write_field(field.size());
       for (const auto& item : field) {
         write_field(item);
       }
@@ -69,12 +80,31 @@ class Encoder {
     }
   }
 
-  void append_varint(std::uint64_t value) {
-    char* const start = output_.reserve_tail(max_varint_bytes);
-    const std::size_t size = output_.get_size();
-    output_.set_size(size + static_cast<std::size_t>(write_varint(start, value) - start));
+  void write_bytes(std::string_view bytes) {
+    if constexpr (IsWriting) {
+      std::copy_n(bytes.data(), bytes.size(), cursor);
+    }
+    cursor += bytes.size();
+  }
+};
+
+class Encoder {
+ public:
+  explicit Encoder(ByteBuffer& output) : output_(output) {}
+
+  [[gnu::flatten]] void operator()(const auto&... fields) {
+    FieldWriter<false> bound;
+    bound(fields...);
+    FieldWriter<true> writer{output_.reserve_tail(bound.cursor)};
+    writer(fields...);
+    output_.set_size(static_cast<std::size_t>(writer.cursor - output_.get_data()));
   }
 
+  void visit_fixed(std::uint64_t value) {
+    output_.append_bytes({reinterpret_cast<const char*>(&value), sizeof value});
+  }
+
+ private:
   ByteBuffer& output_;
 };
 
@@ -85,7 +115,7 @@ class Decoder {
   explicit Decoder(std::string_view input)
       : cursor_(input.data()), end_(input.data() + input.size()) {}
 
-  void operator()(auto&... fields) { (read_field(fields), ...); }
+  [[gnu::always_inline]] void operator()(auto&... fields) { (read_field(fields), ...); }
 
   // For fields that a later format version added at the end of the input. They keep their values
   // if the input ends before them.
@@ -94,6 +124,8 @@ class Decoder {
       (*this)(fields...);
     }
   }
+
+  void visit_added_if(bool /*is_used*/, auto&... fields) { visit_added(fields...); }
 
   void visit_fixed(std::uint64_t& value) {
     value = 0;
@@ -110,7 +142,7 @@ class Decoder {
 
  private:
   template <typename Field>
-  void read_field(Field& field) {
+  [[gnu::always_inline]] void read_field(Field& field) {
     if constexpr (std::is_enum_v<Field> || std::is_unsigned_v<Field>) {
       const std::uint64_t value = read_varint();
       field = static_cast<Field>(value);
@@ -132,7 +164,14 @@ class Decoder {
     }
   }
 
-  std::uint64_t read_varint() {
+  [[gnu::always_inline]] std::uint64_t read_varint() {
+    if (cursor_ != end_ && static_cast<std::uint8_t>(*cursor_) < 0x80) [[likely]] {
+      return static_cast<std::uint8_t>(*cursor_++);
+    }
+    return read_long_varint();
+  }
+
+  std::uint64_t read_long_varint() {
     std::uint64_t value = 0;
     const char* cursor = cursor_;
     for (unsigned shift = 0; shift < 64 && cursor != end_; shift += 7) {
@@ -176,7 +215,7 @@ std::string encode_to_string(const auto&... fields) {
 }
 
 // Returns false unless input is exactly an encoding of the fields.
-[[nodiscard]] bool decode_fields(std::string_view input, auto&... fields) {
+[[nodiscard, gnu::flatten]] bool decode_fields(std::string_view input, auto&... fields) {
   Decoder decoder(input);
   decoder(fields...);
   return decoder.is_ok() && decoder.is_at_end();

@@ -72,7 +72,7 @@ Type get_frame_type(std::string_view payload) {
 }
 
 // Ignores the fields that a later release has added at the end. Precondition: payload is not empty.
-[[nodiscard]] bool decode_frame(std::string_view payload, auto& message) {
+[[nodiscard, gnu::flatten]] bool decode_frame(std::string_view payload, auto& message) {
   Decoder decoder(payload.substr(1));
   decoder(message);
   return decoder.is_ok();

@@ -37,8 +37,9 @@ enum class MessageType : std::uint8_t {
   UnreachableNode = 10,
   Ping = 11,
   PingReply = 12,
-  ClosedLoopNotice = 13,
+  ClosedLoopNotice = 13,    // Only clients of 0.2.0 send it, and nodes ignore it.
   ClusterDescription = 14,  // See cluster/cluster_description.h.
+  ChangeNotice = 20,        // See wire/subscriptions.h.
   // Between nodes; see node/heartbeat.h, raft/messages.h and shard/messages.h.
   Heartbeat = 32,
   Append = 33,
@@ -59,6 +60,11 @@ enum class MessageType : std::uint8_t {
   // See worker/scrub_messages.h.
   ScrubRequest = 48,
   ScrubReply = 49,
+  // See worker/cache_warmer.h.
+  WarmRequest = 50,
+  WarmReply = 51,
+  MissingEntries = 52,   // See raft/messages.h.
+  RetentionNotice = 60,  // See shard/messages.h.
   // Between nodes, outside replication links; see node/identity_poll.h.
   IdentityLookup = 64,
   IdentityReply = 65,
@@ -99,8 +105,14 @@ struct Refusal {
   bool is_other_cluster = false;  // The Hello and the node have two different ids.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.code, self.message, self.is_other_cluster);
+    visit(self.code, self.message);
+    visit.visit_added(self.is_other_cluster);
   }
+};
+
+// The Refusal of a Hello of another wire version. Every version can decode these two fields alone.
+struct VersionRefusal : Refusal {
+  static void visit_fields(auto& self, auto& visit) { visit(self.code, self.message); }
 };
 
 // Any node answers at once with a ShardInfo.
@@ -132,11 +144,6 @@ struct EmptyMessage {
 using Ping = EmptyMessage<MessageType::Ping>;
 using PingReply = EmptyMessage<MessageType::PingReply>;
 
-// The client's program waits for replies before it submits more, so the node must not delay any.
-struct ClosedLoopNotice : EmptyMessage<MessageType::ClosedLoopNotice> {
-  static constexpr Duration repeat_interval = std::chrono::milliseconds(100);
-};
-
 struct NodeAddress {
   NodeId node = NodeId::None;
   std::string address;  // Empty if the sender does not know it.
@@ -162,11 +169,13 @@ struct ShardInfo {
   std::int64_t client_expiry_us = Settings().client_expiry.count();
   bool has_strong_only_fields = false;
   std::uint32_t leaderless_ms = 0;  // H6: for how long the sender's replica has known no leader.
+  std::uint32_t feature_level = 0;  // The lowest among the members of view, or 0 if unknown.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
           self.time_ms, self.cluster_id, self.client_expiry_us, self.has_strong_only_fields,
           self.leaderless_ms);
+    visit.visit_added(self.feature_level);
   }
 };
 
@@ -192,6 +201,7 @@ enum class RequestKind : std::uint8_t {
   // participant names its transaction, and gets only the outcome.
   Cancel = 8,
   // For transactions[0] (T1): as for StrongWrite. Outcome Ok is a yes. id is the prepare's own.
+  // With further transactions, the items are the ids of all parts, on distinct shards (T4, T6).
   Prepare = 9,
   // For transactions[0] (T2): Committed once no failover can restore its lock.
   CommitTransaction = 10,
@@ -204,6 +214,8 @@ enum class RequestKind : std::uint8_t {
   DiscardResults = 13,
   // R7: id.client has no unresolved request and will send no other. There is no reply.
   CloseClient = 14,
+  // Z2: operations is a SubscriptionUpdate. Committed, with a SubscriptionResult.
+  Subscribe = 15,
 };
 
 constexpr bool has_reply(RequestKind kind) {
@@ -212,6 +224,13 @@ constexpr bool has_reply(RequestKind kind) {
 
 // R9: a shard keeps the larger results of writes as records, and a client releases them.
 inline constexpr std::size_t max_small_result_bytes = 256;
+
+// T6, I5: what all members of a transaction's shards need for lists of parts and shared results.
+inline constexpr std::uint32_t parallel_commit_feature_level = 2;
+// The lists of a transaction, and the cancellations of T4, grow with the square of this count.
+inline constexpr std::size_t max_listed_part_count = 16;
+// I5. Kept results are in the control state, which every checkpoint copies.
+inline constexpr std::size_t max_shared_outcome_bytes = 16384;
 
 struct ClientRequest {
   static constexpr MessageType type = MessageType::ClientRequest;
@@ -225,6 +244,7 @@ struct ClientRequest {
   Position dependency;       // The session's, if it is on this shard.
   Position fast_completion;  // C3: term and index of a Fast reply that the client has completed.
   std::string_view operations;
+  std::uint64_t client_time_ms = 0;  // X7: the Unix time by the client's clocks, or 0.
 
   // The remaining fields are not encoded for the two kinds of read.
   RequestId id;
@@ -235,10 +255,22 @@ struct ClientRequest {
   // X5: in a witness record, the upper bound of the cluster time when the witness received it.
   std::int64_t witness_time_ms = 0;
   // For a prepare, or a decider's part without a stamp: wait for a conflicting lock instead of
-  // failing with Conflict. timeout_ms is then short, which also ends any deadlock.
+  // failing with Conflict (T7).
   bool waits_for_lock = false;
   // T5: no part of the transaction has a mutation, so the shard need not store a large result.
   bool is_read_only = false;
+  // Unless it is 0, a node whose stored settings have this version or a later one refuses the
+  // write.
+  std::uint64_t settings_version_bound = 0;
+  // I5: this is the Prepare of an idempotency key, or a Cancel that asks for a shared outcome.
+  bool collects_outcomes = false;
+  // I5: encoded PartOutcomes, in the key's CommitTransaction. A part that has any shares them,
+  // after it has completed the last one with its own outcome and result.
+  std::string_view part_outcomes;
+
+  [[nodiscard]] bool is_parallel_prepare() const {
+    return kind == RequestKind::Prepare && transactions.size() > 1;
+  }
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.kind, self.shard, self.tag, self.term, self.epoch, self.timeout_ms, self.dependency,
@@ -247,6 +279,12 @@ struct ClientRequest {
       visit(self.id, self.watermark, self.view, self.participants, self.transactions,
             self.witness_time_ms, self.waits_for_lock, self.is_read_only);
     }
+    // A vote carries witness records, in which release 0.2.0 accepts no added field.
+    const bool has_outcomes = self.collects_outcomes || !self.part_outcomes.empty();
+    visit.visit_added_if(
+        self.client_time_ms != 0 || self.settings_version_bound != 0 || has_outcomes,
+        self.client_time_ms, self.settings_version_bound);
+    visit.visit_added_if(has_outcomes, self.collects_outcomes, self.part_outcomes);
   }
 };
 
@@ -273,6 +311,15 @@ enum class ReplyKind : std::uint8_t {
   ProbeAnswer = 15,
   // A refusal (D1): the leader cannot read a record, and no other replica can take over.
   Damaged = 16,
+  // A refusal for settings_version_bound. result holds the node's StrongOnlyFields.
+  OutdatedSettings = 17,
+};
+
+struct StrongOnlyFields {
+  std::uint64_t settings_version = 0;
+  std::vector<std::string> patterns;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.settings_version, self.patterns); }
 };
 
 // A connection delivers each request at most once. A retry is a new attempt.
@@ -296,6 +343,8 @@ struct ClientReply {
   // request's records, or 0 if they have none. Not encoded for other kinds.
   std::int64_t time_ms = 0;
   RefusalReason refusal_reason = RefusalReason::Unknown;  // Encoded only for Overloaded.
+  // As in ShardInfo, in Fast and Committed for a part of a transaction. Otherwise 0.
+  std::uint32_t feature_level = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.kind, self.shard, self.tag, self.term, self.epoch, self.commit_index, self.index,
@@ -304,6 +353,9 @@ struct ClientReply {
       visit(self.time_ms);
     } else if (self.kind == ReplyKind::Overloaded) {
       visit(self.refusal_reason);
+    }
+    if (self.kind == ReplyKind::Fast || self.kind == ReplyKind::Committed) {
+      visit.visit_added(self.feature_level);
     }
   }
 };

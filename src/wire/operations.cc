@@ -5,12 +5,13 @@
 #include "common/check.h"
 #include "common/keys.h"
 #include "wire/codec.h"
+#include "wire/collection_arguments.h"
 #include "wire/idempotency_record.h"
 
 namespace tandemkv {
 namespace {
 
-void visit_operation(auto& operation, auto& visit) {
+[[gnu::flatten]] void visit_operation(auto& operation, auto& visit) {
   visit(operation.kind, operation.key, operation.field, operation.value, operation.integer,
         operation.skip_count);
 }
@@ -22,7 +23,11 @@ std::string find_violation(const Operation& operation) {
   if (traits.role == OperationTraits::Role::Unknown) {
     return fmt::format("kind={} is unknown", operation.kind);
   }
-  if (operation.key.empty() || operation.key.size() > max_key_bytes) {
+  if (operation.kind == OperationKind::ScanKeys) [[unlikely]] {
+    if (operation.integer < 1) {
+      return fmt::format("limit={}; expected at least 1", operation.integer);
+    }
+  } else if (operation.key.empty() || operation.key.size() > max_key_bytes) {
     return fmt::format("key has {} bytes; expected 1 to {}", operation.key.size(), max_key_bytes);
   }
   if (operation.field.size() > max_field_bytes) {
@@ -51,6 +56,9 @@ std::string find_violation(const Operation& operation) {
   }
   if (operation.skip_count != 0 && !operation.is_condition()) {
     return fmt::format("skip_count={} is set on a non-condition", operation.skip_count);
+  }
+  if (traits.has_flag(OperationTraits::Collection)) [[unlikely]] {
+    return find_collection_violation(operation);
   }
   return {};
 }
@@ -87,6 +95,9 @@ Status decode_operations(std::string_view encoded_operations, std::vector<Operat
     if (const std::string violation = find_violation(operation); !violation.empty()) {
       return make_error(invalid, "operation {}: {}", index, violation);
     }
+    if (operation.kind == OperationKind::ScanKeys && (index > 0 || !decoder.is_at_end())) {
+      return make_error(invalid, "operation {}: a key scan must be the only operation", index);
+    }
     skip_end = std::max(skip_end, index + 1 + operation.skip_count);
   }
   if (operations.empty()) {
@@ -109,7 +120,8 @@ void decode_trusted_operations(std::string_view encoded_operations,
 }
 
 bool has_mutation(Operations operations) {
-  return std::any_of(operations.begin(), operations.end(),
+  return !is_preview(operations) &&
+         std::any_of(operations.begin(), operations.end(),
                      [](const Operation& operation) { return operation.is_mutation(); });
 }
 

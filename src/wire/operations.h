@@ -12,6 +12,9 @@ namespace tandemkv {
 
 using Operations = std::span<const Operation>;
 
+// U7: a busy node paces requests with more operations.
+inline constexpr std::size_t max_unpaced_operation_count = 512;
+
 // An encoded operation list is the concatenation of its encoded operations.
 void append_operation(std::string& encoded_operations, const Operation& operation);
 
@@ -26,6 +29,11 @@ void decode_trusted_operations(std::string_view encoded_operations,
 // For a list that append_operation built in this process. It may exceed the limits.
 std::vector<Operation> decode_unchecked_operations(std::string_view encoded_operations);
 
+// G3: the mutations of a preview are evaluated and discarded.
+inline bool is_preview(Operations operations) {
+  return !operations.empty() && operations.front().kind == OperationKind::Preview;
+}
+// False for a preview.
 bool has_mutation(Operations operations);
 
 }  // namespace tandemkv

@@ -37,7 +37,7 @@ constexpr RefusalText get_refusal_text(RefusalReason reason) {
     case RefusalReason::ReplyQueue:
       return {"reply_queue", "too many replies wait for a commit"};
     case RefusalReason::LoadQueue:
-      return {"load_queue", "the leader's disk would not read the record within the timeout"};
+      return {"load_queue", "the leader's disk is behind in reading records"};
     case RefusalReason::Output:
       return {"output", "the leader's memory for replies in transit is full"};
     case RefusalReason::LockTable:

@@ -1,5 +1,6 @@
 #include "tandemkv/request.h"
 
+#include "wire/collection_arguments.h"
 #include "wire/operations.h"
 
 namespace tandemkv {
@@ -100,6 +101,11 @@ Request& Request::get_size(std::string_view key, std::string_view field) {
   return add_operation({OperationKind::GetSize, key, field});
 }
 
+Request& Request::scan_keys(std::string_view key_prefix, std::string_view cursor,
+                            std::int64_t limit) {
+  return add_operation({OperationKind::ScanKeys, {}, key_prefix, cursor, limit});
+}
+
 Request& Request::count_prefix(std::string_view key, std::string_view field_prefix) {
   return add_operation({OperationKind::CountPrefix, key, field_prefix});
 }
@@ -110,6 +116,107 @@ Request& Request::get_expiry(std::string_view key) {
 
 Request& Request::get_time_to_live(std::string_view key) {
   return add_operation({OperationKind::GetTimeToLive, key});
+}
+
+Request& Request::get_field_range(std::string_view key, std::string_view field_prefix,
+                                  const Range& range) {
+  return add_operation({OperationKind::GetFieldRange, key, field_prefix, encode_range(range)});
+}
+
+Request& Request::require_type(std::string_view key, std::string_view field, FieldType type) {
+  return add_operation(
+      {OperationKind::RequireType, key, field, {}, static_cast<std::int64_t>(type)});
+}
+
+Request& Request::get_type(std::string_view key, std::string_view field) {
+  return add_operation({OperationKind::GetType, key, field});
+}
+
+Request& Request::get_range(std::string_view key, std::string_view field, const Range& range) {
+  return add_operation({OperationKind::GetRange, key, field, encode_range(range)});
+}
+
+Request& Request::count_range(std::string_view key, std::string_view field, const Range& range) {
+  return add_operation({OperationKind::CountRange, key, field, encode_range(range)});
+}
+
+Request& Request::remove_range(std::string_view key, std::string_view field, const Range& range) {
+  return add_operation({OperationKind::RemoveRange, key, field, encode_range(range)});
+}
+
+Request& Request::pop_range(std::string_view key, std::string_view field, const Range& range) {
+  return add_operation({OperationKind::PopRange, key, field, encode_range(range)});
+}
+
+Request& Request::keep_range(std::string_view key, std::string_view field, const Range& range) {
+  return add_operation({OperationKind::KeepRange, key, field, encode_range(range)});
+}
+
+Request& Request::add_member(std::string_view key, std::string_view field,
+                             std::string_view member) {
+  return add_operation({OperationKind::AddMember, key, field, member});
+}
+
+Request& Request::require_member(std::string_view key, std::string_view field,
+                                 std::string_view member) {
+  return add_operation({OperationKind::RequireMember, key, field, member});
+}
+
+Request& Request::require_no_member(std::string_view key, std::string_view field,
+                                    std::string_view member) {
+  return add_operation({OperationKind::RequireNoMember, key, field, member});
+}
+
+Request& Request::remove_member(std::string_view key, std::string_view field,
+                                std::string_view member) {
+  return add_operation({OperationKind::RemoveMember, key, field, member});
+}
+
+Request& Request::get_member(std::string_view key, std::string_view field,
+                             std::string_view member) {
+  return add_operation({OperationKind::GetMember, key, field, member});
+}
+
+Request& Request::set_score(std::string_view key, std::string_view field, std::string_view member,
+                            double score, unsigned flags) {
+  return add_operation(
+      {OperationKind::SetScore, key, field, encode_score(score).append(member), flags});
+}
+
+Request& Request::increment_score(std::string_view key, std::string_view field,
+                                  std::string_view member, double amount) {
+  return set_score(key, field, member, amount, ScoreFlags::increment);
+}
+
+Request& Request::get_rank(std::string_view key, std::string_view field, std::string_view member,
+                           Direction direction) {
+  return add_operation(
+      {OperationKind::GetRank, key, field, member, static_cast<std::int64_t>(direction)});
+}
+
+Request& Request::push_front(std::string_view key, std::string_view field, std::string_view element,
+                             std::int64_t capacity) {
+  return add_operation({OperationKind::PushFront, key, field, element, capacity});
+}
+
+Request& Request::push_back(std::string_view key, std::string_view field, std::string_view element,
+                            std::int64_t capacity) {
+  return add_operation({OperationKind::PushBack, key, field, element, capacity});
+}
+
+Request& Request::set_element(std::string_view key, std::string_view field, std::int64_t index,
+                              std::string_view element) {
+  return add_operation({OperationKind::SetElement, key, field, element, index});
+}
+
+Request& Request::remove_elements(std::string_view key, std::string_view field,
+                                  std::string_view element, std::int64_t max_count) {
+  return add_operation({OperationKind::RemoveElements, key, field, element, max_count});
+}
+
+Request& Request::set_next_sequence_number(std::string_view key, std::string_view field,
+                                           std::int64_t sequence_number) {
+  return add_operation({OperationKind::SetNextSequenceNumber, key, field, {}, sequence_number});
 }
 
 Request& Request::set_timeout(std::chrono::milliseconds timeout) {

@@ -3,6 +3,7 @@
 #include "common/check.h"
 #include "common/keys.h"
 #include "wire/codec.h"
+#include "wire/collection_arguments.h"
 
 namespace tandemkv {
 namespace {
@@ -28,6 +29,26 @@ bool add_item(const ResultItem& item, OperationResult& result) {
       return true;
     case ResultItemKind::Skipped:
       result.is_skipped = true;
+      return true;
+    case ResultItemKind::Member:
+      result.items.push_back({std::string(item.value)});
+      return true;
+    case ResultItemKind::ScoredMember:
+    case ResultItemKind::NumberedElement:
+      if (item.name.size() != sortable_number_bytes) {
+        return false;
+      }
+      result.items.push_back(
+          item.kind == ResultItemKind::ScoredMember
+              ? CollectionItem{std::string(item.value), decode_score(item.name)}
+              : CollectionItem{std::string(item.value), 0, decode_sequence_number(item.name)});
+      return true;
+    case ResultItemKind::SetField:
+    case ResultItemKind::SortedSetField:
+      result.fields.push_back(
+          {.name = std::string(item.name),
+           .value = std::string(item.value),
+           .type = item.kind == ResultItemKind::SetField ? FieldType::Set : FieldType::SortedSet});
       return true;
     case ResultItemKind::Failure:
     case ResultItemKind::Omitted:

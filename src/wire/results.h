@@ -21,6 +21,12 @@ enum class ResultItemKind : std::uint8_t {
   Skipped = 6,
   Failure = 7,  // The only item if the outcome is not Ok. value is a message, or empty.
   Omitted = 8,  // T5: the only item of a result that the shard did not store.
+  // These three are a CollectionItem with that value. name is empty, a score or a sequence number.
+  Member = 16,
+  ScoredMember = 17,
+  NumberedElement = 18,
+  SetField = 19,  // In these two, value is the number of members.
+  SortedSetField = 20,
 };
 
 struct ResultItem {

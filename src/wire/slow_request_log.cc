@@ -66,6 +66,7 @@ std::string_view get_request_kind_name(RequestKind kind) {
     case RequestKind::ConfirmRelease:
     case RequestKind::DiscardResults:
     case RequestKind::CloseClient:
+    case RequestKind::Subscribe:
       break;
   }
   return "control";

@@ -8,88 +8,23 @@
 #include "store/store_keys.h"
 
 namespace tandemkv {
-namespace {
-
-constexpr std::uint64_t max_unwritten_batches = 2;
-
-double get_ratio(auto part, auto whole) {
-  return static_cast<double>(part) / static_cast<double>(whole);
-}
-
-// A batch is submitted after the slice that fills it, which may end with a value of any size.
-std::size_t get_buffer_capacity(const Settings& settings) {
-  return settings.checkpoint_batch_bytes +
-         std::min(settings.checkpoint_batch_bytes, max_value_bytes + mebibyte);
-}
-
-}  // namespace
 
 Checkpointer::Checkpointer(const ShardEnvironment& environment, Wal& wal, WalHistory& history,
-                           ReplicaSet& replicas)
+                           ReplicaSet& replicas, CheckpointPacer& pacer)
     : environment_(environment),
       wal_(wal),
       history_(history),
       replicas_(replicas),
-      start_time_(environment.clock.get_time()),
-      end_time_(start_time_),
-      // The nodes of a group fill their WALs at one rate, and should not checkpoint at one time.
-      wal_byte_limit_(environment.settings.checkpoint_wal_bytes / 16 *
-                      (8 + environment.random.draw_bits() % 9)) {}
+      pacer_(pacer),
+      batch_(environment.settings, environment.store, environment.cache_account) {}
 
-bool Checkpointer::is_cache_full() const {
-  const CacheAccount& cache = environment_.cache_account;
-  return cache.total_bytes > environment_.memory_budget.get_cache_limit() &&
-         cache.dirty_bytes > environment_.memory_budget.get_cache_limit() / 2;
-}
-
-// A restart replays about one cycle of WAL, and a shorter cycle costs more per write. So only a
-// load that writes full_bytes within an eighth of checkpoint_interval gets a cycle of that size.
-double Checkpointer::get_cycle_share(std::uint64_t wal_bytes, std::uint64_t full_bytes) const {
-  constexpr double min_cycle_share = 0.375;
-  const Duration elapsed_time = environment_.clock.get_time() - start_time_;
-  const double byte_share = get_ratio(wal_bytes, full_bytes);
-  const double time_share =
-      8 * get_ratio(elapsed_time.count(), environment_.settings.checkpoint_interval.count());
-  return std::max(get_ratio(wal_bytes, max_wal_bytes_),
-                  std::clamp(time_share, byte_share, byte_share / min_cycle_share));
-}
-
-// Unless someone waits for it, a checkpoint spreads its shards over most of the WAL that is written
-// until the next one. A burst of table files would delay the WAL's syncs, which flush the whole
-// disk.
-bool Checkpointer::is_ahead_of_schedule() const {
-  const Settings& settings = environment_.settings;
-  const double scheduled_share =
-      std::max({1.125 * get_cycle_share(wal_.get_live_bytes() - start_wal_bytes_,
-                                        settings.checkpoint_wal_bytes),
-                4 * get_ratio(environment_.cache_account.replay_bytes - start_replay_bytes_,
-                              environment_.memory_budget.get_cache_limit()),
-                2 * get_ratio((environment_.clock.get_time() - start_time_).count(),
-                              settings.checkpoint_interval.count())});
-  return !is_urgent_ && !environment_.checkpoint_signals.is_cache_exhausted() && !is_cache_full() &&
-         current_replica_ == nullptr && !remaining_replicas_.empty() &&
-         1 - get_ratio(remaining_replicas_.size(), replicas_.get_replicas().size()) >
-             scheduled_share;
+bool Checkpointer::is_awaited() const {
+  return is_urgent_ || (current_replica_ != nullptr &&
+                        current_replica_->get_state().get_cells().is_awaiting_write_back());
 }
 
 bool Checkpointer::is_due() const {
-  const Settings& settings = environment_.settings;
-  const CacheAccount& cache = environment_.cache_account;
-  const Duration idle_time = environment_.clock.get_time() - end_time_;
-  if (const bool is_requested = is_requested_ || is_all_metadata_requested_;
-      is_requested || idle_time < settings.tick_interval) {
-    return is_requested;
-  }
-  const auto has_stale_generation = [](const Replica* replica) {
-    return replica->get_state().has_stale_generation();
-  };
-  return (get_cycle_share(wal_.get_live_bytes(), wal_byte_limit_) >= 1 &&
-          wal_.get_durable_batch() > last_wal_batch_) ||
-         is_cache_full() ||
-         std::cmp_greater(cache.replay_bytes, environment_.memory_budget.get_cache_limit() / 2) ||
-         (idle_time >= settings.checkpoint_interval &&
-          (cache.dirty_bytes > 0 ||
-           absl::c_any_of(replicas_.get_replicas(), has_stale_generation)));
+  return is_requested_ || is_all_metadata_requested_ || pacer_.is_checkpoint_due(last_wal_batch_);
 }
 
 bool Checkpointer::run_slice(std::size_t record_count) {
@@ -99,22 +34,17 @@ bool Checkpointer::run_slice(std::size_t record_count) {
   if (phase_ == Phase::Idle && !environment_.group_commit.is_writing() && is_due()) {
     start_checkpoint();
   }
-  const CacheAccount& cache = environment_.cache_account;
-  const Settings& settings = environment_.settings;
-  // Recovery cannot evict, so what it would replay has to fit in the cache too.
-  const std::size_t max_bytes =
-      environment_.memory_budget.get_cache_limit() + settings.checkpoint_batch_bytes;
-  environment_.checkpoint_signals.set_cache_exhausted(
-      phase_ != Phase::Idle &&
-      (cache.dirty_bytes > max_bytes || std::cmp_greater(cache.replay_bytes, max_bytes) ||
-       (wal_.get_live_bytes() - start_wal_bytes_) / 2 > max_wal_bytes_ ||
-       wal_.get_live_bytes() > 4 * (settings.checkpoint_wal_bytes + settings.max_pending_bytes)));
+  pacer_.update_store_urgency(
+      is_awaited() || !freezes_.empty() || environment_.checkpoint_signals.has_submission_request(),
+      batch_.can_submit());
+  for (const ReplicaRole role : {ReplicaRole::Leader, ReplicaRole::Follower}) {
+    environment_.checkpoint_signals.set_at_limit(role, pacer_.is_at_limit(role));
+  }
   const auto has_due_cells = [&] {
     return phase_ == Phase::WritingCells && !is_ahead_of_schedule();
   };
   const auto can_write = [&] {
-    return cache.open_store_batch - 1 - cache.durable_store_batch < max_unwritten_batches &&
-           (!freezes_.empty() || has_due_cells());
+    return batch_.can_submit() && (!freezes_.empty() || has_due_cells());
   };
   if (can_write()) {
     if (freezes_.empty()) {
@@ -123,8 +53,12 @@ bool Checkpointer::run_slice(std::size_t record_count) {
       continue_freeze(freezes_.begin(), record_count);
     }
   }
-  if (environment_.checkpoint_signals.take_submission_request() && !pairs_.is_empty()) {
-    submit_cells();
+  if (batch_.can_submit() && environment_.checkpoint_signals.take_submission_request()) {
+    submit_cells(true);
+  } else if (phase_ == Phase::WritingCells && batch_.count_unwritten_batches() == 0 &&
+             pacer_.is_batch_due()) {
+    // Few pairs may stand for many writes, which count against the limits until they are durable.
+    submit_cells(is_awaited());
   }
   if (phase_ == Phase::AwaitingWal && wal_.get_durable_batch() >= last_wal_batch_) {
     commit_checkpoint();
@@ -138,9 +72,7 @@ void Checkpointer::start_checkpoint() {
   is_requested_ = false;
   is_storing_all_metadata_ = std::exchange(is_all_metadata_requested_, false);
   is_urgent_ |= is_storing_all_metadata_;
-  start_time_ = environment_.clock.get_time();
-  start_wal_bytes_ = wal_.get_live_bytes();
-  start_replay_bytes_ = environment_.cache_account.replay_bytes;
+  pacer_.start_checkpoint();
   start_cursor_ = wal_.start_checkpoint();
   history_.add_index_entry();
   // The cursor becomes valid with the open batch, which is written only if it is not empty.
@@ -148,6 +80,7 @@ void Checkpointer::start_checkpoint() {
   last_wal_batch_ = wal_.get_open_batch();
   // A replica that is created later has all of its records after the cursor.
   remaining_replicas_.assign(replicas_.get_replicas().rbegin(), replicas_.get_replicas().rend());
+  replica_count_ = remaining_replicas_.size();
   previous_wal_starts_ = std::exchange(wal_starts_, {});
   // One that was created during the previous checkpoint may have records anywhere in it.
   if (previous_wal_starts_.size() != remaining_replicas_.size()) {
@@ -164,8 +97,38 @@ void Checkpointer::capture_replica(Replica& replica) {
   captures_.push_back(
       {&replica,
        is_stored && !is_storing_all_metadata_ ? std::nullopt : std::optional(state.get_metadata()),
-       wal_.get_durable_end(), last_wal_batch_});
+       wal_.get_durable_end(), last_wal_batch_, state.get_cells().get_replay_bytes()});
   state.get_cells().begin_write_back();
+  selected_bytes_ = state.get_cells().estimate_selected_bytes();
+  unwritten_replay_bytes_ = captures_.back().replay_bytes;
+  CHECK_INVARIANT(unwritten_replay_bytes_ >= 0, "shard={} has replay_bytes={}", replica.get_shard(),
+                  unwritten_replay_bytes_);
+}
+
+void Checkpointer::record_progress() {
+  double unwritten_share = 0;
+  std::int64_t replay_bytes = 0;
+  if (current_replica_ != nullptr) {
+    // A freeze may have selected more.
+    const std::size_t byte_count = std::min(
+        selected_bytes_, current_replica_->get_state().get_cells().estimate_selected_bytes());
+    unwritten_share =
+        static_cast<double>(byte_count + 1) / static_cast<double>(selected_bytes_ + 1);
+    replay_bytes =
+        std::min(unwritten_replay_bytes_,
+                 static_cast<std::int64_t>(unwritten_share *
+                                           static_cast<double>(captures_.back().replay_bytes)));
+  }
+  // The metadata shard is last and nearly empty, so it gets no share of the time.
+  const bool has_metadata_shard =
+      !remaining_replicas_.empty() &&
+      remaining_replicas_.front()->get_shard() == environment_.metadata_shard;
+  const double written_count =
+      static_cast<double>(replica_count_ - remaining_replicas_.size()) - unwritten_share;
+  const std::size_t total_count =
+      std::max<std::size_t>(replica_count_ - (has_metadata_shard ? 1 : 0), 1);
+  pacer_.record_progress(written_count / static_cast<double>(total_count),
+                         std::exchange(unwritten_replay_bytes_, replay_bytes) - replay_bytes);
 }
 
 void Checkpointer::write_cells(std::size_t record_count) {
@@ -177,81 +140,88 @@ void Checkpointer::write_cells(std::size_t record_count) {
   if (current_replica_ != nullptr && write_back_records(*current_replica_, record_count)) {
     current_replica_ = nullptr;
   }
+  record_progress();
   if (current_replica_ == nullptr && remaining_replicas_.empty()) {
     phase_ = Phase::AwaitingWal;
   }
-  if (phase_ == Phase::AwaitingWal ||
-      pairs_.get_size() >= environment_.settings.checkpoint_batch_bytes) {
-    submit_cells();
+  if (phase_ == Phase::AwaitingWal || batch_.is_full()) {
+    submit_cells(is_awaited());
   }
   if (phase_ == Phase::WritingCells) {
-    reserve_batch();
+    batch_.reserve_batch();
   }
 }
 
 // Returns true when no selected record of replica is left.
 bool Checkpointer::write_back_records(Replica& replica, std::size_t record_count) {
-  const std::size_t offset = pairs_.get_size();
-  const bool is_complete = replica.get_state().get_cells().write_back_records(pairs_, record_count);
+  ByteBuffer& pairs = batch_.get_pairs();
+  const std::size_t offset = pairs.get_size();
+  const bool is_complete = replica.get_state().get_cells().write_back_records(
+      pairs, batch_.get_deferred_pairs(), record_count);
   if (ShardLeader* leader = replica.get_leader()) {
-    leader->get_snapshot_transfers().handle_written_cells(pairs_.get_view().substr(offset));
+    leader->get_snapshot_transfers().handle_written_cells(pairs.get_view().substr(offset));
   }
   return is_complete;
 }
 
-void Checkpointer::submit_cells() {
+void Checkpointer::submit_cells(bool is_awaited) {
   COVER_BRANCH("checkpoint_cells_submitted");
-  const auto buffer = std::make_shared<ByteBuffer>();
-  StoreBatch batch{.pairs = std::move(pairs_), .returned_buffer = buffer};
+  ByteBuffer metadata_pairs;
   const std::size_t old_count = wal_starts_.size();
-  std::function<void()> record_captures = commit_captures(batch);
+  std::function<void()> record_captures = commit_captures(metadata_pairs);
   const std::size_t count = wal_starts_.size();
   std::string cursor;
   if (count > old_count && count < previous_wal_starts_.size()) {
     COVER_BRANCH("V6_cursor_advanced_early");
     cursor = encode_cursor(previous_wal_starts_[count]);
-    add_node_metadata(batch, cursor);
+    add_node_metadata(metadata_pairs, cursor);
   }
-  environment_.store.write_batch(
-      std::move(batch), [this, record_captures = std::move(record_captures), cursor, buffer,
-                         number = environment_.cache_account.open_store_batch++] {
-        environment_.cache_account.durable_store_batch = number;
-        keep_spare_buffer(std::move(*buffer));
-        record_captures();
-        if (!cursor.empty()) {
-          const std::uint64_t old_bytes = wal_.get_live_bytes();
-          wal_.release_segments(cursor);
-          start_wal_bytes_ -= old_bytes - wal_.get_live_bytes();
-        }
-      });
+  const Duration write_duration = pacer_.take_write_duration();
+  batch_.submit_batch(metadata_pairs.get_view(), is_awaited ? Duration(0) : write_duration,
+                      [this, record_captures = std::move(record_captures), cursor,
+                       replay_bytes = pacer_.get_written_replay_bytes()] {
+                        pacer_.record_durable_batch(replay_bytes);
+                        record_captures();
+                        if (!cursor.empty()) {
+                          const std::uint64_t old_bytes = wal_.get_live_bytes();
+                          wal_.release_segments(cursor);
+                          pacer_.record_wal_release(old_bytes - wal_.get_live_bytes());
+                        }
+                      });
 }
 
-std::function<void()> Checkpointer::commit_captures(StoreBatch& batch) {
+std::function<void()> Checkpointer::commit_captures(ByteBuffer& pairs) {
   std::vector<std::pair<Replica*, LogIndex>> indexes;
+  std::vector<std::pair<Replica*, std::int64_t>> releases;
   for (; !captures_.empty() && captures_.front().replica != current_replica_ &&
          captures_.front().wal_batch <= wal_.get_durable_batch();
        captures_.pop_front()) {
-    const auto& [replica, metadata, wal_start, wal_batch] = captures_.front();
+    const auto& [replica, metadata, wal_start, wal_batch, replay_bytes] = captures_.front();
+    releases.emplace_back(replica, replay_bytes);
     wal_starts_.push_back(wal_start);
     // A snapshot that was installed meanwhile has stored newer metadata.
     if (metadata && !replica->get_raft_state().is_frozen() &&
         replica->get_state().get_generation() == metadata->generation) {
-      encode_fields(batch.pairs, StorePair{get_shard_metadata_key(replica->get_shard()),
-                                           encode_to_string(*metadata)});
+      encode_fields(pairs, StorePair{get_shard_metadata_key(replica->get_shard()),
+                                     encode_to_string(*metadata)});
       indexes.emplace_back(replica, metadata->position.index);
     }
   }
-  return [indexes = std::move(indexes)] {
+  return [this, indexes = std::move(indexes), releases = std::move(releases)] {
+    for (const auto& [replica, replay_bytes] : releases) {
+      replica->get_state().get_cells().release_replay_bytes();
+      pacer_.record_replay_release(replay_bytes);
+    }
     for (const auto& [replica, index] : indexes) {
       replica->get_state().record_checkpoint(index);
     }
   };
 }
 
-void Checkpointer::add_node_metadata(StoreBatch& batch, std::string wal_cursor) {
+void Checkpointer::add_node_metadata(ByteBuffer& pairs, std::string wal_cursor) {
   metadata_.wal_index = history_.get_index();
   metadata_.wal_cursor = std::move(wal_cursor);
-  encode_fields(batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata_)});
+  encode_fields(pairs, StorePair{node_metadata_key, encode_to_string(metadata_)});
 }
 
 void Checkpointer::freeze_replica(Replica& replica, std::function<void()> callback) {
@@ -259,6 +229,10 @@ void Checkpointer::freeze_replica(Replica& replica, std::function<void()> callba
   const auto find_freeze = [&] { return std::ranges::find(freezes_, &replica, &Freeze::replica); };
   while (find_freeze() != freezes_.end()) {
     continue_freeze(find_freeze(), SIZE_MAX);
+  }
+  // A2. Within one batch, the cache's newer cells would precede the deferred ones.
+  if (replica.get_state().get_cells().has_entries_in_open_batch()) {
+    submit_cells(true);
   }
   replica.get_state().get_cells().begin_freeze();
   freezes_.push_back({&replica, std::move(callback)});
@@ -268,39 +242,14 @@ void Checkpointer::continue_freeze(std::vector<Freeze>::iterator freeze, std::si
   if (!freeze->replica->get_state().get_cells().is_freezing()) {
     freezes_.erase(freeze);
   } else if (write_back_records(*freeze->replica, record_count)) {
-    submit_cells();
+    submit_cells(true);
     freeze->callback();
     freezes_.erase(freeze);
   } else {
-    if (pairs_.get_size() >= environment_.settings.checkpoint_batch_bytes) {
-      submit_cells();
+    if (batch_.is_full()) {
+      submit_cells(true);
     }
-    reserve_batch();
-  }
-}
-
-// Growing by doubling would stall the loop with large copies. The allocator maps each new buffer of
-// this size afresh, so the loop would take a page fault for every 4 KiB.
-void Checkpointer::reserve_batch() {
-  if (pairs_.get_capacity() >= environment_.settings.checkpoint_batch_bytes) {
-    return;
-  }
-  ByteBuffer buffer;
-  if (spare_buffers_.empty()) {
-    buffer.reserve_tail(get_buffer_capacity(environment_.settings));
-  } else {
-    buffer = std::move(spare_buffers_.back());
-    spare_buffers_.pop_back();
-  }
-  buffer.append_bytes(pairs_.get_view());
-  pairs_ = std::move(buffer);
-}
-
-void Checkpointer::keep_spare_buffer(ByteBuffer buffer) {
-  if (buffer.get_capacity() == get_buffer_capacity(environment_.settings) &&
-      spare_buffers_.size() < max_unwritten_batches) {
-    buffer.clear_contents();
-    spare_buffers_.push_back(std::move(buffer));
+    batch_.reserve_batch();
   }
 }
 
@@ -308,7 +257,8 @@ void Checkpointer::commit_checkpoint() {
   COVER_BRANCH("checkpoint_commit_submitted");
   phase_ = Phase::Committing;
   StoreBatch batch;
-  std::function<void()> record_captures = commit_captures(batch);
+  batch.write_duration = is_awaited() ? Duration(0) : pacer_.take_write_duration();
+  std::function<void()> record_captures = commit_captures(batch.pairs);
   CHECK_INVARIANT(captures_.empty(), "{} captures remain at last_wal_batch={}", captures_.size(),
                   last_wal_batch_);
   for (Replica* replica : replicas_.get_replicas()) {
@@ -316,20 +266,18 @@ void Checkpointer::commit_checkpoint() {
       batch.deleted_ranges.push_back(replica->get_state().take_stale_range());
     }
   }
-  add_node_metadata(batch, start_cursor_);
+  add_node_metadata(batch.pairs, start_cursor_);
   environment_.store.write_batch(std::move(batch),
                                  [this, record_captures = std::move(record_captures)] {
                                    COVER_BRANCH("checkpoint_committed");
                                    record_captures();
                                    wal_.release_segments(start_cursor_);
-                                   environment_.cache_account.replay_bytes -= start_replay_bytes_;
+                                   pacer_.finish_checkpoint();
                                    ++environment_.counters.checkpoints;
                                    phase_ = Phase::Idle;
                                    // Whoever still needs one asks again.
                                    environment_.checkpoint_signals.take_request();
                                    is_requested_ = is_urgent_ = false;
-                                   end_time_ = environment_.clock.get_time();
-                                   wal_byte_limit_ = environment_.settings.checkpoint_wal_bytes;
                                  });
 }
 

@@ -12,9 +12,16 @@ TransactionsReply FrozenShard::get_transactions() const {
   TransactionsReply reply;
   for (const auto& [transaction, lock] : control_state.get_locks().list_items()) {
     reply.prepared_parts.push_back({transaction, lock->prepared_effects});
+    if (lock->has_extension()) {
+      reply.part_lists.push_back(
+          {transaction, lock->get_deciding_parts(transaction), lock->collects_outcomes});
+    }
   }
-  for (const auto& [id, result] : control_state.get_kept_results()) {
+  for (const auto& [id, result] : control_state.list_kept_results()) {
     reply.committed.push_back({shard, id});
+    if (!result->shared_outcome.empty()) {
+      reply.shared_outcomes.push_back({{shard, id}, result->shared_outcome});
+    }
   }
   return reply;
 }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cluster/snapshot_replies.h"
+#include "common/cell_condition.h"
 #include "shard/control_state.h"
 #include "store/pair_hash.h"
 #include "store/record_store.h"
@@ -22,7 +23,7 @@ struct FrozenShard {
   bool is_exact = true;
   ControlState control_state;
   std::string generation_prefix;
-  bool is_intact = true;  // See CellCondition.
+  CellCondition condition = CellCondition::Intact;
   std::shared_ptr<const StoreSnapshot> snapshot;
 
   [[nodiscard]] TransactionsReply get_transactions() const;

@@ -12,7 +12,7 @@ Status check_metadata(std::string_view bytes, NodeMetadata& expected) {
   if (!is_decoded || stored.version < legacy_data_format_version ||
       stored.version > data_format_version) {
     return make_error(invalid,
-                      "the data directory has format version {}; this program reads {} and {}",
+                      "the data directory has format version {}; this program reads {} to {}",
                       stored.version, legacy_data_format_version, data_format_version);
   }
   if (stored.cluster_name != expected.cluster_name || stored.node != expected.node) {

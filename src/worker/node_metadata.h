@@ -12,7 +12,7 @@
 namespace tandemkv {
 
 // Covers the store's values and the WAL's records.
-inline constexpr std::uint32_t data_format_version = 3;
+inline constexpr std::uint32_t data_format_version = 4;
 // Has no cluster id. A node upgrades such a directory when it opens it.
 inline constexpr std::uint32_t legacy_data_format_version = 2;
 
@@ -27,6 +27,7 @@ struct LogEnd {
 struct WalIndexEntry {
   WalBoundary boundary;
   std::vector<LogEnd> log_ends;  // By shard.
+  std::int64_t time_ms = 0;      // No WalTime before boundary is later. NodeMetadata encodes it.
 
   static void visit_fields(auto& self, auto& visit) { visit(self.boundary, self.log_ends); }
 };
@@ -45,6 +46,9 @@ struct NodeMetadata {
     visit(self.version, self.cluster_name, self.node, self.shard_count, self.placement_hash,
           self.wal_cursor);
     visit.visit_added(self.wal_index);
+    for (auto& entry : self.wal_index) {
+      visit.visit_added(entry.time_ms);
+    }
   }
 };
 

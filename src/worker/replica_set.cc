@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/leader_placement.h"
+#include "store/store_keys.h"
+
 namespace tandemkv {
 namespace {
 
@@ -23,6 +26,7 @@ ReplicaSet::ReplicaSet(const ShardEnvironment& environment, const ClusterMap& ma
     : environment_(environment),
       map_(map),
       initial_placement_(map_.placement),
+      shard_numbers_(number_shards_by_leader(initial_placement_)),
       by_shard_(initial_placement_.size()) {}
 
 Replica& ReplicaSet::open_replica(ShardId shard) {
@@ -59,7 +63,8 @@ void ReplicaSet::follow_placement() {
 void ReplicaSet::apply_placement(Replica& replica) {
   const ShardId shard = replica.get_shard();
   Raft& raft = replica.get_raft();
-  replica.set_placement(map_.placement[to_integer(shard)]);
+  replica.set_placement(
+      order_successors(map_.placement[to_integer(shard)], shard_numbers_[to_integer(shard)]));
   bool is_removed =
       !raft.get_state().is_placed(environment_.node_id) && map_.find_move(shard) == nullptr;
   // After a power loss, the map that added a replica of the metadata shard may exist only in that
@@ -84,21 +89,39 @@ bool ReplicaSet::has_suspended_replica() const {
   });
 }
 
+// Appends drive a follower that is receiving entries, and its link reports a failure of the leader.
+void ReplicaSet::start_timers() {
+  constexpr std::uint64_t ticks_per_follower_tick = 8;
+  if (!due_replicas_.empty()) {
+    return;
+  }
+  ++tick_count_;
+  for (std::size_t index = replicas_.size(); index-- > 0;) {
+    if (!replicas_[index]->take_follower_progress() ||
+        (index + tick_count_) % ticks_per_follower_tick == 0) {
+      due_replicas_.push_back(replicas_[index]);
+    }
+  }
+}
+
 bool ReplicaSet::run_timers() {
   constexpr std::size_t replicas_per_call = 40;
-  for (std::size_t count = 0; count < replicas_per_call && timer_count_ > 0; ++count) {
-    --timer_count_;
-    timer_cursor_ = (timer_cursor_ + 1) % replicas_.size();
+  for (std::size_t count = 0; count < replicas_per_call && !due_replicas_.empty(); ++count) {
+    Replica& replica = *due_replicas_.back();
+    due_replicas_.pop_back();
     for (int depth = 0; depth <= Replica::max_prefetch_depth; ++depth) {
       const std::size_t distance =
           2 * (Replica::max_prefetch_depth + 1 - static_cast<std::size_t>(depth));
-      replicas_[(timer_cursor_ + distance) % replicas_.size()]->prefetch_state(depth);
+      if (distance <= due_replicas_.size()) {
+        due_replicas_[due_replicas_.size() - distance]->prefetch_state(depth);
+      }
     }
-    replicas_[timer_cursor_]->run_timers();
-    replicas_[timer_cursor_]->get_state().get_cache().truncate_new_values();
-    replicas_[timer_cursor_]->get_state().get_cache().shrink_large_records();
+    prefetch_object(&replica.get_state().get_cache());
+    replica.run_timers();
+    replica.get_state().get_cache().truncate_new_values();
+    replica.get_state().get_cache().shrink_large_records();
   }
-  return timer_count_ > 0;
+  return !due_replicas_.empty();
 }
 
 void ReplicaSet::send_shard_info(ConnectionId connection, ShardId shard) const {
@@ -106,6 +129,19 @@ void ReplicaSet::send_shard_info(ConnectionId connection, ShardId shard) const {
     replica->send_shard_info(connection);
   } else {
     environment_.info_sender.send_placement(connection, shard);
+  }
+}
+
+void ReplicaSet::delete_partial_snapshots() {
+  StoreBatch batch;
+  for (const Replica* replica : replicas_) {
+    const ShardId shard = replica->get_shard();
+    batch.deleted_ranges.push_back(
+        {get_generation_prefix(shard, replica->get_state().get_generation() + 1),
+         get_generation_prefix(shard, UINT32_MAX)});
+  }
+  if (!replicas_.empty()) {
+    environment_.store.write_batch(std::move(batch), [] {});
   }
 }
 
@@ -148,7 +184,7 @@ bool ReplicaSet::evict_records(std::size_t record_count) {
     if (cache.shrink_large_records()) {
       return true;
     }
-    if (replica.get_leader() != nullptr) {
+    if (replica.get_state().get_cells().is_leader_or_candidate()) {
       has_progress |= are_leaders_spared_ || cache.evict_records(records_per_visit);
     } else if (!cache.is_nearly_all_dirty() && cache.evict_records(records_per_visit)) {
       has_progress = has_follower_progress_ = true;

@@ -39,13 +39,15 @@ class ReplicaSet {
   [[nodiscard]] const Placement& get_initial_placement() const { return initial_placement_; }
 
   // A tick runs the timers of a few replicas per call, so that requests pass in between.
-  void start_timers() { timer_count_ = replicas_.size(); }
+  void start_timers();
   // Returns true if more remain.
   bool run_timers();
 
   [[nodiscard]] std::size_t get_log_bytes() const { return log_bytes_; }
   // Trims committed entries until the logs fit into retained_log_bytes.
   void trim_logs();
+  // W6: deletes what the transfers of an earlier process have left. Call after the recovery.
+  void delete_partial_snapshots();
   // Evicts about record_count records if the cache is over its limit. Returns true if more remain.
   bool evict_records(std::size_t record_count);
 
@@ -56,6 +58,8 @@ class ReplicaSet {
   const ClusterMap& map_;
   std::size_t log_bytes_ = 0;
   const Placement initial_placement_;
+  // From the initial placement, so that the move of one shard changes no other's successor.
+  const std::vector<std::uint32_t> shard_numbers_;
   std::vector<std::unique_ptr<Replica>> by_shard_;
   std::vector<Replica*> replicas_;
   bool is_map_confirmed_ = false;
@@ -63,8 +67,8 @@ class ReplicaSet {
   std::size_t eviction_cursor_ = 0;
   bool has_follower_progress_ = false;  // In this round of the eviction cursor.
   bool are_leaders_spared_ = false;
-  std::size_t timer_cursor_ = 0;
-  std::size_t timer_count_ = 0;  // Replicas whose timers have yet to run in this tick.
+  std::uint64_t tick_count_ = 0;
+  std::vector<Replica*> due_replicas_;  // Their timers have yet to run, the last one's first.
 };
 
 }  // namespace tandemkv

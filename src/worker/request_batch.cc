@@ -5,6 +5,7 @@
 
 #include "data/cells.h"
 #include "data/footprint.h"
+#include "data/lists.h"
 #include "shard/request_validation.h"
 
 namespace tandemkv {
@@ -25,6 +26,11 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
                                std::string_view encoded_request) {
   const bool is_copied = encoded_request.size() <= max_copied_request_bytes;
   DecodedRequest& item = requests_[request_count_];
+  if (request_count_ + 2 < requests_.size()) {
+    // The rest of an iteration evicts the items from the CPU cache.
+    prefetch_object(&requests_[request_count_ + 2]);
+    prefetch_bytes(requests_[request_count_ + 1].operations.data(), 2 * sizeof(Operation));
+  }
   item.connection = connection;
   item.encoded_request = encoded_request;
   if (is_copied) {
@@ -59,27 +65,62 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
 
 // Each pass reads only what the one before has prefetched, so the misses of all requests overlap.
 void RequestBatch::prefetch_state(std::span<const DecodedRequest> items) {
+  PrefetchList& list = prefetcher_.get_list();
+  list_operations_.clear();
   for (int depth = 0; depth <= Replica::max_request_prefetch_depth; ++depth) {
+    list.prefetch_ranges();
     for (const DecodedRequest& item : items) {
       const Replica* const replica = replicas_.find_replica(item.request.shard);
-      if (replica == nullptr || !item.status.is_ok() || !has_operations(item.request.kind)) {
+      if (replica == nullptr) {
         continue;
       }
-      replica->prefetch_request(item.request, depth);
-      if (depth == 1 && replica->get_leader() != nullptr) {
-        for (const Operation& operation : item.operations) {
-          prefetcher_.add_target(replica->get_state().get_cache().get_table(), operation.key,
-                                 make_field_cell_name(cell_name_, operation.field));
-        }
+      replica->prefetch_request(item.request, depth, list);
+      if (depth == Replica::max_request_prefetch_depth && replica->get_leader() != nullptr &&
+          item.status.is_ok() && has_operations(item.request.kind)) {
+        add_targets(replica->get_state().get_cache().get_table(), item.operations);
       }
     }
   }
   prefetcher_.prefetch_targets();
+  prefetch_elements();
+}
+
+void RequestBatch::add_targets(const RecordTable& table, Operations operations) {
+  for (const Operation& operation : operations) {
+    if (prefetcher_.is_full()) {
+      return;
+    }
+    if (operation.kind == OperationKind::Append || operation.kind == OperationKind::GetListTail) {
+      list_operations_.emplace_back(&operation, prefetcher_.get_target_count());
+    }
+    prefetcher_.add_target(table, operation.key, NamePrefix(field_cell_tag, operation.field));
+  }
+}
+
+void RequestBatch::prefetch_elements() {
+  PrefetchList& list = prefetcher_.get_list();
+  elements_.clear();
+  for (const auto& [operation, target_index] : list_operations_) {
+    if (const Record* const record = prefetcher_.get_record(target_index)) {
+      guess_element_cells(*record, *operation, elements_);
+    }
+  }
+  for (const Cell* element : elements_) {
+    list.add_object(*element);
+  }
+  list.prefetch_ranges();
+  for (const Cell* element : elements_) {
+    prefetch_value(*element, list);
+  }
+  list.prefetch_ranges();
 }
 
 void RequestBatch::run_requests() {
   const std::span items(requests_.data(), std::exchange(request_count_, 0));
   operation_count_ = 0;
+  if (!items.empty()) {
+    environment_.clock.refresh_time();  // X7: the time of a request follows its submission.
+  }
   prefetch_state(items);
   for (const DecodedRequest& item : items) {
     run_request(item);
@@ -106,15 +147,24 @@ void RequestBatch::run_request(const DecodedRequest& item) {
                             ? check_request_counters(request, environment_.clock.get_wall_time_ms())
                             : item.status;
   Replica* const replica = replicas_.find_replica(request.shard);
-  if (status.is_ok() && replica != nullptr) [[likely]] {
+  const bool is_outdated = request.settings_version_bound != 0 &&
+                           replicas_.get_map().settings.version >= request.settings_version_bound;
+  if (status.is_ok() && replica != nullptr && !is_outdated) [[likely]] {
     sample_key(item);
     replica->handle_request(connection, request, item.encoded_request, item.operations);
     return;
   }
   ClientReply reply{.shard = request.shard, .tag = request.tag, .trust = Trust::Excluded};
+  std::string result;
   if (request.kind == RequestKind::Witness || request.kind == RequestKind::Probe) {
     reply.kind =
         request.kind == RequestKind::Witness ? ReplyKind::Rejected : ReplyKind::ProbeAnswer;
+  } else if (is_outdated) {
+    result = encode_to_string(
+        StrongOnlyFields{replicas_.get_map().settings.version, config_.strong_only_fields});
+    reply.kind = ReplyKind::OutdatedSettings;
+    reply.term = request.term;
+    reply.result = result;
   } else if (status.is_ok()) {
     replicas_.send_shard_info(connection, request.shard);
     reply.kind = ReplyKind::NotLeader;

@@ -36,6 +36,8 @@ class RequestBatch {
 
  private:
   void prefetch_state(std::span<const DecodedRequest> items);
+  void add_targets(const RecordTable& table, Operations operations);
+  void prefetch_elements();
   void run_request(const DecodedRequest& item);
   void sample_key(const DecodedRequest& item);
 
@@ -47,7 +49,8 @@ class RequestBatch {
   std::size_t operation_count_ = 0;
   ByteBuffer bytes_;  // Never grows, so views into it stay valid.
   Prefetcher prefetcher_;
-  std::string cell_name_;
+  std::vector<std::pair<const Operation*, std::size_t>> list_operations_;  // With their targets.
+  std::vector<const Cell*> elements_;
 };
 
 }  // namespace tandemkv

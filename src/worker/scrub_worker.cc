@@ -25,7 +25,20 @@ void ScrubWorker::handle_request(NodeId sender, const ScrubRequest& request) {
   if (is_current && request.has_verdict && job.reply.stage == ScrubStage::Hashed) {
     apply_verdict(job, request);
   }
-  enter_stage(job, is_current && !request.has_verdict ? job.reply.stage : ScrubStage::Ended);
+  enter_stage(job, is_current && !request.has_verdict && !must_end(job) ? job.reply.stage
+                                                                        : ScrubStage::Ended);
+}
+
+// W4, W6: its leader runs no other scrub meanwhile, and its hasher pins files.
+bool ScrubWorker::must_end(const Job& job) const {
+  const Instant now = environment_.clock.get_time();
+  const Duration timeout = environment_.settings.get_stall_timeout();
+  if (job.reply.stage == ScrubStage::AwaitingMarker) {
+    return now - job.start_time > timeout;
+  }
+  const DiskBudget& budget = environment_.admission.get_disk_budget();
+  return job.hasher && ((is_reading_ && now - read_start_time_ > timeout) ||
+                        budget.needs_pinned_space(job.initial_disk_budget));
 }
 
 void ScrubWorker::start_job(Replica& replica, NodeId leader, ScrubId id) {
@@ -33,7 +46,9 @@ void ScrubWorker::start_job(Replica& replica, NodeId leader, ScrubId id) {
   jobs_[shard] = {&replica,
                   replica.get_state().get_generation(),
                   leader,
-                  {shard, id, environment_.random.draw_bits() | 1, ScrubStage::AwaitingMarker}};
+                  {shard, id, environment_.random.draw_bits() | 1, ScrubStage::AwaitingMarker},
+                  environment_.clock.get_time(),
+                  environment_.admission.get_disk_budget()};
   // Only a restart would read these otherwise, when memory no longer has a copy of them.
   for (const std::string& key : {get_shard_metadata_key(shard), get_integrity_key(shard)}) {
     environment_.store.load_value(key, [](const Result<std::string>& /*value*/) {});
@@ -69,9 +84,9 @@ void ScrubWorker::handle_frozen_shard(const FrozenShard& frozen) {
   enter_stage(job, job.hasher ? ScrubStage::Hashing : ScrubStage::Ended);
 }
 
-Instant ScrubWorker::run_pending_work() {
+void ScrubWorker::run_pending_work() {
   if (jobs_.empty()) [[likely]] {
-    return Instant::max();
+    return;
   }
   const Instant now = environment_.clock.get_time();
   std::erase_if(jobs_, [&](const auto& item) { return item.second.expiry_time < now; });
@@ -83,20 +98,15 @@ Instant ScrubWorker::run_pending_work() {
       next_job = &job;
     }
   }
-  if (next_job == nullptr || is_reading_) {
-    return Instant::max();
+  if (next_job != nullptr && !is_reading_ && environment_.work_scheduler.may_run(Activity::Scrub)) {
+    hash_next_chunk(*next_job);
   }
-  if (now < next_read_time_) {
-    return next_read_time_;
-  }
-  hash_next_chunk(*next_job);
-  return Instant::max();
 }
 
 void ScrubWorker::hash_next_chunk(const Job& job) {
   is_reading_ = true;
   read_shard_ = job.reply.shard;
-  next_read_time_ = environment_.clock.get_time();
+  read_start_time_ = environment_.clock.get_time();
   job.hasher->hash_next_chunk([this, hasher = job.hasher](const Result<std::size_t>& byte_count) {
     is_reading_ = false;
     const auto item = jobs_.find(read_shard_);
@@ -107,8 +117,8 @@ void ScrubWorker::hash_next_chunk(const Job& job) {
       enter_stage(item->second, ScrubStage::Ended);
       return;
     }
-    next_read_time_ +=
-        Duration(*byte_count * std::micro::den / environment_.settings.scrub_bytes_per_second);
+    environment_.work_scheduler.charge_activity(Activity::Scrub,
+                                                static_cast<std::int64_t>(*byte_count));
     if (hasher->is_complete()) {
       if (Replica& replica = *item->second.replica;
           replica.get_state().get_generation() == item->second.generation) {

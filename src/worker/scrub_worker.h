@@ -21,8 +21,7 @@ class ScrubWorker {
   void handle_request(NodeId sender, const ScrubRequest& request);
   [[nodiscard]] bool is_awaiting_marker(ShardId shard, std::string_view label) const;
   void handle_frozen_shard(const FrozenShard& frozen);
-  // Returns the latest time for the next call.
-  Instant run_pending_work();
+  void run_pending_work();
 
  private:
   struct Job {
@@ -30,11 +29,14 @@ class ScrubWorker {
     std::uint32_t generation = 0;
     NodeId leader = NodeId::None;
     ScrubReply reply;
+    Instant start_time;
+    DiskBudget initial_disk_budget;
     Instant expiry_time;
     std::shared_ptr<ShardHasher> hasher;  // In the stage Hashing.
   };
 
   void start_job(Replica& replica, NodeId leader, ScrubId id);
+  [[nodiscard]] bool must_end(const Job& job) const;
   void enter_stage(Job& job, ScrubStage stage);
   void hash_next_chunk(const Job& job);
   void apply_verdict(Job& job, const ScrubRequest& request);
@@ -45,7 +47,7 @@ class ScrubWorker {
   std::map<ShardId, Job> jobs_;
   bool is_reading_ = false;
   ShardId read_shard_{};  // Of the last read.
-  Instant next_read_time_;
+  Instant read_start_time_;
 };
 
 }  // namespace tandemkv

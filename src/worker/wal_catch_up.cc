@@ -12,7 +12,7 @@ namespace tandemkv {
 namespace {
 
 constexpr Duration poll_interval = std::chrono::milliseconds(1);
-constexpr std::size_t window_slice_count = 4;  // Per node.
+constexpr std::size_t window_slice_count = 4;  // Read ahead of a link's window.
 
 }  // namespace
 
@@ -50,23 +50,23 @@ std::vector<WalCatchUp::Receiver> WalCatchUp::collect_receivers() {
 
 void WalCatchUp::remove_congested_receivers(std::vector<Receiver>& receivers,
                                             std::size_t slice_count) const {
-  std::map<NodeId, std::size_t> unacknowledged_bytes;
-  for (const Receiver& receiver : receivers) {
-    unacknowledged_bytes[receiver.link->node] +=
-        receiver.link->wal_stream.count_unacknowledged_bytes();
-  }
-  PeerChannel& peers = environment_.peers;
   std::erase_if(receivers, [&](const Receiver& receiver) {
-    const NodeId node = receiver.link->node;
-    return unacknowledged_bytes[node] >= slice_count * get_slice_bytes() ||
-           peers.get_peer(node).window->get_queued_bytes() >= slice_count * get_slice_bytes();
+    return environment_.peers.get_peer(receiver.link->node).window->get_queued_bytes() >=
+           slice_count * get_slice_bytes();
   });
 }
 
 void WalCatchUp::start_read() {
   poll_time_ = Instant::max();
+  // W6: a snapshot replaces a read that does not return.
+  if (is_reading_ && environment_.clock.get_time() - read_start_time_ >
+                         environment_.settings.get_stall_timeout()) {
+    for (const Receiver& receiver : collect_receivers()) {
+      receiver.link->skip_wal_entries();
+    }
+  }
   std::vector<Receiver> receivers = is_reading_ ? std::vector<Receiver>() : collect_receivers();
-  if (receivers.empty()) {
+  if (receivers.empty() || !environment_.work_scheduler.may_run(Activity::WalCatchUp)) {
     return;
   }
   remove_congested_receivers(receivers, window_slice_count);
@@ -76,12 +76,12 @@ void WalCatchUp::start_read() {
     start = cursor.position < start.position ? cursor : start;
   }
   // Followers can commit an entry before it is durable here.
-  if (const Instant now = environment_.clock.get_time();
-      start == wal_.get_durable_end() || !pacer_.is_due(now, 4 * poll_interval)) {
-    poll_time_ = now + poll_interval;
+  if (start == wal_.get_durable_end()) {
+    poll_time_ = environment_.clock.get_time() + poll_interval;
     return;
   }
   is_reading_ = true;
+  read_start_time_ = environment_.clock.get_time();
   wal_.read_slice(start, get_slice_bytes(), [this, start](const WalSlice& slice) {
     is_reading_ = false;
     poll_time_ = environment_.clock.get_time();
@@ -90,9 +90,9 @@ void WalCatchUp::start_read() {
         wal_.count_bytes_from(start.position) - wal_.count_bytes_from(slice.end.position);
     const std::uint64_t written_bytes =
         wal_.count_bytes_from(std::exchange(previous_wal_end_, wal_.get_durable_end().position));
-    pacer_.record_cost(poll_time_, Duration(std::chrono::seconds(1)) *
-                                       (read_bytes - std::min(read_bytes, written_bytes)) /
-                                       environment_.settings.snapshot_bytes_per_second);
+    environment_.work_scheduler.charge_activity(
+        Activity::WalCatchUp,
+        static_cast<std::int64_t>(read_bytes - std::min(read_bytes, written_bytes)));
     send_slice(start.position, slice);
     if (slice.is_next_unreadable) {
       COVER_BRANCH("W1_wal_unreadable");
@@ -107,7 +107,7 @@ void WalCatchUp::start_read() {
 
 void WalCatchUp::send_slice(WalPosition start, const WalSlice& slice) {
   std::vector<Receiver> receivers = collect_receivers();
-  // The wider window keeps nodes of similar speed on the same reads.
+  // The higher limit keeps nodes of similar speed on the same reads.
   remove_congested_receivers(receivers, 2 * window_slice_count);
   std::erase_if(receivers, [&](const Receiver& receiver) {
     const WalPosition cursor = receiver.link->wal_stream.get_cursor().position;

@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "common/pacer.h"
 #include "worker/wal_history.h"
 
 namespace tandemkv {
@@ -45,9 +44,9 @@ class WalCatchUp {
   Wal& wal_;
   WalHistory& history_;
   const ReplicaSet& replicas_;
-  Pacer pacer_;
   Instant poll_time_ = Instant::max();
   WalPosition previous_wal_end_;  // When the last read ended.
+  Instant read_start_time_;
   bool is_reading_ = false;
 };
 

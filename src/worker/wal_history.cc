@@ -11,6 +11,17 @@ constexpr std::size_t max_index_entries = 64;
 
 }  // namespace
 
+std::vector<WalIndexEntry>::const_reverse_iterator find_entry_before(
+    const std::vector<WalIndexEntry>& index, std::int64_t time_ms) {
+  // A node that starts beside a wrong clock can store a late time, so the times are not sorted.
+  const auto first_later_entry = std::ranges::find_if(
+      index, [&](const WalIndexEntry& other) { return other.time_ms >= time_ms; });
+  const auto entry = std::ranges::max_element(std::make_reverse_iterator(first_later_entry),
+                                              index.rend(), {}, &WalIndexEntry::time_ms);
+  // The entries of release 0.2.0 have no time, so they may be later than time_ms.
+  return entry == index.rend() || entry->time_ms == 0 ? index.rend() : entry;
+}
+
 void WalHistory::discard_beyond_end() {
   std::erase_if(index_, [&](const WalIndexEntry& entry) {
     return entry.boundary.position >= wal_.get_durable_end().position;
@@ -19,7 +30,8 @@ void WalHistory::discard_beyond_end() {
 
 void WalHistory::add_index_entry() {
   WalIndexEntry entry{wal_.get_durable_end(),
-                      std::vector<LogEnd>(replicas_.get_initial_placement().size())};
+                      std::vector<LogEnd>(replicas_.get_initial_placement().size()),
+                      clock_.get_history_time_ms()};
   for (const Replica* replica : replicas_.get_replicas()) {
     entry.log_ends[to_integer(replica->get_shard())] = {
         replica->get_state().get_generation(),
@@ -45,7 +57,15 @@ const WalBoundary* WalHistory::find_start(const Replica& replica, LogIndex index
     const LogEnd& end = other.log_ends[to_integer(replica.get_shard())];
     return end.last_index < index && end.generation == replica.get_state().get_generation();
   });
-  return entry == index_.rend() ? nullptr : &entry->boundary;
+  return entry == index_.rend() ||
+                 wal_.count_bytes_from(entry->boundary.position) > settings_.retained_wal_bytes
+             ? nullptr
+             : &entry->boundary;
+}
+
+bool WalHistory::has_entry(ShardId shard, LogIndex index) const {
+  return settings_.retained_wal_bytes > 0 &&
+         find_start(*replicas_.find_replica(shard), index) != nullptr;
 }
 
 void WalHistory::discard_through(WalPosition position) {
@@ -58,18 +78,36 @@ void WalHistory::release_segments(std::uint64_t max_bytes) {
     index_.erase(index_.begin());
   }
   follow_wal();
-  WalPosition start = index_.back().boundary.position;
+  // The history begins at the last index entry that is older than its retention.
+  const std::int64_t start_time_ms =
+      clock_.get_bounds().earliest_ms - settings_.history_retention.count() / 1000;
+  auto first_entry = index_.begin();
+  while (first_entry + 1 != index_.end() &&
+         (first_entry[1].time_ms <= start_time_ms ||
+          wal_.count_bytes_from(first_entry->boundary.position) > settings_.history_bytes)) {
+    ++first_entry;
+  }
+  WalPosition start = first_entry->boundary.position;
   for (Replica* replica : replicas_.get_replicas()) {
+    const auto retain_entries_after = [&](LogIndex index) {
+      if (const WalBoundary* boundary = find_start(*replica, index + 1)) {
+        start = std::min(start, boundary->position);
+      }
+    };
+    if (RaftLeader* leader = replica->get_raft_leader()) {
+      for (const FollowerLink& link : leader->get_progress().get_links()) {
+        if (link.rebuild.snapshot_index != 0) {
+          retain_entries_after(std::max(link.rebuild.snapshot_index, link.match_index));
+        }
+      }
+    }
     const RaftState& raft = replica->get_raft_state();
     const std::vector<StoredIndex>& stored_indexes = raft.get_hard_state().stored_indexes;
     for (const Member& member : raft.get_last_view().members) {
       // V7's index survives a restart, but its last announcement may have been lost.
       const auto stored = std::ranges::find(stored_indexes, member.node, &StoredIndex::node);
-      const LogIndex index = std::max(stored == stored_indexes.end() ? 0 : stored->index,
-                                      replica->get_raft().get_replicated_index());
-      if (const WalBoundary* boundary = find_start(*replica, index + 1)) {
-        start = std::min(start, boundary->position);
-      }
+      retain_entries_after(std::max(stored == stored_indexes.end() ? 0 : stored->index,
+                                    replica->get_raft().get_replicated_index()));
     }
   }
   std::erase_if(index_,

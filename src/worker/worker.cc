@@ -8,6 +8,8 @@
 #include "common/instrumentation.h"
 #include "raft/wal_records.h"
 #include "store/store_keys.h"
+#include "wal/wal_time.h"
+#include "worker/write_rate.h"
 
 namespace tandemkv {
 
@@ -18,21 +20,19 @@ Worker::Worker(const WorkerEnvironment& environment)
       cache_account_{.large_value_bytes = config_.settings.large_value_bytes,
                      .slice_cell_count = config_.settings.slice_cell_count,
                      .max_record_bytes = config_.settings.cache_bytes / 4},
-      flush_schedule_(config_, environment.clock),
-      pacing_(config_.settings),
+      flush_schedule_(config_, environment.clock, environment.group_commit),
       info_sender_(environment.transport, config_, environment.map, environment.addresses,
                    environment.cluster_clock),
       commit_notices_(config_.settings, environment.clock),
+      fair_queue_(config_.settings),
       admission_(config_.settings, environment.clock, environment.transport, memory_budget_,
-                 cache_account_, checkpoint_signals_, environment.group_commit),
-      waiter_scheduler_(config_),
-      slice_scheduler_(config_),
-      stall_pacer_(config_.settings),
-      snapshot_limiter_(config_.settings, environment.clock),
+                 cache_account_, checkpoint_signals_, environment.group_commit, fair_queue_),
+      work_scheduler_(config_, environment.clock, cache_account_),
       freezer_(environment.store, replicas_, checkpointer_),
+      wal_history_(config_.settings, environment.cluster_clock, wal_, replicas_),
       environment_{{environment.node_id, config_.replica_count, config_.settings, environment.clock,
                     environment.random, environment.peers, environment.group_commit,
-                    flush_schedule_, transfer_pacer_, counters_},
+                    flush_schedule_, counters_},
                    environment.transport,
                    environment.store,
                    environment.cluster_clock,
@@ -43,21 +43,20 @@ Worker::Worker(const WorkerEnvironment& environment)
                    admission_,
                    cache_account_,
                    checkpoint_signals_,
-                   waiter_scheduler_,
-                   slice_scheduler_,
-                   stall_pacer_,
-                   snapshot_limiter_,
-                   expiry_scan_pacer_,
+                   work_scheduler_,
+                   fair_queue_,
                    freezer_,
+                   wal_history_,
                    counters_,
                    scratch_,
                    config_.get_metadata_shard()},
       replicas_(environment_, environment.map),
       request_batch_(environment_, config_, replicas_),
-      wal_history_(wal_, replicas_),
+      history_reader_(environment_, wal_, wal_history_, replicas_),
       wal_catch_up_(environment_, wal_, wal_history_, replicas_),
-      checkpointer_(environment_, wal_, wal_history_, replicas_),
-      disk_limiter_(environment_, wal_, wal_history_, checkpointer_),
+      checkpoint_pacer_(environment_, wal_, replicas_),
+      checkpointer_(environment_, wal_, wal_history_, replicas_, checkpoint_pacer_),
+      disk_limiter_(environment_, wal_, wal_history_, checkpoint_pacer_),
       damage_handler_(environment_, replicas_, checkpointer_),
       scrub_worker_(environment_, replicas_, damage_handler_),
       scrub_coordinator_(environment_, replicas_) {
@@ -74,10 +73,16 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata,
           decode_trusted<ShardMetadata>(*stored));
     }
   }
+  if (!metadata.wal_index.empty()) {
+    environment_.cluster_clock.add_stored_time(metadata.wal_index.back().time_ms);
+  }
   wal_history_.set_index(std::exchange(metadata.wal_index, {}));
   const auto recover_record = [&](std::string_view payload) {
     wal_history_.follow_wal();
-    if (get_frame_type<WalRecordType>(payload) != WalRecordType::Checkpoint) {
+    if (get_frame_type<std::uint8_t>(payload) == WalTime::type) {
+      environment_.cluster_clock.add_stored_time(
+          decode_trusted<WalTime>(payload.substr(1)).time_ms);
+    } else if (get_frame_type<WalRecordType>(payload) != WalRecordType::Checkpoint) {
       ShardId shard{};
       Decoder(payload.substr(1))(shard);
       replicas_.open_replica(shard).get_state().recover_record(payload);
@@ -104,6 +109,7 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata,
     replica->get_integrity().read_from_store();
     replica->get_raft().finish_recovery();
   }
+  replicas_.delete_partial_snapshots();
   if (recovery->condition == WalCondition::Damaged || store.has_lost_contents()) {
     COVER_BRANCH("V3_damaged_disk");
     spdlog::warn("node {} has a corrupt or old disk; its replicas catch up before they count",
@@ -145,6 +151,8 @@ bool Worker::deliver_message(NodeId sender, std::string_view payload) {
     scrub_worker_.handle_request(sender, message);
   } else if constexpr (std::same_as<Message, ScrubReply>) {
     scrub_coordinator_.handle_reply(sender, message);
+  } else if constexpr (std::same_as<Message, WarmRequest> || std::same_as<Message, WarmReply>) {
+    balancer_.handle_message(sender, message);
   } else if constexpr (std::same_as<Message, Append> || std::same_as<Message, VoteRequest>) {
     // The sender may know of a new replica before this node's cluster map does.
     replicas_.open_replica(message.shard).handle_message(sender, message);
@@ -189,7 +197,8 @@ bool Worker::handle_peer_frame(NodeId sender, std::string_view payload) {
   };
   return deliver_one_of.
   operator()<Append, AppendReply, StoredIndexes, VoteRequest, VoteReply, SnapshotChunk,
-             SnapshotReply, ShardSignal, StaleRecord, ScrubRequest, ScrubReply>();
+             SnapshotReply, ShardSignal, StaleRecord, ScrubRequest, ScrubReply, WarmRequest,
+             WarmReply, MissingEntries, RetentionNotice>();
 }
 
 void Worker::handle_peer_change(NodeId node) {
@@ -206,10 +215,8 @@ void Worker::resume_link(NodeId node, ShardId shard) {
 }
 
 void Worker::handle_time_change() {
-  for (const Replica* replica : replicas_.get_replicas()) {
-    if (ShardLeader* leader = replica->get_leader()) {
-      leader->handle_time_change();
-    }
+  for (Replica* replica : replicas_.get_replicas()) {
+    replica->handle_time_change();
   }
 }
 
@@ -222,16 +229,19 @@ void Worker::propose_epoch(Epoch epoch) {
 }
 
 void Worker::run_requests() {
-  waiter_scheduler_.run_turns([&](ShardId shard) {
+  const Instant now = environment_.clock.get_time();
+  work_scheduler_.run_waiters(now, [&](ShardId shard) {
     if (ShardLeader* leader = replicas_.find_replica(shard)->get_leader()) {
       leader->run_ready_waiters();
     }
   });
   request_batch_.run_requests();
-  slice_scheduler_.run_slice(environment_.clock.get_time(),
-                             [&](ShardId shard, std::size_t max_work) {
-                               return replicas_.find_replica(shard)->run_slice(max_work);
-                             });
+  work_scheduler_.run_slice([&](ShardId shard, std::size_t max_work) {
+    return replicas_.find_replica(shard)->run_slice(max_work);
+  });
+  fair_queue_.shed_items(now, [&](const FairQueue::Item& item) {
+    replicas_.find_replica(item.shard)->get_leader()->refuse_waiter(item);
+  });
   counters_.end_iteration();
   environment_.group_commit.release_messages([this](std::string_view payload) {
     CHECK_INVARIANT(handle_peer_frame(environment_.node_id, payload),
@@ -240,50 +250,35 @@ void Worker::run_requests() {
 }
 
 void Worker::start_tick() {
-  pacing_.measure_load(counters_.keyed_requests, environment_.clock.get_time());
-  stall_pacer_.measure_load(counters_.keyed_requests - counters_.sliced_requests,
-                            environment_.clock.get_time());
   replicas_.start_timers();
   replicas_.trim_logs();
   disk_limiter_.run_timers();
+  checkpoint_pacer_.run_timers();
+  distribute_write_rate(checkpoint_pacer_, replicas_, environment_.peers, checkpoint_signals_);
+  fair_queue_.run_timers(
+      environment_.clock.get_time(), counters_.keyed_requests, checkpoint_signals_.get_write_rate(),
+      [&](const FairQueue::Item& item) {
+        replicas_.find_replica(item.shard)->get_leader()->wake_waiter(item.waiter_id);
+      });
   wal_catch_up_.start_tick();
   scrub_coordinator_.run_timers();
+  balancer_.run_timers();
   commit_notices_.send_to_idle_connections(std::bind_front(&Worker::send_commit_notice, this));
 }
 
 Instant Worker::run_replicas() {
   const bool has_more_timers = replicas_.run_timers();
-  const Instant scrub_time = scrub_worker_.run_pending_work();
-  const Instant catch_up_time = wal_catch_up_.run_pending_work();
-  flush_schedule_.take_due_shards(is_wal_ready(), pacing_.get_wal_write_interval(), shards_);
+  scrub_worker_.run_pending_work();
+  const Instant wal_read_time =
+      std::min({wal_catch_up_.run_pending_work(), history_reader_.run_pending_work()});
+  flush_schedule_.take_due_shards(shards_);
   replicas_.prefetch_replicas(shards_);
   for (const ShardId shard : shards_) {
     if (RaftLeader* leader = replicas_.find_replica(shard)->get_raft_leader()) {
       leader->flush_log();
     }
   }
-  return has_more_timers ? environment_.clock.get_time()
-                         : std::min({scrub_time, catch_up_time, flush_schedule_.get_window_end()});
-}
-
-bool Worker::is_wal_ready() const {
-  return !environment_.group_commit.is_writing() &&
-         environment_.clock.get_time() >= pacing_.get_next_wal_write_time();
-}
-
-Instant Worker::start_wal_write() {
-  GroupCommit& group_commit = environment_.group_commit;
-  environment_.peers.send_stream_reply();
-  const bool has_records = !wal_.get_open_buffer().is_empty();
-  if (group_commit.is_writing() || !(has_records || flush_schedule_.has_urgent_flush())) {
-    return Instant::max();
-  }
-  if (has_records && is_wal_ready()) {
-    pacing_.record_wal_write(environment_.clock.get_time());
-    group_commit.start_write();
-    return Instant::max();
-  }
-  return is_wal_ready() ? Instant::max() : pacing_.get_next_wal_write_time();
+  return has_more_timers ? environment_.clock.get_time() : wal_read_time;
 }
 
 Instant Worker::run_storage_work() {
@@ -294,18 +289,29 @@ Instant Worker::run_storage_work() {
   bool has_more_work = checkpointer_.run_slice(record_count);
   has_more_work |= replicas_.evict_records(4 * record_count);
   has_more_work |= cache_account_.free_discarded_records();
-  const Instant write_time = start_wal_write();
+  environment_.peers.send_stream_reply();
+  Instant write_time =
+      environment_.group_commit.start_due_write(environment_.cluster_clock.get_history_time_ms());
+  write_time = std::min(write_time, flush_schedule_.get_flush_time());
   admission_.finish_iteration();
-  return has_more_work || waiter_scheduler_.has_scheduled_shard() ||
-                 environment_.group_commit.has_releasable_messages()
+  return has_more_work || environment_.group_commit.has_releasable_messages()
              ? now
-             : std::max(now, std::min(write_time, slice_scheduler_.get_next_slice_time()));
+             : std::max(now, std::min(write_time, work_scheduler_.get_deadline()));
+}
+
+bool Worker::has_hung_snapshot_read() const {
+  return work_scheduler_.is_sending_snapshot() &&
+         absl::c_any_of(replicas_.get_replicas(), [](const Replica* replica) {
+           return replica->get_leader() != nullptr &&
+                  replica->get_leader()->get_snapshot_transfers().has_hung_read();
+         });
 }
 
 bool Worker::is_busy() const {
-  return snapshot_limiter_.get_sender_count() > 0 ||
+  return work_scheduler_.is_sending_snapshot() ||
          memory_budget_.get_used_bytes(MemoryPool::WaitingRequests) > 0 ||
-         memory_budget_.get_used_bytes(MemoryPool::LargeWaitingRequests) > 0;
+         memory_budget_.get_used_bytes(MemoryPool::LargeWaitingRequests) > 0 ||
+         memory_budget_.get_used_bytes(MemoryPool::PacedWaitingRequests) > 0;
 }
 
 bool Worker::is_drained() const {

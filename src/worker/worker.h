@@ -3,7 +3,8 @@
 #include "worker/checkpointer.h"
 #include "worker/damage_handler.h"
 #include "worker/disk_limiter.h"
-#include "worker/load_pacing.h"
+#include "worker/history_reader.h"
+#include "worker/leader_balancer.h"
 #include "worker/replica_set.h"
 #include "worker/request_batch.h"
 #include "worker/scrub_coordinator.h"
@@ -63,9 +64,6 @@ class Worker {
   // Call after ClusterClock::update_bounds, while samples are requested.
   void handle_time_change();
   void propose_epoch(Epoch epoch);
-  void handle_closed_loop_notice() {
-    pacing_.handle_closed_loop_notice(environment_.clock.get_time());
-  }
 
   // One loop iteration calls these in order, and start_tick only if a tick is due.
   // Runs the requests that have arrived or may resume, and sends what has become durable.
@@ -83,7 +81,9 @@ class Worker {
   void request_checkpoint() { checkpoint_signals_.request_checkpoint(); }
   [[nodiscard]] ReplicaSet& get_replica_set() { return replicas_; }
   [[nodiscard]] const ReplicaSet& get_replica_set() const { return replicas_; }
-  [[nodiscard]] const LoadPacing& get_pacing() const { return pacing_; }
+  [[nodiscard]] LeaderBalancer& get_balancer() { return balancer_; }
+  [[nodiscard]] HistoryReader& get_history_reader() { return history_reader_; }
+  [[nodiscard]] const WalHistory& get_wal_history() const { return wal_history_; }
   [[nodiscard]] ShardFreezer& get_freezer() { return freezer_; }
   [[nodiscard]] DamageHandler& get_damage_handler() { return damage_handler_; }
   [[nodiscard]] DiskLimiter& get_disk_limiter() { return disk_limiter_; }
@@ -95,15 +95,16 @@ class Worker {
   [[nodiscard]] const CheckpointSignals& get_checkpoint_signals() const {
     return checkpoint_signals_;
   }
-  [[nodiscard]] const SnapshotLimiter& get_snapshot_limiter() const { return snapshot_limiter_; }
+  [[nodiscard]] const CheckpointPacer& get_checkpoint_pacer() const { return checkpoint_pacer_; }
+  WorkScheduler& get_work_scheduler() { return work_scheduler_; }
+  [[nodiscard]] const AdmissionControl& get_admission_control() const { return admission_; }
+  // H2: nothing else finds a hung disk at a leader whose records are all in memory.
+  [[nodiscard]] bool has_hung_snapshot_read() const;
 
  private:
   template <typename Message>
   bool deliver_message(NodeId sender, std::string_view payload);
   void handle_stream_reply(NodeId sender, const StreamReply& stream_reply);
-  [[nodiscard]] bool is_wal_ready() const;
-  // Returns the time at which a delayed write is due.
-  Instant start_wal_write();
   // See CommitNotices::Sender.
   bool send_commit_notice(ConnectionId connection, const CommitNotice& write);
 
@@ -113,30 +114,28 @@ class Worker {
   MemoryBudget& memory_budget_;
   CacheAccount cache_account_;
   FlushSchedule flush_schedule_;
-  LoadPacing pacing_;
-  Pacer transfer_pacer_;
-  Pacer expiry_scan_pacer_;
   ShardInfoSender info_sender_;
   CommitNotices commit_notices_;
   CheckpointSignals checkpoint_signals_;
+  FairQueue fair_queue_;
   AdmissionControl admission_;
-  WaiterScheduler waiter_scheduler_;
-  SliceScheduler slice_scheduler_;
-  StallPacer stall_pacer_;
-  SnapshotLimiter snapshot_limiter_;
+  WorkScheduler work_scheduler_;
   ShardFreezer freezer_;
+  WalHistory wal_history_;
   ScratchBuffers scratch_;
   const ShardEnvironment environment_;
 
   ReplicaSet replicas_;
   RequestBatch request_batch_;
-  WalHistory wal_history_;
+  HistoryReader history_reader_;
   WalCatchUp wal_catch_up_;
+  CheckpointPacer checkpoint_pacer_;
   Checkpointer checkpointer_;
   DiskLimiter disk_limiter_;
   DamageHandler damage_handler_;
   ScrubWorker scrub_worker_;
   ScrubCoordinator scrub_coordinator_;
+  LeaderBalancer balancer_{environment_, replicas_};
   // These two keep their capacity between calls.
   std::vector<ShardId> shards_;
   std::vector<AppendReply> confirmed_replies_;

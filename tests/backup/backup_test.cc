@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "backup/cluster_snapshot.h"
+#include "backup/record_loader.h"
 #include "common/config_file.h"
 #include "tests/backup/delaying_proxy.h"
 #include "tests/support/command_matchers.h"
@@ -182,11 +183,14 @@ TEST(BackupTest, OverwritesARecordWithMoreCellsThanOneRequestMayDeleteAndReuse) 
   const TestCluster cluster({.node_count = 1});
   Client client = cluster.open_client();
   Session session = client.open_session();
-  execute_request(session, Request().set_field("large", "saved", "1"));
+  // It precedes the large record in the same request.
+  const std::string small_key = "a{large}";
+  execute_request(session,
+                  Request().set_field("large", "saved", "1").set_field(small_key, "f", "1"));
   const Request read = Request(Consistency::Strong).get_record("large");
   const auto expected = execute_request(session, read);
   const std::string path = cluster.get_directory() / "backup";
-  ASSERT_THAT(cluster.run_command({"backup", path}), succeeds_with("Saved 1 records"));
+  ASSERT_THAT(cluster.run_command({"backup", path}), succeeds_with("Saved 2 records"));
   for (int batch = 0; batch < 70; ++batch) {
     Request request(Consistency::Strong);
     for (int index = 0; index < 2000; ++index) {
@@ -194,8 +198,37 @@ TEST(BackupTest, OverwritesARecordWithMoreCellsThanOneRequestMayDeleteAndReuse) 
     }
     execute_request(session, request);
   }
+  Client subscriber = cluster.open_client({.use_io_thread = false});
+  std::vector<Notification> notifications;
+  const Subscription subscription = subscriber.subscribe_key(
+      small_key, [&](const Notification& notification) { notifications.push_back(notification); });
+  const auto wait_for_notifications = [&](std::size_t count) {
+    while (notifications.size() < count) {
+      subscriber.poll_events(100ms);
+    }
+  };
+  wait_for_notifications(1);
   ASSERT_THAT(cluster.run_command({"restore", path, "--overwrite"}), succeeds_with("Restored"));
+  wait_for_notifications(2);
   EXPECT_TRUE(execute_request(session, read) == expected);
+  ASSERT_EQ(notifications[1].kind, NotificationKind::Changed);
+  EXPECT_EQ(notifications[1].changes.back().kind, ChangeKind::Set)
+      << "the small record was absent between two writes";
+}
+
+TEST(BackupTest, LoaderKeepsARecordWhoseReplacementIsRefused) {
+  const TestCluster cluster({.node_count = 1});
+  Client client = cluster.open_client({.use_io_thread = false});
+  Session session = client.open_session();
+  execute_request(session, Request().set_field("key", "coins", "5"));
+  const Request replacement =
+      Request().delete_record("key").set_field("key", "a", "1").push_back("key", "a", "1");
+  RecordLoader loader(client);
+  for (const Operation& operation : replacement.get_operations()) {
+    ASSERT_EQ(loader.add_operation(operation).message, "");
+  }
+  EXPECT_THAT(loader.finish_records().message, testing::HasSubstr("is not a list"));
+  EXPECT_EQ(execute_request(session, Request().get_field("key", "coins")).at(0).value, "5");
 }
 
 TEST(BackupTest, WaitsForAFollowerIfTheOnlyHolderOfASnapshotFails) {
@@ -267,6 +300,29 @@ TEST(BackupTest, HoldsNewFieldsOfReplacedLargeRecordAndElementsOfResizedList) {
   Session target_session = target_client.open_session();
   EXPECT_EQ(execute_request(target_session, Request().get_record("key")).at(0).fields,
             (std::vector<Field>{{"list", true, "", {"1", "2", "3", "4"}}}));
+}
+
+TEST(BackupTest, KeepsTheSequenceNumbersOfAListWithElementsInSlots) {
+  const TestCluster cluster({.node_count = 1, .shard_count = 1});
+  Client client = cluster.open_client();
+  Session session = client.open_session();
+  Request request;
+  for (const char* element : {"0", "1", "2", "3"}) {
+    request.append_element("key", "list", element, 3);
+  }
+  execute_request(session, request);
+  execute_request(session, Request()
+                               .push_front("key", "list", "front")
+                               .push_back("key", "list", "back")
+                               .remove_elements("key", "list", "2"));
+  const Request read = Request().get_range("key", "list", Range());
+  const auto expected = execute_request(session, read);
+  ASSERT_EQ(expected.at(0).items.size(), 4);
+  const std::string path = cluster.get_directory() / "backup";
+  ASSERT_THAT(cluster.run_command({"backup", path}), succeeds_with(""));
+  execute_request(session, Request().delete_record("key"));
+  ASSERT_THAT(cluster.run_command({"restore", path}), succeeds_with(""));
+  EXPECT_TRUE(execute_request(session, read) == expected);
 }
 
 TEST(ScanTest, OmitsExpiredRecords) {

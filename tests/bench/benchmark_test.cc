@@ -119,6 +119,43 @@ TEST(AuditTest, ReportsUnknownOutcomesAsUnverified) {
   EXPECT_GT(report["unverified_bucket_count"], 0);
 }
 
+BenchmarkOptions make_deployment_options(const std::string& run_id) {
+  BenchmarkOptions options = make_options("deployment");
+  options.run_id = run_id;
+  options.overrides.rate = 10'000;
+  options.overrides.assignments.insert(
+      options.overrides.assignments.end(),
+      {"player.account_count=400", "player.fields={quests=20,save=20}", "client_count=4",
+       "groups.logins.rate=80000"});
+  return options;
+}
+
+TEST(AccountTest, AuditsVisitedAccountsThatEarlierRunsChanged) {
+  for (const Fault fault : {Fault::Refusal, Fault::ReportedLoss}) {
+    MemoryTarget target(fault);
+    for (const char* run_id : {"first", "second"}) {
+      const Json report = run_report(make_deployment_options(run_id), target);
+      EXPECT_EQ(report["violations"], Json::array());
+      EXPECT_EQ(report["unverified_bucket_count"], 0);
+      EXPECT_EQ(report["session_count"], 200);
+      EXPECT_GT(report["steps"]["change_player.1"]["count"], 80);
+    }
+  }
+}
+
+TEST(AccountTest, ReportsFaultsInAccounts) {
+  for (const PlantedFault& planted :
+       {PlantedFault{Fault::SilentLoss, "differ from their session's last surviving"},
+        PlantedFault{Fault::CoinsNotDebited, "coins are not conserved"},
+        PlantedFault{Fault::ItemNotRemoved, "do not have exactly one owner"}}) {
+    MemoryTarget target(planted.fault, planted.fault_period);
+    const RunResult result = run_benchmark(make_deployment_options("faulty"), target);
+    EXPECT_THAT(result.violations.messages, testing::Each(testing::Not(HasSubstr("damaged"))));
+    EXPECT_THAT(result.ledger.find_violations(true).messages,
+                testing::Contains(HasSubstr(planted.expected_message)));
+  }
+}
+
 TEST(LatencyTest, CountsRefusalAsMiss) {
   MemoryTarget target(Fault::Refusal);
   const Json report = run_report(make_options(), target);
@@ -200,6 +237,37 @@ TEST(WorkerTest, NamesMissingWorkers) {
   options.barrier_timeout_seconds = 1;
   EXPECT_THAT([&] { run_benchmark(options, target); },
               ThrowsMessage<std::runtime_error>(HasSubstr("missing workers are 1, 2")));
+}
+
+TEST(WorkerTest, PassesBarrierWithoutOneWorkerAndLetsLateWorkersAudit) {
+  MemoryTarget target;
+  BenchmarkOptions options = make_options();
+  options.run_id = "late";
+  options.thread_count = 1;
+  options.stages = {"load"};
+  run_benchmark(options, target);
+  options.worker_count = 5;
+  const auto run_worker = [&](std::uint64_t worker_index, const std::string& stage) {
+    BenchmarkOptions worker_options = options;
+    worker_options.worker_index = worker_index;
+    worker_options.stages = {stage};
+    return run_report(worker_options, target);
+  };
+  options.barrier_timeout_seconds = 1;
+  options.start_unix_seconds = 1;
+  for (std::uint64_t index = 0; index < 4; ++index) {
+    run_worker(index, "run");
+  }
+  run_worker(0, "audit");  // Worker 4 is missing from the barrier of the run.
+  run_worker(4, "run");
+  for (std::uint64_t index = 1; index < 5; ++index) {
+    run_worker(index, "audit");
+  }
+
+  const Json report = run_worker(0, "report");
+  EXPECT_EQ(report["late_worker_count"], 5);
+  EXPECT_EQ(report["audit_scope"], "full");
+  EXPECT_EQ(report["violation_count"], 0);
 }
 
 TEST(ResultTest, SurvivesEncodingAndRejectsBadInput) {

@@ -36,6 +36,7 @@ TEST(ProgramTest, AccountsForWritesThatKilledLeaderLoses) {
                    "--spin-us=0",
                    "--duration=5",
                    "--set=phases=[{name='stalled',weight=1,throttle_entries_per_second=0}]",
+                   "--set=records.channel={count=20,subscribed=true}",
                    "--history",
                    history_path,
                    "--json"});
@@ -46,6 +47,7 @@ TEST(ProgramTest, AccountsForWritesThatKilledLeaderLoses) {
   EXPECT_GT(report["lost_causal_write_count"], 0);
   EXPECT_GT(report["max_unavailable_ms"], 0);
   EXPECT_GT(report["server_cpu_seconds"], 0);
+  EXPECT_GT(report["notifications"]["received_count"], 0);
 
   const ProgramResult check = run_program({bin_directory / "tandemkv-check", history_path});
   EXPECT_EQ(check.exit_status, 0) << check.output;

@@ -65,6 +65,11 @@ TEST(WorkloadTest, ErrorNamesKeyAndReason) {
       {"actions.z.steps=[{causal=[{type='increment',field='save'}]}]", "another type of field"},
       {"actions.a.steps=[{causal=[{type='purchase',max_price=1}]}]", "requires a strong step"},
       {"actions.a.steps=[{strong=[{type='trade',max_price=1}]}]", "an earlier get_inventory"},
+      {"groups.players.uses_accounts=true", "requires player.account_count"},
+      {"player.account_count=5", "account_count is 5, but must cover 2000000 sessions"},
+      {"groups.extra.sessions.group='extra'", "must name a group that has a session_count"},
+      {"actions.move.steps=[{strong=[{type='log_in'}]}]", "requires sessions with uses_accounts"},
+      {"actions.a.steps=[{strong=[{type='log_in',repeat=2}]}]", "must be its only operation"},
       {"actions.a.steps=[{}]", "exactly one of causal, strong and flush"}};
   for (const auto& test_case : cases) {
     EXPECT_THAT([&] { load_named_workload("peak", {test_case.first}); },

@@ -36,6 +36,16 @@ TEST(ConfigFileTest, ReadsUnitsAndAFileWithByteOrderMarkAndCrlf) {
   EXPECT_EQ(config->nodes.at(0).address, "127.0.0.1:7400");
 }
 
+TEST(ConfigFileTest, IgnoresTheSettingsOfEarlierReleases) {
+  const Result<ClusterConfig> config = parse_config(
+      "replica_count = 1\n[settings]\nstall_per_mille = 0\nfollower_window_bytes = '1MiB'\n"
+      "max_shard_pending_entries = 10\nmax_shard_pending_bytes = '1MiB'\n"
+      "max_shard_waiting_requests = 10\n" +
+      one_node);
+  ASSERT_EQ(config.get_status().message, "");
+  EXPECT_EQ(format_config(*config), format_config(make_config()));
+}
+
 TEST(ConfigFileTest, WrittenFileReadsBackWithEverySettingChanged) {
   ClusterConfig config = make_config();
   config.name = "quote \" backslash \\ newline \n é";
@@ -74,6 +84,8 @@ TEST(ConfigFileTest, ErrorsNameTheKeyAndTheReason) {
       {"name = 1", "name: expected a string"},
       {"trusted_network = 'yes'", "trusted_network: expected true or false"},
       {"strong_only_fields = [1]", "strong_only_fields: expected an array of strings"},
+      {"strong_only_fields = ['a*/']", "lacks a field"},
+      {"strong_only_fields = ['a*b*/c']", "optionally after KEY_PREFIX*/"},
       {"strong_only_fields = ['a*b']", "strong_only_fields: \"a*b\""},
       {"settings = 1", "settings: expected a [settings] table"},
       {"settings.batch_window = 5", "settings.batch_window: expected a duration with a unit"},

@@ -46,16 +46,16 @@ TEST_F(CgroupLimitTest, FindsTheLimitOfAContainerInVersion1) {
 
 TEST(MemoryPlanTest, CgroupLowersOnlyTheDefault) {
   Settings settings;
-  EXPECT_TRUE(fit_to_cgroup_limit(settings, 8192 * mebibyte).is_ok());
+  EXPECT_TRUE(fit_to_memory_limit(settings, 8192 * mebibyte).is_ok());
   EXPECT_EQ(settings.memory_bytes, 4096 * mebibyte);
-  EXPECT_TRUE(fit_to_cgroup_limit(settings, 1100 * mebibyte).is_ok());
+  EXPECT_TRUE(fit_to_memory_limit(settings, 1100 * mebibyte).is_ok());
   EXPECT_EQ(settings.memory_bytes, 1000 * mebibyte);
   EXPECT_EQ(settings.cache_bytes, 311 * mebibyte);
-  EXPECT_THAT(fit_to_cgroup_limit(settings, 900 * mebibyte).message,
-              HasSubstr("does not fit the cgroup's limit of 900 MiB: it is 1000 MiB"));
+  EXPECT_THAT(fit_to_memory_limit(settings, 900 * mebibyte).message,
+              HasSubstr("does not fit the 900 MiB of the machine or cgroup: it is 1000 MiB"));
 
   settings = {.cache_bytes = 1024 * mebibyte};
-  EXPECT_THAT(fit_to_cgroup_limit(settings, 1100 * mebibyte).message,
+  EXPECT_THAT(fit_to_memory_limit(settings, 1100 * mebibyte).message,
               HasSubstr("1024 for cache_bytes"));
 }
 

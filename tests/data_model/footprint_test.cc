@@ -35,6 +35,28 @@ TEST(FootprintTest, ConflictsOnlyOnAWrittenCell) {
   EXPECT_FALSE(has_request_conflict(Request().get_record("key"), Request().get_record("key")));
 }
 
+TEST(FootprintTest, EncodedFootprintKeepsEveryConflict) {
+  std::vector<Operation> operations;
+  for (const std::string_view key : {"key", "other"}) {
+    for (const std::string_view field : {"a", "ab"}) {
+      using enum OperationKind;
+      for (const OperationKind kind : {Get, GetPrefix, GetExpiry, Set, DeleteRecord}) {
+        operations.push_back({kind, key, field, "value"});
+      }
+    }
+  }
+  for (const Operation& first : operations) {
+    for (const Operation& second : operations) {
+      const std::vector pair = {first, second};
+      const std::string footprint = encode_footprint(pair);
+      for (const Operation& rival : operations) {
+        ASSERT_EQ(has_conflict(decode_unchecked_operations(footprint), {&rival, 1}),
+                  has_conflict(pair, {&rival, 1}));
+      }
+    }
+  }
+}
+
 TEST(FootprintTest, DeadlineWriteConflictsWithEveryRequestOnTheRecord) {
   for (const Request& write : {Request().delete_record("key"), Request().clear_expiry("key")}) {
     EXPECT_TRUE(has_request_conflict(write, Request().get_field("key", "field")));
@@ -68,6 +90,21 @@ TEST(FootprintTest, TestsAnItemOnceHoweverManyKeysItShares) {
         [&](const RequestId& /*id*/, const Item& /*item*/) { return ++visit_count > 0; });
     EXPECT_EQ(visit_count, expected_count);
   }
+}
+
+TEST(FootprintTest, AppliesARuleWithAKeyPatternOnlyToThoseKeys) {
+  const auto is_allowed = [](const Request& request) {
+    const std::vector<std::string> patterns = {"player:*/coins", "bank/*/*"};
+    return check_strong_only_fields(request.get_operations(), patterns).is_ok();
+  };
+  EXPECT_FALSE(is_allowed(Request().increment_field("player:1", "coins", 1)));
+  EXPECT_FALSE(is_allowed(Request().delete_record("presence:1").delete_record("player:1")));
+  EXPECT_FALSE(is_allowed(Request().set_field("bank/1", "", "1")));
+  EXPECT_TRUE(is_allowed(Request().set_field("player:1", "position", "1")));
+  EXPECT_TRUE(is_allowed(Request()
+                             .delete_record("presence:1")
+                             .set_field("presence:1", "coins", "1")
+                             .set_expiry("presence:1", std::chrono::seconds(1))));
 }
 
 TEST(FootprintTest, RefusesEveryWriteThatCouldTouchAStrongOnlyField) {

@@ -1,4 +1,4 @@
-"""Gateway pipelines whose causal writes reach an isolated leader."""
+"""Gateway pipelines whose writes reach an isolated leader."""
 
 import contextlib
 from collections import Counter
@@ -9,6 +9,8 @@ from resp_connection import RespConnection
 from run import Run
 
 PLAYER_COUNT = 32
+# Below the duration of a failover, which a gateway with the default timeout hides.
+SHORT_TIMEOUT_MS = 200
 
 
 def run_gateway_failover(run: Run) -> None:
@@ -16,23 +18,32 @@ def run_gateway_failover(run: Run) -> None:
     run.start_cluster()
     network = run.get_routed_network()
     counts: Counter[str] = Counter()
-    with start_gateway(run.cluster) as port, contextlib.ExitStack() as stack:
-        players = {
-            stack.enter_context(RespConnection(port)): [
-                ("CAUSAL", f"player:{index} step"), ("CAUSAL", f"zone:{index} step"),
-                ("STRONG", f"player:{index} reward")] for index in range(PLAYER_COUNT)}
+    with (start_gateway(run.cluster) as port, RespConnection(port) as observer,
+          start_gateway(run.cluster, SHORT_TIMEOUT_MS) as short_timeout_port,
+          contextlib.ExitStack() as stack):
+        connections = [stack.enter_context(RespConnection(gateway_port))
+                       for gateway_port in [port, short_timeout_port] * PLAYER_COUNT]
         for node_id in NODE_IDS:
+            players = {connection: [
+                ("CAUSAL", f"player:{index} step:{node_id}"),
+                ("CAUSAL", f"zone:{index} step:{node_id}"),
+                ("STRONG", f"player:{index} reward:{node_id}")]
+                for index, connection in enumerate(connections)}
             for connection, cells in players.items():
-                connection.run_pipeline(*(f"HSET {cell} old" for _, cell in cells))
+                observer.run_pipeline(*(f"HSET {cell} old" for _, cell in cells))
+                connection.run_pipeline(*(f"HGET {cell}" for _, cell in cells))
             network.partition_nodes([node_id], [other for other in NODE_IDS if other != node_id])
             for connection, cells in players.items():
-                connection.send_commands(*(f"{level} HSET {cell} new" for level, cell in cells))
-            outcomes = {connection: [str(connection.read_reply()).split()[0] for _ in cells]
-                        for connection, cells in players.items()}
+                # PING keeps two writes from sharing a request, and so its outcome.
+                connection.send_commands(*(command for level, cell in cells
+                                           for command in (f"{level} HSET {cell} new", "PING")))
+            outcomes = {
+                connection: [str(connection.read_reply()).split()[0] for _ in cells * 2][::2]
+                for connection, cells in players.items()}
             network.heal_links()
             run.cluster.wait_until_healthy()
             for connection, cells in players.items():
-                values = connection.run_pipeline(*(f"CAUSAL HGET {cell}" for _, cell in cells))
+                values = observer.run_pipeline(*(f"CAUSAL HGET {cell}" for _, cell in cells))
                 message = f"cells={cells} outcomes={outcomes[connection]} values={values}"
                 has_failed = False
                 for outcome, value in zip(outcomes[connection], values):
@@ -41,5 +52,6 @@ def run_gateway_failover(run: Run) -> None:
                     require_condition(value == (b"old" if has_failed else b"new") or
                                       (outcome, value) == ("INDETERMINATE", b"new"), message)
                     counts[outcome.lower() if has_failed else "acknowledged"] += 1
-    require_condition(counts["rolledback"] and counts["aborted"], f"counts={counts} lacks a loss")
+    require_condition(counts["indeterminate"] and counts["aborted"],
+                      f"counts={counts} lacks a failure")
     run.figures |= {f"{name}_count": count for name, count in sorted(counts.items())}

@@ -2,17 +2,22 @@
 
 import contextlib
 import json
+import os
 import signal
 import time
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import NODE_IDS, Json, require_condition, wait_until
-from run import Run
+from load import Load
+from run import PEAK_WORKLOAD, Run
 
 NODE_ID = 1
+MANY_CLIENTS = ("client_count=1000", "groups.players.rate=10000",
+                "groups.players.session_count=100000")
 LAG_WORKLOAD = Path(__file__).parents[2] / "bench/workloads/limited_links.toml"
 
 
@@ -21,13 +26,19 @@ def get_node_status(run: Run) -> Json:
     return status
 
 
-def fetch_page(run: Run, path: str) -> tuple[int, str]:
+def fetch_page(run: Run, path: str, node_id: int = NODE_ID) -> tuple[int, str]:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        with opener.open(f"http://{run.cluster.get_metrics_address(NODE_ID)}{path}") as response:
+        with opener.open(f"http://{run.cluster.get_metrics_address(node_id)}{path}") as response:
             return response.status, response.read().decode()
     except urllib.error.HTTPError as error:
         return error.code, error.read().decode()
+
+
+def read_metrics(run: Run, name: str) -> list[float]:
+    """Returns the value of each node."""
+    pages = (fetch_page(run, "/metrics", node_id)[1] for node_id in NODE_IDS)
+    return [float(page.split(f"\ntandemkv_{name} ")[1].split()[0]) for page in pages]
 
 
 def require_report(run: Run, fitness: str, text: str, is_faulty: bool = True) -> None:
@@ -116,17 +127,69 @@ def run_flapping_node(run: Run) -> None:
     run.finish_load()
 
 
+def make_cpu_shortage(run_seconds: float, period_seconds: float,
+                      answers_status: bool = True) -> Callable[[Run], None]:
+    """The node runs for run_seconds in every period_seconds, as under a CPU quota."""
+    def run_cpu_shortage(run: Run) -> None:
+        run.start_cluster()
+        load = run.start_load(assignments=MANY_CLIENTS)
+        process = run.cluster.processes[NODE_ID]
+
+        def limit_cpu() -> None:
+            while load.get_remaining_seconds() > 0:
+                process.send_signal(signal.SIGSTOP)
+                time.sleep(period_seconds - run_seconds)
+                process.send_signal(signal.SIGCONT)
+                time.sleep(run_seconds)
+
+        with count_needless_elections(run), ThreadPoolExecutor() as executor:
+            executor.submit(limit_cpu)
+            await_handover(run)
+            if answers_status:
+                require_report(run, "short_of_cpu", "waits for a CPU")
+        require_condition(run.figures["needless_election_count"] == 0, str(run.figures))
+        finish_after_return(run)
+    return run_cpu_shortage
+
+
+def run_saturated_loops(run: Run) -> None:
+    """All nodes share one core, and get far more requests than it can serve."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {max(cores)})
+    try:
+        run.start_cluster()
+    finally:
+        os.sched_setaffinity(0, cores)
+    run.load = Load(run.cluster, PEAK_WORKLOAD, run.options.duration_seconds, [
+        "--rate=250000", "--set=groups.players.session_count=100000", "--history-shards=0",
+        "--threads=4"])
+    run.load.wait_for_phase()
+    first_term_sum = run.cluster.sum_terms()
+    wait_until(lambda: min(read_metrics(run, "loop_busy_ratio")) >= 0.95 and
+               run.cluster.get_output("status").count("event loop is saturated") == len(NODE_IDS),
+               "the metrics and status named the saturated loops", run.options.duration_seconds)
+    lost_count = run.finish_load()["lost_causal_write_count"]
+    run.figures["election_count"] = run.cluster.sum_terms() - first_term_sum
+    require_condition(run.figures["election_count"] == lost_count == 0, str(run.figures))
+
+
 def run_limited_links(run: Run) -> None:
     run.start_cluster()
     leader_id = run.cluster.get_shards()[0]["leader"]
+
+    def count_elections() -> float:
+        """Shard 0 is hot, so its leader may transfer its other shards, but not that one."""
+        return float(run.cluster.sum_terms() + run.cluster.get_shards()[0]["term"] -
+                     sum(read_metrics(run, "leadership_transfers_total")))
+
     load = run.start_load(20, LAG_WORKLOAD)
-    first_term_sum = run.cluster.sum_terms()
+    first_election_count = count_elections()
     load.wait_for_phase("limited")
     with run.get_routed_network().limit_uplink(leader_id, 4000, destinations=NODE_IDS):
         load.wait_for_phase("recovery")
     report = run.finish_load()
     run.figures["pending_entry_count"] = report["peak_max_node_pending_entry_count"]
-    run.figures["election_count"] = run.cluster.sum_terms() - first_term_sum
+    run.figures["election_count"] = count_elections() - first_election_count
     run.figures["failed_causal_count"] = sum(
         groups[name]["causal"]["failed_count"]
         for groups in report["phases"].values() for name in ("readers", "writers"))

@@ -35,7 +35,7 @@ GAME_LOOP_COUNT = 6
 FRAME_SECONDS = 1 / 30
 # No reply reports a loss, so the checker requires every acknowledged write to survive.
 GATEWAY_STATUSES = {"TRYAGAIN": "unavailable", "INDETERMINATE": "indeterminate",
-                    "ROLLEDBACK": "unavailable", "ABORTED": "unavailable"}
+                    "ABORTED": "unavailable"}
 
 
 def make_operation(kind: str, key: str, generator: random.Random) -> Json:
@@ -83,11 +83,11 @@ def make_result(value: Any) -> Json:
 
 
 @contextlib.contextmanager
-def start_gateway(cluster: Cluster) -> Iterator[int]:
-    log_path = cluster.directory / "gateway.log"
+def start_gateway(cluster: Cluster, timeout_ms: int = 2000) -> Iterator[int]:
+    log_path = cluster.directory / f"gateway-{timeout_ms}.log"
     with log_path.open("w") as log, start_process(
-            [f"{cluster.bin_directory}/tandemkv", "gateway", "--port=0",
-             f"--config={cluster.config_path}"], log, log) as process:
+            [f"{cluster.bin_directory}/tandemkv", "gateway", "--port=0", "--at-least-once",
+             f"--timeout-ms={timeout_ms}", f"--config={cluster.config_path}"], log, log) as process:
         try:
             pattern = re.compile(r"listens on 127.0.0.1:(\d+)")
             wait_until(lambda: pattern.search(log_path.read_text()), "the gateway listened")

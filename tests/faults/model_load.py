@@ -172,8 +172,6 @@ def run_require_session(connect: Callable[[], Any], seed: int,
                 reply = connection.run_command(["CAUSAL", "HINCRBY", key, "n", 1])
                 if str(reply).startswith("INDETERMINATE"):
                     break
-                if str(reply).startswith("ROLLEDBACK"):
-                    counts["require_rollback"] += 1
                 expected_count += isinstance(reply, int)
                 time.sleep(0.002)
             else:

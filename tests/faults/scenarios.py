@@ -12,15 +12,16 @@ from pathlib import Path
 
 from cluster import NODE_IDS, SHARD_COUNT, SPARE_NODE_IDS, Json, require_condition, wait_until
 from gateway_failover import run_gateway_failover
-from health_scenarios import (make_hung_disk, run_flapping_node, run_limited_links,
-                              run_unreachable_leader)
+from health_scenarios import (MANY_CLIENTS, make_cpu_shortage, make_hung_disk, run_flapping_node,
+                              run_limited_links, run_saturated_loops, run_unreachable_leader)
 from interface_load import InterfaceLoad
 from load import Load
 from network import CLIENTS
-from run import Run
+from run import PEAK_WORKLOAD, Run
 
 REQUEST_TIMEOUT_SECONDS = 2  # The default of a workload.
 LEADER_CRASH_WORKLOAD = Path(__file__).parents[2] / "bench/workloads/leader_crash.toml"
+SMALL_NODE_MEBIBYTES = 512
 QUICK_LEADER_RETURN = {"leader_return_delay": "500ms"}
 # Checkpoints, WAL truncation, snapshots and cold reads then occur within seconds.
 SMALL_CAPACITIES = QUICK_LEADER_RETURN | {
@@ -219,14 +220,13 @@ def run_steady(run: Run) -> None:
     run.figures["election_count"] = run.cluster.sum_terms() - first_term_sum
 
 
-def limit_cpu(run: Run, load: Load) -> None:
-    """Lets node 1 run for 1 ms in every 40, as a CPU quota would."""
-    process = run.cluster.processes[1]
-    while load.get_remaining_seconds() > 0:
-        process.send_signal(signal.SIGSTOP)
-        time.sleep(0.039)
-        process.send_signal(signal.SIGCONT)
-        time.sleep(0.001)
+def run_peak_after_load(run: Run) -> None:
+    """The main job starts while the checkpoints of its bulk load are still running."""
+    run.start_cluster()
+    run.load = Load(run.cluster, PEAK_WORKLOAD, run.options.duration_seconds, [
+        "--rate=200000", "--set=warmup_seconds=0", "--history-shards=0", "--threads=4"])
+    run.load.wait_for_phase()
+    require_no_miss(run.finish_load())
 
 
 def limit_uplink(run: Run, load: Load) -> None:
@@ -244,8 +244,7 @@ def make_overload(limit_node: Callable[[Run, Load], None]) -> Callable[[Run], No
     """Node 1 gets more requests than it can serve, from many clients."""
     def run_overload(run: Run) -> None:
         run.start_cluster()
-        load = run.start_load(assignments=("client_count=1000", "groups.players.rate=10000",
-                                           "groups.players.session_count=100000"))
+        load = run.start_load(assignments=MANY_CLIENTS)
         first_term_sum = run.cluster.sum_terms()
         limit_node(run, load)
         report = run.finish_load()
@@ -271,6 +270,14 @@ def run_extreme_requests(run: Run) -> None:
     run.figures["election_count"] = run.cluster.sum_terms() - first_term_sum
     require_condition(run.figures["election_count"] == report["failed_operation_count"] ==
                       report["lost_causal_write_count"] == 0, str(run.figures))
+
+
+def run_extreme_requests_on_small_nodes(run: Run) -> None:
+    run_extreme_requests(run)
+    run.figures["peak_mebibytes"] = max(
+        int(Path(f"/proc/{process.pid}/status").read_text().split("VmHWM:")[1].split()[0]) // 1024
+        for process in run.cluster.processes.values())
+    require_condition(run.figures["peak_mebibytes"] <= SMALL_NODE_MEBIBYTES, str(run.figures))
 
 
 def run_uncontended(run: Run) -> None:
@@ -453,6 +460,7 @@ class Scenario:
 
 SCENARIOS = {
     "steady": Scenario(run_steady),
+    "peak_after_load": Scenario(run_peak_after_load),
     "uncontended": Scenario(run_uncontended),
     "process_faults": Scenario(make_fault_loop(PROCESS_FAULTS), SMALL_CAPACITIES),
     "disk_faults": Scenario(make_fault_loop(DISK_FAULTS), SMALL_CAPACITIES),
@@ -475,11 +483,14 @@ SCENARIOS = {
     "node_replacement": Scenario(run_node_replacement, SMALL_CAPACITIES),
     "three_of_five": Scenario(run_three_of_five),
     "two_of_five": Scenario(run_two_of_five),
-    "cpu_overload": Scenario(make_overload(limit_cpu)),
+    "cpu_overload": Scenario(make_cpu_shortage(0.001, 0.04, answers_status=False)),
+    "cpu_quota": Scenario(make_cpu_shortage(0.02, 0.1)),
+    "saturated_loops": Scenario(run_saturated_loops),
     "uplink_overload": Scenario(make_overload(limit_uplink), needs_namespaces=True),
     "downlink_overload": Scenario(make_overload(limit_downlink), needs_namespaces=True),
-    # Pacing would spread the stalls over a quarter of an hour.
-    "extreme_requests": Scenario(run_extreme_requests, settings={"stall_per_mille": 0}),
+    "extreme_requests": Scenario(run_extreme_requests),
+    "extreme_requests_on_small_nodes": Scenario(
+        run_extreme_requests_on_small_nodes, {"memory_bytes": f"{SMALL_NODE_MEBIBYTES}MiB"}),
     "hung_reads": Scenario(make_hung_disk("read", "slow_reads", "disk reads hang"), COLD_RECORDS),
     "hung_wal": Scenario(
         make_hung_disk("write", "slow_wal", "WAL writes hang"), QUICK_LEADER_RETURN),

@@ -12,25 +12,32 @@
 #include "wire/frame.h"
 #include "wire/operations.h"
 #include "wire/results.h"
+#include "worker/cache_warmer.h"
 #include "worker/scrub_messages.h"
 
 namespace tandemkv {
 namespace {
 
-// An accepted input re-encodes to bytes that are no longer and that survive another round trip.
-// An input of an earlier format version gains added_fields, the defaults of the fields that it
-// lacks.
+// An accepted input re-encodes to bytes that survive another round trip. They are no longer than
+// the input, apart from the defaults of added fields that it lacks, without which they decode
+// alike.
 template <typename Value>
-void check_round_trip(std::string_view input, std::string_view added_fields = {}) {
+void check_round_trip(std::string_view input) {
   Value value;
   if (!decode_fields(input, value)) {
     return;
   }
   const std::string encoded = encode_to_string(value);
-  const std::size_t added_bytes = encoded.ends_with(added_fields) ? added_fields.size() : 0;
-  Value copy;
-  CHECK_INVARIANT(encoded.size() <= input.size() + added_bytes && decode_fields(encoded, copy) &&
-                      encode_to_string(copy) == encoded,
+  const auto decodes_alike = [&](std::size_t byte_count) {
+    Value copy;
+    return decode_fields(std::string_view(encoded).substr(0, byte_count), copy) &&
+           encode_to_string(copy) == encoded;
+  };
+  std::size_t prefix_bytes = std::min(input.size(), encoded.size());
+  while (prefix_bytes > 0 && !decodes_alike(prefix_bytes)) {
+    --prefix_bytes;
+  }
+  CHECK_INVARIANT(decodes_alike(encoded.size()) && decodes_alike(prefix_bytes),
                   "{} bytes do not survive a round trip", input.size());
 }
 
@@ -45,7 +52,8 @@ void check_payload(std::string_view payload) {
                 AdminRequest, AdminReply, UnreachableNode, WindowProbe, FrameFragment, Heartbeat,
                 Append, AppendReply, StreamReply, VoteRequest, VoteReply, SnapshotChunk,
                 SnapshotReply, ShardSignal, StaleRecord, StoredIndexes, SettingsNotice,
-                ScrubRequest, ScrubReply, IdentityLookup>(payload);
+                ScrubRequest, ScrubReply, WarmRequest, WarmReply, MissingEntries, IdentityLookup>(
+      payload);
 }
 
 void check_operations(std::string_view input) {
@@ -80,10 +88,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   check_operations(input);
   check_result(input);
   check_round_trip<Entry>(input);
-  const ClusterMap empty_map;
-  check_round_trip<ClusterMap>(input,
-                               encode_to_string(empty_map.cluster_id, empty_map.founding_disks,
-                                                empty_map.legacy_nodes, empty_map.settings));
+  check_round_trip<ClusterMap>(input);
   check_payload(input);
   while (const std::optional<std::string_view> payload = take_frame(input)) {
     check_payload(*payload);

@@ -20,6 +20,40 @@ def gateway(cluster):
         yield process
 
 
+@pytest.fixture(scope="module")
+def default_gateway(cluster):
+    with start_gateway(cluster, at_least_once=False) as process:
+        yield process
+
+
+@pytest.fixture(scope="module")
+def second_gateway(cluster):
+    with start_gateway(cluster) as process:
+        yield process
+
+
+@pytest.fixture
+def other_connection(second_gateway):
+    with RespConnection(second_gateway.port) as opened:
+        yield opened
+
+
+@pytest.fixture
+def default_connection(default_gateway):
+    with RespConnection(default_gateway.port) as opened:
+        yield opened
+
+
+@pytest.fixture
+def key(request):
+    return request.node.name.translate(str.maketrans(" {}", "___"))
+
+
+@pytest.fixture(params=["redis-py", "ioredis", "node-redis"])
+def library(request, node_directory):
+    return request.param
+
+
 @pytest.fixture
 def connection(gateway):
     with RespConnection(gateway.port) as opened:

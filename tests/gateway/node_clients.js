@@ -6,22 +6,22 @@ const [library, protocolText, portText] = process.argv.slice(2);
 const protocol = Number(protocolText);
 const port = Number(portText);
 const key = (name) => `${library}:${protocol}:${name}`;
-const purchase = ['ID', key('order'), 'IFATLEAST', key('buyer'), 'coins', '5',
-  'INCREMENT', key('buyer'), 'coins', '-5'];
+const purchase = ['ID', key('order'), 'IFATLEAST', key('buyer'), 'gems', '5',
+  'INCREMENT', key('buyer'), 'gems', '-5'];
 
 async function testIoredis() {
   const Redis = require('ioredis');
   const client = new Redis({ host: '127.0.0.1', port, protocol, connectionName: 'game' });
   assert.equal(await client.set(key('text'), 'héllo', 'EX', 100), 'OK');
   assert.deepEqual(await client.mget(key('text'), key('absent')), ['héllo', null]);
-  assert.equal(await client.hset(key('buyer'), { coins: 20, name: 'ada' }), 2);
+  assert.equal(await client.hset(key('buyer'), { gems: 20, name: 'ada' }), 2);
   assert.deepEqual(
-    await client.multi().hincrby(key('buyer'), 'coins', -3).hincrby(key('seller'), 'coins', 3).exec(),
+    await client.multi().hincrby(key('buyer'), 'gems', -3).hincrby(key('seller'), 'gems', 3).exec(),
     [[null, 17], [null, 3]]);
   assert.deepEqual(await client.call('APPLY', ...purchase), ['OK', 12]);
   assert.deepEqual(await client.call('APPLY', ...purchase), ['OK', 12]);
   assert.equal(await client.call('CAUSAL', 'HSET', key('buyer'), 'position', '3,4'), 1);
-  assert.deepEqual(await client.hgetall(key('buyer')), { coins: '12', name: 'ada', position: '3,4' });
+  assert.deepEqual(await client.hgetall(key('buyer')), { gems: '12', name: 'ada', position: '3,4' });
   const sums = await Promise.all(Array.from({ length: 1000 }, () => client.incr(key('counter'))));
   assert.deepEqual(sums, Array.from({ length: 1000 }, (_, index) => index + 1));
   await client.pipeline().lpush(key('chat'), 'a', 'b', 'c').ltrim(key('chat'), 0, 1).exec();
@@ -35,14 +35,14 @@ async function testNodeRedis() {
   await client.connect();
   assert.equal(await client.set(key('text'), 'héllo', { EX: 100 }), 'OK');
   assert.deepEqual(await client.mGet([key('text'), key('absent')]), ['héllo', null]);
-  assert.equal(await client.hSet(key('buyer'), { coins: 20, name: 'ada' }), 2);
+  assert.equal(await client.hSet(key('buyer'), { gems: 20, name: 'ada' }), 2);
   assert.deepEqual(
-    await client.multi().hIncrBy(key('buyer'), 'coins', -3).hIncrBy(key('seller'), 'coins', 3).exec(),
+    await client.multi().hIncrBy(key('buyer'), 'gems', -3).hIncrBy(key('seller'), 'gems', 3).exec(),
     [17, 3]);
   assert.deepEqual(await client.sendCommand(['APPLY', ...purchase]), ['OK', 12]);
   assert.deepEqual(await client.sendCommand(['APPLY', ...purchase]), ['OK', 12]);
-  assert.deepEqual({ ...await client.hGetAll(key('buyer')) }, { coins: '12', name: 'ada' });
-  await assert.rejects(client.sAdd(key('set'), 'a'), /unknown command/);
+  assert.deepEqual({ ...await client.hGetAll(key('buyer')) }, { gems: '12', name: 'ada' });
+  await assert.rejects(client.pfAdd(key('visitors'), 'a'), /unknown command/);
   await client.close();
 }
 

@@ -18,7 +18,6 @@ std::deque<Plan> make_plans(std::string_view shards,
     plan.action = Plan::Action::SubmitRequest;
     plan.shard = static_cast<ShardId>(std::tolower(letter));
     plan.has_mutation = std::isupper(letter) != 0;
-    plan.history_index = plans.size() - 1;
   }
   return plans;
 }
@@ -28,11 +27,11 @@ std::pair<int, bool> get_merge(const std::deque<Plan>& plans, MergePolicy policy
   return {merge.plan_count, merge.is_transaction};
 }
 
-TEST(PipelineMergeTest, UsesATransactionOnlyForSeveralStrongWrites) {
+TEST(PipelineMergeTest, UsesATransactionOnlyForSeveralWrites) {
   EXPECT_EQ(get_merge(make_plans("AaBCdAB")), std::pair(7, true));
   EXPECT_EQ(get_merge(make_plans("AaBCdA")), std::pair(2, false));
   EXPECT_EQ(get_merge(make_plans("aabcdefg")), std::pair(2, false));
-  EXPECT_EQ(get_merge(make_plans("AaBCdAB", Consistency::Causal)), std::pair(2, false));
+  EXPECT_EQ(get_merge(make_plans("AaBCdAB", Consistency::Causal)), std::pair(7, true));
   EXPECT_EQ(get_merge(make_plans("AaBCdAB"), {.permits_transaction = false}), std::pair(2, false));
 }
 
@@ -46,9 +45,10 @@ TEST(PipelineMergeTest, StopsAtAPlanThatCannotShareTheRequest) {
   std::deque<Plan> plans = make_plans("AAAAAA");
   plans[5].action = Plan::Action::FlushSession;
   EXPECT_EQ(get_merge(plans).first, 5);
-  plans[4].request = Request(Consistency::Causal);
+  plans[4].has_idempotency_key = true;
   EXPECT_EQ(get_merge(plans).first, 4);
-  EXPECT_EQ(get_merge(plans, {.stored_end_index = 3}).first, 3);
+  plans[3].refusal = "ABORTED";
+  EXPECT_EQ(get_merge(plans).first, 3);
   plans[2].operation_count = max_operation_count;
   EXPECT_EQ(get_merge(plans).first, 2);
   plans[0].byte_count = max_value_bytes;

@@ -2,6 +2,8 @@
 
 import socket
 
+NULL_ARRAY = "null array"
+
 
 class Status(str):
     """A simple string reply."""
@@ -9,6 +11,10 @@ class Status(str):
 
 class Error(str):
     """An error reply."""
+
+
+class Push(list):
+    """A push message of RESP3."""
 
 
 def encode_command(*arguments):
@@ -58,8 +64,13 @@ class RespConnection:
         marker, text = line[:1], line[1:-2].decode()
         if marker == b"$":
             return None if text == "-1" else self.reader.read(int(text) + 2)[:-2]
-        if marker == b"*":
-            return [self.read_reply() for _ in range(int(text))]
+        if line == b"*-1\r\n":
+            return NULL_ARRAY
+        if marker in b"*~>":
+            aggregate = {b"*": list, b"~": frozenset, b">": Push}[marker]
+            return aggregate(self.read_reply() for _ in range(int(text)))
+        if marker == b",":
+            return float(text)
         if marker == b"%":
             return {self.read_reply(): self.read_reply() for _ in range(int(text))}
         return {b"+": Status, b"-": Error, b":": int, b"_": lambda _: Ellipsis}[marker](text)

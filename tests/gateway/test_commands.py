@@ -1,5 +1,6 @@
 """The behavior that has no counterpart in Redis, and the limits."""
 
+import socket
 import threading
 import time
 
@@ -10,26 +11,31 @@ from resp_connection import RespConnection, encode_command
 
 
 def test_prefix_and_default_select_the_consistency(connection):
-    # Only a causal write is refused for a strong-only field.
-    assert connection.run_command("HSET level:1 coins 5") == 1
-    assert "strong-only" in connection.run_command("causal HSET level:1 coins 6")
-    assert connection.run_command("CAUSAL HSET level:1 position 3,4") == 1
+    # Only a strong command takes an idempotency key.
+    write = "APPLY ID level:{} INCREMENT level coins 1".format
+    assert connection.run_command(write(1)) == [1]
+    assert "requires strong" in connection.run_command(f"causal {write(2)}")
     assert connection.run_pipeline("CONSISTENCY", "CONSISTENCY causal", "CONSISTENCY") == [
         b"strong", "OK", b"causal"]
-    assert "strong-only" in connection.run_command("HINCRBY level:1 coins 1")
-    assert connection.run_command("STRONG HINCRBY level:1 coins 1") == 6
-    assert "strong-only" in connection.run_pipeline("MULTI", "HDEL level:1 coins", "EXEC")[-1]
-    assert connection.run_pipeline("STRONG MULTI", "HDEL level:1 coins", "EXEC")[-1] == [1]
+    assert "requires strong" in connection.run_command(write(2))
+    assert connection.run_command(f"STRONG {write(2)}") == [2]
+    assert "requires strong" in connection.run_pipeline("MULTI", write(3), "EXEC")[1]
+    assert connection.run_pipeline("STRONG MULTI", write(3), "EXEC")[-1] == [[3]]
 
 
 def test_causal_command_keeps_no_stale_deadline_under_strong_only_fields(connection):
     assert connection.run_pipeline("CAUSAL SET text:1 a", "CAUSAL GET text:1") == ["OK", b"a"]
-    connection.run_pipeline("EXPIRE text:1 100", "HSET hash:1 a 1 b 2", "EXPIRE hash:1 100")
-    assert "STRONG prefix" in connection.run_command("CAUSAL SET text:1 b")
-    assert connection.run_command("CAUSAL SET text:1 b KEEPTTL") == "OK"
-    assert connection.run_command("CAUSAL SET hash:1 b").startswith("WRONGTYPE")
-    assert connection.run_command("CAUSAL HDEL hash:1 a") == 1
-    assert "STRONG prefix" in connection.run_command("CAUSAL HDEL hash:1 b")
+    connection.run_pipeline("EXPIRE text:1 100", "HSET hash:1 a 1", "EXPIRE hash:1 100")
+    assert connection.run_pipeline("CAUSAL SET text:1 b", "TTL text:1") == ["OK", -1]
+    assert connection.run_pipeline(
+        "CAUSAL HDEL hash:1 a", "CAUSAL HSET hash:1 b 1", "TTL hash:1") == [1, 1, -1]
+
+
+def test_causal_commands_span_shards(connection):
+    assert connection.run_pipeline(
+        "CAUSAL MSET span:a 1 span:b 2 span:c 3 span:d 4 span:e 5",
+        "CAUSAL MGET span:e span:d span:absent span:c span:b span:a"
+    ) == ["OK", [b"5", b"4", None, b"3", b"2", b"1"]]
 
 
 def test_relative_deadline_expires_the_key(connection):
@@ -46,8 +52,19 @@ def test_native_and_redis_clients_share_fields(cluster, connection):
     cluster.run_client_command("set", "shared:1", "name", "ada")
     cluster.run_client_command("append", "shared:1", "log", "joined", "10")
     assert connection.run_command("HGETALL shared:1") == [b"log", [b"joined"], b"name", b"ada"]
-    connection.run_command("HINCRBY shared:1 coins 7")
-    assert cluster.run_client_command("get", "shared:1", "coins") == "7\n"
+    connection.run_command("HINCRBY shared:1 gems 7")
+    assert cluster.run_client_command("get", "shared:1", "gems") == "7\n"
+
+
+def test_rename_loses_no_part_of_a_record(connection, key):
+    connection.run_pipeline(f"APPLY SET {key} name ada APPEND {key} log 9 a",
+                            ["APPLY", "SET", f"{key}:mixed", "", 1, "SET", f"{key}:mixed", "a", 2],
+                            ["SADD", f"{key}:large", *range(4001)])
+    for source, error in ((key, "native"), (f"{key}:mixed", "native"), (f"{key}:large", "4000")):
+        assert error in connection.run_command(f"RENAME {source} {key}:new")
+        assert connection.run_pipeline(f"EXISTS {source}", f"EXISTS {key}:new") == [1, 0]
+    assert connection.run_pipeline(f"SREM {key}:large 0", f"RENAME {key}:large {key}:new",
+                                   f"SCARD {key}:new") == [1, "OK", 4000]
 
 
 def test_apply_runs_every_operation(connection):
@@ -72,7 +89,7 @@ def test_idempotency_key_applies_a_trade_once(connection, seller):
              f" DELETE {seller} item:1 SET {buyer} item:1 sword")
     early_trade, order = f"APPLY ID early:{seller} {trade}", f"APPLY ID order:{seller}"
     assert connection.run_command(early_trade) == "CONDITIONFAILED operation 2"
-    connection.run_command(f"HSET {seller} item:1 sword")
+    connection.run_command(f"APPLY ID drop:{seller} SET {seller} item:1 sword")
     assert connection.run_command(early_trade) == "CONDITIONFAILED operation 2"
     assert connection.run_pipeline(*[f"{order} {trade}"] * 6) == [[-5, "OK", "OK", "OK"]] * 6
     assert connection.run_command(f"{order} NX {trade}").startswith("DUPLICATE")
@@ -118,23 +135,21 @@ def test_contended_pipelines_apply_every_command_once_and_in_order(gateway):
 
 
 @pytest.mark.parametrize("command, expected_text", [
-    ("SADD a b", 'unknown command "SADD"'),
-    ("WATCH a", "use APPLY"),
+    ("XADD a * b c", "COMMAND LIST"),
     (["x\r\n+OK"], r'"x\r\n+OK"'),
     ("CAUSAL", "wrong number of arguments"),
     ("CAUSAL STRONG GET a", "only one"),
-    ("CAUSAL MSET a 1 b 1 c 1 d 1 e 1", "shard"),
+    ("APPLY ID 1", "wrong number of arguments"),
     ("CAUSAL APPLY ID 1 SET a b c", "requires strong"),
     ("APPLY SET a b", "takes 3 arguments"),
     ("APPLY FLY a", "unknown APPLY operation"),
-    ("LTRIM a 1 2", "newest N elements"),
     (["HSET", "a", "", "b"], "reserved"),
     (["GET", ""], "key has 0 bytes"),
     (["GET", "k" * 1025], "key has 1025 bytes"),
     (["SET", "a", b"v" * (2**23 + 1)], "value has 8388609 bytes"),
     (["MGET", *range(3000)], "the limit is 4096"),
     ("SESSION IMPORT x", "not a session token"),
-    ("SELECT 1", "out of range"),
+    ("SELECT 16", "out of range"),
     ("HELLO 4", "NOPROTO"),
     ("AUTH secret", "no passwords"),
     ("EXEC", "without MULTI"),
@@ -143,15 +158,6 @@ def test_refused_command_keeps_the_connection(connection, command, expected_text
     error, pong = connection.run_pipeline(command, "PING")
     assert expected_text in error
     assert pong == "PONG"
-
-
-def test_list_refuses_to_drop_elements(connection):
-    replies = connection.run_pipeline(*[["RPUSH", "full:1", *range(2048)]] * 32)
-    assert replies[-1] == 65536
-    assert "exceed 65536" in connection.run_command("RPUSH full:1 x")
-    assert "cannot be mixed" in connection.run_command("LPUSH full:1 x")
-    assert connection.run_pipeline("LTRIM full:1 -2 -1", "LRANGE full:1 0 -1") == [
-        "OK", [b"2046", b"2047"]]
 
 
 def test_oversized_transaction_applies_nothing(connection):
@@ -194,13 +200,25 @@ def test_session_token_continues_on_another_gateway(cluster, connection):
         ) == ["OK", b"9", 1]
 
 
-def test_options_limit_connections_and_unsafe_writes(cluster):
-    with (start_gateway(cluster, "--max-connections", "1", "--require-idempotency-key") as strict,
+@pytest.mark.parametrize("command_count", [1, 3000])
+def test_commands_before_a_half_close_are_answered(connection, key, command_count):
+    connection.socket.sendall(f"INCR {key}\n".encode() * command_count + b"*2\r\n$4\r\nINCR")
+    connection.socket.shutdown(socket.SHUT_WR)
+    assert connection.reader.read() == b"".join(
+        b":%d\r\n" % (index + 1) for index in range(command_count))
+
+
+def test_large_replies_follow_a_half_close(connection, key):
+    value = b"v" * 2**23
+    connection.send_commands(["SET", key, value], *[f"GET {key}"] * 10)
+    connection.socket.shutdown(socket.SHUT_WR)
+    assert [connection.read_reply() for _ in range(11)] == ["OK", *[value] * 10]
+    assert connection.reader.read() == b""
+
+
+def test_option_limits_connections(cluster):
+    with (start_gateway(cluster, "--max-connections", "1") as strict,
           RespConnection(strict.port) as first):
-        assert "requires an idempotency key" in first.run_command("INCR strict:1")
-        assert "requires an idempotency key" in first.run_pipeline(
-            "MULTI", "INCR strict:1", "EXEC")[-1]
-        assert first.run_pipeline(
-            "MULTI", "APPLY ID 1 IFNORECORD strict:1", "INCR strict:1", "EXEC")[-1] == [["OK"], 1]
+        assert first.run_command("PING") == "PONG"
         with RespConnection(strict.port) as second:
             assert second.read_reply() == "ERR max number of clients reached"

@@ -2,7 +2,6 @@
 
 import subprocess
 import sys
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,35 +16,36 @@ from gateway_process import Gateway
 def source_url(tmp_path: Path) -> Iterator[str]:
     socket_path = tmp_path / "socket"
     with subprocess.Popen(["redis-server", "--port", "0", "--unixsocket", socket_path,
-                           "--save", ""], cwd=tmp_path) as process:
-        while not socket_path.exists():
-            assert process.poll() is None
-            time.sleep(0.01)
+                           "--save", ""], cwd=tmp_path, stdout=subprocess.PIPE) as process:
+        assert any(b"ready to accept" in line.lower() for line in process.stdout)
         yield f"unix://{socket_path}"
         process.kill()
 
 
 @pytest.mark.parametrize("push_command", ["RPUSH", "LPUSH"])
-def test_copies_supported_keys_and_names_the_others(gateway: Gateway, source_url: str,
+def test_copies_supported_keys_and_names_the_others(default_gateway: Gateway, source_url: str,
                                                     push_command: str) -> None:
-    source, target = redis.Redis.from_url(source_url), redis.Redis(port=gateway.port)
+    source, target = redis.Redis.from_url(source_url), redis.Redis(port=default_gateway.port)
     source.set("string", b"\x00\xff", pxat=4_000_000_000_123)
-    source.hset("wide", mapping={str(index): index for index in range(5000)})
+    source.hset("wide", mapping={str(index): index for index in range(5000)} | {"coins": 5})
     source.hset("large", mapping={name: name * (7 << 20) for name in "abc"})
     source.rpush("list", *range(1200))
     source.sadd("set", "member")
+    source.zadd("zset", {"a": 0.1, "b": float("inf")})
+    source.xadd("stream", {"a": 1})
     source.hset("long_name", mapping={**{str(index): 1 for index in range(5000)}, "n" * 1025: 1})
 
     for _ in range(2):
         result = subprocess.run(
             [sys.executable, SOURCE_DIRECTORY / "examples" / "copy_from_redis.py", source_url,
-             f"redis://127.0.0.1:{gateway.port}", "--push", push_command],
+             f"redis://127.0.0.1:{default_gateway.port}", "--push", push_command],
             capture_output=True, text=True, check=False)
-        assert (result.returncode, result.stdout) == (1, "copied 4 keys; 2 failed\n")
-        assert "b'set': the type set" in result.stderr and "b'long_name': " in result.stderr
+        assert (result.returncode, result.stdout) == (1, "copied 6 keys; 2 failed\n")
+        assert "b'stream': the type stream" in result.stderr and "b'long_name': " in result.stderr
 
-    assert target.exists("set", "long_name") == 0
+    assert target.exists("stream", "long_name") == 0
     for command in ("GET string", "PEXPIRETIME string", "PEXPIRETIME wide", "HGETALL wide",
-                    "HGETALL large", "LRANGE list 0 -1"):
+                    "HGETALL large", "LRANGE list 0 -1", "SMEMBERS set", "ZMSCORE zset a b"):
         assert target.execute_command(*command.split()) == source.execute_command(*command.split())
-    assert target.execute_command(push_command, "list", "new") == 1201
+    block = target.pipeline().execute_command("APPLY", "ID", push_command)
+    assert block.execute_command(push_command, "list", "new").execute()[1] == 1201

@@ -2,13 +2,16 @@
 
 import contextlib
 import pathlib
+import re
 import socket
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from gateway_process import start_gateway
 from resp_connection import RespConnection
+from stock_client import wait_until
 from test_security import make_tls_context
 
 MEBIBYTE = 2**20
@@ -69,3 +72,37 @@ def test_open_transactions_share_a_limit_that_spares_small_ones(gateway, connect
         assert connection.run_pipeline("MULTI", "SET small 1", "EXEC")[2] == ["OK"]
         holders[0].run_command("DISCARD")
         assert connection.run_pipeline("MULTI", large_write, "EXEC")[2] == ["OK"]
+
+
+def measure_socket_mebibytes(port):
+    listing = subprocess.check_output(["ss", "-tm", f"sport = :{port}"], text=True)
+    return sum(int(received) + int(queued) for received, queued
+               in re.findall(r"skmem:\(r(\d+),.*?,w(\d+),", listing)) / MEBIBYTE
+
+
+@pytest.mark.parametrize("connection_count, closes_connections", [(200, False), (800, True)])
+def test_socket_buffers_stay_within_their_share(cluster, connection_count, closes_connections):
+    def is_answered(connection):
+        with contextlib.suppress(ConnectionError):
+            return connection.read_reply() == value
+        return False
+
+    value = VALUE[:MEBIBYTE // 2]
+    with start_gateway(cluster) as gateway, contextlib.ExitStack() as stack:
+        reader, *stalled = [stack.enter_context(RespConnection(gateway.port))
+                            for _ in range(connection_count + 1)]
+        assert reader.run_command(["SET", "save", value]) == "OK"
+        for connection in stalled:
+            connection.send_commands(*["GET save", "PING"] * (1 if closes_connections else 4))
+            with contextlib.suppress(ConnectionError):
+                connection.socket.recv(1, socket.MSG_PEEK)
+        # The gateway no longer reads most of them. It would close one with half a command.
+        for connection in stalled:
+            with contextlib.suppress(ConnectionError):
+                connection.send_commands(["ECHO", value[:MEBIBYTE // 4]])
+
+        wait_until(lambda: reader.run_command("GET save") == value
+                   and measure_socket_mebibytes(gateway.port) <= 512 / 4, timeout_seconds=10)
+        answered_count = sum(map(is_answered, stalled))
+    assert answered_count >= 200
+    assert (answered_count < connection_count) == closes_connections

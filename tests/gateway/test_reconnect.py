@@ -12,8 +12,8 @@ from redis.retry import Retry
 
 from cutting_proxy import CuttingProxy
 from gateway_process import start_gateway
-from increment_load import make_redis_py
 from resp_connection import RespConnection
+from stock_client import make_redis_py, wait_until
 
 
 @pytest.fixture
@@ -62,7 +62,7 @@ def test_acknowledged_causal_writes_survive_the_gateway_and_a_node_crash(cluster
 
 
 def test_shutdown_finishes_while_a_client_keeps_sending(cluster, gateway, connection):
-    connection.run_pipeline("CLIENT SETINFO LIB-NAME ioredis", "INCR counter")
+    connection.run_command("INCR counter")
     gateway.process.terminate()
     with pytest.raises(ConnectionError):
         while True:
@@ -84,12 +84,7 @@ def test_pool_reads_its_own_causal_writes(cluster, gateway):
         list(pool.map(write_and_read, range(8)))
 
 
-@pytest.mark.parametrize("purchase, expected_reply", [
-    ("HINCRBY player coins -3", 7),
-    ("APPLY ID order:1 INCREMENT player coins -3", [7]),
-])
-def test_silent_resend_does_not_repeat_a_purchase(cluster, gateway, connection, purchase,
-                                                  expected_reply):
+def test_silent_resend_does_not_repeat_a_purchase(cluster, gateway, connection):
     class ResumingBackoff(NoBackoff):
         """Runs between redis-py's timeout and its resend."""
 
@@ -108,39 +103,29 @@ def test_silent_resend_does_not_repeat_a_purchase(cluster, gateway, connection, 
     client.connection.disconnect()
     client.connection.socket_timeout = 0.2
     cluster.signal_nodes(signal.SIGSTOP)
-    assert client.execute_command(*purchase.split()) == expected_reply
+    assert client.execute_command(*"APPLY ID order:1 INCREMENT player coins -3".split()) == [7]
     assert client.hget("player", "coins") == b"7"
 
 
-def test_closed_connection_does_not_run_its_waiting_commands(cluster, gateway, connection):
+def test_closed_connection_runs_the_writes_that_arrived(cluster, gateway, connection):
     cluster.signal_nodes(signal.SIGSTOP)
     with RespConnection(gateway.port) as closed:
-        assert closed.run_command("PING") == "PONG"
-        closed.send_commands("APPLY ID 1 SET started a 1", "PING", "SET waiting 1")
-    # Each round trip is an iteration of the gateway's loop: to read the commands, then the close.
-    for _ in range(3):
-        connection.run_command("PING")
+        closed.send_commands(*["INCR counter", "PING"] * 100, "SET finished 1")
     cluster.signal_nodes(signal.SIGCONT)
-    assert connection.run_pipeline("EXISTS started", "EXISTS waiting") == [1, 0]
+    wait_until(lambda: connection.run_command("EXISTS finished"))
+    assert connection.run_command("GET counter") == b"100"
 
 
 def test_resend_of_a_pipeline_longer_than_the_queue_applies_each_command_once(cluster, gateway,
                                                                               connection):
-    commands = ["HINCRBY player coins 1"] * 300
+    commands = [f"APPLY ID {index} INCREMENT player coins 1" for index in range(300)]
     cluster.signal_nodes(signal.SIGSTOP)
     with RespConnection(gateway.port) as closed:
-        assert closed.run_command("PING") == "PONG"
         closed.send_commands(*commands)
-    for _ in range(5):
-        connection.run_command("PING")
-    with RespConnection(gateway.port) as successor:
-        successor.send_commands(*commands)
-        for _ in range(3):
-            connection.run_command("PING")
-        cluster.signal_nodes(signal.SIGCONT)
-        replies = [successor.read_reply() for _ in commands]
+    connection.send_commands(*commands)
+    cluster.signal_nodes(signal.SIGCONT)
+    assert [connection.read_reply() for _ in commands] == [[index + 1] for index in range(300)]
     assert connection.run_command("HGET player coins") == b"300"
-    assert replies == list(range(1, 301))
 
 
 def test_session_require_refuses_a_resend_after_a_gateway_crash(cluster, gateway):
@@ -167,14 +152,13 @@ def test_errors_during_an_outage_tell_whether_a_retry_is_safe(cluster):
         connection.run_command("INCR counter")
         cluster.signal_nodes(signal.SIGSTOP)
         assert connection.run_command("GET counter").startswith("TRYAGAIN")
-        write, read, pong = connection.run_pipeline("INCR counter", "GET counter", "PING")
-        assert write.startswith("TRYAGAIN")
-        assert read.startswith("ABORTED")
+        write, pong, read = connection.run_pipeline("INCR other", "PING", "GET counter")
+        assert write.startswith("INDETERMINATE")
         assert pong == "PONG"
+        assert read.startswith("ABORTED")
+        assert connection.run_command("INCR counter").startswith("TRYAGAIN")
+        # This one is not sent either, but could be the resend of a write that was applied.
         assert connection.run_command("APPLY ID 1 SET a b c").startswith("INDETERMINATE")
-        # This one could be the resend of a write that was applied.
-        with RespConnection(gateway.port) as successor:
-            assert successor.run_command("INCR counter").startswith("INDETERMINATE")
         cluster.signal_nodes(signal.SIGCONT)
         assert cluster.run_client_command("get", "counter", "") == "1\n"
 

@@ -1,214 +1,219 @@
-"""A resent write gets an error, and a new write that looks the same does not."""
+"""A resend with an idempotency key has no effect, and a new write is never taken for one."""
 
+import contextlib
+import os
+import resource
 import signal
-import threading
+import socket
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-import redis
 
+from cluster_fixtures import reserve_ports
 from cutting_proxy import CuttingProxy
 from gateway_process import start_gateway
-from increment_load import make_redis_py, wait_until
 from resp_connection import RespConnection, encode_command
-from test_stock_clients import run_program
-
-
-def connect_as(library, port):
-    connection = RespConnection(port)
-    assert connection.run_command(["CLIENT", "SETINFO", "LIB-NAME", library]) == "OK"
-    return connection
-
-
-def lose_replies(proxy, connection, commands, line_count):
-    """Returns once the proxy has dropped line_count lines of the replies to commands."""
-    proxy.drop_replies_after(b"\r\n")
-    connection.send_commands(*commands)
-    wait_until(lambda: proxy.dropped_count >= line_count)
+from stock_client import is_error, make_redis_py, open_stock_client, wait_until
 
 
 @pytest.fixture
-def key(request):
-    return request.node.name.replace(" ", "_")
-
-
-@pytest.fixture
-def proxy(gateway):
-    with CuttingProxy(gateway.port) as opened:
+def proxy(default_gateway):
+    with CuttingProxy(default_gateway.port) as opened:
         yield opened
 
 
-@pytest.mark.parametrize("side", ["fin", "rst"])
-@pytest.mark.parametrize("command, later_write, read", [
-    ("GETDEL {}", "SET {} later", "GET {}"),
-    ("SET {} first", "SET {} later", "GET {}"),
-    ("SET {} first NX", "SET {} later", "GET {}"),
-    ("DEL {}", "SET {} later", "GET {}"),
-    ("HDEL {} sword", "HSET {} sword later", "HGET {} sword"),
-    ("CAUSAL HSET {} sword first", "HSET {} sword later", "HGET {} sword"),
-])
-def test_resend_does_not_undo_a_later_write(proxy, connection, key, side, command, later_write,
-                                            read):
-    client = make_redis_py(proxy.port)
-    client.ping()
-    proxy.drop_replies_after(b"\r\n")
+@pytest.fixture
+def run_commands(library, proxy):
+    with open_stock_client(library, proxy.port) as function:
+        function("PING")
+        yield function
+
+
+def run_with_resend(library, run_commands, commands, cut_connection):
+    """Calls cut_connection while commands run. node-redis leaves the resend to its caller."""
     with ThreadPoolExecutor() as pool:
-        reply = pool.submit(client.execute_command, *command.format(key).split())
-        wait_until(lambda: proxy.dropped_count > 0)
-        connection.run_command(later_write.format(key))
+        reply = pool.submit(run_commands, *commands)
+        cut_connection()
+    assert is_error(reply.result()) == (library == "node-redis"), reply.result()
+    return run_commands(*commands) if library == "node-redis" else reply.result()
+
+
+@pytest.mark.parametrize("commands, expected_reply, expected_fields", [
+    (["APPLY ID {0}:1 INCREMENT {0} coins -30"], [-30], [b"coins", b"-30"]),
+    (["APPLY ID {0}:1", "HINCRBY {0} coins -30"], [[], -30], [b"coins", b"-30"]),
+    (["APPLY ID {0}:1 SET {0} item sword"], ["OK"], []),
+    (["HSET {0} item sword", "APPLY ID {{{0}}}:1"], [1, []], []),
+])
+def test_first_send_that_arrives_after_later_writes_has_no_effect(
+        library, proxy, run_commands, connection, key, commands, expected_reply, expected_fields):
+    def cut_connection():
+        last_word = b"EXEC" if len(commands) > 1 else b"APPLY"
+        wait_until(lambda: last_word in b"".join(list(proxy.delayed_requests.values())).upper())
+        proxy.delay_requests_from(b"")
+        proxy.cut_connections("rst", "open")
+
+    proxy.delay_requests_from(b"\r\n")
+    assert run_with_resend(library, run_commands, [command.format(key) for command in commands],
+                           cut_connection) == expected_reply
+    assert run_commands(f"APPLY ID {key}:2 DELETE {key} item") == ["OK"]
+
+    (first_socket, first_send), = proxy.delayed_requests.items()
+    first_socket.sendall(first_send)
+    first_socket.shutdown(socket.SHUT_WR)
+    with first_socket.makefile("rb") as reader:
+        assert b"*%d\r\n" % len(expected_reply) in reader.read()
+    assert connection.run_command(f"HGETALL {key}") == expected_fields
+
+
+@pytest.mark.parametrize("side", ["fin", "rst"])
+def test_resend_after_a_lost_reply_does_not_undo_a_later_write(library, proxy, run_commands,
+                                                               connection, key, side):
+    def cut_connection():
+        wait_until(lambda: connection.run_command(f"EXISTS idempotency:v2:{key}:{index}"))
+        connection.run_command(f"SET {key} later:{index}")
         proxy.cut_connections(side, side)
-        with pytest.raises(redis.ResponseError, match="RESENT"):
-            reply.result()
-    assert connection.run_command(read.format(key)) == b"later"
-    client.execute_command(*command.format(key).split())
+
+    for index, (command, expected_reply) in enumerate([
+            (f"SET {key} first", "OK"), (f"GETDEL {key}", "later:0"), (f"DEL {key}", 1),
+            (f"PEXPIRE {key} 0", 1)]):
+        proxy.drop_replies_after(b"\r\n")
+        assert run_with_resend(library, run_commands, [f"APPLY ID {key}:{index}", command],
+                               cut_connection) == [[], expected_reply]
+        assert connection.run_command(f"GET {key}") == b"later:%d" % index
 
 
-@pytest.mark.parametrize("options", [[], ["--require-idempotency-key"]])
+@pytest.mark.parametrize("field", ["views", "coins"])
+def test_at_least_once_runs_a_resend_again_but_charges_no_coins(library, gateway, connection, key,
+                                                                field):
+    with (CuttingProxy(gateway.port) as proxy, ThreadPoolExecutor() as pool,
+          open_stock_client(library, proxy.port) as run_commands):
+        run_commands("PING")
+        proxy.drop_replies_after(b"HINCRBY")
+        reply = pool.submit(run_commands, f"HINCRBY {key} {field} 1")
+        wait_until(lambda: proxy.dropped_count > 0)
+        proxy.cut_connections()
+        reply.result()
+    send_count = b"1" if library == "node-redis" else b"2"
+    assert connection.run_command(f"HVALS {key}") == ([send_count] if field == "views" else [])
+
+
+def test_retransmission_of_a_closed_connection_has_no_effect(request, key):
+    if "TANDEMKV_TEST_HAS_NAMESPACE" not in os.environ:
+        unshare = ["unshare", "--map-root-user", "--net"]
+        if subprocess.run([*unshare, "true"], check=False).returncode != 0:
+            pytest.skip("user namespaces are unavailable")
+        subprocess.run([*unshare, sys.executable, "-m", "pytest", "-p", "cluster_fixtures", "-p",
+                        "no:cacheprovider", f"{__file__}::{request.node.name}"], check=True,
+                       env=os.environ | {"TANDEMKV_TEST_HAS_NAMESPACE": "1",
+                                         "PATH": os.environ["PATH"] + ":/usr/sbin"})
+        return
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    client = make_redis_py(request.getfixturevalue("default_gateway").port,
+                           single_connection_client=True)
+    first_socket = client.connection._sock
+    first_socket.settimeout(0.1)
+    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=(
+        "table ip outage { chain input { type filter hook input priority 0; "
+        f"tcp sport {first_socket.getsockname()[1]} drop; }}; }}"))
+    purchase = f"APPLY ID {key}:1 INCREMENT {key} coins -30 SET {key} item sword"
+    assert client.execute_command(*purchase.split()) == [-30, b"OK"]
+    client.execute_command(*f"APPLY ID {key}:2 DELETE {key} item".split())
+    assert client.info()["connected_clients"] == 2
+
+    subprocess.run(["nft", "delete", "table", "ip", "outage"], check=True)
+    wait_until(lambda: client.info()["connected_clients"] == 1)
+    assert client.hgetall(key) == {b"coins": b"-30"}
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
-def test_resent_trade_leaves_one_owner(cluster, connection, key, options, signal_number):
-    seller, buyer, third = (f"{key}:{name}" for name in "abc")
+def test_trade_that_is_resent_on_a_used_connection_leaves_one_owner(cluster, connection, key,
+                                                                    signal_number):
+    def make_trade(seller, buyer):
+        return ["MULTI", f"APPLY ID {key}:{seller}:sale", f"HDEL {key}:{seller} item:1",
+                f"HSET {key}:{buyer} item:1 sword", "EXEC"]
+
     status = -signal.SIGKILL if signal_number == signal.SIGKILL else 0
-    with (start_gateway(cluster, *options, expected_status=status) as first,
-          start_gateway(cluster, *options) as second, CuttingProxy(first.port) as proxy,
-          connect_as("redis-py", proxy.port) as original):
-        trade = ["MULTI", f"HDEL {seller} sword", f"HSET {buyer} sword 1", "EXEC"]
-        connection.run_command(f"HSET {seller} sword 1")
-        lose_replies(proxy, original, trade, 6)
-        time.sleep(0.5)  # The gateway now takes the replies to be delivered.
+    connection.run_pipeline(*make_trade("shop", "a"))
+    with (start_gateway(cluster, expected_status=status, at_least_once=False) as first,
+          CuttingProxy(first.port) as proxy, RespConnection(proxy.port) as original):
+        proxy.drop_replies_after(b"\r\n")
+        original.send_commands(*make_trade("a", "b"))
+        wait_until(lambda: proxy.dropped_count == 8)
         first.process.send_signal(signal_number)
         first.process.wait()
-        connection.run_pipeline("MULTI", f"HDEL {buyer} sword", f"HSET {third} sword 1", "EXEC")
-        with connect_as("redis-py", second.port) as successor:
-            assert successor.run_pipeline(*trade)[-1].startswith("RESENT")
+    connection.run_pipeline(*make_trade("b", "c"))
+    assert connection.run_pipeline(*make_trade("a", "b"))[-1] == [[], 1, 1]
     assert connection.run_pipeline(
-        *(f"HEXISTS {owner} sword" for owner in (seller, buyer, third))) == [0, 0, 1]
+        *(f"HEXISTS {key}:{owner} item:1" for owner in "abc")) == [0, 0, 1]
 
 
-@pytest.mark.parametrize("library, first_resent_index", [("redis-py", 0), ("ioredis", 1234)])
-@pytest.mark.parametrize("field_count", [1, 5000])
-def test_long_pipeline_is_resent_to_another_gateway(cluster, proxy, connection, key, library,
-                                                    first_resent_index, field_count):
-    commands = [f"HINCRBY {key} {index % field_count} 1" for index in range(5000)]
-    with connect_as(library, proxy.port) as original:
-        # The gateway answers the first part before the second arrives.
-        lose_replies(proxy, original, commands[:100], 100)
-        lose_replies(proxy, original, commands[100:], 4900)
-        proxy.cut_connections("rst", "rst")
-    with start_gateway(cluster) as other, connect_as(library, other.port) as successor:
-        replies = successor.run_pipeline(*commands[first_resent_index:], f"HINCRBY {key} new 1")
-        assert {reply.split()[0] for reply in replies[:-1]} == {"RESENT"}
-        assert replies[-1].startswith("ABORTED")
-        assert successor.run_command(commands[0]) == 5000 // field_count + 1
-    assert sum(map(int, connection.run_command(f"HVALS {key}"))) == 5001
-
-
-@pytest.mark.parametrize("side", ["fin", "rst"])
-def test_second_resend_is_refused_if_the_first_refusal_is_lost(proxy, connection, key, side):
-    for is_original in (True, False, False):
-        with connect_as("redis-py", proxy.port) as attempt:
-            if is_original:
-                attempt.run_command("PING")
-            lose_replies(proxy, attempt, [f"INCR {key}"], 1)
-            proxy.cut_connections(side, side)
-    with connect_as("redis-py", proxy.port) as last:
-        assert last.run_command(f"INCR {key}").startswith("RESENT")
-    assert connection.run_command(f"GET {key}") == b"1"
-
-
-def test_ioredis_resend_of_its_first_pipeline_is_refused(proxy, key):
-    commands = [f"INCR {key}", f"APPLY ID {key} INCREMENT {key}:keyed n 1"]
-    with connect_as("ioredis", proxy.port) as original:
-        lose_replies(proxy, original, commands, 3)
-        proxy.cut_connections()
-    with connect_as("ioredis", proxy.port) as successor:
-        assert [reply.split()[0] for reply in successor.run_pipeline(*commands)] == [
-            "RESENT", "INDETERMINATE"]
-        assert successor.run_pipeline(*commands) == [2, [1]]
-
-
-@pytest.mark.parametrize("delay_seconds", [0, 16])
-def test_resend_of_ioredis_without_library_name_is_refused(proxy, connection, key, delay_seconds):
-    with RespConnection(proxy.port) as original:
-        original.run_command("info")
-        lose_replies(proxy, original, [f"INCR {key}"], 1)
-        time.sleep(delay_seconds)
-        proxy.cut_connections()
-    with RespConnection(proxy.port) as successor:
-        successor.run_command("info")
-        assert str(successor.run_command(f"INCR {key}")).startswith("RESENT")
-    assert connection.run_command(f"GET {key}") == b"1"
-
-
-def test_resend_with_idempotency_key_is_indeterminate_during_an_outage(make_cluster):
+def test_resend_during_an_outage_is_indeterminate(make_cluster):
     cluster = make_cluster("--nodes", "1", "--shards", "1")
     payment = "APPLY ID payment:1 INCREMENT player coins 5"
     with (start_gateway(cluster, "--timeout-ms", "2000") as gateway,
-          CuttingProxy(gateway.port) as proxy, connect_as("redis-py", proxy.port) as original):
-        lose_replies(proxy, original, [payment], 2)
+          RespConnection(gateway.port) as connection):
+        assert connection.run_command(payment) == [5]
         cluster.signal_nodes(signal.SIGKILL)
-        proxy.cut_connections()
-        with connect_as("redis-py", proxy.port) as successor:
-            assert successor.run_command(payment).startswith("INDETERMINATE")
-        # The rest of a resend can arrive after the first reply.
-        with connect_as("ioredis", proxy.port) as successor:
-            successor.run_command("PING")
-            assert [reply.split()[0] for reply in successor.run_pipeline(payment, payment)] == [
-                "INDETERMINATE"] * 2
+        replies = connection.run_pipeline(payment, payment, "INCR plain")
+    assert [reply.split()[0] for reply in replies] == ["INDETERMINATE"] * 2 + ["ABORTED"]
 
 
-@pytest.mark.parametrize("library, read_count", [("ioredis", 1), ("redis-py", 100)])
-def test_resend_that_is_split_before_its_first_write_is_refused(proxy, connection, key, library,
-                                                                read_count):
-    reads = [f"EXISTS {key}"] * read_count
-    with connect_as(library, proxy.port) as original:
-        original.run_command("PING")
-        lose_replies(proxy, original, [*reads, f"INCR {key}"], read_count + 1)
-        proxy.cut_connections()
-    with connect_as(library, proxy.port) as successor:
-        start_time = time.monotonic()
-        successor.send_commands(*reads)
-        time.sleep(0.02)
-        successor.send_commands(f"INCR {key}")
-        if library == "ioredis" and time.monotonic() - start_time >= 0.1:
-            pytest.skip("this process was too slow to complete the resend within 100 ms")
-        assert [successor.read_reply() for _ in reads] == [1] * read_count
-        assert str(successor.read_reply()).startswith("RESENT")
-    assert connection.run_command(f"GET {key}") == b"1"
+@pytest.mark.parametrize("has_key", [False, True])
+def test_identical_writes_with_a_connection_for_each_are_applied(library, gateway, default_gateway,
+                                                                 key, has_key):
+    def increment_views(index):
+        commands = [f"APPLY ID {{{key}}}:{index}"] * has_key + [f"GET {key}"] * (index % 10 == 0)
+        reply = run_commands(*commands, f"INCR {key}", uses_new_connection=True)
+        assert not is_error(reply)
+        return reply[-1] if commands else reply
+
+    with (open_stock_client(library, (default_gateway if has_key else gateway).port)
+          as run_commands, ThreadPoolExecutor(8) as pool):
+        assert sorted(pool.map(increment_views, range(200))) == list(range(1, 201))
 
 
-def test_resend_that_arrives_before_the_close_is_refused(gateway, connection, key):
-    connection.run_command(["SET", f"{key}:large", b"v" * 2**23])
-    with RespConnection(gateway.port) as original, RespConnection(gateway.port) as observer:
-        original.send_commands(*[f"GET {key}:large"] * 2, f"INCR {key}")
-        wait_until(lambda: observer.run_command(f"GET {key}") == b"1")
-        with RespConnection(gateway.port) as successor:
-            assert successor.run_command(f"INCR {key}").startswith("RESENT")
+def test_write_that_follows_a_read_does_not_refuse_later_connections(library, gateway, key):
+    for index in range(3):
+        with open_stock_client(library, gateway.port) as run_commands:
+            run_commands(f"GET {key}")
+            assert run_commands(f"INCR {key}") == index + 1
 
 
-def test_resend_on_another_pooled_connection_is_refused(gateway, proxy, key):
-    library = "go-redis(,go1.24)"
-    with connect_as(library, gateway.port) as pooled, connect_as(library, proxy.port) as original:
-        assert pooled.run_command(f"INCR {key}") == 1
-        lose_replies(proxy, original, [f"INCR {key}"], 1)
-        proxy.cut_connections("rst", "rst")
-        pooled.run_command("PING")
-        assert pooled.run_command(f"INCR {key}").startswith("RESENT")
-        assert pooled.run_command(f"INCR {key}") == 3
+def test_restart_under_thousands_of_identical_writes_refuses_none(library, cluster, key):
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    port = reserve_ports(1)
+    with contextlib.ExitStack() as stack:
+        first = stack.enter_context(
+            start_gateway(cluster, port=port, expected_status=-signal.SIGKILL))
+        run_commands = stack.enter_context(open_stock_client(library, port))
+        connections = [stack.enter_context(RespConnection(port)) for _ in range(3000)]
+        for connection in connections:
+            connection.send_commands(f"INCR {key}")
+        assert {connection.read_reply() for connection in connections} == set(range(1, 3001))
+        first.process.kill()
+        first.process.wait()
+
+        with start_gateway(cluster, port=port), ThreadPoolExecutor(20) as pool:
+            wait_until(lambda: run_commands("PING") == "PONG")
+            assert set(pool.map(run_commands, [f"INCR {key}"] * 500)) == set(range(3001, 3501))
 
 
-def test_paused_gateway_does_not_run_a_write_that_was_resent_elsewhere(cluster, gateway, key):
-    with start_gateway(cluster) as paused, connect_as("redis-py", paused.port) as original:
-        paused.process.send_signal(signal.SIGSTOP)
-        try:
-            original.send_commands(f"INCR {key}")
-            time.sleep(3)  # The shortest default timeout of a stock client.
-            with connect_as("redis-py", gateway.port) as successor:
-                assert successor.run_command(f"INCR {key}") == 1
-        finally:
-            paused.process.send_signal(signal.SIGCONT)
-        assert original.read_reply().startswith("TRYAGAIN")
-        assert original.run_command(f"INCR {key}") == 2
+def test_unavailable_shard_fails_only_its_own_writes(library, make_cluster):
+    cluster = make_cluster("--nodes", "2", "--shards", "2", "--set", "replica_count=1")
+    keys = ["{0}", "{2}"]  # One of each shard.
+    written_keys = []
+    with start_gateway(cluster, "--timeout-ms", "2000") as gateway:
+        for node_id in (1, 2):
+            cluster.signal_nodes(signal.SIGKILL, node_id)
+            with open_stock_client(library, gateway.port) as run_commands:
+                written_keys += [key for key in keys
+                                 if run_commands(f"INCR {key}", uses_new_connection=True) == 1]
+            cluster.start_nodes()
+    assert sorted(written_keys) == keys
 
 
 def test_client_that_is_slow_to_read_keeps_its_connection(gateway, connection, key):
@@ -225,41 +230,3 @@ def test_client_that_is_slow_to_read_keeps_its_connection(gateway, connection, k
         assert loader.reader.read(5 * write_count) == b"+OK\r\n" * write_count
     assert [connection.read_reply() for _ in range(3)] == [value, value, 1]
     assert connection.run_command("GET slow:last") == b"%d" % (write_count - 1)
-
-
-def test_identical_commands_of_new_connections_are_applied(cluster, gateway, key):
-    with start_gateway(cluster) as other:
-        ports = [gateway.port, gateway.port, other.port, gateway.port]
-        sums = [int(run_program("redis-cli", "-p", port, "INCRBY", key, 1)) for port in ports]
-        for port in ports:
-            client = make_redis_py(port)
-            sums.append(client.incr(key))
-            client.connection_pool.disconnect()
-        open_clients = [make_redis_py(port) for port in ports]
-        sums += [client.incr(key) for client in open_clients for _ in range(3)]
-    assert sums == list(range(1, 21))
-
-
-def test_growing_pool_gets_no_error(gateway, key):
-    client = make_redis_py(gateway.port)
-    sums = []
-
-    def increment_together(barrier):
-        barrier.wait()
-        return client.incr(key)
-
-    with ThreadPoolExecutor(24) as pool:
-        for thread_count in range(1, 25):
-            sums += pool.map(increment_together, [threading.Barrier(thread_count)] * thread_count)
-    assert sorted(sums) == list(range(1, 301))
-
-
-def test_histories_are_deleted_and_are_no_user_data(make_cluster, tmp_path):
-    cluster = make_cluster("--nodes", "1", "--shards", "2")
-    with start_gateway(cluster) as gateway:
-        with RespConnection(gateway.port) as connection:
-            connection.run_pipeline(*[f"SET user {index}" for index in range(100_000)])
-            assert cluster.run_client_command("scan") == "user\n"
-            assert " 1 record" in cluster.run_client_command("backup", tmp_path / "backup")
-            assert cluster.run_client_command("scan", "tandemkv:gateway:v1:host:")
-        wait_until(lambda: not cluster.run_client_command("scan", "tandemkv:gateway:v1:host:"))

@@ -1,3 +1,4 @@
+import signal
 import socket
 import ssl
 import subprocess
@@ -36,6 +37,21 @@ def test_only_a_client_with_the_clusters_certificate_has_access(make_cluster, tm
             ["redis-cli", "-p", str(gateway.port), "--tls", "--cacert", credentials / "ca.crt",
              "--cert", credentials / "tls.crt", "--key", credentials / "tls.key", "GET", "secret"]
         ) == b"original\n"
+
+
+def test_commands_before_a_tls_close_notify_are_answered(make_cluster):
+    cluster = make_cluster("--nodes", "1", "--shards", "1", "--tls")
+    credentials = cluster.directory / "credentials" / "client"
+    with (start_gateway(cluster) as gateway,
+          RespConnection(gateway.port, make_tls_context(credentials, credentials)) as connection):
+        cluster.signal_nodes(signal.SIGSTOP)
+        connection.send_commands("INCR counter", "INCR counter")
+        connection.socket.setblocking(False)
+        with pytest.raises(ssl.SSLWantReadError):
+            connection.socket.unwrap()
+        connection.socket.settimeout(30)
+        cluster.signal_nodes(signal.SIGCONT)
+        assert [connection.read_reply() for _ in range(2)] == [1, 2]
 
 
 def test_gateway_refuses_to_listen_beyond_loopback_without_tls(cluster):

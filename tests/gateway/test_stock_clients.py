@@ -19,9 +19,9 @@ def run_program(*arguments, stdin=b""):
 @pytest.mark.parametrize("protocol", [2, 3])
 def test_redis_cli(gateway, protocol):
     key = f"cli:{protocol}"
-    script = f"CAUSAL HSET {key} position 3,4\nMULTI\nHINCRBY {key} coins 5\nEXEC\nHGETALL {key}\n"
+    script = f"CAUSAL HSET {key} position 3,4\nMULTI\nHINCRBY {key} gems 5\nEXEC\nHGETALL {key}\n"
     output = run_program("redis-cli", f"-{protocol}", "-p", gateway.port, stdin=script.encode())
-    assert output.split() == ["1", "OK", "QUEUED", "5", "coins", "5", "position", "3,4"]
+    assert output.split() == ["1", "OK", "QUEUED", "5", "gems", "5", "position", "3,4"]
 
 
 def test_redis_cli_pipe_mode(gateway):
@@ -50,13 +50,13 @@ def test_redis_py(gateway, protocol):
     text, buyer, seller = (f"python:{protocol}:{name}" for name in ("text", "buyer", "seller"))
     assert client.set(text, "héllo", ex=100, nx=True)
     assert client.mget(text, buyer) == ["héllo", None]
-    assert client.hset(buyer, mapping={"coins": 20, "name": "ada"}) == 2
-    assert client.pipeline().hincrby(buyer, "coins", -3).incr(seller, 3).execute() == [17, 3]
+    assert client.hset(buyer, mapping={"gems": 20, "name": "ada"}) == 2
+    assert client.pipeline().hincrby(buyer, "gems", -3).incr(seller, 3).execute() == [17, 3]
     with pytest.raises(redis.ResponseError, match="WRONGTYPE"):
-        client.pipeline().hincrby(buyer, "coins", -3).hincrby(seller, "coins", 3).execute()
+        client.pipeline().hincrby(buyer, "gems", -3).hincrby(seller, "gems", 3).execute()
     with pytest.raises(redis.ResponseError, match="CONDITIONFAILED"):
-        client.execute_command("APPLY", "IFATLEAST", buyer, "coins", 18)
-    assert client.hgetall(buyer) == {"coins": "17", "name": "ada"}
+        client.execute_command("APPLY", "IFATLEAST", buyer, "gems", 18)
+    assert client.hgetall(buyer) == {"gems": "17", "name": "ada"}
     assert client.info()["role"] == "master"
     assert client.command()["apply"]["arity"] == -3
     client.close()

@@ -8,17 +8,18 @@ precedes the last writes, and manifest.json with the records of both.
 import importlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
 import tarfile
 import tempfile
 import time
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-CLUSTER_OPTIONS = ["--nodes=3", "--shards=4", "--set=name=released",
-                   "--set=settings.wal_segment_bytes=1MiB"]
+CLUSTER_OPTIONS = ("--nodes=3", "--shards=4", "--set=settings.batch_window=60s")
 CENTURY_SECONDS = 100 * 365 * 86400
 PLAYER_KEYS = [f"player:{index}" for index in range(40)]
 
@@ -75,19 +76,20 @@ def write_data(tandemkv: Any, program: Path, directory: Path) -> dict[str, Any]:
     return {"backup": backup_records, "cluster": records}
 
 
-def main() -> None:
+def main(write_records: Callable[[Any, Path, Path], dict[str, Any]], archive_name: str,
+         cluster_options: Sequence[str] = CLUSTER_OPTIONS) -> None:
     checkout, output_directory = (Path(argument).resolve() for argument in sys.argv[1:])
     program = checkout / "build/bin/tandemkv"
     os.environ["TANDEMKV_LIBRARY"] = str(checkout / "build/lib/libtandemkv.so")
     sys.path.insert(0, str(checkout / "clients/python"))
-    with tempfile.TemporaryDirectory() as path:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as path:
         directory = Path(path)
         os.environ["TANDEMKV_RUNTIME_DIRECTORY"] = str(directory / "runtime")
         try:
             subprocess.run([program, "cluster", "start", "--data-directory", directory,
-                            "--base-port=17400", "--set=settings.batch_window=60s",
-                            *CLUSTER_OPTIONS], check=True)
-            manifest = write_data(importlib.import_module("tandemkv"), program, directory)
+                            "--base-port=17400", "--set=name=released",
+                            "--set=settings.wal_segment_bytes=1MiB", *cluster_options], check=True)
+            manifest = write_records(importlib.import_module("tandemkv"), program, directory)
         finally:
             process_ids = [int(item.read_text()) for item in directory.glob("node-*/pid")]
             # A surviving node would start a failover.
@@ -96,12 +98,13 @@ def main() -> None:
                     os.kill(process_id, signal_number)
                 time.sleep(0.5)
         (directory / "manifest.json").write_text(json.dumps(manifest))
-        with tarfile.open(output_directory / "cluster.tar.xz", "w:xz") as archive:
-            for item in [directory / "manifest.json", directory / "backup",
+        with tarfile.open(output_directory / archive_name, "w:xz") as archive:
+            for item in [directory / "manifest.json", *directory.glob("backup"),
                          *directory.glob("node-*/data")]:
                 archive.add(item, item.relative_to(directory),
-                            filter=lambda info: None if "/LOG" in info.name else info)
+                            filter=lambda info: None if re.search("/(LOG|reserve)", info.name)
+                            else info)
 
 
 if __name__ == "__main__":
-    main()
+    main(write_data, "cluster.tar.xz")

@@ -1,4 +1,4 @@
-"""Data directories and a backup that version 0.1.0 wrote; see make_release_data.py."""
+"""Data directories and backups that the releases wrote; see make_release_data.py."""
 
 import json
 import pathlib
@@ -8,21 +8,28 @@ import time
 
 import pytest
 import tandemkv
+from make_large_shard_data import list_account_writes
 from make_release_data import read_records
 from manual_cluster import prepare_cluster, wait_until
 
-ARCHIVE_PATH = pathlib.Path(__file__).parent / "release-0.1.0" / "cluster.tar.xz"
+for_each_release = pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
 
 
-def extract_archive(directory):
-    with tarfile.open(ARCHIVE_PATH) as archive:
+def extract_archive(directory, release="0.1.0", name="cluster"):
+    path = pathlib.Path(__file__).parent / f"release-{release}" / f"{name}.tar.xz"
+    with tarfile.open(path) as archive:
         archive.extractall(directory)
 
 
 @pytest.fixture
-def cluster():
+def release():
+    return "0.1.0"
+
+
+@pytest.fixture
+def cluster(release):
     with prepare_cluster(name="released") as cluster:
-        extract_archive(cluster.directory)
+        extract_archive(cluster.directory, release)
         yield cluster
 
 
@@ -57,6 +64,7 @@ def test_restart_opens_all_data_and_assigns_a_random_id(cluster):
     assert len(cluster_ids) == 2
 
 
+@for_each_release
 def test_upgrade_survives_interruptions(cluster):
     for delay_seconds in (0, 0.05, 0.1, 0.2, 0.3):
         cluster.spawn_nodes(1, 2, 3)
@@ -95,6 +103,7 @@ def test_released_volume_is_refused_by_a_cluster_that_expects_none(cluster, is_u
     assert "version 0.1.0 without an id" in cluster.get_status()["nodes"][2]["error"]
 
 
+@for_each_release
 def test_backup_is_restored_whole_and_known_by_its_name(cluster):
     backup_path = cluster.directory / "backup"
     with prepare_cluster(1, 1, shard_count=3) as target:
@@ -106,3 +115,34 @@ def test_backup_is_restored_whole_and_known_by_its_name(cluster):
 
     cluster.spawn_nodes(1, 2, 3)
     cluster.run_client_command("restore", "--overwrite", backup_path)
+
+
+def test_partitions_and_value_files_of_0_2_0_survive_interrupted_merges():
+    expected = {}
+    for key, fields in list_account_writes():
+        old_fields = expected[key]["fields"] if fields and key in expected else {}
+        expected[key] = {"deadline": None, "fields": old_fields | fields}
+    with prepare_cluster(1, 1, shard_count=1, name="released") as cluster:
+        def expect_accounts():
+            with tandemkv.Client(cluster.config_path, default_timeout=30) as client:
+                is_equal = read_records(tandemkv, client.open_session(), list(expected)) == expected
+            assert is_equal
+
+        extract_archive(cluster.directory, "0.2.0", "large-shard")
+        store_directory = cluster.get_data_directory(1) / "store"
+        # A link to itself fails like a file without permissions, and does so for root too.
+        value_path = min(store_directory.glob("*.values"))
+        moved_path = value_path.rename(cluster.directory / "moved")
+        value_path.symlink_to(value_path)
+        assert "cannot open the record store" in cluster.get_error(
+            "server", "--node-id", 1, "--data-directory", cluster.get_data_directory(1))
+        moved_path.rename(value_path)
+
+        for delay_seconds in (0, 0.1, 0.5):
+            cluster.spawn_nodes(1)
+            expect_accounts()
+            time.sleep(delay_seconds)
+            cluster.kill_nodes(1)
+        cluster.spawn_nodes(1)
+        wait_until(lambda: not list(store_directory.glob("*.values")))
+        expect_accounts()

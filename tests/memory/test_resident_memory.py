@@ -13,7 +13,7 @@ SCRIPT_PATH = Path(__file__).resolve().parents[2] / "bench" / "scripts" / "measu
 
 @pytest.mark.parametrize(("load", "scale"), [
     ("write_large_values", 0.5), ("read_large_values", 0.5), ("store_large_results", 1),
-    ("stall_gateway_readers", 0.4)])
+    ("stall_gateway_readers", 0.4), ("use_long_lists", 1)])
 def test_peak_resident_memory_is_within_the_limit(tmp_path: Path, load: str, scale: float) -> None:
     result = subprocess.run(
         [sys.executable, SCRIPT_PATH, "--loads", load, f"--scale={scale}", "--nodes=1",

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/machine_claims.h"
+#include "runtime/random_seed.h"
+
 namespace tandemkv {
 namespace {
 
@@ -29,6 +32,39 @@ TEST(CoreChoiceTest, KeepsItsBusyCoreUntilAnotherProgramCompetesForIt) {
   EXPECT_EQ(choose_cores(sample), (CoreChoice{0, {1, 2}}));
   sample.cores[0].free_share = sample.cores[2].free_share = 0;
   EXPECT_EQ(choose_cores(sample), (CoreChoice{std::nullopt, {0, 1, 2}}));
+}
+
+TEST(CoreChoiceTest, WalThreadSharesTheLoopCoreOnlyWhileItIsOftenIdle) {
+  MachineSample sample = make_idle_machine(2, 1);
+  sample.loop_core = 0;
+  sample.wal_run_share = 0.1;
+  for (const auto& [loop_run_share, expected] :
+       {std::pair{0.55, false}, {0.3, true}, {0.55, true}, {0.8, false}}) {
+    sample.loop_run_share = loop_run_share;
+    EXPECT_EQ(choose_cores(sample), (CoreChoice{0, {1}, expected})) << loop_run_share;
+    sample.is_wal_on_loop_core = expected;
+  }
+}
+
+TEST(CoreChoiceTest, WaitForItsOwnWalThreadMovesNoLoop) {
+  MachineSample sample = make_idle_machine(3, 1);
+  sample.loop_core = 1;
+  sample.wal_run_share = 0.15;
+  sample.loop_wait_share = 0.2;
+  EXPECT_EQ(choose_cores(sample).loop_core, 0);
+  sample.is_wal_on_loop_core = true;
+  EXPECT_EQ(choose_cores(sample).loop_core, 1);
+  sample.loop_wait_share = 0.4;
+  EXPECT_EQ(choose_cores(sample).loop_core, 0);
+}
+
+TEST(CoreChoiceTest, DefersAMoveButNotTheFirstChoice) {
+  MachineSample sample = make_idle_machine(3, 1);
+  sample.defers_move = true;
+  EXPECT_EQ(choose_cores(sample).loop_core, 0);
+  sample.loop_core = 1;
+  sample.loop_wait_share = 0.3;
+  EXPECT_EQ(choose_cores(sample).loop_core, 1);
 }
 
 TEST(CoreChoiceTest, IgnoresWaitInFirstIntervalOnCore) {
@@ -59,6 +95,21 @@ TEST(CoreChoiceTest, PinsNothingUnlessAThirdOfTheCoresRemains) {
   sample.loop_core = 3;
   sample.cores[0].is_claimed = sample.cores[1].is_claimed = true;
   EXPECT_EQ(choose_cores(sample), (CoreChoice{std::nullopt, {0, 1, 2, 3}}));
+}
+
+TEST(MachineClaimsTest, GivesANumberToOneObjectAtATime) {
+  const auto number = static_cast<std::int64_t>(make_random_seed() >> 2);
+  MachineClaims first;
+  {
+    MachineClaims second;
+    EXPECT_TRUE(first.add_claim(number));
+    EXPECT_FALSE(second.add_claim(number));
+    EXPECT_FALSE(first.is_claimed_by_other(number));
+    first.remove_claim(number);
+    EXPECT_TRUE(second.add_claim(number));
+    EXPECT_TRUE(first.is_claimed_by_other(number));
+  }
+  EXPECT_FALSE(first.is_claimed_by_other(number));
 }
 
 }  // namespace

@@ -13,18 +13,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(EventLoopTest, SpacesIterationsUnlessAHookIsDue) {
+TEST(EventLoopTest, DeferredWakeUpTakesEffectAtTheDeadline) {
   EventLoop loop;
   loop.run_iteration();
   const Instant start_time = loop.get_time();
-  loop.set_iteration_interval(30ms);
-  loop.wake_up();
-  loop.run_iteration();
+  loop.defer_wake_ups_while([] { return true; });
+  bool has_run = false;
+  loop.post_task([&] { has_run = true; });
+  loop.run_iteration(30ms);
   EXPECT_GE(loop.get_time() - start_time, 30ms);
-  // The test would time out if this iteration waited.
-  loop.set_iteration_interval(1h);
-  loop.add_work_hook([&] { return loop.get_time(); });
-  loop.run_iteration();
+  EXPECT_TRUE(has_run);
 }
 
 TEST(EventLoopTest, SleepsUntilTheTimeThatAHookReturns) {
@@ -77,6 +75,35 @@ TEST(EventLoopTest, LosesNoWakeUpBetweenPollingAndSleeping) {
   }
 }
 
+TEST(EventLoopTest, KeepsADeadlineThatOutlastsSeveralSleeps) {
+  struct DrainingHandler : EventLoop::DescriptorHandler {
+    void handle_events(int descriptor, std::uint32_t) override {
+      eventfd_t value = 0;
+      ::eventfd_read(descriptor, &value);
+    }
+  } handler;
+  EventLoop loop;
+  const FileDescriptor event(::eventfd(0, EFD_NONBLOCK));
+  ASSERT_TRUE(loop.watch_descriptor(event.get_number(), EPOLLIN, handler));
+  Instant deadline;
+  loop.add_work_hook([&] { return deadline; });
+  const auto interrupt_sleeps = [&](Duration timeout) {
+    deadline = loop.get_time() + timeout;
+    for (int count = 0; count < 4; ++count) {
+      ::eventfd_write(event.get_number(), 1);
+      loop.run_iteration();
+    }
+  };
+  interrupt_sleeps(30min);
+  loop.run_iteration(1ms);  // An earlier timeout still ends the sleep.
+  EXPECT_LT(loop.get_time(), deadline);
+  for (int round = 0; round < 2; ++round) {
+    interrupt_sleeps(20ms);
+    loop.run_iteration();
+    EXPECT_GE(loop.get_time(), deadline);
+  }
+}
+
 TEST(EventLoopTest, DropsTheEventOfADescriptorWhoseNumberWasReused) {
   struct ReplacingHandler : EventLoop::DescriptorHandler {
     void handle_events(int descriptor, std::uint32_t) override {
@@ -99,11 +126,11 @@ TEST(EventLoopTest, DropsTheEventOfADescriptorWhoseNumberWasReused) {
   EXPECT_EQ(handler.call_count, 1);
 }
 
-TEST(PollingPolicyTest, PollsOnlyWhileWaitsAreShort) {
+TEST(PollingPolicyTest, PollsOnlyWhileWaitsAreShortAndEventsAreSequential) {
   PollingPolicy policy(50us);
-  const auto choose_after_waits = [&](Duration wait) {
+  const auto choose_after_waits = [&](Duration wait, std::size_t event_count = 1) {
     for (int count = 0; count < 20; ++count) {
-      policy.record_wait(wait);
+      policy.record_wait(wait, event_count);
     }
     return policy.choose_poll_duration(Instant());
   };
@@ -111,6 +138,7 @@ TEST(PollingPolicyTest, PollsOnlyWhileWaitsAreShort) {
   EXPECT_EQ(choose_after_waits(10us), 50us);
   EXPECT_EQ(choose_after_waits(20ms), 0us);
   EXPECT_EQ(choose_after_waits(10us), 50us);
+  EXPECT_EQ(choose_after_waits(10us, 2), 0us);
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
-#include "net/inbound_memory.h"
-
+#include "net/connection_limiter.h"
 #include "tests/net/transport_fixture.h"
 
 namespace tandemkv {
@@ -74,10 +73,40 @@ TEST_F(InboundMemoryTest, StalledSendersDelayOnlyFramesOfTheirSizeAndAreClosed) 
   EXPECT_LT(server_handler_.close_reasons.size(), 10);
 }
 
+TEST_F(InboundMemoryTest, ClosesWaitingSendersWhoseSocketsExceedTheirLimit) {
+  budget_.set_socket_limit(mebibyte / 4);
+  TcpStreams streams(loop_, {}, {.budget = &budget_});
+  struct PausingHandler : StreamHandler {
+    void handle_open(ConnectionId connection) override {
+      EXPECT_TRUE(streams->admit_client(connection));
+      streams->set_input_paused(connection, true);
+    }
+    std::size_t handle_input(ConnectionId /*connection*/, std::string_view /*input*/) override {
+      return 0;
+    }
+    void handle_close(ConnectionId /*connection*/, const Status& reason) override {
+      messages.push_back(reason.message);
+    }
+
+    TcpStreams* streams = nullptr;
+    std::vector<std::string> messages;
+  } handler;
+  handler.streams = &streams;
+  const std::string address =
+      "127.0.0.1:" + std::to_string(*streams.start_listening("127.0.0.1:0", handler));
+  for (int count = 0; count < 20; ++count) {
+    client_.get_output(client_.open_connection(address, client_handler_))
+        ->append_bytes(large_payload_);
+  }
+
+  ASSERT_TRUE(run_until(loop_, [&] { return handler.messages.size() >= 10; }));
+  EXPECT_THAT(handler.messages, testing::Each("the memory for sockets is full"));
+}
+
 TEST_F(InboundMemoryTest, KeepsAStalledSenderWhileNoOtherWaits) {
   const std::string frame = make_frame(large_payload_);
   const ConnectionId connection = send_bytes(frame.substr(0, mebibyte));
-  run_for(loop_, InboundMemory::stall_timeout * 3 / 2);
+  run_for(loop_, ConnectionLimiter::stall_timeout * 3 / 2);
   client_.get_output(connection)->append_bytes(frame.substr(mebibyte));
 
   EXPECT_TRUE(run_until(loop_, [&] { return server_handler_.frames.size() == 1; }));
@@ -151,17 +180,19 @@ TEST(InputSchedulerTest, WaitsWhileTheConsumerIsFull) {
 TEST(ConnectionLimiterTest, BoundsConnectionsByMemoryAndKeepsRoomForPeers) {
   MemoryBudget budget;
   budget.set_limit(MemoryPool::Connections, 400 * kibibyte);
-  ConnectionLimiter limiter(budget, kibibyte, /*descriptor_limit=*/1024);
+  ConnectionLimiter limiter({.budget = &budget}, kibibyte, /*descriptor_limit=*/1024);
+  std::vector<TcpConnection> connections(402);
+  const auto add_connection = [&](int descriptor) {
+    connections[descriptor].id = static_cast<ConnectionId>(descriptor);
+    return limiter.add_connection(connections[descriptor], descriptor);
+  };
   std::size_t client_count = 0;
   for (int descriptor = 1; descriptor <= 400; ++descriptor) {
-    auto ticket = limiter.add_connection(static_cast<ConnectionId>(descriptor), descriptor);
-    client_count += limiter.admit_client(ticket) ? 1 : 0;
+    EXPECT_EQ(add_connection(descriptor), ConnectionId::None);
+    client_count += limiter.admit_client(connections[descriptor]) ? 1 : 0;
   }
   EXPECT_EQ(client_count, 300);
-  EXPECT_EQ(limiter.find_displaced_connection(), ConnectionId::None);
-
-  limiter.add_connection(ConnectionId{401}, 401);
-  EXPECT_EQ(limiter.find_displaced_connection(), ConnectionId{301});
+  EXPECT_EQ(add_connection(401), ConnectionId{301});
 }
 
 }  // namespace

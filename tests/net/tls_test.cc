@@ -59,6 +59,42 @@ TEST_F(TlsTest, GrantsTheRightsOfTheCertificateRole) {
   }
 }
 
+TEST_F(TlsTest, ReplacesTheKeyAtItsRecordLimitAlsoDuringACertificateRequest) {
+  constexpr std::size_t max_records_per_key = 3;
+  constexpr std::size_t record_overhead_bytes = 22;
+  const auto context = *TlsContext::load_directory(own / get_role_name(Role::Peer));
+  std::array sessions = {TlsSession(*context, /*is_inbound=*/false, max_records_per_key),
+                         TlsSession(*context, /*is_inbound=*/true, max_records_per_key)};
+  std::array<ByteBuffer, 2> outputs;
+  // Returns the plaintext that the other side gets.
+  const auto deliver_output = [&](std::size_t sender) {
+    ByteBuffer plaintext;
+    EXPECT_EQ(sessions[1 - sender]
+                  .decrypt_input(outputs[sender].get_view(), plaintext, outputs[1 - sender])
+                  .message,
+              "");
+    outputs[sender].clear_contents();
+    return std::string(plaintext.get_view());
+  };
+  for (const std::size_t sender : {1, 0, 1, 0}) {
+    deliver_output(sender);
+  }
+  for (std::size_t index = 0; index < 40 * max_records_per_key; ++index) {
+    if (index % 4 == 2) {
+      ASSERT_TRUE(sessions[1].request_certificate(outputs[1]));
+    }
+    for (const std::size_t sender : {1, 0}) {
+      const std::string text = std::to_string(index);
+      const std::size_t old_bytes = outputs[sender].get_size();
+      ASSERT_EQ(sessions[sender].encrypt_output(text, outputs[sender]).message, "");
+      const bool has_key_update =
+          outputs[sender].get_size() > old_bytes + text.size() + record_overhead_bytes;
+      EXPECT_EQ(has_key_update, index > 0 && index % max_records_per_key == 0) << "index=" << index;
+      ASSERT_EQ(deliver_output(sender), text);
+    }
+  }
+}
+
 TEST_F(TlsTest, CompletesAtMostOneInboundHandshakePerIteration) {
   TransportPair pair(load_role(own, Role::Peer), load_role(own, Role::Client));
   constexpr std::size_t connection_count = 50;

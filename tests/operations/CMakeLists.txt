@@ -4,4 +4,6 @@ tandemkv_add_test(operations DEPENDS
 # The interpreter cannot load a library that needs a sanitizer's runtime.
 if(NOT TANDEMKV_SANITIZERS)
   tandemkv_add_python_tests(operations)
+  # The longest test starts first.
+  set_tests_properties(operations.test_disk_space PROPERTIES COST 100)
 endif()

@@ -93,3 +93,14 @@ tests:
         exp_samples:
           - {labels: '{alertname="TandemKVNodeUnfit", instance="1"}', value: 1}
           - {labels: '{alertname="TandemKVNodeFlapping", instance="2"}', value: 1}
+  - name: one event loop is saturated, one is busy, and one has had a burst
+    interval: 1m
+    input_series:
+      - {series: 'tandemkv_loop_busy_ratio{cluster="game", instance="1"}', values: "1x10"}
+      - {series: 'tandemkv_loop_busy_ratio{cluster="game", instance="2"}', values: "0.8x10"}
+      - {series: 'tandemkv_loop_busy_ratio{cluster="game", instance="3"}', values: "0.2x4 1 0.2x4"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TandemKVLoopSaturated", instance="1"}', value: 1}

@@ -9,6 +9,7 @@
 #include "common/keys.h"
 #include "store/posix/store_opening.h"
 #include "store/store_keys.h"
+#include "store/tables/batch_writer.h"
 #include "tests/operations/operations_support.h"
 #include "tests/support/file_damage.h"
 
@@ -85,7 +86,8 @@ class DamageTest : public testing::Test {
     key += "f0";
     StoreBatch batch;
     encode_fields(batch.pairs, StorePair{key, ""});
-    ASSERT_TRUE((*open_store_files({get_store(node)}))->writer.write_batch(batch));
+    ASSERT_TRUE(
+        BatchWriter(**open_store_files({get_store(node)}), ignore_transfer).write_batch(batch));
   }
 
   // Returns the errors. Every reply without one must be right.
@@ -233,7 +235,10 @@ TEST_F(DamageTest, SnapshotOfReplicaThatSilentlyLacksDataDoesNotBecomeMajority) 
   ASSERT_TRUE(wait_for_status(*cluster_, fmt::format("1920 cells on node {}", nodes[2])));
   EXPECT_FALSE(get_status(*cluster_).is_healthy);
   EXPECT_EQ(read_all_records().size(), record_count);
-  EXPECT_THAT(create_backup(), fails_with("cannot verify shard 0"));
+  // The two equal replicas can reach the marker before the third.
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    EXPECT_THAT(create_backup(), fails_with("cannot verify shard 0"));
+  }
   EXPECT_THAT(cluster_->run_command({"shard", "rebuild", "0", fmt::to_string(nodes[0])}),
               succeeds_with("gets a new copy"));
   expect_complete_cluster();

@@ -5,7 +5,7 @@ import urllib.request
 
 import redis
 
-from cluster_fixtures import reserve_ports
+from cluster_fixtures import BIN_DIRECTORY, reserve_ports
 from gateway_process import start_gateway
 
 
@@ -37,6 +37,15 @@ def fetch_metrics(address):
 
 def read_logs(cluster):
     return "".join(path.read_text() for path in cluster.directory.glob("node-*/log"))
+
+
+def restart_with_disk_faults(cluster, node_id, **variables):
+    """variables are those of tests/faults/disk_stall.c."""
+    environment = cluster.environment
+    library_path = BIN_DIRECTORY.parent / "test_bin" / "libdisk_stall.so"
+    cluster.environment = {**environment, **variables, "LD_PRELOAD": str(library_path)}
+    cluster.restart_node(node_id)
+    cluster.environment = environment
 
 
 def enable_metrics(cluster):

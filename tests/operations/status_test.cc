@@ -132,7 +132,7 @@ TEST(StatusTest, FindsReplicaWhoseStateDiffers) {
 TEST(StatusTest, RefusesClientCredentialsAndInvalidCommands) {
   const TestCluster cluster({.node_count = 1, .use_tls = true});
   const std::string client_credentials = cluster.get_config().credentials_directory + "/client";
-  for (const char* command : {"status", "scan"}) {
+  for (const char* command : {"status", "export"}) {
     EXPECT_THAT(cluster.run_command({command}), succeeds_with(""));
     EXPECT_THAT(cluster.run_command({command, "--credentials", client_credentials}),
                 fails_with("unauthorized"));

@@ -176,3 +176,18 @@ def test_replaces_the_authority_and_a_timeout_under_load_without_a_failed_reques
             assert connect_redis(gateway, new / "client").hlen("redis") == round_counts[-1]
             nodes = json.loads(cluster.run_client_command("status", "--json"))["nodes"]
             assert [node["certificate_warning"] for node in nodes if node["is_up"]] == [""] * 3
+
+
+def test_reload_refuses_a_key_with_a_passphrase_without_a_prompt():
+    with (run_cluster("--nodes", "1", "--shards", "1", "--tls") as cluster,
+          start_monitored_gateway(cluster) as gateway):
+        credentials = cluster.directory / "credentials"
+        for role in ("peer", "gateway"):
+            key_path = credentials / role / "tls.key"
+            key_path.write_bytes(subprocess.check_output(
+                ["openssl", "pkey", "-in", key_path, "-aes128", "-passout", "pass:secret"]))
+        cluster.signal_nodes(signal.SIGHUP)
+        gateway.process.send_signal(signal.SIGHUP)
+        read_until(gateway.process, "received SIGHUP")
+        assert "tls.key, which must have no passphrase" in gateway.process.stdout.readline()
+        assert connect_redis(gateway, credentials / "client").incr("counter") == 1

@@ -19,11 +19,13 @@ from tandemkv import Request
 
 from cluster_fixtures import BIN_DIRECTORY, Cluster, reserve_ports
 from gateway_process import start_gateway
-from operations_support import enable_metrics, fetch_metrics, read_logs, wait_until
+from operations_support import (enable_metrics, fetch_metrics, read_logs, restart_with_disk_faults,
+                                wait_until)
 
 MEBIBYTE = 1 << 20
 DISK_BYTES = 192 * MEBIBYTE
 VALUE_BYTES = 64 << 10
+LARGE_RECORD_COUNT = int(0.62 * DISK_BYTES) // VALUE_BYTES  # A disk has no space for two copies.
 UNSHARE = ["unshare", "--map-root-user", "--mount"]
 
 pytestmark = pytest.mark.skipif(subprocess.run([*UNSHARE, "true"]).returncode != 0,
@@ -44,6 +46,10 @@ class SmallDiskCluster(Cluster):
             return self.run_in_namespace(BIN_DIRECTORY / "tandemkv", *arguments)
         return super().run_tandemkv(*arguments)
 
+    def mount_disk(self, path, options):
+        self.run_in_namespace("mkdir", "-p", path)
+        self.run_in_namespace("mount", "-t", "tmpfs", "-o", options, "tmpfs", path)
+
     def get_disk(self, node_id):
         return pathlib.Path(
             f"/proc/{self.namespace_process_id}/root{self.directory}/node-{node_id}/data")
@@ -59,22 +65,33 @@ class SmallDiskCluster(Cluster):
     def get_disk_problem(self, node_id):
         return self.get_status()["nodes"][node_id - 1]["disk_problem"]
 
+    def has_equal_replicas(self):
+        """False also while a replica is still catching up."""
+        with contextlib.suppress(subprocess.CalledProcessError):
+            self.run_client_command("shard", "compare")
+            return True
+        return False
+
     def open_client(self):
         return tandemkv.Client(self.config_path, default_timeout=30)
 
 
 @contextlib.contextmanager
-def run_small_cluster(directory, disk_sizes):
+def run_small_cluster(directory, disk_sizes, *options, shard_count=8, wal_bytes=None,
+                      mount_options=""):
+    """The first three disks are those of the founders. wal_bytes gives each WAL its own disk."""
     with subprocess.Popen([*UNSHARE, "sh", "-c", "echo; cat"], stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE) as namespace:
         namespace.stdout.readline()
         cluster = SmallDiskCluster(directory, namespace.pid)
         for node_id, size in enumerate(disk_sizes, 1):
             disk = directory / f"node-{node_id}" / "data"
-            disk.mkdir(parents=True)
-            cluster.run_in_namespace("mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", disk)
+            cluster.mount_disk(disk, f"size={size}{mount_options}")
+            if wal_bytes is not None:
+                cluster.mount_disk(disk / "wal", f"size={wal_bytes}")
         try:
-            cluster.start_nodes("--nodes=3", "--shards=8", f"--base-port={reserve_ports(3)}")
+            cluster.start_nodes("--nodes=3", f"--shards={shard_count}",
+                                f"--base-port={reserve_ports(3)}", *options)
             yield cluster
             assert all(node["is_up"] for node in cluster.get_status()["nodes"])
             assert "storage error" not in read_logs(cluster)
@@ -123,6 +140,18 @@ def write_records(cluster, prefix, max_count=None):
         return list(itertools.chain.from_iterable(pool.map(write_keys, range(8))))
 
 
+def store_records(cluster, keys):
+    """Repeats refused writes, since garbage can fill a small disk until the next merge."""
+    def try_write(key):
+        with contextlib.suppress(tandemkv.OverloadedError):
+            client.open_session().execute_request(Request().set_field(key, "save", make_value(key)))
+            return True
+        return False
+
+    with cluster.open_client() as client, concurrent.futures.ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda key: wait_until(lambda: try_write(key), 30), keys))
+
+
 def fill_cluster(cluster, prefix, min_bytes):
     """A compaction's temporary files can cause refusals shortly before the disk stays full."""
     keys = []
@@ -166,11 +195,123 @@ def test_full_disks_refuse_additions_and_deletions_free_space(tmp_path):
         assert "No space left" not in read_logs(cluster)
 
 
-def test_one_small_disk_limits_the_shards_that_other_nodes_lead(tmp_path):
-    with run_small_cluster(tmp_path, [DISK_BYTES // 3, 8 * DISK_BYTES, 8 * DISK_BYTES]) as cluster:
-        assert len(write_records(cluster, "first")) * VALUE_BYTES < DISK_BYTES // 3
-        cluster.run_client_command("shard", "compare")
+def test_one_small_disk_stops_no_write_and_rebuilds_after_deletions(tmp_path):
+    with run_small_cluster(tmp_path, [DISK_BYTES // 3, 8 * DISK_BYTES, 8 * DISK_BYTES],
+                           "--set=settings.checkpoint_interval=2s") as cluster:
+        keys = write_records(cluster, "first", 1500)
+        assert len(keys) == 1500
+        wait_until(lambda: "the disk is full" in cluster.get_disk_problem(1))
+
+        delete_records(cluster, keys[100:])  # The snapshots shrink at the leaders' next checkpoint.
+        wait_until(lambda: cluster.get_status()["is_healthy"])
+        wait_until(cluster.has_equal_replicas)
         assert "No space left" not in read_logs(cluster)
+
+
+@pytest.mark.parametrize("shard_count", [3, 4, 8])
+def test_node_rebuilds_within_its_space_while_writes_continue(tmp_path, shard_count):
+    with run_small_cluster(tmp_path, [DISK_BYTES] * 3, "--set=settings.retained_log_bytes=16MiB",
+                           shard_count=shard_count) as cluster:
+        keys = [f"first:{index}" for index in range(LARGE_RECORD_COUNT)]
+        store_records(cluster, keys)
+        cluster.signal_nodes(signal.SIGKILL, 1)
+        store_records(cluster, keys[:600])
+        wait_until(lambda: cluster.get_disk_problem(2) == cluster.get_disk_problem(3) == "")
+        cluster.start_nodes()
+
+        def write_until_healthy():
+            assert len(write_records(cluster, "first", 16)) == 16
+            # The garbage of these writes counts as a part of a snapshot, so a large one may wait.
+            return cluster.get_status()["is_healthy"] or (
+                shard_count == 3 and "deletes its old copy" in read_logs(cluster)
+                and "stay behind" in cluster.get_disk_problem(1))
+
+        wait_until(write_until_healthy)
+        wait_until(lambda: cluster.get_status()["is_healthy"])
+        wait_until(cluster.has_equal_replicas)
+        check_records(cluster, keys)
+        # One of eight shards fits beside its old copy, if a checkpoint has freed the previous one.
+        assert ("deletes its old copy" if shard_count < 8 else "sends a snapshot") in read_logs(
+            cluster)
+        assert "No space left" not in read_logs(cluster)
+
+
+def test_added_node_gets_only_the_replicas_that_fit(tmp_path):
+    with run_small_cluster(tmp_path, [4 * DISK_BYTES] * 3 + [DISK_BYTES // 3]) as cluster:
+        assert len(write_records(cluster, "first", 1500)) == 1500
+        with cluster.config_path.open("a") as config:
+            config.write(f'\n[[nodes]]\nid = 4\naddress = "127.0.0.1:{reserve_ports(1)}"\n'
+                         "founder = false\n")
+        cluster.start_nodes()
+
+        assert "Node 4 has no disk space" in cluster.run_client_command("node", "add", "4")
+        assert 0 < cluster.get_status()["nodes"][3]["replica_count"] < 6
+        assert cluster.get_disk_problem(4) != ""
+        assert len(write_records(cluster, "second", 100)) == 100
+        wait_until(lambda: cluster.get_status()["is_healthy"])
+        assert "No space left" not in read_logs(cluster)
+
+
+def test_slow_reader_of_snapshot_fails_before_writes_do(tmp_path):
+    with run_small_cluster(tmp_path, [DISK_BYTES] * 3) as cluster:
+        # The records fill the pipe, so that the export holds its snapshot.
+        keys = [f"{index:0200}" for index in range(LARGE_RECORD_COUNT)]
+        store_records(cluster, keys)
+        command = [BIN_DIRECTORY / "tandemkv", "export", "--config", cluster.config_path]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                              text=True) as export:
+            export.stdout.readline()
+            with cluster.open_client() as client:
+                session = client.open_session()
+                for key in keys[::3]:  # A refusal raises OverloadedError.
+                    session.execute_request(Request().set_field(key, "save", make_value(key)))
+            store_records(cluster, keys)
+            assert "writes need the disk space" in export.communicate()[1]
+        assert export.returncode != 0
+
+
+def test_small_file_system_of_wal_does_not_limit_store(tmp_path):
+    with run_small_cluster(tmp_path, [8 * DISK_BYTES] * 3, wal_bytes=40 * MEBIBYTE) as cluster:
+        record_count = 320 * MEBIBYTE // VALUE_BYTES
+        assert len(write_records(cluster, "first", record_count)) == record_count
+        assert "No space left" not in read_logs(cluster)
+
+
+def check_tolerance_of_full_disk(cluster, begin_fault, end_fault):
+    """The fault is at node 1, which must neither exit nor stop a write."""
+    keys = write_records(cluster, "first", 100)
+    for round_index in range(10):
+        begin_fault()
+        keys += write_records(cluster, f"round{round_index}", 50)
+    assert len(keys) == 600
+    wait_until(lambda: "lacks blocks, inodes or quota" in cluster.get_disk_problem(1))
+
+    end_fault()
+    wait_until(lambda: cluster.get_status()["is_healthy"])
+    wait_until(cluster.has_equal_replicas)
+    check_records(cluster, keys)
+
+
+def test_lack_of_inodes_counts_as_full_disk(tmp_path):
+    with run_small_cluster(tmp_path, [DISK_BYTES] * 3, mount_options=",nr_inodes=1000") as cluster:
+        filler_directory = cluster.get_disk(1) / "filler"
+        filler_directory.mkdir()
+        file_numbers = itertools.count()
+
+        def use_all_inodes():
+            with contextlib.suppress(OSError):
+                for number in file_numbers:
+                    (filler_directory / str(number)).touch()
+
+        check_tolerance_of_full_disk(cluster, use_all_inodes,
+                                     lambda: shutil.rmtree(filler_directory))
+
+
+def test_enospc_of_sync_counts_as_full_disk(tmp_path):
+    failure_path = tmp_path / "failure"
+    with run_small_cluster(tmp_path, [DISK_BYTES] * 3) as cluster:
+        restart_with_disk_faults(cluster, 1, TANDEMKV_SYNC_FAILURE_PATH=str(failure_path))
+        check_tolerance_of_full_disk(cluster, failure_path.touch, failure_path.unlink)
 
 
 def test_cluster_continues_while_another_program_fills_one_disk(tmp_path):

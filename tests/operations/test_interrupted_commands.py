@@ -13,7 +13,7 @@ from operations_support import wait_until
 
 @pytest.fixture(scope="module")
 def cluster(make_cluster):
-    """The output of a scan exceeds the capacity of a pipe."""
+    """The output of an export exceeds the capacity of a pipe."""
     cluster = make_cluster("--nodes", "3", "--shards", "2")
     request = tandemkv.Request()
     for index in range(1000):
@@ -29,20 +29,21 @@ def start_command(cluster, *arguments):
         stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
 
-def test_scans_whose_reader_exits_leave_no_snapshot(cluster, tmp_path):
+def test_exports_whose_reader_exits_leave_no_snapshot(cluster, tmp_path):
     for _ in range(17):
-        with start_command(cluster, "scan") as scan:
-            assert scan.stdout.readline().startswith("{player}")
-        assert scan.returncode == -signal.SIGPIPE
+        with start_command(cluster, "export") as export:
+            assert export.stdout.readline().startswith('{"key":"{player}')
+        assert export.returncode == -signal.SIGPIPE
     assert "1000 records" in cluster.run_client_command("backup", tmp_path / "backup")
 
 
 def test_error_names_the_commands_in_progress(cluster, tmp_path):
-    with contextlib.ExitStack() as scans:
+    with contextlib.ExitStack() as exports:
         for _ in range(16):
-            assert scans.enter_context(start_command(cluster, "scan")).stdout.readline()
+            assert exports.enter_context(start_command(cluster, "export")).stdout.readline()
         with start_command(cluster, "backup", tmp_path / "backup") as backup:
-            assert "16 other backups, scans or comparisons are in progress" in backup.stderr.read()
+            error = backup.stderr.read()
+        assert "16 other backups, exports or comparisons are in progress" in error
     assert list(tmp_path.iterdir()) == []
 
 

@@ -50,8 +50,9 @@ def test_reader_reads_across_shards_and_changes_nothing(cluster):
             assert [result.value for result in reply.results] == [b"1"] * len(KEYS)
 
     assert "4 of 4 available" in cluster.run_client_command("status", "--credentials", reader)
+    assert KEYS[0] in cluster.run_client_command("scan", "--credentials", reader)
     cluster.run_client_command("top", "--count=1", "--interval=0.1", "--credentials", reader)
-    for command in (["node", "rebalance"], ["shard", "throttle", "0", "1"], ["scan"]):
+    for command in (["node", "rebalance"], ["shard", "throttle", "0", "1"], ["export"]):
         assert "needs operator credentials" in get_error(cluster, *command, "--credentials", reader)
 
 
@@ -122,8 +123,9 @@ def test_logs_slow_requests_with_their_keys_at_a_limited_rate(make_cluster):
 
         def is_read_logged():
             # Only the first slice of a read is timed, and it counts if it spans a kernel tick.
-            for _ in range(10):
-                session.execute_request(Request("causal").get_prefix("auction", "bid:"))
+            # That takes about a hundred reads, so each has a small result.
+            for _ in range(100):
+                session.execute_request(Request("causal").count_prefix("auction", "bid:1"))
             return any("causal_read ran for" in line and 'keys "auction"' in line
                        for line in read_logs(cluster).splitlines())
 

@@ -44,6 +44,17 @@ TEST(LogTest, MatchesAModelThroughAppendsTruncationsAndTrims) {
       term = get_successor(term);
     } else if (choice < 3) {
       log.trim_through(choice == 1 ? index : model.size());
+    } else if (choice >= 24) {
+      ByteBuffer entries;
+      for (auto count = choice - 24; count > 0; --count) {
+        const std::string entry(1 + random() % (count == 2 ? 40000 : 3000),
+                                static_cast<char>('a' + random() % 26));
+        encode_fields(entries, model.emplace_back(term, entry).second);
+      }
+      const std::string rest =
+          step % 2 == 0 ? "" : encode_to_string(std::string("!view"), std::string("later"));
+      entries.append_bytes(rest);
+      ASSERT_EQ(log.append_entries(term, entries.get_view(), '!'), rest);
     } else {
       const std::size_t size = 1 + random() % (choice == 3 ? 40000 : 3000);
       log.append_entry(term,
@@ -54,6 +65,21 @@ TEST(LogTest, MatchesAModelThroughAppendsTruncationsAndTrims) {
   }
   log.trim_through(model.size());
   EXPECT_EQ(byte_count, 0);
+}
+
+TEST(LogTest, SharedRunOutlivesTruncationAndReset) {
+  std::size_t byte_count = 0;
+  Log log(byte_count);
+  for (const char* const entry : {"first", "second", "third", "fourth"}) {
+    log.append_entry(Term{1}, entry);
+  }
+  const SharedRun run = log.share_run(2, 3);
+  log.truncate_after(3);
+  log.append_entry(Term{2}, "other");
+  log.reset_log(0, {});
+  log.append_entry(Term{3}, std::string(100, 'x'));
+
+  EXPECT_EQ(run.entries, "\6second\5third");
 }
 
 TEST(LogTest, KnowsTheEndOfEveryTrimmedTerm) {

@@ -91,10 +91,11 @@ struct FixedPeers final : PeerChannel {
 
 struct GroupMember final : VoteRecordSource, CandidateState {
   GroupMember(NodeId node, const Clock& clock)
-      : peers(node, config.settings, clock, transport, group_commit),
-        flush_schedule(config, clock),
-        environment{node,  voters.size(), config.settings, clock, random,
-                    peers, group_commit,  flush_schedule,  pacer, counters} {
+      : group_commit(config.settings, clock, wal, transport),
+        peers(node, config.settings, clock, transport, group_commit),
+        flush_schedule(config, clock, group_commit),
+        environment{node,  voters.size(), config.settings, clock,   random,
+                    peers, group_commit,  flush_schedule,  counters} {
     raft.set_initial_trust(Trust::Verified);
   }
   [[nodiscard]] std::vector<std::string_view> get_vote_records(Position) const override {
@@ -134,7 +135,7 @@ struct GroupMember final : VoteRecordSource, CandidateState {
       leader->flush_log();
     }
     peers.send_stream_reply();
-    group_commit.start_write();
+    group_commit.start_due_write(0);
     wal.durable_batch = is_disk_stalled ? wal.durable_batch : wal.open_batch - 1;
     group_commit.release_messages(
         [&](std::string_view payload) { handle_frame(environment.node_id, payload); });
@@ -151,11 +152,10 @@ struct GroupMember final : VoteRecordSource, CandidateState {
   const ClusterConfig config;
   ManualWal wal;
   BufferTransport transport;
-  GroupCommit group_commit{wal, transport};
+  GroupCommit group_commit;
   FixedPeers peers;
   FlushSchedule flush_schedule;
   RandomSource random{1};
-  Pacer pacer;
   RaftCounters counters;
   const RaftEnvironment environment;
   std::size_t log_bytes = 0;
@@ -285,8 +285,6 @@ TEST_F(RaftGroupTest, RecoversTheTermOfStoredEntriesThatTheWalHasLost) {
 
 TEST_F(RaftGroupTest, TransferKeepsPendingEntriesAndRaisesTheEpoch) {
   const Epoch old_epoch = get_leader(0)->get_served_epoch();
-  // Otherwise the new leader would hand the shard back to the preferred one.
-  members_[2].raft.get_state().set_placement({voters[2], voters[0], voters[1]});
   get_leader(0)->append_entry("pending");
   ASSERT_TRUE(get_leader(0)->transfer_leadership(voters[2]));
   run_ticks(10);

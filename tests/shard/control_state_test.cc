@@ -36,5 +36,17 @@ TEST(ControlStateTest, KeepsCompletionsThatArriveFarOutOfOrder) {
   }
 }
 
+TEST(ControlStateTest, AdoptsEpochOfReplayedParallelPrepare) {
+  const TransactionId other_part{ShardId{1}, {client, 1}};
+  const std::string operations = Request().delete_record("key").get_encoded_operations();
+  const std::string detail = encode_to_string(PrepareDetail{.transaction = other_part,
+                                                            .operations = operations,
+                                                            .other_parts = {other_part},
+                                                            .epoch = Epoch{7}});
+  ControlState state;
+  state.apply_entry({.kind = EntryKind::Prepare, .id = {client, 1}, .detail = detail}, 1);
+  EXPECT_EQ(state.get_entry_epoch(), Epoch{7});
+}
+
 }  // namespace
 }  // namespace tandemkv

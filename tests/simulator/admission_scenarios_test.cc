@@ -148,7 +148,7 @@ TEST_F(AdmissionScenario, RefusesLargePreparesWhileLocksFillTheirPool) {
 
 TEST_F(AdmissionScenario, LargeWaitingRequestsLeaveTheQueueToSmallOnes) {
   options_.settings.max_waiting_bytes = max_usual_request_bytes;
-  options_.settings.max_shard_pending_entries = 1;
+  options_.settings.max_pending_bytes = kibibyte;
   start_cluster();
   const std::string value(max_usual_request_bytes, 'x');
   const TestSession session = open_session();
@@ -219,8 +219,8 @@ TEST_F(AdmissionScenario, LargeWritesTakeTurnsWhileSmallOnesPass) {
 }
 
 TEST_F(AdmissionScenario, FollowerWithSlowWalBuffersFewEntriesAndCatchesUp) {
+  options_.settings.min_link_window_bytes = 8 * mebibyte;  // So the leader sends all entries.
   options_.settings.max_pending_bytes = 4 * max_usual_request_bytes;
-  options_.settings.follower_window_bytes = 64 * mebibyte;
   start_cluster();
   const SimulatedNode& leader = wait_for_leader();
   SimulatedNode& follower = *get_followers().front();

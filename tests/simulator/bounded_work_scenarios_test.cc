@@ -107,6 +107,32 @@ TEST_F(BoundedWorkScenario, ReadsPrefixOfLargeRecordInSlices) {
   EXPECT_LT(counters.max_iteration_work, field_count / 4);
 }
 
+TEST_F(BoundedWorkScenario, CausalScanShowsNoPendingWriteIfDecisionCommitsMeanwhile) {
+  options_.shard_count = 2;
+  start_cluster();
+  fill_record(get_key());
+  const TestSession trader = open_session();
+  const TestSession reader = open_session();
+  const FilterId decision_filter =
+      filter_requests(FilterAction::Stall, RequestKind::CommitTransaction);
+  ASSERT_TRUE(execute_request(trader, make_set(Strong, "1", "traded")
+                                          .set_field(get_key(second_shard), "item", "traded"))
+                  .is_ok());
+  run_for(20ms);
+  const FilterId reply_filter = filter_messages<StreamReply>(
+      FilterAction::Stall, [](const Envelope&, const auto&) { return true; });
+  get_network().remove_filter(decision_filter);
+  run_for(20ms);
+  drop_appends(first_shard);
+  ASSERT_TRUE(execute_request(trader, make_set(Causal, "mark", "pending")).is_ok());
+
+  const PendingReply reply = submit_request(reader, make_long_read(Causal));
+  run_for(NetworkConditions().max_latency);
+  ASSERT_FALSE(wait_for_leader().get_state(first_shard).get_committed().get_locks().is_empty());
+  get_network().remove_filter(reply_filter);
+  EXPECT_EQ(wait_for_reply(reply).results.at(0).value, std::nullopt);
+}
+
 TEST_F(BoundedWorkScenario, ReadsLargeValuesInParts) {
   start_cluster();
   const TestSession session = open_session();
@@ -180,6 +206,68 @@ TEST_F(BoundedWorkScenario, ReadsOneOfSeveralColdListsWithoutCachingThemAll) {
     EXPECT_TRUE(wait_for_reply(reply).results.at(0).elements == expected);
     EXPECT_LT(max_bytes, 3 * mebibyte / 2);  // All four lists take 3.7 MiB.
   }
+}
+
+TEST_F(BoundedWorkScenario, ScanOfColdRecordWaitsForItsUnwrittenBatchInsteadOfCachingItAll) {
+  options_.replica_count = 1;
+  options_.settings.cache_bytes = mebibyte;
+  start_cluster();
+  fill_record(get_key());
+  SimulatedNode& node = wait_for_leader();
+  node.request_checkpoint();
+  run_for(2s);
+  write_value("1", "new");
+  node.get_storage().set_extra_latency(DiskOperation::StoreWrite, 500ms);
+  node.request_checkpoint();
+  run_for(50ms);
+
+  const PendingReply reply = submit_request(open_session(), Request().count_prefix(get_key(), ""));
+  std::size_t max_bytes = 0;
+  wait_until("the scan has ended", [&] {
+    max_bytes = std::max(max_bytes, node.get_node().get_worker().get_cache_account().total_bytes);
+    return reply->has_value();
+  });
+  EXPECT_EQ(wait_for_reply(reply).results.at(0).get_integer(), field_count);
+  EXPECT_LT(max_bytes, 3 * mebibyte / 2);
+}
+
+TEST_F(BoundedWorkScenario, ReadsOfManyColdRecordsLoadThemOnlyInTheirTurns) {
+  options_.replica_count = 1;
+  options_.settings.cache_bytes = mebibyte;
+  start_cluster();
+  const TestSession session = open_session();
+  const std::string value(2000, 'v');
+  std::vector<Request> reads(30);
+  for (int key_count = 0; Request & read : reads) {
+    Request write;
+    for (int index = 0; index < 100; ++index) {
+      const std::string key = "{" + get_key() + "}" + std::to_string(++key_count);
+      write.set_field(key, "save", value);
+      read.get_field(key, "save");
+    }
+    const Reply reply = execute_request(session, std::move(write));
+    ASSERT_TRUE(reply.is_ok()) << reply.status.message;
+  }
+  // The first read has to load this truncated value in its turn, behind all earlier loads.
+  write_value("save", std::string(8 * kibibyte, 'v'));
+  reads.front().get_field(get_key(), "save");
+  SimulatedNode& node = wait_for_leader();
+  node.request_checkpoint();
+  run_for(2s);
+
+  std::vector<PendingReply> replies(reads.size());
+  std::ranges::transform(reads, replies.begin(), [&](const Request& read) {
+    return submit_request({session.client, session.client->open_session()}, read);
+  });
+  std::size_t max_bytes = 0;
+  while (count_arrived(replies) < std::ssize(replies)) {
+    run_for(100us);
+    max_bytes = std::max(max_bytes, node.get_node().get_worker().get_cache_account().total_bytes);
+  }
+  for (const PendingReply& reply : replies) {
+    EXPECT_EQ(wait_for_reply(reply).results.at(99).value, value);
+  }
+  EXPECT_LT(max_bytes, 3 * mebibyte / 2);  // All records take 6.5 MiB.
 }
 
 TEST_F(BoundedWorkScenario, ShardsTakeTurnsWithTwoEvaluationsAtOnce) {
@@ -297,7 +385,7 @@ class StallScenario : public BoundedWorkScenario {
     start_cluster();
     players_ = open_session();
     bulk_client_ = open_session();
-    run_beside_players([&, end_time = get_time() + 100ms] { return get_time() >= end_time; });
+    run_beside_players([&, end_time = get_time() + 250ms] { return get_time() >= end_time; });
   }
   [[nodiscard]] Instant get_time() const { return cluster_->get_scheduler().get_time(); }
 
@@ -327,7 +415,7 @@ class StallScenario : public BoundedWorkScenario {
     return get_time() - start_time;
   }
 
-  std::size_t player_count_ = 120;
+  std::size_t player_count_ = 5;
   std::size_t record_count_ = 1;
   TestSession players_;
   TestSession bulk_client_;
@@ -335,8 +423,8 @@ class StallScenario : public BoundedWorkScenario {
 
 TEST_F(StallScenario, BusyNodePostponesOnlyClientThatKeepsStallingIt) {
   start_clients();
-  EXPECT_LT(time_large_writes(bulk_client_, 2), 100ms);
-  const Duration duration = time_large_writes(bulk_client_, 6);
+  EXPECT_LT(time_large_writes(bulk_client_, 1), 50ms);
+  const Duration duration = time_large_writes(bulk_client_, 38);
   EXPECT_GT(duration, 2500ms);
   EXPECT_LT(duration, 3500ms);
   EXPECT_LT(time_large_writes(open_session(), 1), 50ms);
@@ -345,55 +433,80 @@ TEST_F(StallScenario, BusyNodePostponesOnlyClientThatKeepsStallingIt) {
 TEST_F(StallScenario, ChargesEachRecordOfRequest) {
   record_count_ = max_operation_count;
   start_clients();
-  EXPECT_GT(time_large_writes(bulk_client_, 3, 10s), 2500ms);
+  EXPECT_GT(time_large_writes(bulk_client_, 3, 10s), 2s);
 }
 
 TEST_F(StallScenario, WaitingClientsDivideTheShare) {
   start_clients();
   const TestSession other_client = open_session();
   const Instant start_time = get_time();
-  for (int round = 0; round < 7; ++round) {
+  for (int round = 0; round < 25; ++round) {
     time_large_writes(bulk_client_, 1, 10s);
     time_large_writes(other_client, 1, 10s);
   }
   EXPECT_GT(get_time() - start_time, 3500ms);
 }
 
-TEST_F(StallScenario, DoesNotPostponeSavesOfMainJobBesideWaitingClient) {
+TEST_F(StallScenario, PostponesNeitherSavesNorLoginsOfAClientThatIsInDebt) {
   start_clients();
   time_large_writes(bulk_client_, 4);
   const Counters& counters = wait_for_leader().get_counters();
   const std::uint64_t postponed_count = counters.postponed_requests;
   ASSERT_GT(postponed_count, 0);
+  const Request save = make_set(Causal, "save", std::string(mebibyte, 's'));
+  const Request login = Request(Causal).get_record(get_key() + "0").get_field(get_key(), "save");
   for (int count = 0; count < 10; ++count) {
-    const PendingReply reply =
-        submit_request(players_, make_set(Causal, "save", std::string(1'000'000, 's')));
+    const PendingReply reply = submit_request(bulk_client_, count % 2 == 0 ? save : login);
     run_beside_players([&] { return reply->has_value(); });
+    EXPECT_TRUE(wait_for_reply(reply).is_ok());
   }
   EXPECT_EQ(counters.postponed_requests, postponed_count);
 }
 
+TEST_F(StallScenario, PostponedRequestLeavesTheWaitingMemoryToSaves) {
+  options_.settings.max_waiting_bytes = mebibyte;
+  start_clients();
+  const Request large_write = make_set(Causal, "world", std::string(2 * mebibyte, 'w'));
+  const PendingReply first_reply = submit_request(bulk_client_, large_write);
+  const PendingReply second_reply = submit_request(bulk_client_, large_write);
+  run_beside_players([&] { return wait_for_leader().get_counters().postponed_requests > 0; });
+  const PendingReply reply =
+      submit_request(players_, make_set(Causal, "save", std::string(mebibyte, 's')));
+  run_beside_players([&] { return reply->has_value(); });
+
+  EXPECT_EQ(wait_for_reply(reply).status.message, "");
+  EXPECT_TRUE(first_reply->has_value() && !second_reply->has_value());
+}
+
+TEST_F(StallScenario, PostponedRequestsOfManyOperationsLeaveTheWaitingMemoryToSaves) {
+  options_.settings.max_waiting_bytes = 2 * mebibyte;
+  start_clients();
+  Request import(Causal);
+  for (std::size_t index = 0; index < max_operation_count; ++index) {
+    import.set_field(std::to_string(index), "field", std::string(270, 'x'));
+  }
+  ASSERT_LT(import.get_encoded_operations().size(), max_unpaced_bytes);
+  const PendingReply first_reply = submit_request(bulk_client_, import);
+  const PendingReply second_reply = submit_request(bulk_client_, import);
+  run_beside_players([&] { return wait_for_leader().get_counters().postponed_requests > 0; });
+  const PendingReply reply =
+      submit_request(players_, make_set(Causal, "save", std::string(mebibyte, 's')));
+  run_beside_players([&] { return reply->has_value(); });
+
+  EXPECT_EQ(wait_for_reply(reply).status.message, "");
+  EXPECT_TRUE(first_reply->has_value() && !second_reply->has_value());
+}
+
 TEST_F(StallScenario, PostponesRequestByHalfOfItsTimeoutAtMost) {
+  record_count_ = max_operation_count;
   start_clients();
   const Duration duration = time_large_writes(bulk_client_, 10, 200ms);
   EXPECT_GT(duration, 600ms);
   EXPECT_LT(duration, 1300ms);
 }
 
-TEST_F(StallScenario, NodeWithFewSmallRequestsPostponesNothing) {
-  player_count_ = 20;
-  start_clients();
-  EXPECT_LT(time_large_writes(bulk_client_, 10), 300ms);
-}
-
-TEST_F(StallScenario, SettingOfZeroPostponesNothing) {
-  options_.settings.stall_per_mille = 0;
-  start_clients();
-  EXPECT_LT(time_large_writes(bulk_client_, 10), 300ms);
-}
-
-TEST_F(StallScenario, PostponedRequestsDoNotFillWaitQueue) {
-  options_.settings.max_shard_waiting_requests = 2;
+TEST_F(StallScenario, NodeWithoutSmallRequestsPostponesNothing) {
+  player_count_ = 0;
   start_clients();
   EXPECT_LT(time_large_writes(bulk_client_, 10), 300ms);
 }

@@ -33,6 +33,7 @@ class CapacityScenario : public ScenarioTest {
   void submit_writes(Consistency consistency, int count, std::size_t value_bytes = 1) {
     submit_requests(count, [&] {
       return Request(consistency)
+          .set_timeout(write_timeout_)
           .set_field(std::to_string(++write_count_), "field", std::string(value_bytes, 'x'));
     });
   }
@@ -72,10 +73,11 @@ class CapacityScenario : public ScenarioTest {
 
   TestSession session_;
   int write_count_ = 0;
+  std::chrono::milliseconds write_timeout_ = 10s;
 };
 
 TEST_F(CapacityScenario, CapsPendingEntriesOfShardAndLeavesAQuarterMoreToStrongWrites) {
-  options_.settings.max_shard_pending_entries = 8;
+  options_.settings.max_pending_bytes = 8 * kibibyte;
   start_client();
   drop_appends();
 
@@ -85,38 +87,65 @@ TEST_F(CapacityScenario, CapsPendingEntriesOfShardAndLeavesAQuarterMoreToStrongW
   EXPECT_EQ(count_pending_entries(), 10);
 }
 
-TEST_F(CapacityScenario, CapsPendingBytesOfShard) {
-  options_.settings.max_shard_pending_bytes = 10 * kibibyte;
+TEST_F(CapacityScenario, CapsPendingBytesOfShardAtTwoThirdsOfThoseOfNode) {
+  options_.settings.max_pending_bytes = 60 * kibibyte;
   start_client();
   drop_appends();
 
   submit_writes(Causal, 20, 4 * kibibyte);
-  EXPECT_EQ(count_pending_entries(), 3);
+  EXPECT_EQ(count_pending_entries(), 10);
 }
 
-TEST_F(CapacityScenario, CapsPendingBytesOfNode) {
-  options_.settings.max_pending_bytes = 10 * kibibyte;
+TEST_F(CapacityScenario, CapsPendingBytesOfNodeOverAllShards) {
+  options_.replica_count = 1;
+  options_.shard_count = 8;
+  options_.settings.max_pending_bytes = 60 * kibibyte;
+  start_client();
+  SimulatedNode& node = wait_for_leader();
+  node.get_storage().set_extra_latency(DiskOperation::WalWrite, 200ms);
+
+  submit_writes(Causal, 60, 4 * kibibyte);
+  EXPECT_EQ(node.get_counters().causal_writes, 60 / 4);
+}
+
+TEST_F(CapacityScenario, AbsorbsBurstBehindFullBacklogAndThenRefusesAtOnce) {
+  write_timeout_ = 2s;
+  options_.settings.max_pending_bytes = kibibyte;
   start_client();
   drop_appends();
 
-  submit_writes(Causal, 20, 4 * kibibyte);
-  EXPECT_EQ(count_pending_entries(), 3);
-}
-
-TEST_F(CapacityScenario, RefusesWritesBeyondTheQueueOfAFullBacklog) {
-  options_.settings.max_shard_pending_entries = 1;
-  start_client();
-  drop_appends();
-
-  submit_writes(Causal, 1 + 1024);
+  submit_writes(Causal, 1 + 200);
   EXPECT_EQ(count_refusals(RefusalReason::Backlog), 0);
-  submit_writes(Causal, 1);
-  EXPECT_GT(count_refusals(RefusalReason::Backlog), 0);
+  run_for(80ms);
+  EXPECT_EQ(count_refusals(RefusalReason::Backlog), 200 - FairQueue::min_length_limit);
+  const PendingReply reply = submit_request(session_, make_set(Causal, "field", "long value"));
+  run_for(5ms);
+  ASSERT_TRUE(reply->has_value());
+  EXPECT_EQ(wait_for_reply(reply).status.code, ErrorCode::Overloaded);
+}
+
+TEST_F(CapacityScenario, FullBacklogDelaysAndRefusesOnlyTheClientThatFillsIt) {
+  write_timeout_ = 2s;
+  options_.settings.max_pending_bytes = 4 * kibibyte;
+  start_client();
+  const TestSession player = open_session();
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.get_storage().set_extra_latency(DiskOperation::WalWrite, 10ms);
+  }
+
+  for (int round = 0; round < 20; ++round) {
+    submit_writes(Causal, 100);
+    const PendingReply reply = submit_request(player, make_set(Causal, "position", "3,4"));
+    run_for(50ms);
+    ASSERT_TRUE(reply->has_value());
+    EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  }
+  EXPECT_GT(count_refusals(RefusalReason::Backlog), 500);
 }
 
 TEST_F(CapacityScenario, RefusesRequestsBeyondTheWaitQueueOfAShard) {
-  options_.settings.max_shard_pending_entries = 1;
-  options_.settings.max_shard_waiting_requests = 4;
+  options_.settings.max_pending_bytes = kibibyte;
+  options_.settings.max_waiting_bytes = 8 * kibibyte;
   start_client();
   drop_appends();
 
@@ -127,7 +156,7 @@ TEST_F(CapacityScenario, RefusesRequestsBeyondTheWaitQueueOfAShard) {
 }
 
 TEST_F(CapacityScenario, RefusesReadsBeyondTheReplyQueueOfAShard) {
-  options_.settings.max_shard_waiting_requests = 4;
+  options_.settings.max_waiting_bytes = 8 * kibibyte;
   start_client();
   drop_appends();
   ASSERT_TRUE(execute_request(session_, make_set(Causal, "owner", "pending")).is_ok());
@@ -163,6 +192,7 @@ TEST_F(CapacityScenario, LeaderTakesNoWritesWhileDirtyRecordsFillItsCache) {
 }
 
 TEST_F(CapacityScenario, FollowerTakesNoEntriesWhileDirtyRecordsFillItsCache) {
+  options_.settings.min_link_window_bytes = 8 * mebibyte;  // So the leader sends all entries.
   use_small_cache();
   start_client();
 
@@ -334,9 +364,9 @@ TEST_F(CapacityScenario, WitnessOnFullDiskAcceptsNothing) {
   EXPECT_EQ(*accepted_count, 0);
 }
 
-TEST_F(CapacityScenario, SendsOnlyAWindowOfEntriesToASilentFollower) {
-  options_.settings.follower_window_bytes = 16 * kibibyte;
-  options_.settings.min_link_window_bytes = 8 * mebibyte;
+TEST_F(CapacityScenario, SendsOnlyAWindowOfEntriesToAFollowerWhoseDiskIsBehind) {
+  options_.settings.max_pending_bytes = 64 * kibibyte;
+  options_.settings.min_link_window_bytes = 256;
   start_client();
   SimulatedNode& follower = *get_followers().front();
   const Log& log = follower.get_raft_state(first_shard).get_log();
@@ -344,8 +374,12 @@ TEST_F(CapacityScenario, SendsOnlyAWindowOfEntriesToASilentFollower) {
   follower.get_storage().set_extra_latency(DiskOperation::WalWrite, 500ms);
 
   submit_writes(Causal, 100, kibibyte);
+  run_for(200ms);
   EXPECT_EQ(count_pending_entries(), 0);
   EXPECT_LE(log.get_last_index(), start_index + 32);
+  follower.get_storage().set_extra_latency(DiskOperation::WalWrite, {});
+  run_for(1s);
+  EXPECT_EQ(log.get_last_index(), start_index + 100);
 }
 
 }  // namespace

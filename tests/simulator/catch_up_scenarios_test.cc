@@ -14,6 +14,7 @@ class CatchUpScenario : public ScenarioTest {
     options_.replica_count = 3;
     options_.shard_count = 12;
     options_.settings.retained_log_bytes = 1;
+    options_.settings.history_bytes = 0;  // Only the needs of members retain WAL.
     options_.settings.wal_segment_bytes = 32 * kibibyte;
     options_.settings.checkpoint_wal_bytes = 64 * kibibyte;
     options_.settings.leader_return_delay = 1h;
@@ -189,17 +190,21 @@ TEST_F(CatchUpScenario, PacesReads) {
   EXPECT_LT(wait_for_leader().get_storage().get_wal_read_bytes(), 400 * kibibyte);
 }
 
-TEST_F(CatchUpScenario, LimitsUnacknowledgedEntriesAndRepeatsLostOnes) {
+TEST_F(CatchUpScenario, LimitsUndeliveredEntriesAndRepeatsLostOnes) {
+  options_.settings.min_link_window_bytes = 512;
   SimulatedNode& follower = make_outdated_node();
   SimulatedNode& leader = wait_for_leader();
   follower.start_process();
   wait_until("the catch-up starts", [&] { return leader.get_counters().sent_wal_bytes > 0; });
-  const FilterId filter =
-      filter_messages<Append>(FilterAction::Drop, [&](const Envelope& envelope, const Append&) {
-        return envelope.destination == &follower.get_host();
-      });
-  run_for(500ms);
+  const auto is_for_follower = [&](const Envelope& envelope, const Append&) {
+    return envelope.destination == &follower.get_host();
+  };
+  FilterId filter = filter_messages<Append>(FilterAction::Stall, is_for_follower);
+  run_for(300ms);
   EXPECT_LT(leader.get_counters().sent_wal_bytes, 64 * kibibyte);
+  get_network().remove_filter(filter);
+  filter = filter_messages<Append>(FilterAction::Drop, is_for_follower);
+  run_for(500ms);
   get_network().remove_filter(filter);
   EXPECT_EQ(finish_catch_up(follower), 0);
 }

@@ -99,6 +99,44 @@ TEST_F(DamageScenario, SnapshotSenderDoesNotSpreadDamage) {
   EXPECT_THAT(get_owner_key(follower), HasSubstr("owner"));
 }
 
+TEST_F(DamageScenario, SnapshotSenderDoesNotFinishAfterLaterReadFails) {
+  options_.replica_count = 5;
+  options_.settings.snapshot_chunk_bytes = 1;
+  start_cluster();
+  for (int index = 0; index < 40; ++index) {
+    write_value(std::to_string(index), "1");
+  }
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    complete_checkpoint(node);
+    restart_node(node);
+  }
+  cluster_->check_convergence(20s);
+  SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& follower = *get_followers().front();
+  const std::string prefix = leader.get_state(first_shard).get_cache().get_generation_prefix();
+  const FilterId filter = filter_messages<ShardSignal>(
+      FilterAction::Drop, [](const Envelope&, const auto&) { return true; });
+  const auto count_chunks = [&](bool is_last) {
+    return count_messages<SnapshotChunk>(
+        [&leader, is_last](const Envelope& envelope, const SnapshotChunk& chunk) {
+          return envelope.source == &leader.get_host() && chunk.shard == first_shard &&
+                 chunk.metadata.empty() != is_last;
+        });
+  };
+  const auto chunk_count = count_chunks(false);
+  const auto last_chunk_count = count_chunks(true);
+  follower.stop_process(Failure::PowerLoss);
+  follower.get_storage().wipe_disk();
+  follower.start_process();
+  // A scrub would find an earlier damage before the snapshot does.
+  wait_until("the snapshot starts", [&] { return *chunk_count > 0; });
+  leader.get_storage().damage_key(leader.get_storage().list_keys(prefix).back());
+  wait_for_condition(leader, CellCondition::Unreadable);
+  run_for(200ms);
+  EXPECT_EQ(*last_chunk_count, 0);
+  get_network().remove_filter(filter);
+}
+
 TEST_F(DamageScenario, DamagedReplicaPassesOnTheOnlyCopyOfACommittedEntry) {
   start_with_cold_record();
   SimulatedNode& leader = wait_for_leader();
@@ -156,6 +194,25 @@ TEST_F(DamageScenario, RebuildKeepsEveryAcknowledgedEntry) {
 
   wait_for_condition(*followers[0], CellCondition::Unconfirmed);
   EXPECT_GE(followers[0]->get_raft_state(first_shard).get_log().get_last_index(), last_index);
+}
+
+TEST_F(DamageScenario, RebuildKeepsEntryThatIsAcknowledgedDuringItsCheckpoint) {
+  start_with_cold_record();
+  SimulatedNode& follower = *get_followers().front();
+  const TestSession session = open_session(/*use_witnesses=*/false);
+  get_followers().back()->stop_process(Failure::ProcessCrash);  // The leader then retains its log.
+  damage_owner(follower);
+  append_marker();
+  wait_for_condition(follower, CellCondition::Unreadable);
+  wait_for_leader().get_storage().set_extra_latency(DiskOperation::StoreWrite, 500ms);
+  // The follower's reply to this entry reports the damage.
+  ASSERT_TRUE(execute_request(session, make_set(Strong, "coins", "100")).is_ok());
+  run_for(200ms);
+  ASSERT_TRUE(execute_request(session, make_set(Strong, "coins", "150")).is_ok());
+  const LogIndex last_index = follower.get_raft_state(first_shard).get_log().get_last_index();
+
+  wait_for_condition(follower, CellCondition::Unconfirmed);
+  EXPECT_GE(follower.get_raft_state(first_shard).get_log().get_last_index(), last_index);
 }
 
 TEST_F(DamageScenario, DamageInUnusedGenerationKeepsPartlyReceivedSnapshot) {

@@ -244,6 +244,44 @@ TEST_F(DeferralScenario, CandidateDoesNotWaitForPacedCheckpoint) {
   EXPECT_EQ(read_value("owner"), "player");
 }
 
+TEST_F(DeferralScenario, MarkerKeepsOrderOfDeferredAndCachedWritesInOpenBatch) {
+  options_.settings.checkpoint_interval = 12s;
+  options_.settings.min_deferral_bytes = 4 * kibibyte;
+  options_.shard_count = 2;
+  start_cluster();
+  SimulatedNode& node = find_deferring_node();
+  write_value("save", std::string(8 * kibibyte, 'x'));
+  write_value("owner", "deferred");
+  ASSERT_GT(get_account(node).buffer_bytes, 0);
+  wait_until("the buffer is empty", [&] { return get_account(node).buffer_bytes == 0; });
+  write_value("owner", "cached");
+  ASSERT_TRUE(has_cached_record(node));
+
+  cluster_->check_convergence(20s);
+}
+
+TEST_F(DeferralScenario, ConvergesAfterPowerLossBetweenPartsOfBatch) {
+  options_.settings.checkpoint_batch_bytes = 1;
+  start_cluster();
+  const TestSession session = open_session();
+  for (int step = 0; step < 16; ++step) {
+    SimulatedNode& node = find_deferring_node();
+    const std::string value = std::to_string(step) + std::string(8 * kibibyte, 'x');
+    for (const std::string field : {"a", "b", "c", "d"}) {
+      Request write = make_set(Strong, field, value);
+      ASSERT_TRUE(execute_request(session, write.set_field(get_key(), field + "2", value)).is_ok());
+    }
+    run_for(300ms);
+    node.get_storage().set_extra_latency(DiskOperation::StoreWrite, 10ms);
+    node.request_checkpoint();
+    run_for(step * 10ms + 5ms);
+    node.stop_process(Failure::PowerLoss);
+    node.get_storage().set_extra_latency(DiskOperation::StoreWrite, 0ms);
+    node.start_process();
+    cluster_->check_convergence(20s);
+  }
+}
+
 TEST_F(DeferralScenario, FormerLeaderDiscardsCacheThatLacksWrittenEffects) {
   start_cluster();
   SimulatedNode& node = find_deferring_node();

@@ -185,7 +185,13 @@ TEST_F(DeposedLeaderScenario, DoesNotCountProbesOfRemovedMembers) {
   EXPECT_TRUE(*answer_count >= 2 && old_leader.is_serving(first_shard));
 }
 
-TEST_F(DeposedLeaderScenario, DoesNotExposeValueFromBeforeDiscardedTrade) {
+// The parameter says whether the first shard is the decider, or the transaction is parallel.
+class DeposedParticipantScenario : public DeposedLeaderScenario,
+                                   public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(EachForm, DeposedParticipantScenario, testing::Bool());
+
+TEST_P(DeposedParticipantScenario, DoesNotExposeValueFromBeforeDiscardedTrade) {
   options_.shard_count = 2;
   options_.settings.lock_timeout = 100ms;
   start_cluster();
@@ -198,12 +204,16 @@ TEST_F(DeposedLeaderScenario, DoesNotExposeValueFromBeforeDiscardedTrade) {
   ASSERT_NE(&old_leader, &decider);
   filter_requests(FilterAction::Drop, RequestKind::CommitTransaction, &old_leader);
   ASSERT_TRUE(execute_request(trader, make_set(Strong, "item", "after", first_shard)
-                                          .set_field(get_key(second_shard), "item", "after"))
+                                          .set_field(get_key(second_shard), "item", "after")
+                                          .set_decider(GetParam() ? get_key() : ""))
                   .is_ok());
   const ControlState& decider_state = decider.get_state(first_shard).get_committed();
-  wait_until("the result is kept", [&] { return decider_state.get_kept_results().size() == 1; });
+  wait_until("the result is kept", [&] { return decider_state.list_kept_results().size() == 1; });
+  wait_until("the lock is committed", [&] {
+    return !old_leader.get_state(second_shard).get_committed().get_locks().is_empty();
+  });
   depose_leader(second_shard);
-  wait_until("the result is discarded", [&] { return decider_state.get_kept_results().empty(); });
+  wait_until("the result is discarded", [&] { return decider_state.list_kept_results().empty(); });
   ASSERT_TRUE(execute_request(trader, make_set(Strong, "watermark", "passed")).is_ok());
   run_for(10ms);
 

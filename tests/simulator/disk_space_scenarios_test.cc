@@ -33,10 +33,12 @@ class DiskSpaceScenario : public ScenarioTest {
   TestSession session_;
 };
 
-TEST_F(DiskSpaceScenario, RefusesOnlyAdditionsWhileDiskOfFollowerIsFull) {
+TEST_F(DiskSpaceScenario, RefusesOnlyAdditionsWhileDisksOfMajorityAreFull) {
   SimulatedNode& follower = *get_followers().front();
   const Term term = follower.get_raft_state(first_shard).get_term();
-  set_disk(follower, full_disk);
+  for (SimulatedNode* node : get_followers()) {
+    set_disk(*node, full_disk);
+  }
 
   EXPECT_THAT(get_error(make_set(Causal, "owner", "second")), HasSubstr("disk_full"));
   EXPECT_THAT(get_error(make_set(Strong, "owner", "second")), HasSubstr("disk_full"));
@@ -54,6 +56,31 @@ TEST_F(DiskSpaceScenario, RefusesOnlyAdditionsWhileDiskOfFollowerIsFull) {
 
   set_disk(follower, low_disk);
   EXPECT_EQ(get_error(make_claim("third")), "");
+}
+
+TEST_F(DiskSpaceScenario, ContinuesWithoutFollowerWhoseDiskIsFull) {
+  SimulatedNode& node = *get_followers().front();
+  set_disk(node, full_disk);
+  set_disk(*get_followers().back(), low_disk);
+  const LogIndex last_index = node.get_raft_state(first_shard).get_log().get_last_index();
+
+  EXPECT_EQ(get_error(make_set(Causal, "owner", "second")), "");
+  EXPECT_EQ(get_error(make_set(Strong, "owner", "third")), "");
+  run_for(5s);
+  EXPECT_EQ(node.get_raft_state(first_shard).get_log().get_last_index(), last_index);
+}
+
+TEST_F(DiskSpaceScenario, SendsNoMissedAdditionsToFullDiskThatQuorumDoesNotNeed) {
+  const auto followers = get_followers();
+  set_disk(*followers[0], {.free_bytes = 8 * mebibyte, .own_bytes = 100 * mebibyte});
+  const LogIndex last_index = followers[0]->get_raft_state(first_shard).get_log().get_last_index();
+  for (char letter = 'a'; letter < 'k'; ++letter) {
+    ASSERT_EQ(get_error(make_set(Strong, "owner", std::string(500 * kibibyte, letter))), "");
+  }
+  set_disk(*followers[1], full_disk);
+
+  EXPECT_EQ(get_error(Request(Strong).delete_record(get_key())), "");
+  EXPECT_EQ(followers[0]->get_raft_state(first_shard).get_log().get_last_index(), last_index);
 }
 
 TEST_F(DiskSpaceScenario, ContinuesWithoutLeaderWhoseDiskOtherFilesFill) {

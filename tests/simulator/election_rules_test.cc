@@ -198,6 +198,72 @@ TEST_F(ElectionRuleScenario, ElectsLearnerWhoseLogBlocksEveryVoter) {
   EXPECT_GT(learner.get_counters().won_elections, 0);
 }
 
+TEST_F(ElectionRuleScenario, IgnoresMissingEntriesOfEarlierTerm) {
+  start_cluster();
+  SimulatedNode& old_leader = wait_for_leader();
+  const Log& log = old_leader.get_raft_state(first_shard).get_log();
+  const Position last_entry = log.get_last_position();
+  const TestSession session = open_session();
+  const FilterId filter = drop_appends();
+  ASSERT_TRUE(execute_request(session, make_set(Consistency::Causal, "owner", "lost")).is_ok());
+  const std::string entries = encode_to_string(log.get_entry(last_entry.index + 1));
+  old_leader.stop_process(Failure::ProcessCrash);
+  get_network().remove_filter(filter);
+  SimulatedNode& follower = *get_followers().back();
+  const RaftState& state = follower.get_raft_state(first_shard);
+  replace_appends(follower, encode_payload(MissingEntries{first_shard,
+                                                          {last_entry, last_entry.term, entries}}));
+  ASSERT_EQ(state.get_commit_index(), last_entry.index);
+  ASSERT_EQ(state.get_log().get_last_position().term, state.get_term());
+
+  run_for(1s);
+  EXPECT_EQ(state.get_log().get_last_position().term, state.get_term());
+}
+
+// A full interface queue delays packets by a second, and TCP then backs off for several.
+TEST_F(ElectionRuleScenario, KeepsLeaderThroughMinutesOfDelaysAndRetransmissions) {
+  start_cluster();
+  const SimulatedNode& leader = wait_for_leader();
+  const Term term = leader.get_raft_state(first_shard).get_term();
+  for (const Duration delay : {300ms, 600ms, 900ms}) {
+    for (const SimulatedNode* follower : get_followers()) {
+      get_network().delay_route(leader.get_host(), follower->get_host(), delay);
+    }
+    run_for(1s);
+  }
+  for (int count = 0; count < 12; ++count) {
+    const FilterId stall = get_network().add_filter([&](const Envelope& envelope) {
+      return envelope.source == &leader.get_host() ? FilterAction::Stall : FilterAction::Deliver;
+    });
+    run_for(7s);
+    get_network().remove_filter(stall);
+    run_for(3s);
+  }
+
+  EXPECT_TRUE(leader.is_serving(first_shard));
+  EXPECT_EQ(leader.get_raft_state(first_shard).get_term(), term);
+}
+
+TEST_F(ElectionRuleScenario, KeepsLeaderIfLastingCongestionReturnsAfterLull) {
+  start_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  const Term term = leader.get_raft_state(first_shard).get_hard_state().term;
+  const std::vector<SimulatedNode*> followers = get_followers();
+  for (const auto& [delay, duration] :
+       {std::pair(300ms, 5s), {0ms, 10s}, {3000ms, 5s}, {0ms, 20s}}) {
+    for (const SimulatedNode* follower : followers) {
+      get_network().delay_route(leader.get_host(), follower->get_host(), delay);
+    }
+    run_for(duration);
+    ASSERT_EQ(leader.get_raft_state(first_shard).get_hard_state().term, term);
+  }
+
+  leader.get_process().set_paused(true);
+  run_for(2s);
+  EXPECT_TRUE(std::ranges::any_of(
+      followers, [](const SimulatedNode* node) { return node->is_serving(first_shard); }));
+}
+
 TEST_F(ElectionRuleScenario, KeepsLeaderOnCongestedLinksAndReplacesItOnIdleOnes) {
   start_cluster();
   const TestSession session = open_session();
@@ -264,7 +330,6 @@ TEST_F(ElectionRuleScenario, ReplicatesUncommittedLogOfNewLeaderInFewRoundTrips)
   constexpr int window_count = 64;
   constexpr Duration round_trip = 100ms;
   options_.replica_count = 3;
-  options_.settings.follower_window_bytes = kibibyte;
   start_cluster();
   SimulatedNode& leader = wait_for_leader();
   const auto followers = get_followers();
@@ -289,12 +354,13 @@ TEST_F(ElectionRuleScenario, ReplicatesUncommittedLogOfNewLeaderInFewRoundTrips)
 }
 
 TEST_F(ElectionRuleScenario, ResumesWaitingRequestsOfNewLeaderInSeveralIterations) {
-  constexpr std::size_t request_count = 60;
-  options_.settings.max_shard_waiting_requests = 64;
+  constexpr std::size_t request_count = 2400;
+  options_.settings.slice_cell_count = 128;
   start_cluster();
   const SimulatedNode& successor = *get_followers().front();
   std::vector<TestSession> sessions(request_count);
-  std::ranges::generate(sessions, [&] { return open_session(); });
+  SimulatedClient& client = *open_session().client;
+  std::ranges::generate(sessions, [&] { return TestSession{&client, client.open_session()}; });
   restrict_elections(&successor);
   const FilterId append_filter = drop_appends();
   wait_for_leader().stop_process(Failure::ProcessCrash);

@@ -102,6 +102,133 @@ TEST_F(ExpiryScenario, ExpiresNothingEarlyAtLeaderWithFastMonotonicClock) {
   EXPECT_EQ(read_value("owner"), "absent");
 }
 
+TEST_F(ExpiryScenario, HidesExpiredRecordAtLeaderThatResumesFromSuspension) {
+  start_cluster();
+  const TestSession session = open_session();
+  write_offer(2s);
+  run_for(100ms);
+  SimulatedNode& leader = wait_for_leader();
+  const FilterId filter = freeze_route(session);
+  leader.get_process().suspend_machine();
+  run_for(10s);
+  leader.get_process().set_paused(false);
+  const PendingReply reply = submit_request(session, make_get(Causal, "owner"));
+  run_for(100ms);
+  get_network().remove_filter(filter);
+
+  EXPECT_EQ(wait_for_reply(reply).results.at(0).value, std::nullopt);
+}
+
+// A replay would take the witness's stale time for that of the request.
+TEST_F(ExpiryScenario, WitnessThatResumesFromSuspensionStampsNoStaleTime) {
+  start_cluster();
+  const TestSession session = open_session();
+  wait_for_reply(submit_request(session, Request().set_field("first", "owner", "a")));
+  run_for(100ms);
+  SimulatedNode& witness = *get_followers().front();
+  std::int64_t start_time_ms = 0;
+  filter_messages<ClientRequest>(FilterAction::Drop, [&](const Envelope&, const auto& request) {
+    start_time_ms = std::max(start_time_ms, static_cast<std::int64_t>(request.client_time_ms));
+    return request.kind == RequestKind::StrongWrite;
+  });
+  std::optional<std::int64_t> witness_time_ms;
+  filter_messages<ClientReply>(
+      FilterAction::Drop, [&](const Envelope& envelope, const auto& reply) {
+        if (envelope.source == &witness.get_host() && reply.kind == ReplyKind::Accepted) {
+          witness_time_ms = reply.time_ms;
+        }
+        return false;
+      });
+  const FilterId filter =
+      filter_messages<Heartbeat>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
+        return envelope.destination == &witness.get_host();
+      });
+  witness.get_process().suspend_machine();
+  run_for(60ms);
+  submit_request(session, Request().set_field("second", "owner", "b"));
+  run_for(5ms);
+  witness.get_process().set_paused(false);
+  run_for(5ms);
+  EXPECT_EQ(witness_time_ms, std::nullopt);
+  get_network().remove_filter(filter);
+  wait_until("the witness accepts", [&] { return witness_time_ms.has_value(); });
+  get_network().end_faults();
+
+  EXPECT_GE(witness_time_ms, start_time_ms);
+}
+
+// The heartbeats that wait in its sockets are from before the deadline, and later ones are lost.
+TEST_F(ExpiryScenario, TakesNoHeartbeatFromStartOfSuspensionForPresent) {
+  start_cluster();
+  const TestSession session = open_session();
+  write_offer(2s);
+  run_for(100ms);
+  SimulatedNode& leader = wait_for_leader();
+  freeze_route(session);
+  for (const SimulatedNode* follower : get_followers()) {
+    get_network().delay_route(follower->get_host(), leader.get_host(), 10s + 10ms);
+  }
+  leader.get_process().suspend_machine();
+  run_for(10s);
+  leader.get_process().set_paused(false);
+  const PendingReply reply = submit_request(session, make_get(Causal, "owner"));
+  run_for(400ms);
+  get_network().end_faults();
+
+  EXPECT_EQ(wait_for_reply(reply).results.at(0).value, std::nullopt);
+}
+
+class PausedLeaderScenario : public ExpiryScenario {
+ protected:
+  // The leader receives the offer after a pause of 200 ms, and before any heartbeat.
+  void expect_whole_time_to_live(const TestSession& session, void (Process::*begin_pause)()) {
+    SimulatedNode& leader = wait_for_leader();
+    const FilterId filter =
+        filter_messages<Heartbeat>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
+          return envelope.destination == &leader.get_host();
+        });
+    run_for(5ms);
+    std::invoke(begin_pause, leader.get_process());
+    run_for(200ms);
+    const PendingReply reply = submit_request(session, make_offer(1s));
+    run_for(5ms);
+    leader.get_process().set_paused(false);
+    run_for(1ms);
+    get_network().remove_filter(filter);
+
+    ASSERT_TRUE(wait_for_reply(reply).is_ok());
+    expect_expiry_after(1s);
+  }
+};
+
+TEST_F(PausedLeaderScenario, CountsTimeToLiveFromAfterSuspension) {
+  start_cluster();
+  expect_whole_time_to_live(open_session(false), &Process::suspend_machine);
+}
+
+TEST_F(PausedLeaderScenario, CountsTimeToLiveFromAfterStall) {
+  start_cluster();
+  const TestSession session = open_session(false);
+  session.client->get_process().set_clock_rate(5);  // So its time does not reveal the stall.
+  expect_whole_time_to_live(session, &Process::stall_loop);
+}
+
+TEST_F(ExpiryScenario, AsksPeersOnceAboutClientWhoseClockIsAhead) {
+  start_cluster();
+  const TestSession session = open_session();
+  write_offer(1h);
+  session.client->get_process().set_wall_clock_offset(25h);
+  ASSERT_EQ(execute_request(session, make_get(Causal, "owner")).results.at(0).value, "seller");
+  const auto request_count = count_messages<Heartbeat>(
+      [](const Envelope&, const Heartbeat& heartbeat) { return heartbeat.requests_reply; });
+  for (int count = 0; count < 20; ++count) {
+    run_for(100ms);
+    EXPECT_EQ(execute_request(session, make_get(Causal, "owner")).results.at(0).value, "seller");
+  }
+
+  EXPECT_EQ(*request_count, 0);
+}
+
 TEST_F(ExpiryScenario, KeepsDeadlineAtOnlyReplicaThatStartsWithWrongClock) {
   options_.replica_count = 1;
   options_.extra_founder_count = 2;
@@ -205,10 +332,15 @@ TEST_F(ExpiryScenario, CountsTimeToLiveWithoutClientsClock) {
     const TestSession session = open_session();
     session.client->get_process().set_wall_clock_offset(offset);
     run_for(10ms);
+    const auto expect_fast_path = [&](const Request& request) {
+      const FilterId filter = drop_appends();  // The commit could overtake a slow witness.
+      EXPECT_TRUE(execute_request(session, request).used_fast_path);
+      get_network().remove_filter(filter);
+    };
 
-    EXPECT_TRUE(execute_request(session, make_offer(60s)).used_fast_path);
+    expect_fast_path(make_offer(60s));
     run_for(1s);
-    EXPECT_TRUE(execute_request(session, make_set(Strong, "price", "5")).used_fast_path);
+    expect_fast_path(make_set(Strong, "price", "5"));
     expect_expiry_after(59s);
   }
 }
@@ -258,9 +390,11 @@ TEST_F(ExpiryScenario, ReplaysTimeToLiveFromTimeOfRequest) {
   start_cluster();
   ASSERT_TRUE(complete_unlogged_write(make_offer(20s)).is_ok());
   const Instant deadline = cluster_->get_scheduler().get_time() + 20s;
+  SimulatedNode& leader = wait_for_leader();
   for (SimulatedNode& node : cluster_->get_nodes()) {
     node.stop_process(Failure::PowerLoss);
   }
+  leader.get_storage().wipe_disk();  // Its WAL may have the entry, which would need no replay.
   run_for(10s);
   cluster_->end_faults();
 
@@ -373,6 +507,31 @@ TEST_F(ExpiryScenario, TakesClientIdsFromClusterTime) {
   }
 
   EXPECT_EQ(*wrong_id_count, 0);
+}
+
+TEST_F(ExpiryScenario, DeletionKeepsUpWithCreationOnEveryShard) {
+  constexpr std::uint64_t records_per_second = 36'000;
+  constexpr std::uint64_t request_size = 45;
+  options_.replica_count = 1;
+  options_.shard_count = 8;
+  options_.settings.checkpoint_interval = 500ms;
+  start_cluster();
+  const TestSession session = open_session();
+  std::uint64_t record_count = 0;
+  while (record_count < 4 * records_per_second) {
+    for (ShardId shard{}; to_integer(shard) < options_.shard_count; shard = get_successor(shard)) {
+      Request request(Causal);
+      do {
+        const std::string key = fmt::format("{{{}}}{}", get_key(shard), record_count);
+        request.set_field(key, "secret", "x").set_expiry(key, 200ms);
+      } while (++record_count % request_size != 0);
+      submit_request({session.client, session.client->open_session()}, std::move(request));
+    }
+    run_for(10ms);
+  }
+
+  // A record reaches the index within checkpoint_interval, and a scan follows soon.
+  EXPECT_GT(wait_for_leader().get_counters().expired_records, record_count - records_per_second);
 }
 
 }  // namespace

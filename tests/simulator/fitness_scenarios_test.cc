@@ -135,17 +135,30 @@ TEST_F(FitnessScenario, HandsOverIfHungCheckpointFillsCache) {
   EXPECT_FALSE(leader.is_leader(first_shard));
 }
 
-TEST_F(FitnessScenario, DoesNotTakeLackOfCpuForSlowDisk) {
+TEST_F(FitnessScenario, KeepsLeadingIfItsCacheFillsFirstOnEquallySlowStores) {
+  options_.settings.cache_bytes = 4 * kibibyte;
+  options_.settings.checkpoint_batch_bytes = kibibyte;
   SimulatedNode& leader = start_with_stored_value();
   const Term term = get_term(leader);
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.get_storage().set_extra_latency(StoreWrite, 1s);  // Up to four times per batch.
+  }
+  run_cold_writes(20s);
+
+  EXPECT_EQ(get_term(leader), term);
+}
+
+TEST_F(FitnessScenario, DoesNotTakeLackOfCpuForSlowDisk) {
+  SimulatedNode& leader = start_with_stored_value();
   leader.get_storage().set_extra_latency(WalWrite, 80ms);
   for (int count = 0; count < 150; ++count) {
     submit_cold_write();
     pause_node(leader, 39ms);
     run_for(1ms);
+    ASSERT_NE(get_fitness(leader), Fitness::SlowWal);
   }
 
-  EXPECT_EQ(get_term(leader), term);
+  EXPECT_EQ(get_fitness(leader), Fitness::ShortOfCpu);
 }
 
 TEST_F(FitnessScenario, KeepsLeadingWithHungWalIfOthersAreNoQuorum) {
@@ -236,6 +249,7 @@ TEST_F(FitnessScenario, LengthensProbationBeyondPeriodOfCrashes) {
 
 TEST_F(FitnessScenario, BlamesNoNodeForOneLinkOrForWholeNetwork) {
   start_cluster();
+  run_for(1s);  // The links are then established.
   auto& nodes = cluster_->get_nodes();
   const auto heal_and_check = [&] {
     run_for(2s);
@@ -249,6 +263,12 @@ TEST_F(FitnessScenario, BlamesNoNodeForOneLinkOrForWholeNetwork) {
     for (const SimulatedNode& destination : nodes) {
       get_network().block_route(source.get_host(), destination.get_host());
     }
+  }
+  run_for(2s);
+  // The links of one node return last.
+  get_network().restore_routes();
+  for (const SimulatedNode& node : nodes) {
+    get_network().block_both_routes(nodes[0].get_host(), node.get_host());
   }
   heal_and_check();
   get_network().block_both_routes(nodes[0].get_host(), nodes[1].get_host());
@@ -296,6 +316,38 @@ TEST_F(FitnessScenario, MovesLeadershipForAsLongAsNoClientReachesNode) {
       "the leadership returns", [&] { return leader.is_serving(first_shard); }, 14s);
 }
 
+TEST_F(FitnessScenario, MovesLeadershipIfReportsAreMoreFrequentThanTicks) {
+  options_.replica_count = 3;
+  options_.settings.tick_interval = options_.settings.heartbeat_interval = 150ms;
+  options_.settings.failure_timeout = 750ms;
+  start_cluster();
+  const TestSession session = open_session();
+  const SimulatedNode& leader = wait_for_leader();
+  get_network().block_both_routes(session.get_host(), leader.get_host());
+  get_network().block_both_routes(session.get_host(), get_followers().back()->get_host());
+  submit_request(session, make_get(Causal, "position"));
+
+  wait_until(
+      "the leader is unreachable", [&] { return get_fitness(leader) == Fitness::Unreachable; }, 5s);
+}
+
+// H8: the followers check only a few of the reports that arrive together.
+TEST_F(FitnessScenario, MovesLeadershipIfRequestOfCheckedClientTimesOut) {
+  start_cluster();
+  std::vector<TestSession> sessions(50);
+  absl::c_generate(sessions, [&] { return open_session(); });
+  const SimulatedNode& leader = wait_for_leader();
+  PendingReply last_reply;
+  for (const TestSession& session : sessions) {
+    get_network().block_both_routes(session.get_host(), leader.get_host());
+    last_reply = submit_request(
+        session,
+        make_get(Causal, "position").set_timeout(&session == &sessions.back() ? 2s : 400ms));
+  }
+
+  EXPECT_TRUE(wait_for_reply(last_reply).is_ok());
+}
+
 TEST_F(FitnessScenario, MovesLeadershipIfOnlyRepliesAreLost) {
   start_cluster();
   const TestSession session = open_session(/*use_witnesses=*/false);
@@ -318,6 +370,107 @@ TEST_F(FitnessScenario, KeepsLeadershipIfOneIdleClientReachesNode) {
   run_for(10s);
 
   EXPECT_EQ(get_term(leader), term);
+}
+
+TEST_F(FitnessScenario, KeepsLeadershipIfOnlyClientPausesAfterItsReports) {
+  start_cluster();
+  const TestSession session = open_session();
+  const SimulatedNode& leader = wait_for_leader();
+  const Term term = get_term(leader);
+  const auto report_count =
+      count_messages<UnreachableNode>([](const Envelope&, const auto&) { return true; });
+  get_network().block_both_routes(session.get_host(), leader.get_host());
+  submit_request(session, make_get(Causal, "position").set_timeout(5s));
+  wait_until("the client reports the leader", [&] { return *report_count > 0; });
+  run_for(450ms);
+  session.client->get_process().set_paused(true);
+  run_for(2s);
+
+  EXPECT_EQ(get_term(leader), term);
+}
+
+TEST_F(FitnessScenario, WaitsLongerForClientWhoseMachineAcknowledgesPings) {
+  start_cluster();
+  const TestSession reporter = open_session();
+  open_session().client->get_process().set_paused(true);
+  const SimulatedNode& leader = wait_for_leader();
+  get_network().block_both_routes(reporter.get_host(), leader.get_host());
+  const PendingReply reply = submit_request(reporter, make_get(Causal, "position").set_timeout(6s));
+
+  run_for(3s);
+  EXPECT_TRUE(leader.is_serving(first_shard));
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+}
+
+TEST_F(FitnessScenario, DoesNotTakeCongestedUplinkForUnreachableNode) {
+  start_cluster();
+  const TestSession session = open_session();
+  const SimulatedNode& leader = wait_for_leader();
+  for (const SimulatedNode* follower : get_followers()) {
+    get_network().delay_route(leader.get_host(), follower->get_host(), 100ms);
+  }
+  get_network().block_route(leader.get_host(), session.get_host());
+  submit_request(session, make_get(Causal, "position").set_timeout(6s));
+
+  run_for(5s);
+  EXPECT_TRUE(leader.is_serving(first_shard));
+}
+
+TEST_F(FitnessScenario, IgnoresReportsThatArriveAfterTheirClientHasStopped) {
+  start_cluster();
+  const TestSession session = open_session();
+  const SimulatedNode& leader = wait_for_leader();
+  ConnectionId connection = ConnectionId::None;
+  std::string report;
+  const FilterId filter = filter_messages<UnreachableNode>(
+      FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
+        connection = envelope.connection;
+        report = envelope.payload;
+        return true;
+      });
+  get_network().block_both_routes(session.get_host(), leader.get_host());
+  submit_request(session, make_get(Causal, "position"));
+  wait_until("the client reports the leader", [&] { return !report.empty(); });
+  get_network().remove_filter(filter);
+  session.client->get_process().set_paused(true);
+  for (int count = 0; count < 20; ++count) {
+    get_network().inject_frame(connection, report);
+    run_for(100ms);
+  }
+
+  EXPECT_TRUE(leader.is_serving(first_shard));
+}
+
+TEST_F(FitnessScenario, IgnoresReportsThatHaveQueuedOnCongestedLink) {
+  start_cluster();
+  const TestSession session = open_session();
+  const SimulatedNode& leader = wait_for_leader();
+  const Host& congested_host = get_followers()[0]->get_host();
+  ConnectionId connection = ConnectionId::None;
+  std::string report;
+  filter_messages<UnreachableNode>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
+    if (envelope.destination == &congested_host) {
+      connection = envelope.connection;
+      report = envelope.payload;
+    }
+    return envelope.destination != &congested_host;
+  });
+  for (const Duration delay : {300ms, 3000ms}) {
+    get_network().delay_route(congested_host, leader.get_host(), delay);
+    run_for(4s);
+  }
+  get_network().block_both_routes(session.get_host(), leader.get_host());
+  submit_request(session, make_get(Causal, "position").set_timeout(20s));
+  wait_until("the client reports the leader", [&] { return !report.empty(); });
+  // The client itself backs off, since most of its reports are lost.
+  for (int count = 0; count < 20; ++count) {
+    get_network().inject_frame(connection, std::string(report));
+    run_for(100ms);
+  }
+  session.client->get_process().set_paused(true);
+
+  run_for(4s);
+  EXPECT_TRUE(leader.is_serving(first_shard));
 }
 
 TEST_F(FitnessScenario, DoesNotGatherLeadershipsAtOnlyNodeThatOneClientReaches) {

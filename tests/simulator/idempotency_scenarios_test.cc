@@ -1,4 +1,4 @@
-// I1 to I4.
+// I1 to I5.
 
 #include <tuple>
 
@@ -55,26 +55,30 @@ class IdempotencyScenario : public ScenarioTest {
   }
 };
 
-// 2 prepares and the decider's part with 4 witness copies each, 2 decisions and the discard.
+// 3 parts with 4 witness copies each, and then 2 decisions and a third or a discard.
 constexpr int trade_request_count = 18;
 
+enum class Form : std::uint8_t { Parallel, NamedDecider, KeyAsDecider };
+
 class IdempotencyCrashScenario : public IdempotencyScenario,
-                                 public testing::WithParamInterface<std::tuple<int, bool>> {};
+                                 public testing::WithParamInterface<std::tuple<Form, int, bool>> {};
 
 TEST_P(IdempotencyCrashScenario, ReplacementClientFinishesTradeOnce) {
-  const auto [delivered_count, crashes_decider] = GetParam();
+  const auto [form, delivered_count, crashes_key_leader] = GetParam();
   const TestSession session = open_unrecorded_session();
   const auto request_count = std::make_shared<int>(0);
   filter_messages<ClientRequest>(
       FilterAction::Drop, [=, limit = delivered_count](const Envelope& envelope, const auto&) {
         return envelope.source == &session.get_host() && ++*request_count > limit;
       });
-  submit_request(session, make_trade());
+  submit_request(session, make_trade()
+                              .set_decider(form == Form::NamedDecider ? get_key() : "")
+                              .set_conflict_retry(form != Form::KeyAsDecider));
   wait_until("the client reaches the step",
              [&, limit = delivered_count] { return *request_count > limit; });
   run_for(1ms);
   session.client->crash_process(Failure::ProcessCrash);
-  if (crashes_decider) {
+  if (crashes_key_leader) {
     wait_for_leader(key_shard).stop_process(Failure::ProcessCrash);
   }
 
@@ -86,7 +90,9 @@ TEST_P(IdempotencyCrashScenario, ReplacementClientFinishesTradeOnce) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EachStep, IdempotencyCrashScenario,
-                         testing::Combine(testing::Range(1, trade_request_count), testing::Bool()));
+                         testing::Combine(testing::Values(Form::Parallel, Form::NamedDecider,
+                                                          Form::KeyAsDecider),
+                                          testing::Range(1, trade_request_count), testing::Bool()));
 
 // The parameter is the key's shard: that of the increment, that of the condition, or a third one.
 class IdempotencyShardScenario : public IdempotencyScenario,
@@ -157,7 +163,10 @@ TEST_F(IdempotencyScenario, RecoversOutcomeFromWitnesses) {
 }
 
 TEST_F(IdempotencyScenario, AnswersRepeatDespiteLocksOfFirstRequest) {
-  const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+  const FilterId filter =
+      filter_messages<ClientRequest>(FilterAction::Drop, [](const Envelope&, const auto& request) {
+        return request.kind == RequestKind::CommitTransaction && request.shard != key_shard;
+      });
   ASSERT_TRUE(execute_from_new_client(make_trade()).is_ok());
   const Reply repeat = execute_from_new_client(make_trade().set_conflict_retry(false));
   get_network().remove_filter(filter);
@@ -167,8 +176,15 @@ TEST_F(IdempotencyScenario, AnswersRepeatDespiteLocksOfFirstRequest) {
 TEST_F(IdempotencyScenario, ReportsNoFalseConditionWhileKeyIsUnreachable) {
   ASSERT_TRUE(execute_from_new_client(make_trade()).is_ok());
   filter_requests(FilterAction::Drop, RequestKind::StrongWrite);
-  EXPECT_EQ(execute_from_new_client(make_trade().set_timeout(100ms)).status.code,
+  EXPECT_EQ(execute_from_new_client(make_trade().set_timeout(100ms).set_conflict_retry(false))
+                .status.code,
             ErrorCode::Indeterminate);
+  const TestSession session = open_unrecorded_session();
+  filter_messages<ClientRequest>(FilterAction::Drop, [](const Envelope&, const auto& request) {
+    return request.shard == key_shard;
+  });
+  EXPECT_EQ(execute_request(session, make_trade().set_timeout(100ms)).status.code,
+            ErrorCode::Unavailable);
 }
 
 TEST_F(IdempotencyScenario, AddsMessagesOnlyForKeyOnAnotherShard) {
@@ -186,7 +202,37 @@ TEST_F(IdempotencyScenario, AddsMessagesOnlyForKeyOnAnotherShard) {
   EXPECT_EQ(count_client_requests(payment.set_idempotency_key(make_idempotency_key(first_shard))),
             5);
   EXPECT_EQ(count_client_requests(payment.set_idempotency_key(make_idempotency_key(key_shard))),
-            12);
+            14);
+}
+
+TEST_F(IdempotencyScenario, CollectsResultOfAnySizeAfterClientCrash) {
+  for (const std::size_t size : {max_small_result_bytes + 1, max_shared_outcome_bytes + 1}) {
+    const std::string value(size, 'x');
+    write_value("save", value);
+    const Request request =
+        make_get(Consistency::Strong, "save")
+            .set_idempotency_key(make_idempotency_key(key_shard) + std::to_string(size));
+    const TestSession session = open_unrecorded_session();
+    const auto decider_count = count_requests(RequestKind::StrongWrite);
+    const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+    ASSERT_TRUE(execute_request(session, request).is_ok());
+    EXPECT_EQ(*decider_count, size > max_shared_outcome_bytes ? 1 : 0);
+    run_for(10ms);
+    session.client->crash_process(Failure::ProcessCrash);
+    get_network().remove_filter(filter);
+
+    const Reply repeat = execute_from_new_client(request);
+    EXPECT_TRUE(repeat.is_repeat);
+    EXPECT_EQ(repeat.results.at(0).value, value);
+  }
+}
+
+TEST_F(IdempotencyScenario, StoresNoFailureOfRepeatWhoseKeyIsOnUnsentPart) {
+  ASSERT_TRUE(execute_from_new_client(make_trade(first_shard)).is_ok());
+  // The condition fails at a participant, and only the decider's part tests the second key.
+  Request repeat = make_trade().set_decider(get_key());
+  repeat.add_idempotency_key({make_idempotency_key(first_shard), 1h});
+  EXPECT_EQ(execute_from_new_client(repeat).status.code, ErrorCode::Duplicate);
 }
 
 }  // namespace

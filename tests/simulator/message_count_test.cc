@@ -1,4 +1,4 @@
-// Bounds on the messages of an idle cluster and of a new client.
+// Bounds on the messages of an idle cluster, of a new client and of those that wait.
 
 #include "tests/simulator/scenario_fixture.h"
 
@@ -32,6 +32,45 @@ TEST_F(MessageCountTest, NewClientLooksUpOneShardPerNode) {
   const auto lookup_count = count_messages<ShardLookup>(accept_any_message);
   open_session();
   EXPECT_LE(*lookup_count, 10);
+}
+
+// H4, H8: their traffic would otherwise overload the followers, and keep the leader overloaded.
+TEST_F(MessageCountTest, ClientsOfSlowLeaderSendFewLookupsAndReports) {
+  constexpr int client_count = 200;
+  start_cluster();
+  std::vector<TestSession> sessions(client_count);
+  std::ranges::generate(sessions, [&] { return open_session(); });
+  open_session();  // It answers the leader's pings.
+  const SimulatedNode& leader = wait_for_leader();
+  const auto lookup_count = count_messages<ShardLookup>(accept_any_message);
+  const auto report_count = count_messages<UnreachableNode>(accept_any_message);
+  const auto ping_reply_count = count_messages<PingReply>(accept_any_message);
+  std::vector<PendingReply> replies;
+  for (const TestSession& session : sessions) {
+    get_network().delay_route(leader.get_host(), session.get_host(), 1500ms);
+    replies.push_back(submit_request(session, make_get(Consistency::Causal, "position")));
+  }
+  for (const PendingReply& reply : replies) {
+    EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  }
+
+  EXPECT_LE(*lookup_count, 3 * client_count);
+  EXPECT_LE(*report_count + *ping_reply_count, 3 * client_count);
+  EXPECT_TRUE(leader.is_leader(first_shard));
+}
+
+TEST_F(MessageCountTest, ClientThatWatchesFollowerLearnsOfNewLeaderBeforeItsNextLookup) {
+  start_cluster();
+  const TestSession session = open_session();
+  SimulatedNode& leader = wait_for_leader();
+  get_network().block_route(leader.get_host(), session.get_host());
+  const PendingReply reply = submit_request(session, make_get(Consistency::Causal, "position"));
+  run_for(250ms);
+  leader.stop_process(Failure::ProcessCrash);
+  wait_for_leader();
+  run_for(100ms);
+
+  EXPECT_TRUE(reply->has_value() && reply->value().is_ok());
 }
 
 }  // namespace

@@ -119,6 +119,7 @@ TEST_F(ReplayRuleScenario, RejectsRecordAtUnverifiedWitness) {
       });
   submit_orphaned_claim(late_session, {followers[0], followers[3]});
   ASSERT_EQ(*answer_count, 1);
+  EXPECT_EQ(followers[0]->get_counters().witness_verdicts[to_integer(SlowReason::Unverified)], 1);
   fail_over_to(*followers[3], {followers[1], followers[2]});
 
   EXPECT_EQ(read_value("owner"), "completed");

@@ -10,12 +10,23 @@
 #include "simulator/request_generator.h"
 
 namespace tandemkv::simulator {
+namespace {
+
+class MutationEnvironment final : public testing::Environment {
+  void SetUp() override {
+    if (const char* const mutation = std::getenv("TANDEMKV_MUTATION")) {
+      const Status status = enable_mutation(mutation);
+      EXPECT_TRUE(status.is_ok()) << status.message;
+    }
+  }
+};
+
+[[maybe_unused]] const testing::Environment* const mutation_environment =
+    testing::AddGlobalTestEnvironment(new MutationEnvironment);
+
+}  // namespace
 
 ScenarioTest::ScenarioTest() {
-  if (const char* const mutation = std::getenv("TANDEMKV_MUTATION")) {
-    const Status status = enable_mutation(mutation);
-    EXPECT_TRUE(status.is_ok()) << status.message;
-  }
   const char* const seed = std::getenv("TANDEMKV_SEED");
   options_.seed = seed != nullptr ? std::stoull(seed) : 1;
   options_.is_tracing = std::getenv("TANDEMKV_TRACE") != nullptr;

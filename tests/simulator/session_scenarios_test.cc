@@ -236,8 +236,8 @@ TEST_F(SessionScenario, FailsNoRequestDuringPlannedRestartOfEachNode) {
 }
 
 TEST_F(SessionScenario, NeverAppliesRefusedRequest) {
-  options_.settings.max_shard_pending_entries = 8;
-  options_.settings.max_shard_waiting_requests = 8;
+  options_.settings.max_pending_bytes = 8 * kibibyte;
+  options_.settings.max_waiting_bytes = 16 * kibibyte;
   start_cluster();
   SimulatedClient& client = *open_session().client;
   drop_appends();

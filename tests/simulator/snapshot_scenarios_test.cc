@@ -20,7 +20,7 @@ class SnapshotScenario : public ScenarioTest {
   // Returns once follower, which needs a snapshot of several chunks, has received the first.
   void start_snapshot_transfer(SimulatedNode& follower, std::string_view value) {
     follower.stop_process(Failure::ProcessCrash);
-    for (const char* const field : {"first", "second", "third"}) {
+    for (const char* const field : {"first", "second", "third", "fourth"}) {
       write_value(field, value);
     }
     const auto chunk_count = count_messages<SnapshotChunk>(
@@ -118,20 +118,22 @@ TEST_F(SnapshotScenario, LightLoadGetsShorterCheckpointCycles) {
   start_cluster();
   const SimulatedNode& node = wait_for_leader();
   const TestSession session = open_session();
-  // Returns the share of cycle_bytes that is written between two later checkpoints.
+  // Returns the mean share of cycle_bytes that is written between two later checkpoints.
+  constexpr std::uint64_t cycle_count = 4;
   const auto measure_cycle = [&](Duration write_interval) {
     const std::string value(64 * kibibyte, 'x');
     const std::uint64_t first_count = node.get_counters().checkpoints;
     std::size_t byte_count = 0;
-    while (node.get_counters().checkpoints < first_count + 3) {
-      byte_count += node.get_counters().checkpoints == first_count + 2 ? value.size() : 0;
+    while (node.get_counters().checkpoints < first_count + 2 + cycle_count) {
+      byte_count += node.get_counters().checkpoints >= first_count + 2 ? value.size() : 0;
       EXPECT_TRUE(execute_request(session, make_set(Strong, "value", value)).is_ok());
       run_for(write_interval);
     }
-    return static_cast<double>(byte_count) / cycle_bytes;
+    return static_cast<double>(byte_count) / (cycle_count * cycle_bytes);
   };
   EXPECT_NEAR(measure_cycle(50ms), 0.375, 0.08);
-  EXPECT_NEAR(measure_cycle(0ms), 1, 0.15);
+  // A cycle must be long beside the tick that separates two checkpoints.
+  EXPECT_NEAR(measure_cycle(2ms), 1, 0.05);
 }
 
 TEST_F(SnapshotScenario, ConvergesAfterLeaderDiesDuringSnapshotTransfer) {
@@ -143,6 +145,27 @@ TEST_F(SnapshotScenario, ConvergesAfterLeaderDiesDuringSnapshotTransfer) {
   ASSERT_EQ(follower.get_counters().installed_snapshots, 0);
 
   EXPECT_EQ(read_value("third"), "value");
+}
+
+TEST_F(SnapshotScenario, DeletesGenerationOfInterruptedTransferAndNeverReusesIt) {
+  use_tiny_storage();
+  start_cluster();
+  SimulatedNode& follower = *get_followers().front();
+  const FilterId last_chunk = filter_messages<SnapshotChunk>(
+      FilterAction::Drop,
+      [](const Envelope&, const SnapshotChunk& chunk) { return !chunk.metadata.empty(); });
+  start_snapshot_transfer(follower, "value");
+  run_for(100ms);
+  const std::uint32_t generation = follower.get_state(first_shard).get_next_generation();
+  const std::string prefix = get_generation_prefix(first_shard, generation);
+  ASSERT_FALSE(follower.get_storage().list_keys(prefix).empty());
+  follower.stop_process(Failure::PowerLoss);
+  get_network().remove_filter(last_chunk);
+  follower.start_process();
+  cluster_->check_convergence(20s);
+
+  EXPECT_GT(follower.get_state(first_shard).get_generation(), generation);
+  EXPECT_TRUE(follower.get_storage().list_keys(prefix).empty());
 }
 
 TEST_F(SnapshotScenario, SendsSeveralSnapshotChunksPerRoundTripAndResendsLostOnes) {
@@ -271,6 +294,53 @@ TEST_F(SnapshotScenario, CompletesSnapshotTransferThatOutlastsRetainedLog) {
   }
 
   EXPECT_GT(follower.get_counters().installed_snapshots, 0);
+}
+
+TEST_F(SnapshotScenario, ReadsSnapshotWhileStoreWritesCheckpoint) {
+  use_tiny_storage();
+  options_.settings.snapshot_bytes_per_second = 20 * kibibyte;
+  start_cluster();
+  SimulatedNode& follower = *get_followers().front();
+  for (int index = 100; index < 200; ++index) {
+    write_value(std::to_string(index), std::string(kibibyte, 'x'));
+  }
+  start_snapshot_transfer(follower, "value");
+  run_for(200ms);
+  SimulatedNode& leader = wait_for_leader();
+  leader.get_storage().set_extra_latency(DiskOperation::StoreWrite, 10s);
+  ASSERT_TRUE(execute_request(open_session(), make_set(Strong, "199", "new")).is_ok());
+  run_for(500ms);  // The sender requests a checkpoint of it.
+  ASSERT_EQ(leader.get_node().get_worker().get_cache_account().dirty_bytes, 0);
+
+  const auto chunk_count = count_messages<SnapshotChunk>(
+      [](const Envelope&, const SnapshotChunk& chunk) { return chunk.shard == first_shard; });
+  run_for(6s);
+  EXPECT_GT(*chunk_count, 50);
+  leader.get_storage().set_extra_latency(DiskOperation::StoreWrite, 0s);
+  run_for(30s);
+  EXPECT_EQ(follower.get_counters().installed_snapshots, 1);
+  EXPECT_EQ(follower.get_raft_state(first_shard).get_condition(), CellCondition::Intact);
+}
+
+TEST_F(SnapshotScenario, SnapshotHasCellsOfBatchThatPrecedesIt) {
+  use_tiny_storage();
+  options_.settings.checkpoint_batch_bytes = 64 * kibibyte;
+  start_cluster();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  SimulatedNode& leader = wait_for_leader();
+  followers[0]->stop_process(Failure::ProcessCrash);
+  write_value("owner", "player");
+  run_for(500ms);
+  leader.get_storage().set_extra_latency(DiskOperation::StoreWrite, 3s);
+  leader.request_checkpoint();
+  followers[0]->start_process();
+  run_for(1s);
+  followers[1]->stop_process(Failure::ProcessCrash);  // The transfer becomes urgent, and starts.
+  wait_until("the snapshot is installed",
+             [&] { return followers[0]->get_state(first_shard).get_generation() > 0; });
+
+  const CellCache& cache = followers[0]->get_state(first_shard).get_cache();
+  EXPECT_EQ(followers[0]->get_storage().list_keys(cache.get_generation_prefix()).size(), 1);
 }
 
 TEST_F(SnapshotScenario, StartsSnapshotTransferWhileWritesOutrunEveryCheckpoint) {

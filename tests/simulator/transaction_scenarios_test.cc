@@ -12,13 +12,14 @@ using enum Consistency;
 
 constexpr std::uint32_t trade_shard_count = 3;
 
-// The client dies at the given one of the requests that it sends for a trade with two participants:
-// 2 prepares and the decider's part with 4 witness copies each, 2 decisions and the discard.
+// The client dies at the given one of the requests that it sends for a trade: 3 parts with 4
+// witness copies each, and then 2 decisions and a discard with a decider, or 3 of both without one.
 constexpr int trade_request_count = 18;
+constexpr int parallel_trade_request_count = 21;
 constexpr int no_leader_crash = -1;
 
 class ClientCrashScenario : public ScenarioTest,
-                            public testing::WithParamInterface<std::tuple<int, int>> {
+                            public testing::WithParamInterface<std::tuple<bool, int, int>> {
  protected:
   [[nodiscard]] bool has_no_lock() const {
     for (std::uint32_t shard = 0; shard < trade_shard_count; ++shard) {
@@ -33,7 +34,7 @@ class ClientCrashScenario : public ScenarioTest,
 };
 
 TEST_P(ClientCrashScenario, AppliesAllOrNothingAndFreesLocks) {
-  const auto [delivered_count, crashing_shard] = GetParam();
+  const auto [has_decider, delivered_count, crashing_shard] = GetParam();
   options_.shard_count = trade_shard_count;
   start_cluster();
   const TestSession session = open_session();
@@ -43,7 +44,7 @@ TEST_P(ClientCrashScenario, AppliesAllOrNothingAndFreesLocks) {
         return envelope.source == &session.get_host() && ++*request_count > limit;
       });
   const auto prepare_count = count_requests(RequestKind::Prepare);
-  Request trade;
+  Request trade = Request().set_decider(has_decider ? get_key() : "");
   for (std::uint32_t shard = 0; shard < trade_shard_count; ++shard) {
     trade.set_field(get_key(ShardId{shard}), "item", "traded");
   }
@@ -52,7 +53,7 @@ TEST_P(ClientCrashScenario, AppliesAllOrNothingAndFreesLocks) {
              [&, limit = delivered_count] { return *request_count > limit; });
   run_for(3ms);
   session.client->crash_process(Failure::ProcessCrash);
-  ASSERT_EQ(has_no_lock(), *prepare_count == 0 || delivered_count == trade_request_count - 1);
+  ASSERT_EQ(has_no_lock(), *prepare_count == 0 || delivered_count >= (has_decider ? 17 : 18));
   if (crashing_shard != no_leader_crash) {
     wait_for_leader(static_cast<ShardId>(crashing_shard)).stop_process(Failure::ProcessCrash);
   }
@@ -66,8 +67,13 @@ TEST_P(ClientCrashScenario, AppliesAllOrNothingAndFreesLocks) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EachStep, ClientCrashScenario,
-                         testing::Combine(testing::Range(1, trade_request_count),
+                         testing::Combine(testing::Values(true),
+                                          testing::Range(1, trade_request_count),
                                           testing::Values(no_leader_crash, 0, 1)));
+INSTANTIATE_TEST_SUITE_P(EachParallelStep, ClientCrashScenario,
+                         testing::Combine(testing::Values(false),
+                                          testing::Range(1, parallel_trade_request_count),
+                                          testing::Values(no_leader_crash, 0, 2)));
 
 class PendingEntryScenario : public ScenarioTest {
  protected:
@@ -121,18 +127,29 @@ TEST_F(PendingEntryScenario, KeepsWriteThatFollowsPendingExpiry) {
   expect_later_write_to_survive(writer, first_shard);
 }
 
-using LockScenario = ScenarioTest;
+// The parameter says whether the first shard is the decider, or the transaction is parallel.
+class LockScenario : public ScenarioTest, public testing::WithParamInterface<bool> {
+ protected:
+  [[nodiscard]] std::string get_decider() const { return GetParam() ? get_key() : ""; }
+  [[nodiscard]] Request make_first_part() const {
+    return make_claim("trader").set_decider(get_decider());
+  }
+};
 
-TEST_F(LockScenario, KeepsResultWhileParticipantHoldsLock) {
+INSTANTIATE_TEST_SUITE_P(EachForm, LockScenario, testing::Bool());
+
+TEST_P(LockScenario, KeepsResultWhileParticipantHoldsLock) {
   options_.shard_count = 2;
   start_cluster();
   const TestSession trader = open_session();
-  filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+  filter_messages<ClientRequest>(FilterAction::Drop, [](const Envelope&, const auto& request) {
+    return request.kind == RequestKind::CommitTransaction && request.shard == second_shard;
+  });
   filter_requests(FilterAction::Drop, RequestKind::Cancel);
   const auto confirmation_count = count_requests(RequestKind::ConfirmRelease);
-  ASSERT_TRUE(execute_request(
-                  trader, make_claim("trader").set_field(get_key(second_shard), "item", "traded"))
-                  .is_ok());
+  ASSERT_TRUE(
+      execute_request(trader, make_first_part().set_field(get_key(second_shard), "item", "traded"))
+          .is_ok());
   ASSERT_TRUE(execute_request(trader, make_set(Strong, "watermark", "passed")).is_ok());
   run_for(10s);
   ASSERT_GT(*confirmation_count, 0);
@@ -141,7 +158,7 @@ TEST_F(LockScenario, KeepsResultWhileParticipantHoldsLock) {
   EXPECT_EQ(read_value("item", second_shard), "traded");
 }
 
-TEST_F(LockScenario, KeepsResultWhilePrepareIsUncommitted) {
+TEST_P(LockScenario, KeepsResultWhilePrepareIsUncommitted) {
   options_.shard_count = 2;
   start_cluster();
   const TestSession trader = open_session();
@@ -151,9 +168,9 @@ TEST_F(LockScenario, KeepsResultWhilePrepareIsUncommitted) {
   const auto confirmation_count = count_requests(RequestKind::ConfirmRelease);
   restrict_elections(nullptr);
   drop_appends(second_shard);
-  ASSERT_TRUE(execute_request(
-                  trader, make_claim("trader").set_field(get_key(second_shard), "item", "traded"))
-                  .is_ok());
+  ASSERT_TRUE(
+      execute_request(trader, make_first_part().set_field(get_key(second_shard), "item", "traded"))
+          .is_ok());
   ASSERT_TRUE(execute_request(trader, make_set(Strong, "watermark", "passed")).is_ok());
   get_network().reset_connections(trader.get_host(), leader.get_host());
   run_for(6s);
@@ -167,15 +184,15 @@ TEST_F(LockScenario, KeepsResultWhilePrepareIsUncommitted) {
   EXPECT_EQ(wait_for_leader(second_shard).get_counters().replayed_writes, 1);
 }
 
-TEST_F(LockScenario, HoldsCausalReadWhoseDependencyFollowsUncommittedPrepare) {
+TEST_P(LockScenario, HoldsCausalReadWhoseDependencyFollowsUncommittedPrepare) {
   options_.shard_count = 2;
   start_cluster();
   const TestSession trader = open_session();
   filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
   drop_appends(second_shard);
-  ASSERT_TRUE(execute_request(
-                  trader, make_claim("trader").set_field(get_key(second_shard), "item", "traded"))
-                  .is_ok());
+  ASSERT_TRUE(
+      execute_request(trader, make_first_part().set_field(get_key(second_shard), "item", "traded"))
+          .is_ok());
   ASSERT_TRUE(execute_request(trader, make_set(Causal, "other", "later", second_shard)).is_ok());
   const PendingReply reply = submit_request(trader, make_get(Causal, "item", second_shard));
   run_for(20ms);
@@ -185,7 +202,7 @@ TEST_F(LockScenario, HoldsCausalReadWhoseDependencyFollowsUncommittedPrepare) {
   EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "traded");
 }
 
-TEST_F(LockScenario, StoresNoLargeResultOfReadOnlyTransactionAndRepeatsItAfterLostReply) {
+TEST_P(LockScenario, StoresNoLargeResultOfReadOnlyTransactionAndRepeatsItAfterLostReply) {
   options_.shard_count = 2;
   start_cluster();
   const std::string value(64 * kibibyte, 'x');
@@ -194,7 +211,7 @@ TEST_F(LockScenario, StoresNoLargeResultOfReadOnlyTransactionAndRepeatsItAfterLo
   const TestSession session = open_session();
   Request request;
   request.get_field(get_key(first_shard), "save").get_field(get_key(second_shard), "save");
-  // The first shard is the decider, and the second a participant.
+  request.set_decider(get_decider());
   for (const ShardId shard : {first_shard, second_shard}) {
     const auto prepare_count =
         count_messages<ClientRequest>([ids = std::make_shared<std::set<RequestId>>()](
@@ -223,7 +240,7 @@ TEST_F(LockScenario, StoresNoLargeResultOfReadOnlyTransactionAndRepeatsItAfterLo
   }
 }
 
-TEST_F(LockScenario, ExpiresLockedRecordOnlyAfterDecision) {
+TEST_P(LockScenario, ExpiresLockedRecordOnlyAfterDecision) {
   options_.shard_count = 2;
   start_cluster();
   const TestSession trader = open_session();
@@ -233,8 +250,7 @@ TEST_F(LockScenario, ExpiresLockedRecordOnlyAfterDecision) {
       execute_request(trader, Request().increment_field(key, "coins", 5).set_expiry(key, 100ms))
           .is_ok());
   const FilterId filter = filter_requests(FilterAction::Stall, RequestKind::CommitTransaction);
-  ASSERT_TRUE(
-      execute_request(trader, make_claim("trader").increment_field(key, "coins", 1)).is_ok());
+  ASSERT_TRUE(execute_request(trader, make_first_part().increment_field(key, "coins", 1)).is_ok());
   run_for(150ms);
   const PendingReply reply = submit_request(reader, make_get(Strong, "unlocked", second_shard));
   run_for(150ms);

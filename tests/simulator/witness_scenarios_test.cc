@@ -11,6 +11,7 @@ TEST_F(WitnessScenario, RecoversAcknowledgedWriteThatNoFollowerLogged) {
   start_cluster();
   ASSERT_TRUE(complete_unlogged_write(make_set(Strong, "owner", "player:42")).is_ok());
   wait_for_leader().stop_process(Failure::PowerLoss);
+  run_for(1ms);  // The filter drops the Appends that are in flight.
   get_network().end_faults();
 
   EXPECT_EQ(read_value("owner"), "player:42");

@@ -2,8 +2,10 @@
 
 #include <fstream>
 #include <map>
+#include <set>
 
 #include "store/posix/store_opening.h"
+#include "store/tables/store_reads.h"
 #include "tests/storage/store_support.h"
 
 namespace tandemkv {
@@ -34,6 +36,18 @@ class CompactionTest : public testing::Test, protected TableStoreDriver {
       }
       write_pairs(pairs);
     }
+  }
+
+  [[nodiscard]] std::set<std::filesystem::path> list_tables(const StoreSnapshot& snapshot) const {
+    std::set<std::filesystem::path> tables;
+    for (const auto& group : static_cast<const TableSnapshot&>(snapshot).groups) {
+      for (const auto& run : group->runs) {
+        for (const Slice& slice : run->slices) {
+          tables.insert(options.directory / get_file_name(slice.file, table_extension));
+        }
+      }
+    }
+    return tables;
   }
 
   void expect_model() {
@@ -84,15 +98,29 @@ TEST_F(CompactionTest, ReclaimsDeletionsOnceSnapshotIsReleased) {
 
 TEST_F(CompactionTest, SnapshotKeepsOnlyItsRange) {
   write_all_keys();
-  std::shared_ptr<const StoreSnapshot> snapshot;
-  store->open_snapshot(get_range(1), [&](auto opened) { snapshot = std::move(opened); });
+  std::shared_ptr<const StoreSnapshot> snapshot = open_snapshot(get_range(1));
   const Pairs expected_pairs = scan_pairs(get_range(1), mebibyte);
+  // The size of these files depends on how far a merge has come, so the test compares their names.
+  const std::set<std::filesystem::path> expected_tables = list_tables(*snapshot);
+  for (const std::uint32_t shard : {0, 2, 3}) {
+    for (const std::filesystem::path& table : list_tables(*open_snapshot(get_range(shard)))) {
+      EXPECT_FALSE(expected_tables.contains(table)) << table << " has keys of shard " << shard;
+    }
+  }
+  std::uint64_t table_bytes = 0;
+  for (const std::filesystem::path& table : expected_tables) {
+    table_bytes += file_size(table);
+  }
   write_pairs({}, {get_range(0), get_range(1), get_range(2), get_range(3)});
-  wait_until([&] { return count_store_bytes() < data_bytes * 27 / 100; });
+  wait_until([&] { return std::ranges::equal(list_files(".table"), expected_tables); });
+  wait_until([&] { return count_store_bytes() < table_bytes + data_bytes / 100; });
   EXPECT_TRUE(scan_pairs(get_range(1), mebibyte, snapshot) == expected_pairs);
+  EXPECT_GE(count_store_bytes(), data_bytes / 4);
+  snapshot.reset();
+  wait_until([&] { return list_files(".table").empty(); });
 }
 
-TEST_F(CompactionTest, MergesBoundTableCountAndLeaveLargeValuesInPlace) {
+TEST_F(CompactionTest, MergesBoundTableCountAndLeaveLargeTableInPlace) {
   Pairs saves;
   for (std::size_t index = 0; index < 64; ++index) {
     saves.emplace_back(get_key(4 * index) + "save", make_random_bytes(random_, value_bytes));
@@ -100,8 +128,7 @@ TEST_F(CompactionTest, MergesBoundTableCountAndLeaveLargeValuesInPlace) {
   write_pairs(saves);
   model_.insert(saves.begin(), saves.end());
   const std::vector<std::filesystem::path> first_tables = list_files(".table");
-  const std::vector<std::filesystem::path> value_files = list_files(".values");
-  ASSERT_EQ(value_files.size(), 1);
+  ASSERT_EQ(first_tables.size(), 1);
 
   for (int batch = 0; batch < 100; ++batch) {
     Pairs pairs;
@@ -110,10 +137,10 @@ TEST_F(CompactionTest, MergesBoundTableCountAndLeaveLargeValuesInPlace) {
       pairs.emplace_back(key, model_[key] = make_random_bytes(random_, 100));
     }
     write_pairs(pairs);
-    EXPECT_LE(list_files(".table").size(), max_table_count + 1);  // One is a merge's output.
+    // A tier at full pressure, the large table, a merge's output, and the batch that waited for it.
+    EXPECT_LE(list_files(".table").size(), 2 * min_tier_run_count + 3);
   }
-  EXPECT_FALSE(exists(first_tables.at(0)));
-  EXPECT_EQ(list_files(".values"), value_files);
+  EXPECT_TRUE(exists(first_tables.at(0)));
   expect_model();
 }
 
@@ -150,12 +177,12 @@ TEST_F(CompactionTest, CollectsLargeValuesOfSmallBatchesAndCompressesThem) {
     write_pairs({{key, model_[key] = std::string(2 * value_bytes, static_cast<char>(index))}});
   }
   wait_until([&] { return count_store_bytes() < 100 * value_bytes / 2; });
-  EXPECT_LT(list_files(".values").size(), 25);
+  EXPECT_LT(list_files(".table").size(), 25);
   expect_model();
 }
 
-// One shard outgrows a partition, so its records and value files are shared by several.
-TEST_F(CompactionTest, MatchesModelWhilePartitionsSplitAndVanish) {
+// One shard outgrows a table, so its merges have several steps.
+TEST_F(CompactionTest, MatchesModelWhileMergesCutRunsAndKeyRangesVanish) {
   const auto draw_prefix = [&] { return make_record_prefix(std::to_string(random_() % 300)); };
   for (int step = 0; step < 120 && !HasFailure(); ++step) {
     SCOPED_TRACE("step=" + std::to_string(step));
@@ -192,7 +219,8 @@ TEST_F(CompactionTest, MatchesModelWhilePartitionsSplitAndVanish) {
   }
   expect_model();
   store.reset();
-  EXPECT_GT((*open_store_files(options))->catalog.get_partitions()->size(), 1);
+  EXPECT_GT((*open_store_files(options))->catalog.get_groups()->at(0)->runs.at(0)->slices.size(),
+            1);
 }
 
 }  // namespace

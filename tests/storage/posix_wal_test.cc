@@ -1,5 +1,6 @@
 #include "wal/posix/posix_wal.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <linux/filter.h>
@@ -54,6 +55,22 @@ class PosixWalTest : public testing::Test {
   std::string cursor_;
   std::uint64_t boot_count_ = 0;
 };
+
+TEST_F(PosixWalTest, RecoversBatchesWhoseFragmentsShareWrites) {
+  options_.segment_bytes = 8 * mebibyte;
+  restart_process();
+  std::vector<std::string> expected_payloads = {"first"};
+  for (const std::size_t byte_count : {9 * mebibyte, 2 * mebibyte + 1, std::size_t{100}}) {
+    std::string& payload = expected_payloads.emplace_back();
+    while (payload.size() < byte_count) {
+      payload += fmt::format("{:1000}", payload.size());
+    }
+    commit_payload(payload);
+  }
+  const RecoveredWal recovered = restart_process();
+  EXPECT_EQ(recovered.condition, WalCondition::Current);
+  EXPECT_TRUE(recovered.payloads == expected_payloads);
+}
 
 // Makes fallocate fail in this process, as it does on a file system without it.
 void disable_fallocate() {

@@ -14,18 +14,8 @@ using testing::IsEmpty;
 using testing::Pair;
 using Model = std::map<std::string, std::string>;
 
-class SimulatedStoreDriver : public StoreDriver {
- public:
-  void reopen_store() override {
-    storage_.lose_power();
-    store = storage_.open_store();
-  }
-
- private:
-  void run_events() override { tasks_.run_next_task(); }
-
-  TaskQueue tasks_;
-  SimulatedStorage storage_{{.schedule = tasks_.get_schedule_function()}};
+struct SimulatedTablesDriver : SimulatedStoreDriver {
+  SimulatedTablesDriver() : SimulatedStoreDriver(/*has_table_store=*/true) {}
 };
 
 Pairs get_model_range(const Model& model, const KeyRange& range) {
@@ -50,7 +40,7 @@ class RecordStoreTest : public testing::Test {
   Driver driver;
 };
 
-using Drivers = testing::Types<SimulatedStoreDriver, TableStoreDriver>;
+using Drivers = testing::Types<SimulatedStoreDriver, SimulatedTablesDriver, TableStoreDriver>;
 TYPED_TEST_SUITE(RecordStoreTest, Drivers);
 
 TYPED_TEST(RecordStoreTest, ReturnsBufferOfWrittenBatch) {
@@ -68,6 +58,26 @@ TYPED_TEST(RecordStoreTest, ReturnsBufferOfWrittenBatch) {
 
   EXPECT_EQ(static_cast<const void*>(returned_data), data);
   EXPECT_EQ(this->driver.store->read_value(key), "value");
+}
+
+TYPED_TEST(RecordStoreTest, WritesPartsOfCompletedBatchInOrder) {
+  const std::string prefix = make_record_prefix("record");
+  StoreBatch batch = make_batch({{prefix + "0", "old"}, {prefix + "kept", "old"}});
+  batch.complete_pairs = [&prefix, part = 0](ByteBuffer& pairs) mutable {
+    EXPECT_EQ(pairs.is_empty(), part > 0);
+    const std::string name = std::to_string(part);
+    encode_fields(pairs, StorePair{prefix + name, "new"}, StorePair{prefix + "last", name});
+    return ++part == 3;
+  };
+  bool is_durable = false;
+  this->driver.store->write_batch(std::move(batch), [&] { is_durable = true; });
+  this->driver.wait_until([&] { return is_durable; });
+  this->driver.reopen_store();
+
+  EXPECT_THAT(
+      this->driver.load_pairs(prefix),
+      ElementsAre(Pair(prefix + "0", "new"), Pair(prefix + "1", "new"), Pair(prefix + "2", "new"),
+                  Pair(prefix + "kept", "old"), Pair(prefix + "last", "2")));
 }
 
 TYPED_TEST(RecordStoreTest, MatchesReferenceModelAcrossRestarts) {

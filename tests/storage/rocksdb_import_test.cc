@@ -3,7 +3,14 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <rocksdb/db.h>
+#include <sys/resource.h>
 
+#include <csignal>
+#include <map>
+
+#include "common/files.h"
+#include "store/posix/store_opening.h"
+#include "store/tables/store_directory.h"
 #include "tests/storage/store_support.h"
 #include "tests/support/file_damage.h"
 
@@ -89,15 +96,64 @@ TEST_F(RocksdbImportTest, CopiesLiveKeysOnceAndKeepsOldReleaseFromStarting) {
 }
 
 TEST_F(RocksdbImportTest, InterruptedImportStartsAgain) {
+  // The tables of shard 2 exceed the limit, after those of the metadata and shard 0 are complete.
+  const auto convert_until_killed = [&] {
+    const rlimit file_size_limit{128 * kibibyte, 128 * kibibyte};
+    setrlimit(RLIMIT_FSIZE, &file_size_limit);
+    std::signal(SIGXFSZ, [](int /*signal*/) { _exit(3); });
+    std::ignore = open_store_files(options);  // ThreadSanitizer permits no thread after this fork.
+  };
+  for (int start = 0; start < 2; ++start) {
+    EXPECT_EXIT(convert_until_killed(), testing::ExitedWithCode(3), "");
+    EXPECT_FALSE(list_files(table_extension).empty());
+  }
+  reopen_store();
+  expect_first_shard();
+  EXPECT_TRUE(scan_pairs(get_range(2), mebibyte) == pairs_);
+}
+
+TEST_F(RocksdbImportTest, RefusesOldFilesInConvertedStoreWithoutChange) {
   const fs::path original = directory.get_path() / "original";
   copy(options.directory, original);
   reopen_store();
-  write_pairs({{make_record_prefix("partial"), "1"}});
-  store.reset();
-  remove(options.directory / "CURRENT");
-  copy(original, options.directory);
+  write_pairs({pairs_.front() = {pairs_.front().first, "new"}});
+  const auto read_files = [&] {
+    std::map<fs::path, std::string> contents;
+    for (const auto& entry : fs::recursive_directory_iterator(directory.get_path())) {
+      contents[entry.path()] =
+          entry.is_regular_file() ? *read_file(entry.path(), 8 * mebibyte) : "";
+    }
+    return contents;
+  };
+  for (const fs::path& restored_path : {original / "CURRENT", original}) {
+    store.reset();
+    remove(options.directory / "CURRENT");
+    copy(restored_path, options.directory);
+    const auto expected_files = read_files();
+    EXPECT_THAT(open_store().get_status().message, HasSubstr("has both the file CURRENT"));
+    EXPECT_TRUE(read_files() == expected_files);
+
+    remove(options.directory / "CURRENT");
+    reopen_store();
+    EXPECT_TRUE(scan_pairs(get_range(2), mebibyte) == pairs_);
+  }
+}
+
+TEST_F(RocksdbImportTest, AppliesRangeDeletionOfFullyCompactedDatabase) {
+  {
+    rocksdb::DB* handle = nullptr;
+    ASSERT_TRUE(rocksdb::DB::Open(get_old_options(), options.directory, &handle).ok());
+    const std::unique_ptr<rocksdb::DB> database(handle);
+    // The snapshot makes the compaction keep both the deleted keys and the range tombstone.
+    const rocksdb::ManagedSnapshot snapshot(handle);
+    const KeyRange range = get_range(2);
+    ASSERT_TRUE(
+        database->DeleteRange({}, database->DefaultColumnFamily(), range.begin, range.end).ok());
+    ASSERT_TRUE(database->CompactRange({}, nullptr, nullptr).ok());
+  }
   reopen_store();
   expect_first_shard();
+  EXPECT_EQ(scan_pairs(get_range(2), mebibyte).size(), 0U);
 }
 
 // A default iterator of RocksDB 7.8 skips the rest of the run here, without an error.

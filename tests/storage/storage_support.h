@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <functional>
 #include <map>
 #include <random>
@@ -46,8 +48,9 @@ class TaskQueue {
 
 inline std::string make_random_bytes(std::mt19937_64& random, std::size_t byte_count) {
   std::string bytes(byte_count, '\0');
-  for (char& byte : bytes) {
-    byte = static_cast<char>(random());
+  for (std::size_t offset = 0; offset < byte_count; offset += sizeof(std::uint64_t)) {
+    const std::uint64_t word = random();
+    std::memcpy(&bytes[offset], &word, std::min(sizeof word, byte_count - offset));
   }
   return bytes;
 }

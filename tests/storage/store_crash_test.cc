@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -73,9 +72,8 @@ class SyncRecorder {
     const std::lock_guard lock(mutex_);
     state_.entries.clear();
     for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
-      if (entry.is_regular_file()) {
-        const ino_t inode = state_.entries[entry.path().filename()] = open_file(entry.path());
-        state_.files[inode].contents = *read_file(entry.path(), 64 * mebibyte);
+      if (std::error_code error; entry.is_regular_file(error)) {
+        record_file(entry.path());
       }
     }
     std::erase_if(state_.files, [&](const auto& file) {
@@ -103,6 +101,15 @@ class SyncRecorder {
   }
 
  private:
+  // The store's other thread may rename or remove the file meanwhile.
+  void record_file(const fs::path& path) {
+    if (const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC)); file.is_open()) {
+      const fs::path stable_path = fmt::format("/proc/self/fd/{}", file.get_number());
+      const ino_t inode = state_.entries[path.filename()] = open_file(stable_path);
+      state_.files[inode].contents = *read_file(stable_path, 64 * mebibyte);
+    }
+  }
+
   // The file stays open, so that no other gets its inode.
   ino_t open_file(const fs::path& path) {
     FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -144,14 +151,12 @@ void write_after_power_loss(const DiskState& state, const fs::path& directory,
 class StoreCrashTest : public testing::Test {
  protected:
   StoreCrashTest() {
-    spdlog::set_level(spdlog::level::err);  // Most starts warn of a torn catalog.
     driver_.options.can_set_aside_corrupt_store = false;
     survivor_.options.can_set_aside_corrupt_store = false;
   }
   ~StoreCrashTest() override {
     driver_.store.reset();
     active_recorder = nullptr;
-    spdlog::set_level(old_log_level_);
   }
 
   // As after a crash of the process, which leaves the unsynced writes to the kernel.
@@ -173,10 +178,11 @@ class StoreCrashTest : public testing::Test {
   }
 
   Model read_after_power_loss(const DiskState& state) {
-    survivor_.store.reset();
     write_after_power_loss(state, survivor_.options.directory, random_);
     survivor_.reopen_store();
-    return read_model(survivor_);
+    Model model = read_model(survivor_);
+    survivor_.store.reset();  // Its merges must not sync while the recorder is replaced.
+    return model;
   }
 
   // A fifth of the pairs are deletions, and a fifth have max_value_bytes.
@@ -202,7 +208,7 @@ class StoreCrashTest : public testing::Test {
     driver_.write_pairs(pairs, deleted_ranges);
   }
 
-  const spdlog::level::level_enum old_log_level_ = spdlog::get_level();
+  const ScopedErrorLog error_log_;
   std::mt19937_64 random_{1};
   std::uint32_t generation_ = 1;
   std::optional<SyncRecorder> recorder_;
@@ -213,12 +219,10 @@ class StoreCrashTest : public testing::Test {
 TEST_F(StoreCrashTest, PowerLossKeepsAcknowledgedBatchesAndAllOrNothingOfTheNext) {
   restart_store({});
   Model model;
-  bool has_had_value_file = false;
   for (int step = 0; step < 30; ++step) {
     SCOPED_TRACE("step=" + std::to_string(step));
     const Model old_model = model;
-    write_random_batch(model, 40 * kibibyte);
-    has_had_value_file |= !driver_.list_files(".values").empty();
+    write_random_batch(model, StoreSizes().max_block_bytes);
     const std::vector<DiskState> states = recorder_->take_states();
     ASSERT_TRUE(read_after_power_loss(recorder_->get_state()) == model);
     ASSERT_FALSE(states.empty());
@@ -227,7 +231,6 @@ TEST_F(StoreCrashTest, PowerLossKeepsAcknowledgedBatchesAndAllOrNothingOfTheNext
       ASSERT_TRUE(recovered == old_model || recovered == model);
     }
   }
-  EXPECT_TRUE(has_had_value_file);
 }
 
 TEST_F(StoreCrashTest, PowerLossDuringTheStartAfterAProcessCrashKeepsAcknowledgedBatches) {

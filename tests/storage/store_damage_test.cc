@@ -1,4 +1,4 @@
-// Damage to the table files and value files of the record store.
+// Damage to the table files of the record store.
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -24,7 +24,8 @@ KeyRange get_range(std::uint32_t shard, std::uint32_t generation = 1) {
   return get_prefix_range(get_generation_prefix(ShardId{shard}, generation));
 }
 
-// Each shard has two tables and a value file, of which every byte but the padding is live.
+// Each shard has two tables, of which every byte but the padding is live. The second has values
+// beside its blocks.
 class StoreDamageTest : public testing::Test, protected TableStoreDriver {
  protected:
   StoreDamageTest() {
@@ -35,7 +36,8 @@ class StoreDamageTest : public testing::Test, protected TableStoreDriver {
     Pairs saves;
     for (int index = 0; index < record_count * int{shard_count}; ++index) {
       saves.emplace_back(get_record_prefix(index / record_count, index % record_count) + "save",
-                         make_random_bytes(random_, 20 * kibibyte));
+                         make_random_bytes(random_, index % 4 == 0 ? StoreSizes().max_block_bytes
+                                                                   : 20 * kibibyte));
     }
     write_to_model(saves);
     store.reset();
@@ -116,8 +118,6 @@ class StoreDamageTest : public testing::Test, protected TableStoreDriver {
 TEST_F(StoreDamageTest, FlippedBitInAnyBlockFailsReadsOfExactlyOneShard) {
   std::vector<fs::path> paths = list_files(".table");
   paths.erase(paths.begin() + shard_count);  // The metadata.
-  ASSERT_EQ(list_files(".values").size(), shard_count);
-  paths.push_back(list_files(".values")[1]);
   for (const fs::path& path : paths) {
     for (const std::uint64_t offset : list_offsets(path)) {
       SCOPED_TRACE(path.native() + " offset=" + std::to_string(offset));
@@ -144,14 +144,23 @@ TEST_F(StoreDamageTest, FlippedBitInOneCopyOfMetadataChangesNoResult) {
 }
 
 TEST_F(StoreDamageTest, MissingTruncatedOrExchangedFileCostsOnlyItsShard) {
-  remove(list_files(".table").at(0));
+  const std::vector<fs::path> tables = list_files(".table");
+  const auto save_tables = std::span(tables).last(shard_count);
+  remove(tables.at(0));
   reopen_store();
   EXPECT_THAT(find_damaged_shards(), ElementsAre(0));
-  resize_file(list_files(".values").at(1), 50000);
+  resize_file(save_tables[1], 50000);
   EXPECT_THAT(find_damaged_shards(), ElementsAre(0, 1));
-  copy_file(list_files(".values").at(0), list_files(".values").at(2),
-            fs::copy_options::overwrite_existing);
+  copy_file(save_tables[0], save_tables[2], fs::copy_options::overwrite_existing);
   EXPECT_THAT(find_damaged_shards(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(StoreDamageTest, ScanOfSnapshotFindsDamageOfCachedIndex) {
+  reopen_store();
+  ASSERT_THAT(find_damaged_shards(), IsEmpty());
+  const fs::path table = list_files(".table").at(0);
+  flip_bit(table, read_file(table, mebibyte)->find_last_not_of('\0'));
+  EXPECT_FALSE(try_scan(get_range(0), SIZE_MAX, open_snapshot(get_range(0))).is_ok());
 }
 
 TEST_F(StoreDamageTest, ReadErrorCountsAsDamage) {
@@ -187,9 +196,8 @@ TEST_F(StoreDamageTest, MergeReportsDamageDropsNothingAndContinuesWithNewerTable
   EXPECT_THAT(find_damaged_shards(), IsEmpty());
 }
 
-TEST_F(StoreDamageTest, CollectionOfValueFileDoesNotHideItsDamage) {
-  const fs::path values = list_files(".values").at(0);
-  flip_bit(values, 0);
+TEST_F(StoreDamageTest, MergeDoesNotHideDamageOfLargeValue) {
+  flip_bit(list_files(".table").at(shard_count + 1), 0);
   reopen_store();
   bool is_reported = false;
   store->damage_handler = [&](std::string_view, const Status&) { is_reported = true; };

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <thread>
 
 #include "common/files.h"
 #include "common/keys.h"
@@ -128,12 +129,12 @@ TEST_F(TableStoreTest, BatchWithTornCatalogEditIsAbsentAndLeavesNoFile) {
 }
 
 TEST_F(TableStoreTest, RefusesLaterFormatVersionWithoutSettingItAside) {
-  const std::string payload = encode_to_string(2U);
+  const std::string payload = encode_to_string(3U);
   ByteBuffer record;
   Encoder(record).visit_fixed(hash_bytes(payload));
   encode_fields(record, payload);
   std::ofstream(find_file("catalog.0")) << record.get_view();
-  EXPECT_THAT(open_store().get_status().message, HasSubstr("has format version 2"));
+  EXPECT_THAT(open_store().get_status().message, HasSubstr("has format version 3"));
   EXPECT_FALSE(exists(get_set_aside_path()));
 }
 
@@ -161,6 +162,48 @@ TEST_F(TableStoreDeathTest, FullDiskStopsProcessAndKeepsStore) {
   EXPECT_EQ(store->read_value("key"), "value");
 }
 
+TEST_F(TableStoreTest, LaterBatchEndsPacingAndPartsPrecedeTheirCallback) {
+  reopen_store();
+  StoreBatch batch{.write_duration = std::chrono::hours(1)};
+  const std::string value = make_random_bytes(random_, 2 * mebibyte);
+  batch.complete_pairs = [&, part = 0](ByteBuffer& pairs) mutable {
+    encode_fields(pairs, StorePair{prefix_ + std::to_string(++part), value});
+    return part == 3;
+  };
+  bool is_durable = false;
+  store->write_batch(std::move(batch), [&] {
+    is_durable = true;
+    for (const char* name : {"1", "2", "3"}) {
+      EXPECT_TRUE(store->read_value(prefix_ + name) == value) << name;
+    }
+  });
+  write_pairs({{prefix_, "later"}});
+  EXPECT_TRUE(is_durable);
+}
+
+TEST_F(TableStoreTest, SpreadsBatchUntilItIsAwaitedOrUrgent) {
+  reopen_store();
+  const std::string value = make_random_bytes(random_, 2 * mebibyte);
+  for (const bool is_awaited : {true, false}) {
+    const std::string key = prefix_ + (is_awaited ? "awaited" : "paced");
+    StoreBatch batch = make_batch({{key, value}});
+    batch.write_duration = std::chrono::hours(1);
+    bool is_durable = false;
+    store->write_batch(std::move(batch), [&] { is_durable = true; });
+    store->write_batch({.write_duration = Duration(1)}, [] {});
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    EXPECT_FALSE(store->read_value(key).has_value());
+
+    if (is_awaited) {
+      write_pairs({{prefix_, "later"}});
+    } else {
+      store->set_urgent(true);
+    }
+    wait_until([&] { return is_durable; });
+    EXPECT_TRUE(store->read_value(key) == value);
+  }
+}
+
 TEST_F(TableStoreTest, LockedStoreIsNeverSetAside) {
   reopen_store();
   overwrite_bytes("catalog.0", 10);
@@ -176,20 +219,6 @@ TEST_F(TableStoreTest, UnreadableFileIsNotCorruption) {
   create_symlink(table, table);
   EXPECT_THAT(open_store().get_status().message, HasSubstr("cannot open the record store"));
   EXPECT_FALSE(exists(get_set_aside_path()));
-}
-
-TEST_F(TableStoreTest, UnreadableValueFileIsNotCorruption) {
-  reopen_store();
-  Pairs pairs;
-  for (char name = 'a'; name <= 'z'; ++name) {
-    pairs.emplace_back(prefix_ + name, make_random_bytes(random_, 100 * kibibyte));
-  }
-  write_pairs(pairs);
-  store.reset();
-  const fs::path values = list_files(".values").at(0);
-  remove(values);
-  create_symlink(values, values);
-  EXPECT_THAT(open_store().get_status().message, HasSubstr("cannot open the record store"));
 }
 
 TEST_F(TableStoreTest, ReclaimsSpaceOfDeletedRange) {

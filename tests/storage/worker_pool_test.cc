@@ -36,11 +36,10 @@ TEST_P(WorkerPoolTest, StartsNoJobWhileResultsFillLimitAndCompletesAllJobs) {
   // The bound holds after any delay. This one lets a pool without the bound exceed it.
   std::this_thread::sleep_for(100ms);
   EXPECT_LE(started_count, max_result_bytes / result_bytes + thread_count);
-  const auto deadline = std::chrono::steady_clock::now() + 1min;
-  while (completed_count < job_count && std::chrono::steady_clock::now() < deadline) {
+  while (completed_count < job_count) {
     loop.run_iteration(100ms);
   }
-  EXPECT_EQ(completed_count, job_count);
+  EXPECT_EQ(started_count, job_count);
 }
 
 TEST(WorkerPoolSchedulingTest, ShortensSliceOfForegroundThreadsOnly) {

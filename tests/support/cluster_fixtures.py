@@ -1,5 +1,6 @@
 """Pytest fixtures that run real clusters through `tandemkv cluster start`."""
 
+import atexit
 import contextlib
 import os
 import pathlib
@@ -23,12 +24,17 @@ sys.path.insert(0, str(SOURCE_DIRECTORY / "clients" / "python"))
 
 
 def reserve_ports(port_count):
-    """Returns the first of port_count free ports, from a range that no C++ test uses."""
+    """Returns the first of port_count free ports, from a range that no C++ test uses.
+
+    No other test gets them until this process exits, even while their server is down.
+    """
     while True:
         first_port = random.SystemRandom().randrange(30100, 32700)
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as locks:
             for port in range(first_port, first_port + port_count):
+                locks.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0tandemkv-port-{port}")
                 socket.create_server(("127.0.0.1", port)).close()
+            atexit.register(locks.pop_all().close)
             return first_port
 
 

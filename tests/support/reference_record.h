@@ -85,10 +85,34 @@ inline bool apply_operation(const Operation& operation, ReferenceRecord& record,
     case ExpireAfter:
     case TrimList:
     case StoreOutcome:
+    case ScanKeys:
+    case GetVersion:
+    case RequireVersion:
+    case Preview:
     case GetSize:
     case CountPrefix:
     case GetExpiry:
     case GetTimeToLive:
+    case RequireType:
+    case RequireMember:
+    case RequireNoMember:
+    case AddMember:
+    case SetScore:
+    case RemoveMember:
+    case PushFront:
+    case PushBack:
+    case SetElement:
+    case RemoveElements:
+    case SetNextSequenceNumber:
+    case RemoveRange:
+    case PopRange:
+    case KeepRange:
+    case GetType:
+    case GetMember:
+    case GetRank:
+    case GetRange:
+    case CountRange:
+    case GetFieldRange:
       break;
   }
   return true;

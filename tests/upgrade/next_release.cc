@@ -17,7 +17,7 @@ namespace tandemkv {
 
 const char* get_version() { return "99.0.0"; }
 
-std::uint32_t get_feature_level() { return 2; }
+std::uint32_t get_feature_level() { return 3; }
 
 namespace {
 
@@ -26,7 +26,10 @@ std::map<int, std::string> partial_frames;  // By descriptor.
 
 // Returns the frames that bytes complete, each with the added field.
 std::string extend_frames(int descriptor, std::string_view bytes) {
-  const std::string added_field = encode_to_string(std::string_view("added field"));
+  // Optional fields that precede an added one must be present, and their defaults are zero bytes.
+  constexpr std::size_t max_optional_field_count = 4;
+  const std::string added_field = std::string(max_optional_field_count, '\0') +
+                                  encode_to_string(std::string_view("added field"));
   const std::lock_guard lock(partial_frames_mutex);
   const std::string input = partial_frames[descriptor].append(bytes);
   std::string_view rest = input;

@@ -1,7 +1,7 @@
 """Client for TandemKV. docs/client-api.md in the repository describes the semantics."""
 
-from .async_client import AsyncClient, AsyncSession
-from .blocking_client import Client, Session
+from .async_client import AsyncClient, AsyncSession, AsyncSubscription
+from .blocking_client import Client, Session, Subscription
 from .errors import (
     ConditionFailedError,
     ConflictError,
@@ -15,26 +15,38 @@ from .errors import (
     UnauthorizedError,
     UnavailableError,
 )
-from .reply import OperationResult, Reply
+from .notification import Change, ChangeKind, Notification, NotificationKind
+from .ranges import FieldType, Range, ScoreFlag
+from .reply import Item, OperationResult, Reply
 from .request import OperationKind, Request
 
 __all__ = [
     "AsyncClient",
     "AsyncSession",
+    "AsyncSubscription",
+    "Change",
+    "ChangeKind",
     "Client",
     "ConditionFailedError",
     "ConflictError",
     "DuplicateError",
+    "FieldType",
     "IndeterminateError",
     "InvalidArgumentError",
+    "Item",
     "LocalIoError",
+    "Notification",
+    "NotificationKind",
     "OperationKind",
     "OperationResult",
     "OverloadedError",
+    "Range",
     "Reply",
     "Request",
     "RolledBackError",
+    "ScoreFlag",
     "Session",
+    "Subscription",
     "TandemKVError",
     "UnauthorizedError",
     "UnavailableError",

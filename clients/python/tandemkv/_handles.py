@@ -1,13 +1,15 @@
 """Ownership of the C API's clients and sessions, common to the blocking and asyncio interfaces."""
 
+import math
 import os
 import weakref
 from collections.abc import Callable
 
 from . import _native
 from .errors import ERROR_CLASSES, InvalidArgumentError, RolledBackError, TandemKVError
+from .notification import Notification, consume_notification
 from .reply import Event, Reply
-from .request import Request, check_range, convert_timeout
+from .request import Request, check_range, convert_timeout, encode_bytes
 
 # A request, or a submitting function of the C API that takes a session's address and user_data.
 Call = Request | Callable[[int, int], object]
@@ -28,6 +30,12 @@ def _encode_text(name: str, text: str | os.PathLike[str]) -> bytes:
     if b"\0" in encoded_text:
         raise InvalidArgumentError(f"{name}={text!r} contains a zero byte")
     return encoded_text
+
+
+def _convert_to_microseconds(name: str, seconds: float) -> int:
+    if not 0 <= seconds < 1e12:
+        raise InvalidArgumentError(f"{name}={seconds}; expected a number of seconds from 0")
+    return math.ceil(round(seconds * 1e6, 6))
 
 
 def submit_call(session_address: int, call: Call, user_data: int) -> None:
@@ -63,12 +71,13 @@ class NativeHandle:
 
 
 class ClientHandle(NativeHandle):
-    """Opens a client. Timeouts are in seconds, and None selects the default of the C++ client.
+    """Opens a client. Times are in seconds, and None selects the default of the C++ client.
 
     config_path is the cluster's configuration file, or node addresses, as a list or separated by
     commas. With addresses, the constructor waits up to default_timeout for a node to answer.
     on_lost_writes(session_id, request_numbers) reports causal writes that a failover lost.
     on_resolved(session_id, outcome) reports the outcome of a request that was indeterminate.
+    on_warning(message) gets the warnings that otherwise go to standard error.
     """
 
     def __init__(self, config_path: str | os.PathLike[str] | list[str] | tuple[str, ...], *,
@@ -76,6 +85,10 @@ class ClientHandle(NativeHandle):
                  max_pending_request_count: int | None = None,
                  credentials_directory: str | os.PathLike[str] = "",
                  use_witnesses: bool = True,
+                 uses_reserved_connections: bool = False,
+                 batch_interval: float | None = None,
+                 slow_request_threshold: float | None = None,
+                 on_warning: Callable[[str], object] | None = None,
                  on_lost_writes: Callable[[int, list[int]], object] | None = None,
                  on_resolved: Callable[[int, Reply | TandemKVError], object] | None = None) -> None:
         if isinstance(config_path, (list, tuple)):
@@ -86,8 +99,14 @@ class ClientHandle(NativeHandle):
             else check_range("max_pending_request_count", max_pending_request_count, 1),
             _encode_text("credentials_directory", credentials_directory), not use_witnesses,
             on_lost_writes is not None or on_resolved is not None, defers_delivery=True)
-        super().__init__(_native.open_client(_encode_text("config_path", config_path), options),
-                         _native.free_client)
+        extended_options = _native.NativeExtendedOptions(
+            _convert_to_microseconds("slow_request_threshold", slow_request_threshold or 0),
+            0 if batch_interval is None
+            else _convert_to_microseconds("batch_interval", batch_interval) or -1,
+            on_warning is not None, uses_reserved_connections)
+        super().__init__(_native.open_client(_encode_text("config_path", config_path), options,
+                                             extended_options), _native.free_client)
+        self._on_warning = on_warning
         self._on_lost_writes = on_lost_writes
         self._on_resolved = on_resolved
         self._start_event_delivery()
@@ -105,6 +124,8 @@ class ClientHandle(NativeHandle):
             self._on_lost_writes(event.session_id, list(event.lost_writes))
         elif event.kind == _native.EVENT_RESOLVED and self._on_resolved is not None:
             self._on_resolved(event.session_id, event.outcome)
+        elif event.kind == _native.EVENT_WARNING and self._on_warning is not None:
+            self._on_warning(str(event.outcome))
 
 
 class SessionHandle(NativeHandle):
@@ -138,3 +159,38 @@ class SessionHandle(NativeHandle):
         if error.interrupted_by == error.request_number:
             _native.acknowledge_reply(self._address, interrupting_number)
         raise error
+
+
+class SubscriptionHandle(NativeHandle):
+    """The committed changes of one key. It ends when it is closed or garbage collected."""
+
+    def __init__(self, client: ClientHandle, key: str | bytes, user_data: int) -> None:
+        encoded_key = encode_bytes("key", key)
+        super().__init__(
+            _native.subscribe_key(client._get_address(), encoded_key, len(encoded_key), user_data),
+            _native.free_subscription)
+        self._client = client
+        self._is_closed = False
+        self._error: TandemKVError | None = None
+        self._taken_addresses: list[int] = []
+
+    def close(self) -> None:
+        """End the subscription, and any iteration over it."""
+        self._is_closed = True
+        _native.close_subscription(self._get_address())
+
+    def _take_address(self, timeout_ms: int) -> None:
+        # No Python code runs in between, so a pending signal cannot drop the address.
+        if not self._taken_addresses:
+            self._taken_addresses.extend(
+                filter(None, map(_native.take_notification, [self._get_address()], [timeout_ms])))
+
+    def _consume_address(self) -> Notification | None:
+        if self._taken_addresses:
+            outcome = consume_notification(self._taken_addresses.pop(0))
+            if isinstance(outcome, Notification):
+                return outcome
+            self._error = outcome
+        if self._error is not None:
+            raise self._error
+        return None

@@ -13,18 +13,28 @@ from typing import Any
 EVENT_REPLY = 0
 EVENT_LOST_WRITES = 1
 EVENT_RESOLVED = 2
+EVENT_WARNING = 3
+EVENT_NOTIFICATIONS = 4
 
 # Output structures are unpacked with struct, which is faster than reading ctypes attributes.
 BYTES_LAYOUT = struct.Struct("PN")
 FIELD_LAYOUT = struct.Struct("PNPNPN")
-RESULT_LAYOUT = struct.Struct("PNPNPN?0P")
+RESULT_LAYOUT = struct.Struct("PNPNPN?I0P")
+ITEM_LAYOUT = struct.Struct("PNdq")
 EVENT_LAYOUT = struct.Struct("BB??QQQPNPNNPNQ")
+CHANGE_LAYOUT = struct.Struct("BPNPNqd")
+NOTIFICATION_LAYOUT = struct.Struct("BBPNPNQPN")
 
 
 class NativeOptions(Structure):
     _fields_ = [("default_timeout_ms", c_int64), ("max_pending_request_count", c_size_t),
                 ("credentials_directory", c_char_p), ("skip_witnesses", c_bool),
                 ("report_outcomes", c_bool), ("defers_delivery", c_bool)]
+
+
+class NativeExtendedOptions(Structure):
+    _fields_ = [("slow_request_threshold_us", c_int64), ("batch_interval_us", c_int64),
+                ("report_warnings", c_bool), ("uses_reserved_connections", c_bool)]
 
 
 class NativeOperation(Structure):
@@ -56,7 +66,8 @@ def _bind_function(name: str, result_type: Any, *argument_types: Any, blocks: bo
 
 get_last_error_code = _bind_function("get_last_error_code", c_uint8)
 get_last_error_message = _bind_function("get_last_error_message", c_char_p)
-open_client = _bind_function("open_client", c_void_p, c_char_p, POINTER(NativeOptions), blocks=True)
+open_client = _bind_function("open_extended_client", c_void_p, c_char_p, POINTER(NativeOptions),
+                             POINTER(NativeExtendedOptions), blocks=True)
 close_client = _bind_function("close_client", None, c_void_p, blocks=True)
 free_client = _bind_function("free_client", None, c_void_p, blocks=True)
 format_metrics = _bind_function("format_metrics", c_char_p, c_void_p, blocks=True)
@@ -64,6 +75,7 @@ take_event = _bind_function("take_event", c_void_p, c_void_p, c_int64)
 take_matching_event = _bind_function(
     "take_matching_event", c_void_p, c_void_p, c_uint64, c_int64, blocks=True)
 get_event_descriptor = _bind_function("get_event_descriptor", c_int, c_void_p)
+get_items = _bind_function("get_items", c_void_p, c_void_p, c_size_t)
 free_event = _bind_function("free_event", None, c_void_p)
 open_session = _bind_function("open_session", c_void_p, c_void_p, c_char_p)
 get_session_id = _bind_function("get_session_id", c_uint64, c_void_p)
@@ -74,3 +86,8 @@ submit_request = _bind_function(
 submit_flush = _bind_function("submit_flush", c_uint64, c_void_p, c_uint64)
 submit_export = _bind_function("submit_export", c_uint64, c_void_p, c_uint64)
 acknowledge_reply = _bind_function("acknowledge_reply", None, c_void_p, c_uint64)
+subscribe_key = _bind_function("subscribe_key", c_void_p, c_void_p, c_char_p, c_size_t, c_uint64)
+take_notification = _bind_function("take_notification", c_void_p, c_void_p, c_int64, blocks=True)
+close_subscription = _bind_function("close_subscription", None, c_void_p)
+free_subscription = _bind_function("free_subscription", None, c_void_p)
+free_notification = _bind_function("free_notification", None, c_void_p)

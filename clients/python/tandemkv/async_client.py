@@ -1,15 +1,20 @@
 """The asyncio interface."""
 
 import asyncio
+import itertools
+import weakref
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any, Self
 
 from . import _native
-from ._handles import Call, ClientHandle, SessionHandle, submit_call
+from ._handles import Call, ClientHandle, SessionHandle, SubscriptionHandle, submit_call
 from .errors import OverloadedError, RolledBackError, TandemKVError, UnavailableError
+from .notification import Notification
 from .reply import Event, Reply, consume_event, get_token
 from .request import Request
+
+_subscription_ids = itertools.count(1)
 
 
 @dataclass(frozen=True, eq=False)
@@ -77,12 +82,57 @@ class AsyncSession(SessionHandle):
         return convert_reply(reply) if convert_reply else reply
 
 
+class AsyncSubscription(SubscriptionHandle):
+    """An asynchronous iterator over notifications. Cancelling a wait loses none."""
+
+    def __init__(self, client: "AsyncClient", key: str | bytes) -> None:
+        subscription_id = next(_subscription_ids)
+        super().__init__(client, key, subscription_id)
+        self._arrival = client._arrivals[subscription_id] = asyncio.Event()
+
+    def close(self) -> None:
+        """End the subscription, and any iteration over it."""
+        super().close()
+        self._arrival.set()
+
+    async def take_notification(self) -> Notification:
+        """Return the next notification. Raises TandemKVError once the subscription has ended."""
+        while True:
+            self._take_address(0)
+            if notification := self._consume_address():
+                return notification
+            self._arrival.clear()
+            await self._arrival.wait()
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Notification:
+        try:
+            if not self._is_closed:
+                return await self.take_notification()
+        except TandemKVError:
+            if not self._is_closed:
+                raise
+        raise StopAsyncIteration
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()
+
+
 class AsyncClient(ClientHandle):
     """A connection to a cluster, bound to the running event loop, which runs its callbacks."""
 
     def open_session(self, token: str | None = None) -> AsyncSession:
         """Begin a session, or continue the one that exported token."""
         return AsyncSession(self, token)
+
+    def subscribe_key(self, key: str | bytes) -> AsyncSubscription:
+        """Subscribe to the committed changes of a record."""
+        return AsyncSubscription(self, key)
 
     def close(self) -> None:
         """Fail unanswered and later requests, and close the connections."""
@@ -101,6 +151,7 @@ class AsyncClient(ClientHandle):
         self._loop = asyncio.get_running_loop()
         # By the id() of the future, which is the event's user_data.
         self._calls: dict[int, tuple[AsyncSession, asyncio.Future[Event]]] = {}
+        self._arrivals = weakref.WeakValueDictionary[int, asyncio.Event]()  # By user_data.
         self._is_closed = False
         self._loop.add_reader(_native.get_event_descriptor(self._address), self._deliver_events)
 
@@ -116,6 +167,10 @@ class AsyncClient(ClientHandle):
     def _deliver_events(self) -> None:
         while address := _native.take_event(self._address, 0):
             event = consume_event(address)
+            if event.kind == _native.EVENT_NOTIFICATIONS:
+                if arrival := self._arrivals.get(event.user_data):
+                    arrival.set()
+                continue
             if event.kind != _native.EVENT_REPLY:
                 self._loop.call_soon(self._report_outcome, event)
                 continue

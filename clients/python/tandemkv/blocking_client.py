@@ -2,19 +2,34 @@
 
 import itertools
 import logging
+import math
 import sys
 import threading
+import time
+from collections.abc import Callable
 from typing import Self
 
 from . import _native
-from ._handles import Call, ClientHandle, SessionHandle, submit_call
+from ._handles import Call, ClientHandle, SessionHandle, SubscriptionHandle, submit_call
+from .errors import TandemKVError
+from .notification import Notification
 from .reply import Event, Reply, consume_event, get_token
 from .request import Request
 
 # Python runs signal handlers only between native calls.
 _MAX_NATIVE_WAIT_MS = 50
-_OUTCOME_USER_DATA = 0  # Of the events for on_lost_writes and on_resolved.
+_CALLBACK_TIMEOUT_SECONDS = 2  # A callback may need a lock that the caller of close holds.
+_OUTCOME_USER_DATA = 0  # Of the events for the client's callbacks.
 _call_ids = itertools.count(1)
+
+
+def _run_native_wait(wait: Callable[[], None], timeout_ms: int) -> None:
+    monkey = sys.modules.get("gevent.monkey")
+    if timeout_ms and monkey and monkey.is_module_patched("threading"):
+        # Threads are greenlets, and a native wait in one would stop all of them.
+        sys.modules["gevent"].get_hub().threadpool.apply(wait)
+    else:
+        wait()
 
 
 class Session(SessionHandle):
@@ -59,6 +74,41 @@ class Session(SessionHandle):
         return self._deliver_reply(event)
 
 
+class Subscription(SubscriptionHandle):
+    """An iterator over notifications, which blocks without the GIL. Any thread may close it."""
+
+    def take_notification(self, timeout: float | None = None) -> Notification:
+        """Return the next notification. Raises TimeoutError after timeout seconds, and
+        TandemKVError once the subscription has ended."""
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
+        while True:
+            remaining_ms = (deadline - time.monotonic()) * 1000
+            timeout_ms = math.ceil(max(0, min(remaining_ms, _MAX_NATIVE_WAIT_MS)))
+            _run_native_wait(lambda: self._take_address(timeout_ms), timeout_ms)
+            if notification := self._consume_address():
+                return notification
+            if timeout_ms == 0:
+                raise TimeoutError(f"no notification arrived within timeout={timeout}")
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Notification:
+        try:
+            if not self._is_closed:
+                return self.take_notification()
+        except TandemKVError:
+            if not self._is_closed:
+                raise
+        raise StopIteration
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+
 class Client(ClientHandle):
     """A thread-safe connection to a cluster. Its callbacks run on a thread of their own."""
 
@@ -66,10 +116,17 @@ class Client(ClientHandle):
         """Begin a session, or continue the one that exported token."""
         return Session(self, token)
 
+    def subscribe_key(self, key: str | bytes) -> Subscription:
+        """Subscribe to the committed changes of a record."""
+        return Subscription(self, key, 0)
+
     def close(self) -> None:
-        """Fail unanswered and later requests, and close the connections."""
+        """Fail unanswered and later requests, close the connections, and await the callbacks."""
         _native.close_client(self._get_address())
         self._is_closed = True
+        # The last events may report lost writes, and the program's exit would end their thread.
+        if self._event_thread is not None and self._event_thread is not threading.current_thread():
+            self._event_thread.join(_CALLBACK_TIMEOUT_SECONDS)
 
     def __enter__(self) -> Self:
         return self
@@ -80,8 +137,11 @@ class Client(ClientHandle):
     def _start_event_delivery(self) -> None:
         self._is_closed = False
         self._taken_events: dict[int, int] = {}  # Addresses, by user_data.
-        if self._on_lost_writes is not None or self._on_resolved is not None:
-            threading.Thread(target=self._deliver_events, name="tandemkv", daemon=True).start()
+        self._event_thread: threading.Thread | None = None
+        if (self._on_lost_writes, self._on_resolved, self._on_warning) != (None, None, None):
+            self._event_thread = threading.Thread(target=self._deliver_events, name="tandemkv",
+                                                  daemon=True)
+            self._event_thread.start()
 
     def _take_event(self, user_data: int, timeout_ms: int) -> None:
         # A pending signal raises as soon as Python code runs, which would drop a returned address.
@@ -91,13 +151,7 @@ class Client(ClientHandle):
 
     def _wait_for_event(self, user_data: int,
                         timeout_ms: int = _MAX_NATIVE_WAIT_MS) -> Event | None:
-        monkey = sys.modules.get("gevent.monkey")
-        if timeout_ms and monkey and monkey.is_module_patched("threading"):
-            # Threads are greenlets, and a native wait in one would stop all of them.
-            sys.modules["gevent"].get_hub().threadpool.apply(
-                self._take_event, (user_data, timeout_ms))
-        else:
-            self._take_event(user_data, timeout_ms)
+        _run_native_wait(lambda: self._take_event(user_data, timeout_ms), timeout_ms)
         address = self._taken_events.pop(user_data, None)
         return consume_event(address) if address else None
 

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from ctypes import c_char, c_uint64
 from dataclasses import dataclass
 from types import MappingProxyType
-from typing import Any
+from typing import Any, NamedTuple
 
 from . import _native
 from .errors import ERROR_CLASSES, ConditionFailedError, RolledBackError, TandemKVError
@@ -16,6 +16,14 @@ _NO_FIELDS: Mapping[bytes, bytes] = MappingProxyType({})
 _view_memory: Any = (c_char * (2**31 - 1)).from_address
 
 
+class Item(NamedTuple):
+    """A member of a set or sorted set, or an element of a list."""
+
+    value: bytes
+    score: float
+    sequence_number: int
+
+
 @dataclass(slots=True)
 class OperationResult:
     """The result of one operation. A list field's value in fields is its list of elements."""
@@ -24,6 +32,7 @@ class OperationResult:
     elements: Sequence[bytes]
     fields: Mapping[bytes, bytes | Sequence[bytes]]
     is_skipped: bool
+    items: Sequence[Item] = ()
 
     def get_integer(self) -> int | None:
         """Return value as an integer, or None if it is absent. Raises ValueError for other text."""
@@ -48,7 +57,7 @@ class Event:
     session_id: int
     user_data: int
     lost_writes: Sequence[int]
-    outcome: Reply | TandemKVError
+    outcome: Reply | TandemKVError  # For a warning, an error with its message.
 
 
 def get_token(reply: Reply) -> str:
@@ -73,14 +82,23 @@ def _read_fields(address: int, count: int) -> dict[bytes, bytes | list[bytes]]:
         in _read_array(_native.FIELD_LAYOUT, address, count)}
 
 
-def _read_results(address: int, count: int) -> list[OperationResult]:
+def _read_items(event_address: int, result_index: int, count: int) -> list[Item]:
+    address = _native.get_items(event_address, result_index)
+    return [Item(_view_memory(value)[:size], score, sequence_number)
+            for value, size, score, sequence_number
+            in _read_array(_native.ITEM_LAYOUT, address, count)]
+
+
+def _read_results(event_address: int, address: int, count: int) -> list[OperationResult]:
     return [
         OperationResult(_view_memory(value)[:value_size] if value else None,
                         _read_elements(elements, element_count) if element_count else (),
                         _read_fields(fields, field_count) if field_count else _NO_FIELDS,
-                        is_skipped)
-        for value, value_size, elements, element_count, fields, field_count, is_skipped
-        in _read_array(_native.RESULT_LAYOUT, address, count)]
+                        is_skipped,
+                        _read_items(event_address, index, item_count) if item_count else ())
+        for index, (value, value_size, elements, element_count, fields, field_count, is_skipped,
+                    item_count)
+        in enumerate(_read_array(_native.RESULT_LAYOUT, address, count))]
 
 
 def consume_event(address: int) -> Event:
@@ -91,11 +109,12 @@ def consume_event(address: int) -> Event:
          interrupted_by
          ) = _native.EVENT_LAYOUT.unpack_from(_view_memory(address))
         lost_writes = (c_uint64 * lost_count).from_address(lost_address)[:] if lost_count else ()
-        if code == 0:
-            reply = Reply(request_number, _read_results(results, result_count), used_fast_path,
-                          is_repeat)
+        if code == 0 and kind != _native.EVENT_WARNING:
+            reply = Reply(request_number, _read_results(address, results, result_count),
+                          used_fast_path, is_repeat)
             return Event(kind, session_id, user_data, lost_writes, reply)
-        error = ERROR_CLASSES[code](_view_memory(message)[:message_size].decode(errors="replace"))
+        error = ERROR_CLASSES.get(code, TandemKVError)(
+            _view_memory(message)[:message_size].decode(errors="replace"))
         error.request_number = request_number
         error.is_repeat = is_repeat
         error.interrupted_by = interrupted_by

@@ -7,6 +7,7 @@ from typing import Any, Literal, Self
 
 from ._native import NativeIdempotencyKey, NativeOperation, NativeRequest
 from .errors import InvalidArgumentError
+from .ranges import FieldType, Range, ScoreFlag, encode_score
 
 # A str is encoded as UTF-8, and an int as its decimal text.
 Name = str | bytes
@@ -43,6 +44,27 @@ class OperationKind(IntEnum):
     COUNT_PREFIX = 36
     GET_EXPIRY = 37
     GET_TIME_TO_LIVE = 38
+    REQUIRE_TYPE = 64
+    REQUIRE_MEMBER = 65
+    REQUIRE_NO_MEMBER = 66
+    ADD_MEMBER = 72
+    SET_SCORE = 73
+    REMOVE_MEMBER = 74
+    PUSH_FRONT = 75
+    PUSH_BACK = 76
+    SET_ELEMENT = 77
+    REMOVE_ELEMENTS = 78
+    SET_NEXT_SEQUENCE_NUMBER = 79
+    REMOVE_RANGE = 80
+    POP_RANGE = 81
+    KEEP_RANGE = 82
+    GET_TYPE = 96
+    GET_MEMBER = 97
+    GET_RANK = 98
+    GET_RANGE = 99
+    COUNT_RANGE = 100
+    GET_FIELD_RANGE = 101
+    SCAN_KEYS = 119
 
 
 def encode_bytes(name: str, value: Value) -> bytes:
@@ -79,7 +101,7 @@ class Request:
     """Operations that run in order and take effect all together or not at all.
 
     Each builder method adds one operation and returns the request. timeout is in seconds, and
-    decider is a key on the shard that decides a transaction.
+    decider is a contended key, on whose shard a transaction takes no lock.
     """
 
     __slots__ = ("_operations", "_is_causal", "_timeout_ms", "_decider", "_idempotency_key")
@@ -188,6 +210,82 @@ class Request:
 
     def get_time_to_live(self, key: Name) -> Self:
         return self.add_operation(OperationKind.GET_TIME_TO_LIVE, key)
+
+    def scan_keys(self, key_prefix: Name = b"", cursor: bytes = b"", limit: int = 1000) -> Self:
+        """List keys. It must be the request's only operation.
+
+        The result's elements are up to limit keys, possibly none, and its value is the next
+        cursor, or None after the last key.
+        """
+        return self.add_operation(OperationKind.SCAN_KEYS, b"", key_prefix, cursor, limit)
+
+    def get_field_range(self, key: Name, field_prefix: Name, selection: Range = Range()) -> Self:
+        return self.add_operation(
+            OperationKind.GET_FIELD_RANGE, key, field_prefix, selection.encode_range())
+
+    def require_type(self, key: Name, field: Name, field_type: FieldType) -> Self:
+        return self.add_operation(OperationKind.REQUIRE_TYPE, key, field, integer=field_type)
+
+    def get_type(self, key: Name, field: Name) -> Self:
+        return self.add_operation(OperationKind.GET_TYPE, key, field)
+
+    def get_range(self, key: Name, field: Name, selection: Range = Range()) -> Self:
+        return self.add_operation(OperationKind.GET_RANGE, key, field, selection.encode_range())
+
+    def count_range(self, key: Name, field: Name, selection: Range = Range()) -> Self:
+        return self.add_operation(OperationKind.COUNT_RANGE, key, field, selection.encode_range())
+
+    def remove_range(self, key: Name, field: Name, selection: Range) -> Self:
+        return self.add_operation(OperationKind.REMOVE_RANGE, key, field, selection.encode_range())
+
+    def pop_range(self, key: Name, field: Name, selection: Range) -> Self:
+        return self.add_operation(OperationKind.POP_RANGE, key, field, selection.encode_range())
+
+    def keep_range(self, key: Name, field: Name, selection: Range) -> Self:
+        return self.add_operation(OperationKind.KEEP_RANGE, key, field, selection.encode_range())
+
+    def add_member(self, key: Name, field: Name, member: Value) -> Self:
+        return self.add_operation(OperationKind.ADD_MEMBER, key, field, member)
+
+    def require_member(self, key: Name, field: Name, member: Value) -> Self:
+        return self.add_operation(OperationKind.REQUIRE_MEMBER, key, field, member)
+
+    def require_no_member(self, key: Name, field: Name, member: Value) -> Self:
+        return self.add_operation(OperationKind.REQUIRE_NO_MEMBER, key, field, member)
+
+    def remove_member(self, key: Name, field: Name, member: Value) -> Self:
+        return self.add_operation(OperationKind.REMOVE_MEMBER, key, field, member)
+
+    def get_member(self, key: Name, field: Name, member: Value) -> Self:
+        return self.add_operation(OperationKind.GET_MEMBER, key, field, member)
+
+    def set_score(self, key: Name, field: Name, member: Value, score: float,
+                  flags: int = 0) -> Self:
+        """flags is a combination of ScoreFlag."""
+        return self.add_operation(OperationKind.SET_SCORE, key, field,
+                                  encode_score(score) + encode_bytes("member", member), flags)
+
+    def increment_score(self, key: Name, field: Name, member: Value, amount: float) -> Self:
+        return self.set_score(key, field, member, amount, ScoreFlag.INCREMENT)
+
+    def get_rank(self, key: Name, field: Name, member: Value, is_descending: bool = False) -> Self:
+        return self.add_operation(OperationKind.GET_RANK, key, field, member, int(is_descending))
+
+    def push_front(self, key: Name, field: Name, element: Value, capacity: int = 0) -> Self:
+        return self.add_operation(OperationKind.PUSH_FRONT, key, field, element, capacity)
+
+    def push_back(self, key: Name, field: Name, element: Value, capacity: int = 0) -> Self:
+        return self.add_operation(OperationKind.PUSH_BACK, key, field, element, capacity)
+
+    def set_element(self, key: Name, field: Name, index: int, element: Value) -> Self:
+        return self.add_operation(OperationKind.SET_ELEMENT, key, field, element, index)
+
+    def remove_elements(self, key: Name, field: Name, element: Value, max_count: int = 0) -> Self:
+        return self.add_operation(OperationKind.REMOVE_ELEMENTS, key, field, element, max_count)
+
+    def set_next_sequence_number(self, key: Name, field: Name, sequence_number: int) -> Self:
+        return self.add_operation(
+            OperationKind.SET_NEXT_SEQUENCE_NUMBER, key, field, integer=sequence_number)
 
     def _make_native_request(self) -> NativeRequest:
         count = len(self._operations)

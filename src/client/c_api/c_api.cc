@@ -7,15 +7,26 @@
 #include <utility>
 
 #include "client/c_api/event_queue.h"
+#include "client/c_api/notification_queue.h"
 #include "common/check.h"
 #include "tandemkv/client.h"
 #include "tandemkv/tandemkv.h"
+#include "wire/collection_arguments.h"
 
 struct TandemkvClient {
   std::shared_ptr<tandemkv::EventQueue> events;
   std::optional<tandemkv::Client> client;  // Empty once closed.
   std::mutex mutex;                        // Guards client.
   bool defers_delivery = false;
+  std::shared_ptr<std::atomic<std::size_t>> notification_bytes =
+      std::make_shared<std::atomic<std::size_t>>(0);
+};
+
+struct TandemkvSubscription {
+  tandemkv::NotificationQueue notifications;
+  std::string key;
+  std::atomic<bool> is_closed = false;
+  tandemkv::Subscription subscription;  // Destroyed first, since its callback uses notifications.
 };
 
 struct TandemkvSession {
@@ -35,7 +46,7 @@ std::nullptr_t record_error(Status status) {
 
 std::string_view to_view(TandemkvBytes bytes) { return {bytes.data, bytes.size}; }
 
-ClientOptions convert_options(const TandemkvOptions& input,
+ClientOptions convert_options(const TandemkvOptions& input, const TandemkvExtendedOptions& extended,
                               const std::shared_ptr<EventQueue>& events) {
   // The callbacks only queue events, which the program may take many frames later.
   ClientOptions options{.use_witnesses = !input.skip_witnesses, .defers_delivery = true};
@@ -47,6 +58,18 @@ ClientOptions convert_options(const TandemkvOptions& input,
   }
   if (input.credentials_directory != nullptr) {
     options.credentials_directory = input.credentials_directory;
+  }
+  options.slow_request_threshold = std::chrono::microseconds(extended.slow_request_threshold_us);
+  options.uses_reserved_connections = extended.uses_reserved_connections;
+  if (extended.batch_interval_us != 0) {
+    options.batch_interval =
+        std::chrono::microseconds(extended.batch_interval_us < 0 ? 0 : extended.batch_interval_us);
+  }
+  if (extended.report_warnings) {
+    options.on_warning = [events](std::string_view message) {
+      events->add_event(std::make_unique<OwnedEvent>(TANDEMKV_EVENT_WARNING, 0, 0,
+                                                     Reply{{.message = std::string(message)}}));
+    };
   }
   if (input.report_outcomes) {
     options.on_lost_writes = [events](SessionId session, const std::vector<RequestNumber>& lost) {
@@ -78,6 +101,18 @@ Request convert_request(const TandemkvRequest& input, const TandemkvIdempotencyK
   }
   request.set_decider(to_view(input.decider));
   return request;
+}
+
+std::optional<Range::Bound> convert_bound(const TandemkvBound* bound) {
+  if (bound == nullptr) {
+    return std::nullopt;
+  }
+  return Range::Bound{bound->integer, bound->score, std::string(to_view(bound->name)),
+                      bound->is_exclusive};
+}
+
+std::size_t copy_output(std::string_view bytes, char* buffer, std::size_t capacity) {
+  return bytes.size() <= capacity ? bytes.copy(buffer, capacity) : bytes.size();
 }
 
 Reply convert_token(const Result<std::string>& token) {
@@ -123,13 +158,20 @@ uint8_t tandemkv_get_last_error_code() { return static_cast<uint8_t>(last_error.
 const char* tandemkv_get_last_error_message() { return last_error.message.c_str(); }
 
 TandemkvClient* tandemkv_open_client(const char* config, const TandemkvOptions* options) {
+  return tandemkv_open_extended_client(config, options, nullptr);
+}
+
+TandemkvClient* tandemkv_open_extended_client(const char* config, const TandemkvOptions* options,
+                                              const TandemkvExtendedOptions* extended_options) {
   auto events = std::make_shared<EventQueue>();
   if (!events->has_descriptor()) {
     return record_error(
         make_error(ErrorCode::IoError, "cannot create an eventfd: {}", std::strerror(errno)));
   }
   const TandemkvOptions input = options != nullptr ? *options : TandemkvOptions{};
-  Result<Client> client = Client::open_cluster(config, convert_options(input, events));
+  const TandemkvExtendedOptions extended =
+      extended_options != nullptr ? *extended_options : TandemkvExtendedOptions{};
+  Result<Client> client = Client::open_cluster(config, convert_options(input, extended, events));
   if (!client.is_ok()) {
     return record_error(client.get_status());
   }
@@ -162,6 +204,27 @@ TandemkvEvent* tandemkv_take_matching_event(TandemkvClient* client, uint64_t use
 
 int tandemkv_get_event_descriptor(const TandemkvClient* client) {
   return client->events->activate_descriptor();
+}
+
+const TandemkvItem* tandemkv_get_items(const TandemkvEvent* event, size_t result_index) {
+  return static_cast<const tandemkv::OwnedEvent*>(event)->get_items(result_index);
+}
+
+size_t tandemkv_encode_range(const TandemkvRange* range, char* buffer, size_t capacity) {
+  using namespace tandemkv;
+  return copy_output(
+      encode_range({Range::Unit{range->unit}, convert_bound(range->minimum),
+                    convert_bound(range->maximum),
+                    range->is_descending ? Direction::Descending : Direction::Ascending,
+                    std::string(to_view(range->cursor)), range->offset,
+                    range->limit != 0 ? range->limit : Range::no_limit, range->deletes_empty_list}),
+      buffer, capacity);
+}
+
+size_t tandemkv_encode_scored_member(TandemkvBytes member, double score, char* buffer,
+                                     size_t capacity) {
+  using namespace tandemkv;
+  return copy_output(encode_score(score).append(to_view(member)), buffer, capacity);
 }
 
 void tandemkv_free_event(TandemkvEvent* event) { delete static_cast<OwnedEvent*>(event); }
@@ -226,4 +289,44 @@ TandemkvEvent* tandemkv_flush_writes(TandemkvSession* session) {
 
 TandemkvEvent* tandemkv_export_token(TandemkvSession* session) {
   return make_reply_event(*session, convert_token(session->session->export_token()));
+}
+
+TandemkvSubscription* tandemkv_subscribe_key(TandemkvClient* client, const char* key,
+                                             size_t key_size, uint64_t user_data) {
+  const std::lock_guard lock(client->mutex);
+  if (!client->client) {
+    return record_error({ErrorCode::Unavailable, "the client was closed"});
+  }
+  auto* const subscription = new TandemkvSubscription{NotificationQueue(client->notification_bytes),
+                                                      std::string(to_view({key, key_size}))};
+  subscription->subscription = client->client->subscribe_key(
+      subscription->key,
+      [subscription, events = client->events, user_data](const Notification& notification) {
+        if (subscription->notifications.add_notification(notification) && user_data != 0) {
+          events->add_event(
+              std::make_unique<OwnedEvent>(TANDEMKV_EVENT_NOTIFICATIONS, 0, user_data, Reply{}));
+        }
+      });
+  return subscription;
+}
+
+TandemkvNotification* tandemkv_take_notification(TandemkvSubscription* subscription,
+                                                 int64_t timeout_ms) {
+  return subscription->notifications.take_notification(timeout_ms).release();
+}
+
+void tandemkv_close_subscription(TandemkvSubscription* subscription) {
+  if (!subscription->is_closed.exchange(true)) {
+    subscription->subscription = {};
+    subscription->notifications.add_notification(
+        {.kind = NotificationKind::Failed,
+         .key = subscription->key,
+         .status = {ErrorCode::Unavailable, "the subscription was closed"}});
+  }
+}
+
+void tandemkv_free_subscription(TandemkvSubscription* subscription) { delete subscription; }
+
+void tandemkv_free_notification(TandemkvNotification* notification) {
+  delete static_cast<OwnedNotification*>(notification);
 }

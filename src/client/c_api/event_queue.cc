@@ -4,15 +4,9 @@
 
 #include <algorithm>
 #include <chrono>
-#include <limits>
 #include <utility>
 
 namespace tandemkv {
-namespace {
-
-TandemkvBytes view_bytes(const std::string& bytes) { return {bytes.data(), bytes.size()}; }
-
-}  // namespace
 
 OwnedEvent::OwnedEvent(TandemkvEventKind event_kind, SessionId session, std::uint64_t data,
                        Reply reply)
@@ -29,7 +23,11 @@ OwnedEvent::OwnedEvent(TandemkvEventKind event_kind, SessionId session, std::uin
         {result.value ? view_bytes(*result.value) : TandemkvBytes{}, view_elements(result.elements),
          result.elements.size(),
          fields.empty() ? nullptr : field_views_.emplace_back(std::move(fields)).data(),
-         result.fields.size(), result.is_skipped});
+         result.fields.size(), result.is_skipped, static_cast<std::uint32_t>(result.items.size())});
+    for (const CollectionItem& item : result.items) {
+      item_views_.resize(result_views_.size());
+      item_views_.back().push_back({view_bytes(item.value), item.score, item.sequence_number});
+    }
   }
   static_cast<TandemkvEvent&>(*this) = {.kind = static_cast<std::uint8_t>(event_kind),
                                         .code = static_cast<std::uint8_t>(reply_.status.code),
@@ -107,11 +105,7 @@ std::unique_ptr<OwnedEvent> EventQueue::take_event(std::optional<std::uint64_t> 
     poll_for_event(lock);
   }
   waiters_.push_back(&waiter);
-  if (timeout_ms < 0 || timeout_ms > std::numeric_limits<std::uint32_t>::max()) {
-    waiter.change.wait(lock, is_ready);
-  } else {
-    waiter.change.wait_for(lock, std::chrono::milliseconds(timeout_ms), is_ready);
-  }
+  wait_until(waiter.change, lock, timeout_ms, is_ready);
   std::erase(waiters_, &waiter);
   if (match == events_.end()) {
     return nullptr;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <condition_variable>
 #include <cstdint>
 #include <deque>
@@ -15,12 +16,28 @@
 
 namespace tandemkv {
 
+inline TandemkvBytes view_bytes(const std::string& bytes) { return {bytes.data(), bytes.size()}; }
+
+// A negative timeout_ms is unlimited.
+void wait_until(std::condition_variable& change, std::unique_lock<std::mutex>& lock,
+                std::int64_t timeout_ms, const auto& is_ready) {
+  if (timeout_ms < 0 || timeout_ms > UINT32_MAX) {
+    change.wait(lock, is_ready);
+  } else {
+    change.wait_for(lock, std::chrono::milliseconds(timeout_ms), is_ready);
+  }
+}
+
 // A TandemkvEvent together with the storage that it points to.
 class OwnedEvent : public TandemkvEvent {
  public:
   OwnedEvent(TandemkvEventKind event_kind, SessionId session, std::uint64_t data, Reply reply);
   OwnedEvent(const OwnedEvent&) = delete;
   OwnedEvent& operator=(const OwnedEvent&) = delete;
+
+  [[nodiscard]] const TandemkvItem* get_items(std::size_t result_index) const {
+    return result_index < item_views_.size() ? item_views_[result_index].data() : nullptr;
+  }
 
   // Set if taking the event delivers an interruption to this session (L2).
   std::weak_ptr<Session> interrupted_session;
@@ -33,6 +50,7 @@ class OwnedEvent : public TandemkvEvent {
   // The inner arrays keep their addresses when these grow.
   std::vector<std::vector<TandemkvField>> field_views_;
   std::vector<std::vector<TandemkvBytes>> element_views_;
+  std::vector<std::vector<TandemkvItem>> item_views_;  // By result, up to the last with items.
 };
 
 // Passes events from a client's I/O thread to its user. Thread-safe.

@@ -14,7 +14,7 @@ namespace tandemkv {
 namespace {
 
 // No timeout is shorter.
-constexpr std::chrono::microseconds max_batch_interval(1000);
+constexpr std::chrono::microseconds max_batch_interval(10000);
 
 // Calls submit with a callback, and returns the reply that the callback receives.
 Reply wait_for_callback(ClientRuntime& runtime, const auto& submit) {
@@ -122,7 +122,7 @@ void Session::acknowledge_reply(RequestNumber number) { runtime_->acknowledge_re
 Reply Session::execute_request(Request request) {
   return run_blocking_call(*runtime_, id_, [&](ReplyCallback callback) {
     runtime_->submit_request(id_, last_request_number_, std::move(request), std::move(callback),
-                             Delivery::Deferred);
+                             Delivery::Deferred, /*is_blocking=*/true);
   });
 }
 
@@ -190,13 +190,13 @@ Session Client::open_session() { return {runtime_, runtime_->allocate_session_id
 
 Result<Session> Client::import_session(std::string_view token) {
   const Result<SessionToken> decoded = decode_session_token(token);
-  const SessionId session = runtime_->allocate_session_id();
+  Session session = open_session();
   Status status =
-      decoded.is_ok() ? runtime_->import_token(session, *decoded) : decoded.get_status();
+      decoded.is_ok() ? runtime_->import_token(session.get_id(), *decoded) : decoded.get_status();
   if (!status.is_ok()) {
     return status;
   }
-  return Session(runtime_, session);
+  return session;
 }
 
 void Client::poll_events(std::chrono::microseconds timeout) { runtime_->poll_events(timeout); }

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/prctl.h>
 
+#include <algorithm>
 #include <future>
 
 #include "common/check.h"
@@ -13,6 +14,15 @@ namespace {
 
 // The longest wait for causal writes at the close. It covers a failover.
 constexpr Duration close_timeout = std::chrono::seconds(2);
+
+// One request of each of so many sessions takes a client milliseconds, so that even a program that
+// waits for every reply always has requests to submit.
+constexpr std::size_t min_independent_session_count = 2048;
+// An eighth of a frame at 30 Hz.
+constexpr Duration max_catch_up_duration = std::chrono::milliseconds(4);
+// A longer absence from poll_events is a frame of a game.
+constexpr Duration min_frame_duration = std::chrono::milliseconds(2);
+constexpr Duration max_frame_duration = std::chrono::milliseconds(100);
 
 // The host whose callbacks this thread is running, if any.
 thread_local const ClientHost* running_host = nullptr;
@@ -43,6 +53,7 @@ ClientRuntime::ClientRuntime(std::shared_ptr<ClientHost> host, ClientOptions opt
       callback_delivery_(options.defers_delivery ? Delivery::Deferred : Delivery::AtCallback),
       core_(std::make_unique<ClientCore>(host_->config, host_->placement, std::move(options),
                                          host_->loop, host_->transport, make_random_seed())) {
+  host_->cores.push_back(core_.get());
   core_timer_.callback = [this] { schedule_core(core_->run_pending_work()); };
   core_->set_wake_handler([this](Instant time) {
     schedule_core(time);
@@ -52,13 +63,10 @@ ClientRuntime::ClientRuntime(std::shared_ptr<ClientHost> host, ClientOptions opt
   });
   if (has_io_thread_) {
     core_->set_interruption_handler(std::bind_front(&ClientRuntime::deliver_interruption, this));
-    // Submissions and replies then wake the thread at most once per interval.
-    host_->loop.add_work_hook([this] {
-      host_->loop.set_iteration_interval(core_->get_batch_interval());
-      return Instant::max();
-    });
+    // Submissions then join the waiting batches without a wake-up each.
+    host_->loop.defer_wake_ups_while([this] { return host_->transport.has_waiting_batch(); });
     io_thread_ = std::thread([this] {
-      ::prctl(PR_SET_TIMERSLACK, 1);  // The default adds 50 microseconds to each batch_interval.
+      ::prctl(PR_SET_TIMERSLACK, 1);  // The default adds 50 microseconds to each batch.
       running_host = host_.get();
       host_->loop.run_until_stopped();
       close_core();
@@ -95,6 +103,7 @@ void ClientRuntime::run_command(Command& command) {
   if (command.task) {
     command.task();
   } else if (command.request) {
+    core_->record_submission(command.is_independent);
     core_->submit_request(command.session, command.number, std::move(*command.request),
                           std::move(command.callback), command.delivery);
   } else {
@@ -116,7 +125,7 @@ void ClientRuntime::run_posted_commands() {
 
 RequestNumber ClientRuntime::submit_request(SessionId session, RequestNumber& last_number,
                                             std::optional<Request> request, ReplyCallback callback,
-                                            Delivery delivery) {
+                                            Delivery delivery, bool is_blocking) {
   std::unique_lock lock = lock_state();
   const RequestNumber number = ++last_number;
   if (is_closed_) {
@@ -143,7 +152,8 @@ RequestNumber ClientRuntime::submit_request(SessionId session, RequestNumber& la
     });
     return number;
   }
-  post_command({session, number, std::move(request), std::move(callback), delivery});
+  post_command({session, number, std::move(request), std::move(callback), delivery,
+                !is_blocking && open_session_count_ >= min_independent_session_count});
   return number;
 }
 
@@ -168,6 +178,7 @@ void ClientRuntime::acknowledge_reply(SessionId session, RequestNumber number) {
 }
 
 void ClientRuntime::close_session(SessionId session) {
+  --open_session_count_;
   if (const std::unique_lock lock = lock_state(); !is_closed_) {
     run_on_loop([this, session] { core_->close_session(session); });
   }
@@ -183,6 +194,24 @@ Status ClientRuntime::import_token(SessionId session, const SessionToken& token)
     run_on_loop([this, session, token] { core_->import_token(token, session); });
   }
   return status;
+}
+
+SubscriptionId ClientRuntime::subscribe_key(std::string key, NotificationCallback callback) {
+  const SubscriptionId id = ++last_subscription_id_;
+  // Only a callback can subscribe while its Client is being destroyed.
+  if (const std::unique_lock lock = lock_state(); !is_closed_) {
+    run_on_loop([this, id, key = std::move(key), callback = std::move(callback)]() mutable {
+      core_->subscribe_key(id, std::move(key), std::move(callback));
+    });
+  }
+  return id;
+}
+
+void ClientRuntime::cancel_subscription(SubscriptionId id) {
+  // Without an I/O thread, a callback may cancel another subscription during close_core.
+  if (const std::unique_lock lock = lock_state(); has_io_thread_ ? !is_closed_ : core_ != nullptr) {
+    run_on_loop([this, id] { core_->cancel_subscription(id); });
+  }
 }
 
 std::string ClientRuntime::format_metrics() {
@@ -208,7 +237,28 @@ void ClientRuntime::poll_events(Duration timeout) {
   CHECK_INVARIANT(!has_io_thread_, "poll_events requires use_io_thread=false");
   CHECK_INVARIANT(running_host != host_.get(), "poll_events was called from a callback");
   const auto scope = override_value(running_host, host_.get());
-  host_->loop.run_iteration(timeout);
+  EventLoop& loop = host_->loop;
+  loop.update_time();
+  const Duration absence = loop.get_time() - std::min(host_->poll_return_time, loop.get_time());
+  if (absence > min_frame_duration) {
+    host_->frame_end_time = loop.get_time() + std::min(absence, max_frame_duration);
+  }
+  const Instant catch_up_end = loop.get_time() + std::min(absence / 8, max_catch_up_duration);
+  const bool is_in_frame = loop.get_time() < host_->frame_end_time;
+  loop.run_iteration(timeout);
+  // One iteration completes one request per session, which a game's frame may have submitted too.
+  while (is_in_frame) {
+    host_->transport.send_waiting_batches();
+    loop.update_time();
+    if (loop.get_time() >= catch_up_end ||
+        !(loop.is_backlogged() ||
+          std::ranges::any_of(host_->cores, &ClientCore::has_queued_request))) {
+      break;
+    }
+    loop.run_iteration(loop.is_backlogged() ? Duration::zero() : catch_up_end - loop.get_time());
+  }
+  loop.update_time();
+  host_->poll_return_time = loop.get_time();
 }
 
 void ClientRuntime::close_client() {
@@ -240,6 +290,7 @@ void ClientRuntime::close_core() {
   });
   core_->close_client_ids();
   core_timer_.unlink();
+  std::erase(host_->cores, core_.get());
   core_.reset();
 }
 

@@ -28,6 +28,9 @@ struct ClientHost {
   TimerQueue core_timers;                          // One timer per ClientCore that has work.
   EventLoop loop;
   TcpTransport transport;
+  Instant poll_return_time = Instant::max();
+  Instant frame_end_time;  // Until then, the program is expected to stay away from poll_events.
+  std::vector<const ClientCore*> cores;
 };
 
 // Runs one ClientCore on a host, from an I/O thread or from poll_events.
@@ -40,17 +43,23 @@ class ClientRuntime {
   [[nodiscard]] static bool is_in_callback();
   // Of the replies that go to the application's callbacks.
   [[nodiscard]] Delivery get_callback_delivery() const { return callback_delivery_; }
-  SessionId allocate_session_id() { return ++last_session_id_; }
+  SessionId allocate_session_id() {
+    ++open_session_count_;
+    return ++last_session_id_;
+  }
 
   // Numbers a request and passes it to the core. Without request, it is a flush.
   RequestNumber submit_request(SessionId session, RequestNumber& last_number,
                                std::optional<Request> request, ReplyCallback callback,
-                               Delivery delivery);
+                               Delivery delivery, bool is_blocking = false);
   void acknowledge_reply(SessionId session, RequestNumber number);
   void close_session(SessionId session);
   Status import_token(SessionId session, const SessionToken& token);
   // Callable only from the callback of a successful request.
   [[nodiscard]] SessionToken make_token() const { return core_->make_token(); }
+
+  SubscriptionId subscribe_key(std::string key, NotificationCallback callback);
+  void cancel_subscription(SubscriptionId id);
 
   std::string format_metrics();
   void poll_events(Duration timeout);
@@ -65,6 +74,7 @@ class ClientRuntime {
     std::optional<Request> request;
     ReplyCallback callback;
     Delivery delivery = Delivery::AtCallback;
+    bool is_independent = false;  // See ClientCore::record_submission.
     std::function<void()> task;
   };
 
@@ -86,6 +96,8 @@ class ClientRuntime {
   std::unique_ptr<ClientCore> core_;  // Used only on the loop's thread.
   QueuedTimer core_timer_;
   std::atomic<SessionId> last_session_id_ = 0;
+  std::atomic<SubscriptionId> last_subscription_id_ = 0;
+  std::atomic<std::size_t> open_session_count_ = 0;
   // With an I/O thread, guards the next four members and the sessions' request numbers.
   std::mutex mutex_;
   bool is_closed_ = false;

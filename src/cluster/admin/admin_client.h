@@ -43,6 +43,11 @@ class AdminClient final : private TransportHandler {
   // The nodes of the configuration and of add_address, which keeps a known address.
   [[nodiscard]] const std::map<NodeId, std::string>& get_addresses() const { return addresses_; }
   void add_address(NodeId node, const std::string& address) { addresses_.emplace(node, address); }
+  // Takes the addresses of other and the cluster that it has found, without a call to every node.
+  void adopt_cluster(const AdminClient& other) {
+    addresses_ = other.addresses_;
+    identity_ = other.identity_;
+  }
 
   // None if no node that answers has an id.
   ClusterId find_cluster_id(Duration timeout = default_admin_timeout);

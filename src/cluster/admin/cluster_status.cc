@@ -203,7 +203,11 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
     item.fitness = report->fitness;
     item.fitness_problem = report->fitness_problem;
     status.is_healthy &= !report->is_faulty;
+    item.load_problem = report->load_problem;
     item.disk_problem = report->disk_problem;
+    if (item.disk_problem.empty() && std::ranges::count(map.full_nodes, item.id) > 0) {
+      item.disk_problem = "the disk has no space for another replica";
+    }
     status.is_healthy &= !report->is_disk_full;
     status.hot_keys.insert(status.hot_keys.end(), report->hot_keys.begin(), report->hot_keys.end());
     for (const ReplicaReport& replica : report->replicas) {

@@ -29,8 +29,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MapNode, id, address, zone, host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evacuation, node, reason, successor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaMove, shard, source, target)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredSettings, version, assignments)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterMap, version, nodes, placement, evacuations, moves,
-                                   cluster_id, founding_disks, legacy_nodes, settings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterMap, version, nodes, placement, evacuations,
+                                                moves, cluster_id, founding_disks, legacy_nodes,
+                                                settings, full_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MapChange, kind, node, shard, new_node, members,
                                    allows_reduced_tolerance, cluster_id, assignments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IdentityReport, cluster_id, disk_id, placement_hash,

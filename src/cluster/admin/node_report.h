@@ -84,6 +84,7 @@ struct NodeReport {
   std::string fitness_problem;            // Why it avoids leaderships, or empty.
   bool is_faulty = false;                 // That cause has not ended.
   std::vector<NodeId> unreachable_peers;  // They cannot tell an operator themselves.
+  std::string load_problem;               // Empty unless its event loop is saturated.
   bool is_disk_full = false;
   std::string disk_problem;  // Empty while space is ample.
   ProcessReport process;
@@ -106,10 +107,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, term, leader, is_servin
                                    stored_indexes, followers, waiting_request_count, condition,
                                    scrub_time_ms, hash_conflict)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second, busy_us_per_second)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, legacy_nodes, process, map_version, replica_count,
-                                   leader_count, leaderless_count, pending_entry_count,
-                                   request_count, clock_problem, is_disk_full, disk_problem,
-                                   fitness, fitness_problem, is_faulty, unreachable_peers, hot_keys,
-                                   replicas)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, legacy_nodes, process, map_version,
+                                                replica_count, leader_count, leaderless_count,
+                                                pending_entry_count, request_count, clock_problem,
+                                                is_disk_full, disk_problem, fitness,
+                                                fitness_problem, is_faulty, load_problem,
+                                                unreachable_peers, hot_keys, replicas)
 
 }  // namespace tandemkv

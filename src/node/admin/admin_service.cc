@@ -1,5 +1,6 @@
 #include "node/admin/admin_service.h"
 
+#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -42,7 +43,9 @@ void throttle_replication(Node& node, const Json& arguments, const AdminResponde
 void transfer_leadership(Node& node, const Json& arguments, const AdminResponder& responder) {
   const NodeId target = arguments.at("target");
   if (RaftLeader* leader = find_leader(node, arguments, responder)) {
-    if (leader->transfer_leadership(target)) {
+    if (leader->can_transfer_to(target)) {
+      node.get_worker().get_balancer().request_transfer(*node.find_replica(arguments.at("shard")),
+                                                        target);
       responder.send_json();
     } else {
       responder.send_error(
@@ -109,6 +112,21 @@ void rebuild_replica(Node& node, const Json& arguments, const AdminResponder& re
   }
 }
 
+void read_changes(Node& node, const Json& arguments, const AdminResponder& responder) {
+  std::string bytes;
+  ChangeQuery query;
+  const Status status =
+      absl::Base64Unescape(arguments.at("query").get<std::string>(), &bytes) &&
+              decode_fields(bytes, query)
+          ? node.get_worker().get_history_reader().add_query(
+                std::move(query),
+                [responder](std::string_view page) { responder.send_bytes(page); })
+          : Status{ErrorCode::InvalidArgument, "query is not an encoded ChangeQuery"};
+  if (!status.is_ok()) {
+    responder.send_error(status);
+  }
+}
+
 bool needs_cluster(std::string_view command) {
   return command != "get_identity" && command != "create_cluster" && command != "process";
 }
@@ -120,6 +138,7 @@ AdminService::AdminService(Node& node)
   node.get_connections().set_admin_handlers(
       std::bind_front(&AdminService::handle_request, this),
       std::bind_front(&SnapshotService::handle_close, &snapshot_service_));
+  add_command("read_changes", std::bind_front(read_changes, std::ref(node)));
   add_command("create_cluster", std::bind_front(create_cluster, std::ref(node)));
   add_command("get_identity", [&node](const Json&, const AdminResponder& responder) {
     responder.send_json(node.get_identity().make_report());
@@ -151,7 +170,7 @@ AdminService::AdminService(Node& node)
 }
 
 Instant AdminService::run_pending_work() {
-  snapshot_service_.expire_snapshots();
+  snapshot_service_.run_timers();
   return map_controller_.run_pending_work();
 }
 

@@ -16,11 +16,12 @@ inline bool is_status_command(std::string_view command) {
   return absl::c_linear_search(names, command);
 }
 
-// A backup or scan repeats these many times. Its pause_writes, append_markers and release_snapshots
-// stand for them in the log.
+// A backup or export repeats these many times. Its pause_writes, append_markers and
+// release_snapshots stand for them in the log.
 inline bool is_logged_command(std::string_view command) {
-  constexpr std::array names = {"hash_snapshots", "list_snapshots", "prepare_snapshots",
-                                "read_cells", "read_transactions"};
+  constexpr std::array names = {"hash_snapshots", "list_snapshots",   "prepare_snapshots",
+                                "read_cells",     "read_changes",     "release_cells",
+                                "find_snapshots", "read_transactions"};
   return !is_status_command(command) && !absl::c_linear_search(names, command);
 }
 

@@ -1,7 +1,6 @@
 #include "node/admin/map_controller.h"
 
-#include <absl/algorithm/container.h>
-
+#include <algorithm>
 #include <utility>
 
 #include "common/cluster_id.h"
@@ -27,10 +26,22 @@ Instant MapController::run_pending_work() {
   std::vector<MapChange> reports = find_completed_moves();
   find_lost_nodes(reports);
   report_upgrade(reports);
+  report_space(reports);
   if (has_request_ || !node_.is_ready() || !node_.has_cluster() || node_.is_stopping()) {
     return next_check_time_;
   }
-  if (!reports.empty()) {
+  if (std::map<ShardId, Term> terms = find_unconfirmed_leaders(); !terms.empty()) {
+    has_request_ = true;
+    store_.refresh_map(Consistency::Strong, [this, terms = std::move(terms)](const Status& status) {
+      has_request_ = false;
+      for (const auto& [shard, term] : terms) {
+        if (RaftLeader* leader = node_.find_replica(shard)->get_raft_leader();
+            status.is_ok() && leader != nullptr && leader->get_term() == term) {
+          leader->confirm_placement();
+        }
+      }
+    });
+  } else if (!reports.empty()) {
     has_request_ = true;
     store_.change_map(std::move(reports), 1, [this](const Status&) { has_request_ = false; });
   } else if (now >= poll_time_ + get_poll_interval()) {
@@ -43,17 +54,21 @@ Instant MapController::run_pending_work() {
 
 Duration MapController::get_poll_interval() const {
   const ClusterMap& map = node_.get_cluster_map();
-  const auto is_outdated = [&](const Replica* replica) {
-    return !replica->get_raft_state().is_inactive() &&
-           !replica->get_raft_state().is_view_settled() &&
-           map.find_move(replica->get_shard()) == nullptr;
-  };
-  // A replica with an old map would undo a move if it became the leader.
-  if (absl::c_any_of(node_.get_replicas(), is_outdated)) {
-    return min_check_interval;
-  }
   return std::max<Duration>(map.moves.empty() ? idle_poll_interval : min_check_interval,
                             poll_interval_per_node * std::ssize(map.nodes));
+}
+
+std::map<ShardId, Term> MapController::find_unconfirmed_leaders() const {
+  std::map<ShardId, Term> terms;
+  for (const Replica* replica : node_.get_replicas()) {
+    if (const RaftLeader* leader = replica->get_raft_leader();
+        leader != nullptr && !leader->is_placement_current() &&
+        !replica->get_raft_state().has_pending_view() &&
+        !replica->get_raft_state().is_view_settled()) {
+      terms.emplace(replica->get_shard(), leader->get_term());
+    }
+  }
+  return terms;
 }
 
 std::vector<MapChange> MapController::find_completed_moves() const {
@@ -68,6 +83,23 @@ std::vector<MapChange> MapController::find_completed_moves() const {
     }
   }
   return reports;
+}
+
+// W4: a leader cancels a move that does not fit, and its target reports when it has more space.
+void MapController::report_space(std::vector<MapChange>& reports) const {
+  const ClusterMap& map = node_.get_cluster_map();
+  for (const ReplicaMove& move : map.moves) {
+    if (const Replica* replica = node_.find_replica(move.shard);
+        replica != nullptr && replica->get_leader() != nullptr &&
+        !replica->get_raft_state().get_last_view().has_voter(move.target) &&
+        replica->get_leader()->get_snapshot_transfers().lacks_space(move.target)) {
+      reports.push_back({MapChangeKind::ReportFull, move.target, move.shard});
+    }
+  }
+  if (std::ranges::count(map.full_nodes, node_.get_id()) > 0 &&
+      node_.get_worker().get_admission_control().has_space_for_move()) {
+    reports.push_back({MapChangeKind::ReportSpace, node_.get_id()});
+  }
 }
 
 // N5. Every legacy node proposes an id, and the first to commit wins.

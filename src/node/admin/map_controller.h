@@ -20,7 +20,10 @@ class MapController {
 
  private:
   [[nodiscard]] Duration get_poll_interval() const;
+  // V9: returns the terms of the leaders that need a current map to change their members.
+  [[nodiscard]] std::map<ShardId, Term> find_unconfirmed_leaders() const;
   [[nodiscard]] std::vector<MapChange> find_completed_moves() const;
+  void report_space(std::vector<MapChange>& reports) const;
   void report_upgrade(std::vector<MapChange>& reports) const;
   void find_lost_nodes(std::vector<MapChange>& reports);
 

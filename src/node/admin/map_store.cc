@@ -16,8 +16,10 @@ struct MapPart {
   std::string_view contents_field;
   std::string_view version_field;
 };
-constexpr MapPart layout_part{"layout", "version"};  // All but the nodes.
+constexpr MapPart layout_part{"layout", "version"};  // All but the other parts.
 constexpr MapPart nodes_part{"nodes", "nodes_version"};
+// Release 0.2 ignores other fields, but cannot decode a longer layout.
+constexpr MapPart full_nodes_part{"full_nodes", "version"};
 
 // The contents of layout_part. Each node keeps founding_disks from the map with which it joined.
 struct MapLayout {
@@ -33,7 +35,7 @@ struct MapLayout {
 
 void MapStore::refresh_map(Consistency consistency, Callback callback) {
   Request request(consistency);
-  for (const MapPart& part : {layout_part, nodes_part}) {
+  for (const MapPart& part : {layout_part, nodes_part, full_nodes_part}) {
     request.add_operation(
         {.kind = OperationKind::RequireAtLeast,
          .key = map_key,
@@ -45,10 +47,12 @@ void MapStore::refresh_map(Consistency consistency, Callback callback) {
   submit_request(std::move(request), [this, callback = std::move(callback)](const Reply& reply) {
     if (reply.is_ok() && reply.results[1].value) {
       const std::optional<std::string>& nodes = reply.results[3].value;
+      const std::optional<std::string>& full_nodes = reply.results[5].value;
       ClusterMap map = node_.get_cluster_map();
       MapLayout layout{map};
       CHECK_INVARIANT(decode_fields(*reply.results[1].value, layout) &&
-                          (!nodes || decode_fields(*nodes, map.nodes)),
+                          (!nodes || decode_fields(*nodes, map.nodes)) &&
+                          (!full_nodes || decode_fields(*full_nodes, map.full_nodes)),
                       "cannot decode the successor of cluster map version={}",
                       node_.get_cluster_map().version);
       node_.set_cluster_map(std::move(map));
@@ -92,6 +96,7 @@ void MapStore::write_changes(const std::vector<MapChange>& changes, const Callba
   };
   request.require_at_most(map_key, layout_part.version_field, version - 1);
   write_part(layout_part, MapLayout{map});
+  write_part(full_nodes_part, map.full_nodes);
   if (version == 1 || map.nodes != node_.get_cluster_map().nodes) {
     write_part(nodes_part, map.nodes);
   }

@@ -120,16 +120,17 @@ NodeReport build_node_report(const Node& node, bool is_summary) {
                                     replica->get_raft_state().get_commit_index();
     }
   }
+  const DiskLimiter& disk = node.get_worker().get_disk_limiter();
+  report.disk_problem = disk.describe_problem();
   // A node without replicas has no links with which to compare clocks.
   if (report.replica_count > 0) {
-    const DiskLimiter& disk = node.get_worker().get_disk_limiter();
     report.is_disk_full = disk.get_condition() >= DiskCondition::Full;
-    report.disk_problem = disk.describe_problem();
     report.clock_problem = node.get_cluster_clock().describe_problem();
   }
   const FitnessMonitor& monitor = node.get_fitness_monitor();
   report.fitness = fitness_names.at(to_integer(monitor.get_fitness()));
   report.fitness_problem = monitor.describe_problem();
+  report.load_problem = monitor.describe_saturation();
   report.is_faulty = is_faulty(monitor.get_fitness());
   report.unreachable_peers = node.get_links().list_unreachable_peers();
   if (!is_summary) {

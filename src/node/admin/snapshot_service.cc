@@ -1,6 +1,7 @@
 #include "node/admin/snapshot_service.h"
 
 #include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -13,21 +14,30 @@ namespace {
 
 constexpr Duration snapshot_lifetime = std::chrono::seconds(60);
 constexpr Duration max_pause = std::chrono::seconds(5);
+// W6: a read takes milliseconds. After this time, the command uses the other replicas.
+constexpr std::chrono::seconds read_timeout{5};
+// A read that has yielded for this long runs all the same, so that its command ends.
+constexpr Duration max_yield_time = std::chrono::seconds(2);
 constexpr std::size_t max_set_count = 16;
 constexpr std::size_t chunk_bytes = 256 * kibibyte;
+
+const DiskBudget& get_disk_budget(const Node& node) {
+  return node.get_worker().get_admission_control().get_disk_budget();
+}
 
 nlohmann::json describe_marker(ShardId shard, Position position) {
   return {{"shard", shard}, {"term", position.term}, {"index", position.index}};
 }
 
-nlohmann::json describe_hashes(const FrozenShard& frozen, const Result<ShardHashes>& hashes) {
+nlohmann::json describe_hashes(const Result<ShardHashes>& hashes) {
   if (!hashes.is_ok()) {
     return {{"error", hashes.get_status().message}};
   }
-  return {{"hash", fmt::format("{:016x}", hashes->state_hash)},
-          {"cell_hash", hashes->cell_hash},
-          {"transaction_hash", hash_bytes(encode_to_string(frozen.get_transactions()))},
-          {"is_intact", frozen.is_intact}};
+  return {{"hash", fmt::format("{:016x}", hashes->state_hash)}, {"cell_hash", hashes->cell_hash}};
+}
+
+std::string describe_read_timeout() {
+  return fmt::format("a disk read has not returned within {} s", read_timeout.count());
 }
 
 }  // namespace
@@ -36,9 +46,11 @@ SnapshotService::SnapshotService(Node& node, AdminHandlers& handlers) : node_(no
   // A marker that a replica meets later, while it catches up, has an expired label.
   const auto is_awaited = [this](ShardId, std::string_view label) { return sets_.contains(label); };
   const auto add_snapshot = [this](FrozenShard frozen) {
-    if (const auto set = sets_.find(frozen.label); set != sets_.end() && frozen.is_exact) {
+    if (const auto set = sets_.find(frozen.label);
+        set != sets_.end() && !set->second.is_revoked && frozen.is_exact) {
       const ShardId shard = frozen.shard;
-      set->second.snapshots.emplace(shard, Snapshot{std::move(frozen)});
+      const std::uint64_t hash = hash_bytes(encode_to_string(frozen.get_transactions()));
+      set->second.snapshots.emplace(shard, Snapshot{std::move(frozen), hash});
     }
   };
   node.get_worker().get_freezer().add_subscriber(is_awaited, add_snapshot);
@@ -46,27 +58,29 @@ SnapshotService::SnapshotService(Node& node, AdminHandlers& handlers) : node_(no
     handlers[name] = [this, handle](const nlohmann::json& arguments,
                                     const AdminResponder& responder) {
       const std::string label = arguments.at("label");
-      if (handle == &SnapshotService::prepare_snapshots && sets_.size() < max_set_count) {
-        sets_.try_emplace(
-            label, SnapshotSet{.initial_checkpoint_count = node_.get_counters().checkpoints});
+      if (handle == &SnapshotService::prepare_snapshots && !sets_.contains(label)) {
+        if (sets_.size() >= max_set_count) {
+          responder.send_error(make_error(
+              ErrorCode::Overloaded, "{} other backups, exports or comparisons are in progress",
+              max_set_count));
+          return;
+        }
+        sets_[label] = {.initial_checkpoint_count = node_.get_counters().checkpoints,
+                        .initial_disk_budget = get_disk_budget(node_)};
       }
-      const auto set = sets_.find(label);
-      if (set == sets_.end()) {
-        responder.send_error(
-            handle == &SnapshotService::prepare_snapshots
-                ? make_error(ErrorCode::Overloaded,
-                             "{} other backups, scans or comparisons are in progress",
-                             max_set_count)
-                : make_error(ErrorCode::Unavailable,
-                             "snapshot {} has ended, after a restart, a closed connection or {} s "
-                             "without use",
-                             quote_bytes(label), snapshot_lifetime / std::chrono::seconds(1)));
-        return;
+      if (SnapshotSet* const set = find_set(label, responder)) {
+        set->expiry_time = node_.get_time() + snapshot_lifetime;
+        if (handle != &SnapshotService::read_cells) {
+          set->connection = responder.get_connection();
+        }
+        (this->*handle)({label, *set, arguments, responder});
       }
-      set->second.expiry_time = node_.get_time() + snapshot_lifetime;
-      set->second.connection = responder.get_connection();
-      (this->*handle)({label, set->second, arguments, responder});
     };
+  };
+  handlers["find_snapshots"] = [this](const nlohmann::json& arguments,
+                                      const AdminResponder& responder) {
+    const SnapshotSet* const set = find_shared_set(arguments.at("name"));
+    responder.send_bytes(set != nullptr ? std::string_view(set->shared_cut) : "{}");
   };
   add_handler("prepare_snapshots", &SnapshotService::prepare_snapshots);
   add_handler("pause_writes", &SnapshotService::pause_writes);
@@ -75,15 +89,60 @@ SnapshotService::SnapshotService(Node& node, AdminHandlers& handlers) : node_(no
   add_handler("hash_snapshots", &SnapshotService::hash_snapshots);
   add_handler("read_transactions", &SnapshotService::read_transactions);
   add_handler("read_cells", &SnapshotService::read_cells);
+  add_handler("release_cells", &SnapshotService::release_cells);
+  add_handler("share_snapshots", &SnapshotService::share_snapshots);
   add_handler("release_snapshots", &SnapshotService::release_snapshots);
 }
 
-void SnapshotService::expire_snapshots() {
+SnapshotService::SnapshotSet* SnapshotService::find_set(const std::string& label,
+                                                        const AdminResponder& responder) {
+  const auto set = sets_.find(label);
+  if (set == sets_.end()) {
+    responder.send_error(make_error(
+        ErrorCode::Unavailable,
+        "snapshot {} has ended, after a restart, a closed connection or {} s without use",
+        quote_bytes(label), snapshot_lifetime / std::chrono::seconds(1)));
+  } else if (set->second.is_revoked) {
+    responder.send_error({ErrorCode::Unavailable,
+                          "the snapshot was released, since writes need the disk space of its "
+                          "files; read it faster, or add disk space"});
+  } else {
+    return &set->second;
+  }
+  return nullptr;
+}
+
+const SnapshotService::SnapshotSet* SnapshotService::find_shared_set(
+    const std::string& name) const {
+  const auto set = std::ranges::find_if(
+      sets_, [&](const auto& item) { return !name.empty() && item.second.shared_name == name; });
+  return set != sets_.end() ? &set->second : nullptr;
+}
+
+void SnapshotService::run_timers() {
+  if (running_read_ && node_.get_time() - running_read_->time > read_timeout) {
+    queued_reads_.push_front(std::move(*running_read_));
+    running_read_.reset();
+  }
+  start_reads();
   release_sets([&](const SnapshotSet& set) { return set.expiry_time < node_.get_time(); });
+  for (auto& [label, set] : sets_) {
+    if (!set.snapshots.empty() &&
+        get_disk_budget(node_).needs_pinned_space(set.initial_disk_budget)) {
+      spdlog::warn(
+          "node {} releases the snapshot of a backup or export, since its disk is almost full",
+          node_.get_id());
+      set.is_revoked = true;
+      set.hasher.reset();
+      set.snapshots.clear();
+    }
+  }
 }
 
 void SnapshotService::handle_close(ConnectionId connection) {
-  release_sets([&](const SnapshotSet& set) { return set.connection == connection; });
+  release_sets([&](const SnapshotSet& set) {
+    return set.connection == connection && set.shared_name.empty();
+  });
 }
 
 void SnapshotService::release_sets(const std::function<bool(const SnapshotSet&)>& is_released) {
@@ -154,15 +213,20 @@ void SnapshotService::list_snapshots(const Request& request) {
   nlohmann::json items = nlohmann::json::array();
   for (const auto& [shard, snapshot] : request.set.snapshots) {
     items.push_back(describe_marker(shard, snapshot.frozen.position));
+    items.back().update({{"transaction_hash", snapshot.transaction_hash},
+                         {"is_intact", snapshot.frozen.condition == CellCondition::Intact}});
     if (snapshot.hashes) {
-      items.back().update(describe_hashes(snapshot.frozen, *snapshot.hashes));
+      items.back().update(describe_hashes(*snapshot.hashes));
+    } else if (request.set.hasher &&
+               node_.get_time() - request.set.read_start_time > read_timeout) {
+      items.back()["error"] = describe_read_timeout();
     }
   }
   request.responder.send_json({{"snapshots", std::move(items)}});
 }
 
 void SnapshotService::hash_snapshots(const Request& request) {
-  if (!request.set.is_hashing) {
+  if (!request.set.hasher) {
     hash_next_snapshot(request.label);
   }
   list_snapshots(request);
@@ -172,56 +236,135 @@ void SnapshotService::hash_next_snapshot(const std::string& label) {
   SnapshotSet& set = sets_.at(label);
   const auto next = std::find_if(set.snapshots.begin(), set.snapshots.end(),
                                  [](const auto& item) { return !item.second.hashes; });
-  set.is_hashing = next != set.snapshots.end();
-  if (set.is_hashing) {
-    std::make_shared<ShardHasher>(node_.get_store(), next->second.frozen)
-        ->hash_all_chunks([this, label, shard = next->first](const Result<ShardHashes>& hashes) {
-          const auto found = sets_.find(label);
-          if (found != sets_.end() && found->second.snapshots.contains(shard)) {
-            found->second.snapshots.at(shard).hashes = hashes;
-            hash_next_snapshot(label);
-          }
-        });
+  set.hasher.reset();
+  if (next != set.snapshots.end()) {
+    set.hasher = std::make_shared<ShardHasher>(node_.get_store(), next->second.frozen);
+    hash_next_chunk(label, next->first);
   }
 }
 
-const FrozenShard* SnapshotService::find_frozen_shard(const Request& request) {
-  const ShardId shard = request.arguments.at("shard");
-  const auto found = request.set.snapshots.find(shard);
-  if (found == request.set.snapshots.end()) {
-    request.responder.send_error(
-        make_error(ErrorCode::Unavailable, "no snapshot of shard {}", shard));
+void SnapshotService::hash_next_chunk(const std::string& label, ShardId shard) {
+  SnapshotSet& set = sets_.at(label);
+  set.read_start_time = node_.get_time();
+  set.hasher->hash_next_chunk(
+      [this, label, shard, hasher = set.hasher](const Result<std::size_t>& result) {
+        const auto found = sets_.find(label);
+        if (found == sets_.end() || found->second.hasher != hasher) {
+          return;
+        }
+        if (result.is_ok() && !hasher->is_complete()) {
+          hash_next_chunk(label, shard);
+          return;
+        }
+        found->second.snapshots.at(shard).hashes =
+            result.is_ok() ? Result<ShardHashes>(hasher->get_hashes()) : result.get_status();
+        hash_next_snapshot(label);
+      });
+}
+
+const FrozenShard* SnapshotService::find_frozen_shard(const SnapshotSet& set, ShardId shard,
+                                                      const AdminResponder& responder) {
+  const auto found = set.snapshots.find(shard);
+  if (found == set.snapshots.end()) {
+    responder.send_error(make_error(ErrorCode::Unavailable, "no snapshot of shard {}", shard));
+    return nullptr;
+  }
+  if (found->second.frozen.condition == CellCondition::Diverged) {
+    responder.send_error(
+        make_error(ErrorCode::IoError, "the replica of shard {} awaits its rebuild", shard));
     return nullptr;
   }
   return &found->second.frozen;
 }
 
 void SnapshotService::read_transactions(const Request& request) {
-  if (const FrozenShard* frozen = find_frozen_shard(request)) {
+  if (const FrozenShard* frozen =
+          find_frozen_shard(request.set, request.arguments.at("shard"), request.responder)) {
     request.responder.send_bytes(encode_to_string(frozen->get_transactions()));
   }
 }
 
 void SnapshotService::read_cells(const Request& request) {
+  const nlohmann::json& arguments = request.arguments;
   const auto decode_argument = [&](const char* name) {
-    return absl::HexStringToBytes(request.arguments.at(name).get<std::string>());
+    return absl::HexStringToBytes(arguments.at(name).get<std::string>());
   };
-  const std::string key_prefix = decode_argument("key_prefix");
-  const std::string cursor = decode_argument("cursor");
-  if (const FrozenShard* frozen = find_frozen_shard(request)) {
-    KeyRange range = get_key_prefix_range(frozen->generation_prefix, key_prefix);
-    range.begin = std::clamp(frozen->generation_prefix + cursor, range.begin, range.end);
-    node_.get_store().scan_range(std::move(range), chunk_bytes, frozen->snapshot,
-                                 [responder = request.responder](Result<ScanResult> result) {
-                                   if (!result.is_ok()) {
-                                     responder.send_error(result.get_status());
-                                     return;
-                                   }
-                                   result->next_key.erase(0, generation_prefix_bytes);
-                                   responder.send_bytes(encode_to_string(
-                                       CellsReply{result->pairs.get_view(), result->next_key}));
-                                 });
+  queued_reads_.push_back({request.label, arguments.at("shard"), decode_argument("key_prefix"),
+                           decode_argument("cursor"),
+                           arguments.contains("is_hash_only")
+                               ? std::optional(arguments["is_hash_only"].get<bool>())
+                               : std::nullopt,
+                           request.responder, node_.get_time()});
+  start_reads();
+}
+
+// However many processes and threads read, the disk has one of their reads at a time.
+void SnapshotService::start_reads() {
+  for (; is_reading_ && !running_read_ && !queued_reads_.empty(); queued_reads_.pop_front()) {
+    queued_reads_.front().responder.send_error({ErrorCode::Unavailable, describe_read_timeout()});
   }
+  while (!is_reading_ && !queued_reads_.empty() &&
+         (node_.get_worker().get_work_scheduler().may_run(Activity::Backup) ||
+          node_.get_time() > queued_reads_.front().time + max_yield_time)) {
+    CellRead read = std::move(queued_reads_.front());
+    queued_reads_.pop_front();
+    const SnapshotSet* const set = find_set(read.label, read.responder);
+    const FrozenShard* const frozen =
+        set != nullptr ? find_frozen_shard(*set, read.shard, read.responder) : nullptr;
+    if (frozen != nullptr && frozen->snapshot == nullptr) {
+      read.responder.send_error(
+          make_error(ErrorCode::IoError, "another run of this part has read and released shard {}",
+                     read.shard));
+    } else if (frozen != nullptr) {
+      KeyRange range = get_key_prefix_range(frozen->generation_prefix, read.key_prefix);
+      range.begin = std::clamp(frozen->generation_prefix + read.cursor, range.begin, range.end);
+      read.time = node_.get_time();
+      running_read_ = std::move(read);
+      is_reading_ = true;
+      node_.get_store().scan_range(std::move(range), chunk_bytes, frozen->snapshot,
+                                   std::bind_front(&SnapshotService::finish_read, this));
+    }
+  }
+}
+
+void SnapshotService::finish_read(const Result<ScanResult>& result) {
+  is_reading_ = false;
+  if (const std::optional<CellRead> read = std::exchange(running_read_, std::nullopt);
+      read && !result.is_ok()) {
+    read->responder.send_error(result.get_status());
+  } else if (read) {
+    // So a disk or a CPU that is busy with players gets fewer of these reads.
+    node_.get_worker().get_work_scheduler().charge_activity(
+        Activity::Backup, (node_.get_time() - read->time).count());
+    CellsReply reply{result->pairs.get_view(), result->next_key};
+    reply.cursor.remove_prefix(std::min(reply.cursor.size(), generation_prefix_bytes));
+    reply.hash = read->is_hash_only.has_value() ? hash_chunk(reply.pairs, reply.cursor) : 0;
+    read->responder.send_bytes(encode_to_string(
+        read->is_hash_only.value_or(false) ? CellsReply{.hash = reply.hash} : reply));
+  }
+  start_reads();
+}
+
+void SnapshotService::release_cells(const Request& request) {
+  const auto found = request.set.snapshots.find(request.arguments.at("shard"));
+  if (found != request.set.snapshots.end()) {
+    found->second.frozen.snapshot = nullptr;
+    found->second.hashes = Status{ErrorCode::Unavailable, "its cells were released"};
+  }
+  request.responder.send_json();
+}
+
+void SnapshotService::share_snapshots(const Request& request) {
+  const std::string name = request.arguments.at("name");
+  if (find_shared_set(name) != nullptr) {
+    request.responder.send_error(
+        make_error(ErrorCode::InvalidArgument, "a backup has used the name {} within the last {} s",
+                   quote_bytes(name), snapshot_lifetime / std::chrono::seconds(1)));
+    return;
+  }
+  request.set.shared_cut = request.arguments.at("cut").dump();
+  request.set.shared_name = name;
+  request.responder.send_json();
 }
 
 void SnapshotService::release_snapshots(const Request& request) {

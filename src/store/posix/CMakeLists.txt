@@ -1,2 +1,1 @@
-tandemkv_add_library(store_posix
-  DEPENDS tandemkv_store tandemkv_runtime PkgConfig::lz4 PkgConfig::rocksdb)
+tandemkv_add_library(store_posix DEPENDS tandemkv_store_tables tandemkv_runtime PkgConfig::rocksdb)

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "store/tables/batch_writer.h"
+#include "store/tables/table_merger.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
@@ -49,18 +51,21 @@ rocksdb::Status visit_pairs(rocksdb::DB& database, const KeyRange& range, const 
   return all_keys->status();
 }
 
-// Also runs the merges that are due, which split a large shard.
+// Also runs the merges that are due, which join the runs of a large shard.
 bool write_batch(OpenedStore& store, StoreBatch& batch) {
-  if (!store.writer.write_batch(batch)) {
+  if (!BatchWriter(store, ignore_transfer).write_batch(batch)) {
     return false;
   }
   batch.pairs.clear_contents();
-  while (const std::optional<MergePlan> plan = store.writer.plan_merge()) {
-    if (!store.writer.merge_tables(*plan).is_committed) {
+  TableMerger merger(store, ignore_transfer);
+  while (std::optional<MergePlan> plan = store.plan_merge()) {
+    const MergeStep step = merger.write_step(std::move(*plan));
+    if (merger.commit_step(step); step.is_out_of_space) {
       break;
     }
   }
-  while (store.writer.delete_unused_files(0)) {
+  store.catalog.release_unused_files();
+  while (store.files.spare_files.delete_excess(0) > 0) {
   }
   return true;
 }
@@ -82,8 +87,13 @@ std::optional<OpenFailure> import_rocksdb(OpenedStore& store, bool accepts_damag
                                           bool& has_damage) {
   rocksdb::Options options;
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  // With the default of -1, a fully compacted database opens as a CompactedDBImpl, whose Get
+  // ignores range deletions.
+  options.max_open_files = 256;
+  options.max_file_opening_threads = 1;
   rocksdb::DB* handle = nullptr;
-  rocksdb::Status status = rocksdb::DB::OpenForReadOnly(options, store.directory.path, &handle);
+  rocksdb::Status status =
+      rocksdb::DB::OpenForReadOnly(options, store.files.directory->get_path(), &handle);
   const std::unique_ptr<rocksdb::DB> database(handle);
   // A shard without metadata has completed no checkpoint, so the WAL has all of its entries.
   const KeyRange metadata_range{std::string(metadata_prefix),
@@ -113,7 +123,7 @@ std::optional<OpenFailure> import_rocksdb(OpenedStore& store, bool accepts_damag
     spdlog::error("cannot convert shard {}: {}", find_key_owner(group).value().shard,
                   status.ToString());
     has_damage = true;
-    store.writer.mark_unreadable(group);
+    store.mark_unreadable(group);
   }
   return std::nullopt;
 }

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "store/posix/opened_store.h"
+#include "store/tables/opened_store.h"
 
 namespace tandemkv {
 

@@ -1,7 +1,6 @@
 #include "store/posix/store_opening.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
@@ -11,8 +10,9 @@
 #include "common/check.h"
 #include "common/files.h"
 #include "runtime/file_operations.h"
+#include "store/posix/posix_directory.h"
 #include "store/posix/rocksdb_import.h"
-#include "store/posix/store_reads.h"
+#include "store/tables/store_reads.h"
 
 namespace tandemkv {
 namespace {
@@ -22,6 +22,8 @@ namespace fs = std::filesystem;
 // As a file, it marks the RocksDB database of release 0.1. As a directory, it keeps that release
 // from starting, which would otherwise find an empty store.
 constexpr const char* current_name = "CURRENT";
+// An empty directory. While it exists, the tables and catalogs hold only copies from that database.
+constexpr const char* conversion_marker_name = "CONVERTING";
 
 fs::path get_set_aside_path(const fs::path& directory, int number) {
   return fmt::format("{}.corrupt-{}", canonical(directory).native(), number);
@@ -42,11 +44,6 @@ bool has_catalog(const fs::path& directory) {
   });
 }
 
-bool is_own_file(const fs::path& path) {
-  return path.extension() == table_extension || path.extension() == copy_extension ||
-         path.extension() == values_extension;
-}
-
 void remove_files(const fs::path& directory, const auto& should_remove) {
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     if (should_remove(entry.path())) {
@@ -56,26 +53,18 @@ void remove_files(const fs::path& directory, const auto& should_remove) {
 }
 
 // A missing or unreadable file is damage, which a read reports. A lack of permissions is not.
-std::optional<OpenFailure> check_files(const OpenedStore& store, ShardId last_shard) {
-  const std::shared_ptr<const PartitionList> partitions = store.catalog.get_partitions();
-  for (const auto& partition : *partitions) {
-    for (const TableInfo& table : partition->tables) {
-      std::vector<std::string> names{get_file_name(table.file, table_extension)};
-      for (const ValueFileUsage& usage : table.value_files) {
-        names.push_back(get_file_name(usage.file, values_extension));
-      }
-      for (const std::string& name : names) {
-        if (faccessat(store.directory.lock.get_number(), name.c_str(), R_OK, AT_EACCESS) != 0 &&
-            (errno == EACCES || errno == EPERM || errno == ELOOP)) {
-          return OpenFailure{make_file_error("cannot read", store.directory.path / name).message};
-        }
-      }
+std::optional<OpenFailure> check_files(OpenedStore& store, ShardId last_shard) {
+  for (const std::string& name : store.files.directory->list_files()) {
+    if (const fs::path path = store.files.directory->get_path() / name;
+        store.catalog.is_file_used(name) &&
+        faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0 &&
+        (errno == EACCES || errno == EPERM || errno == ELOOP)) {
+      return OpenFailure{make_file_error("cannot read", path).message};
     }
   }
-  IndexCache index_cache(4 * mebibyte);
   for (const std::string& key : list_metadata_keys(last_shard)) {
     if (const Result<std::string> value =
-            read_newest_value(store.directory, *partitions, key, &index_cache);
+            read_newest_value(store.files, *store.catalog.get_groups(), key);
         !value.is_ok()) {
       return OpenFailure{"unreadable metadata: " + value.get_status().message, true};
     }
@@ -83,17 +72,38 @@ std::optional<OpenFailure> check_files(const OpenedStore& store, ShardId last_sh
   return std::nullopt;
 }
 
-void remove_unused_files(const OpenedStore& store) {
-  absl::flat_hash_set<std::string> used_names;
-  for (const auto& partition : *store.catalog.get_partitions()) {
-    for (std::string& name : list_file_names(*partition)) {
-      used_names.insert(std::move(name));
-    }
+void sync_entries(StoreDirectory& directory) {
+  if (const std::error_code error = directory.sync_entries()) {
+    throw fs::filesystem_error("cannot sync", directory.get_path(), error);
   }
-  remove_files(store.directory.path, [&](const fs::path& path) {
-    return is_own_file(path) ? !used_names.contains(path.filename().native())
-                             : is_rocksdb_file(path);
+}
+
+void remove_converted_files(StoreDirectory& directory) {
+  remove_files(directory.get_path(), [](const fs::path& path) {
+    return is_data_file(path.native()) || path.stem() == "catalog";
   });
+  sync_entries(directory);
+}
+
+void remove_conversion_marker(StoreDirectory& directory) {
+  if (remove(directory.get_path() / conversion_marker_name)) {
+    sync_entries(directory);
+  }
+}
+
+// Fails without a change if the directory has tables or catalogs that no conversion has left.
+std::optional<OpenFailure> begin_conversion(StoreDirectory& directory) {
+  if (!exists(directory.get_path() / conversion_marker_name) &&
+      (has_catalog(directory.get_path()) ||
+       has_file_with_extension(directory.get_path(), table_extension))) {
+    return OpenFailure{
+        "it has both the file CURRENT of release 0.1 and the tables or catalogs of a later "
+        "release; restore one complete copy of the data directory, or empty the data directory so "
+        "that the other replicas rebuild it"};
+  }
+  create_directory(directory.get_path() / conversion_marker_name);
+  remove_converted_files(directory);
+  return std::nullopt;
 }
 
 // The import takes effect when CURRENT is removed. Until then, each start repeats it.
@@ -115,44 +125,48 @@ std::optional<OpenFailure> upgrade_store(const TableStoreOptions& options, Opene
   }
   remove(options.directory / current_name);
   create_directory(options.directory / current_name);
-  store.directory.sync_entries();
+  sync_entries(*store.files.directory);
   return std::nullopt;
 }
 
 std::optional<OpenFailure> open_locked_store(const TableStoreOptions& options, FileDescriptor lock,
                                              std::unique_ptr<OpenedStore>& store) {
-  StoreDirectory directory{options.directory, std::move(lock), options.disk_space};
-  const bool needs_upgrade = is_regular_file(directory.path / current_name);
-  CatalogEdit state;
+  std::unique_ptr<StoreDirectory> locked_directory =
+      make_posix_directory(options.directory, std::move(lock), options.disk_space);
+  StoreDirectory& directory = *locked_directory;
+  const bool needs_upgrade = is_regular_file(options.directory / current_name);
+  CatalogContents contents;
   if (needs_upgrade) {
-    remove_files(directory.path, [](const fs::path& path) {
-      return is_own_file(path) || path.stem() == "catalog";
-    });
-  } else if (has_catalog(directory.path) || has_stored_keys(directory.path)) {
-    if (auto failure = read_catalog(directory, state)) {
+    if (auto failure = begin_conversion(directory)) {
       return failure;
     }
+  } else if (!has_catalog(options.directory) && has_stored_keys(options.directory)) {
+    return OpenFailure{"it has tables, but no catalog", true};
+  } else if (auto failure = read_catalog(directory, contents)) {
+    return failure;
   }
-  store = std::make_unique<OpenedStore>(std::move(directory), state);
+  store = std::make_unique<OpenedStore>(std::move(locked_directory),
+                                        StoreSizes{.index_cache_bytes = options.index_cache_bytes},
+                                        contents);
   if (auto failure = check_files(*store, options.last_shard)) {
     return failure;
   }
   if (!needs_upgrade) {
     create_directory(options.directory / current_name);
-    remove_unused_files(*store);
+    remove_files(options.directory, is_rocksdb_file);
   }
-  CHECK_INVARIANT(store->catalog.write_state(), "the store has closed while it opened");
+  store->start_writing();
   if (needs_upgrade) {
     if (auto failure = upgrade_store(options, *store)) {
-      remove_files(options.directory, [](const fs::path& path) {
-        return is_own_file(path) || path.stem() == "catalog";
-      });
+      remove_converted_files(directory);
+      remove_conversion_marker(directory);
       return failure;
     }
-    remove_unused_files(*store);
+    remove_files(options.directory, is_rocksdb_file);
   }
+  remove_conversion_marker(directory);
   store->has_lost_contents =
-      store->catalog.get_partitions()->empty() && exists(get_set_aside_path(options.directory, 1));
+      store->catalog.get_groups()->empty() && exists(get_set_aside_path(options.directory, 1));
   return std::nullopt;
 }
 

@@ -3,8 +3,8 @@
 #include <filesystem>
 #include <memory>
 
-#include "store/posix/opened_store.h"
 #include "store/posix/store_options.h"
+#include "store/tables/opened_store.h"
 
 namespace tandemkv {
 

@@ -4,22 +4,14 @@
 #include <optional>
 #include <utility>
 
-#include "common/keys.h"
 #include "runtime/file_operations.h"
 #include "runtime/worker_pool.h"
 #include "store/posix/store_opening.h"
-#include "store/posix/store_reads.h"
-#include "store/posix/write_thread.h"
+#include "store/posix/write_threads.h"
+#include "store/tables/store_reads.h"
 
 namespace tandemkv {
 namespace {
-
-constexpr std::size_t load_readahead_bytes = 64 * kibibyte;
-constexpr std::size_t scan_readahead_bytes = 128 * kibibyte;
-
-struct TableSnapshot final : StoreSnapshot {
-  PartitionList partitions;
-};
 
 std::size_t get_result_bytes(const Result<ScanResult>& result) {
   return result.is_ok() ? result->pairs.get_capacity() : 0;
@@ -32,18 +24,17 @@ class TableStore final : public RecordStore {
       : RecordStore(store->catalog.get_highest_generation()),
         loop_(loop),
         store_(std::move(store)),
-        index_cache_(options.index_cache_bytes),
         load_workers_(loop, "store-load", load_concurrency, 0, options.max_loaded_bytes),
         scan_worker_(loop, "store-scan", 1, background_nice_value),
-        write_thread_(*store_, [this](const std::string& first_key, const Status& error) {
-          post_callback([this, first_key, error] { report_read(first_key, error); });
+        write_threads_(*store_, [this](const std::string& group, const Status& error) {
+          post_callback([this, group, error] { report_read(group, error); });
         }) {}
   ~TableStore() override { *is_alive_ = false; }
 
   [[nodiscard]] bool has_lost_contents() const override { return store_->has_lost_contents; }
 
   std::optional<std::string> read_value(std::string_view key) override {
-    Result<std::string> value = read_current_value(key);
+    Result<std::string> value = read_current_value(key, {});
     if (!value.is_ok()) {
       exit_on_storage_error(value.get_status().message);
     }
@@ -53,64 +44,66 @@ class TableStore final : public RecordStore {
   void load_value(std::string key, ValueCallback callback) override {
     submit_read(
         scan_worker_, {std::move(key), {}},
-        [this](const KeyRange& keys) { return read_current_value(keys.begin); },
+        [this](const KeyRange& keys) {
+          // A scrub loads the metadata to find its damage, which the cache would hide.
+          IndexCache empty_cache(0);
+          return read_current_value(
+              keys.begin, {keys.begin.starts_with(metadata_prefix) ? &empty_cache : nullptr});
+        },
         std::move(callback));
   }
 
   void load_cells(KeyRange range, std::size_t max_pair_count, ScanCallback callback) override {
     const auto read_cells = [this, max_pair_count](const KeyRange& keys) {
-      const std::string_view begin = keys.begin;
-      return read_range(store_->directory, *store_->catalog.get_partitions(),
-                        {.begin = begin,
-                         .end = keys.end,
-                         .readahead_bytes = load_readahead_bytes,
-                         .record_hash = hash_bytes(begin.substr(0, get_record_prefix_size(begin))),
-                         .index_cache = &index_cache_},
-                        max_load_bytes, max_pair_count);
+      return tandemkv::read_cells(store_->files, *store_->catalog.get_groups(), keys,
+                                  max_pair_count);
     };
     submit_read(load_workers_, std::move(range), read_cells, std::move(callback));
+  }
+
+  void scan_keys(KeyRange range, std::size_t max_bytes, ScanCallback callback) override {
+    const auto read_pairs = [this, max_bytes](const KeyRange& keys) {
+      return read_keys(store_->files, *store_->catalog.get_groups(), keys, max_bytes);
+    };
+    submit_read(scan_worker_, std::move(range), read_pairs, std::move(callback));
   }
 
   void scan_range(KeyRange range, std::size_t max_bytes,
                   std::shared_ptr<const StoreSnapshot> snapshot, ScanCallback callback) override {
     const auto read_pairs = [this, snapshot = std::move(snapshot),
                              max_bytes](const KeyRange& keys) {
-      const std::shared_ptr<const PartitionList> current = store_->catalog.get_partitions();
-      return read_range(
-          store_->directory,
-          snapshot ? static_cast<const TableSnapshot&>(*snapshot).partitions : *current,
-          {.begin = keys.begin,
-           .end = keys.end,
-           .readahead_bytes = std::min(max_bytes, scan_readahead_bytes),
-           .index_cache = &index_cache_},
-          max_bytes, SIZE_MAX);
+      return read_range(store_->files, *store_->catalog.get_groups(),
+                        static_cast<const TableSnapshot*>(snapshot.get()), keys, max_bytes);
     };
     submit_read(scan_worker_, std::move(range), read_pairs, std::move(callback));
   }
 
+  void set_urgent(bool is_urgent) override { write_threads_.set_urgent(is_urgent); }
+
   void write_batch(StoreBatch batch, std::function<void()> callback) override {
     store_->has_lost_contents &= batch.pairs.is_empty();
-    write_thread_.submit_batch(std::move(batch), [this, callback = std::move(callback)]() mutable {
+    write_threads_.submit_batch(std::move(batch), [this, callback = std::move(callback)]() mutable {
       post_callback(std::move(callback));
     });
   }
 
   void open_snapshot(KeyRange range, SnapshotCallback callback) override {
-    write_thread_.submit_batch({}, [this, range, callback = std::move(callback)]() mutable {
-      auto snapshot = std::make_shared<TableSnapshot>();
-      const std::shared_ptr<const PartitionList> partitions = store_->catalog.get_partitions();
-      for (auto partition = find_partition(*partitions, range.begin);
-           partition != partitions->end() && (*partition)->first_key < range.end; ++partition) {
-        snapshot->partitions.push_back(*partition);
-      }
+    write_threads_.submit_batch({}, [this, range, callback = std::move(callback)]() mutable {
+      const auto snapshot =
+          std::make_shared<TableSnapshot>(store_->files, *store_->catalog.get_groups(), range);
       post_callback([callback = std::move(callback), snapshot] { callback(snapshot); });
     });
   }
 
+  [[nodiscard]] std::uint64_t count_group_bytes(std::string_view generation_prefix) const override {
+    const std::shared_ptr<const GroupList> groups = store_->catalog.get_groups();
+    const KeyGroup* const group = find_group(*groups, generation_prefix);
+    return group != nullptr ? count_run_bytes(group->runs) : 0;
+  }
+
  private:
-  Result<std::string> read_current_value(std::string_view key) {
-    return read_newest_value(store_->directory, *store_->catalog.get_partitions(), key,
-                             &index_cache_);
+  Result<std::string> read_current_value(std::string_view key, const TableAccess& access) {
+    return read_newest_value(store_->files, *store_->catalog.get_groups(), key, access);
   }
 
   // Thread-safe.
@@ -148,11 +141,10 @@ class TableStore final : public RecordStore {
   // Read and written on the loop's thread, by callbacks that may outlive the store.
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
   const std::unique_ptr<OpenedStore> store_;
-  IndexCache index_cache_;
   // Last, so that the jobs end before the other members are destroyed.
   WorkerPool load_workers_;
   WorkerPool scan_worker_;
-  WriteThread write_thread_;
+  WriteThreads write_threads_;
 };
 
 }  // namespace

@@ -12,7 +12,9 @@
 #include <charconv>
 #include <future>
 #include <limits>
+#include <tuple>
 #include <utility>
+#include <vector>
 
 #include "common/check.h"
 #include "common/files.h"
@@ -57,8 +59,12 @@ class SegmentFile {
  public:
   SegmentFile(std::filesystem::path path, int flags)
       : path_(std::move(path)), file_(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
-    check_call(file_.is_open(), "cannot open", path_);
-    enable_direct_io(file_);
+    if ((flags & O_CREAT) == 0) {
+      check_call(file_.is_open(), "cannot open", path_);
+    }
+    if (check_space(file_.is_open(), "cannot create", path_)) {
+      enable_direct_io(file_);
+    }
   }
 
   [[nodiscard]] bool write_bytes(std::size_t offset, std::string_view bytes) const {
@@ -76,7 +82,11 @@ class SegmentFile {
 
   // Written blocks, unlike merely allocated ones, need no metadata commit when overwritten. The
   // emulation in posix_fallocate writes single bytes, which direct I/O refuses.
-  [[nodiscard]] bool allocate_space(std::size_t byte_count, bool needs_fill) const {
+  [[nodiscard]] bool allocate_space(std::size_t byte_count,
+                                    const std::atomic<bool>& is_urgent) const {
+    if (!file_.is_open()) {
+      return false;
+    }
     const bool is_allocated = TEMP_FAILURE_RETRY(fallocate(file_.get_number(), 0, 0,
                                                            static_cast<off_t>(byte_count))) == 0;
     if (!check_space(is_allocated || errno == EOPNOTSUPP || errno == ENOSYS, "cannot allocate",
@@ -84,14 +94,14 @@ class SegmentFile {
       return false;
     }
     const auto zeros = std::make_unique<FillChunk>();
-    for (std::size_t offset = 0; (needs_fill || !is_allocated) && offset < byte_count;
+    for (std::size_t offset = 0; (!is_urgent || !is_allocated) && offset < byte_count;
          offset += fill_chunk_bytes) {
       if (!write_bytes(offset,
                        {zeros->bytes.data(), std::min(fill_chunk_bytes, byte_count - offset)})) {
         return false;
       }
     }
-    return check_space(fdatasync(file_.get_number()) == 0, "cannot sync", path_);
+    return sync_contents();
   }
 
   void remove_gradually() const {
@@ -102,12 +112,12 @@ class SegmentFile {
       byte_count -= max_freed_bytes;
       check_call(ftruncate(file_.get_number(), static_cast<off_t>(byte_count)) == 0,
                  "cannot truncate", path_);
-      sync_contents();
+      std::ignore = sync_contents();  // It only paces the truncation.
     }
   }
 
-  void sync_contents() const {
-    check_call(fdatasync(file_.get_number()) == 0, "cannot sync", path_);
+  [[nodiscard]] bool sync_contents() const {
+    return check_space(fdatasync(file_.get_number()) == 0, "cannot sync", path_);
   }
 
  private:
@@ -123,7 +133,7 @@ class PosixWalDisk final : public WalDisk {
         lock_(std::move(lock)),
         marker_(std::move(marker)),
         disk_space_(disk_space),
-        commit_worker_(loop, "wal-commit", 1),
+        commit_worker_(loop, wal_commit_thread_name, 1),
         maintenance_worker_(loop, "wal-segments", 1),
         read_worker_(loop, "wal-read", 1, background_nice_value) {}
   ~PosixWalDisk() override { is_closing_ = true; }
@@ -139,7 +149,9 @@ class PosixWalDisk final : public WalDisk {
         SegmentNumber segment = 0;
         std::from_chars(name.data(), name.data() + name.size(), segment);
         if (name == get_segment_name(segment)) {
-          SegmentFile(entry.path(), O_RDONLY).sync_contents();
+          // Every acknowledged block was written with O_DSYNC, so a failed sync loses none.
+          while (!SegmentFile(entry.path(), O_RDONLY).sync_contents() && wait_for_space()) {
+          }
           segments[segment] =
               std::min<std::uintmax_t>(entry.file_size(), std::numeric_limits<std::int32_t>::max());
         }
@@ -182,23 +194,23 @@ class PosixWalDisk final : public WalDisk {
     }
   }
 
-  std::uint32_t create_segment(SegmentNumber segment, std::uint32_t byte_count,
-                               bool is_urgent) override {
-    const std::filesystem::path temporary_path = directory_ / "segment.tmp";
-    while (!SegmentFile(temporary_path, O_WRONLY | O_CREAT | O_TRUNC)
-                .allocate_space(byte_count, !is_urgent)) {
+  std::uint32_t create_segment(SegmentNumber segment, std::uint32_t byte_count) override {
+    while (!SegmentFile(get_temporary_path(), O_WRONLY | O_CREAT | O_TRUNC)
+                .allocate_space(byte_count, is_creation_urgent_)) {
       if (byte_count > fill_chunk_bytes) {
         byte_count = byte_count / 2 / block_bytes * block_bytes;
       } else if (!wait_for_space()) {
         return 0;
       }
     }
-    rename_file(temporary_path, segment);
+    rename_file(get_temporary_path(), get_path(segment));
+    unsynced_segments_.push_back(segment);
     return byte_count;
   }
 
   void rename_segment(SegmentNumber old_number, SegmentNumber new_number) override {
-    rename_file(get_path(old_number), new_number);
+    rename_file(get_path(old_number), get_path(new_number));
+    unsynced_segments_.push_back(new_number);
   }
 
   void remove_segment(SegmentNumber segment) override {
@@ -206,8 +218,19 @@ class PosixWalDisk final : public WalDisk {
   }
 
   void sync_directory() override {
-    check_call(fsync(lock_.get_number()) == 0, "cannot sync", directory_);
+    while (!check_space(fsync(lock_.get_number()) == 0, "cannot sync", directory_) &&
+           wait_for_space()) {
+      // A failed sync may have dropped the new names, so they are written again. These segments
+      // hold no batch yet.
+      for (const SegmentNumber segment : unsynced_segments_) {
+        rename_file(get_path(segment), get_temporary_path());
+        rename_file(get_temporary_path(), get_path(segment));
+      }
+    }
+    unsynced_segments_.clear();
   }
+
+  void set_creation_urgent(bool is_urgent) override { is_creation_urgent_ = is_urgent; }
 
   void start_job(DiskQueue queue, std::function<void()> job,
                  std::function<void()> completion) override {
@@ -235,9 +258,15 @@ class PosixWalDisk final : public WalDisk {
     return directory_ / get_segment_name(segment);
   }
 
-  void rename_file(const std::filesystem::path& old_path, SegmentNumber new_number) const {
-    const std::filesystem::path new_path = get_path(new_number);
-    check_call(::rename(old_path.c_str(), new_path.c_str()) == 0, "cannot rename", old_path);
+  [[nodiscard]] std::filesystem::path get_temporary_path() const {
+    return directory_ / "segment.tmp";
+  }
+
+  void rename_file(const std::filesystem::path& old_path, const std::filesystem::path& new_path) {
+    while (!check_space(::rename(old_path.c_str(), new_path.c_str()) == 0, "cannot rename",
+                        old_path) &&
+           wait_for_space()) {
+    }
   }
 
   const std::filesystem::path directory_;
@@ -245,8 +274,10 @@ class PosixWalDisk final : public WalDisk {
   MarkerFile marker_;
   DiskSpace* const disk_space_;
   std::atomic<bool> is_closing_ = false;
+  std::atomic<bool> is_creation_urgent_ = false;
   std::optional<SegmentFile> open_file_;
   SegmentNumber open_segment_ = 0;
+  std::vector<SegmentNumber> unsynced_segments_;  // They got their names after the last sync.
   // Last, so that the jobs end before the other members are destroyed.
   WorkerPool commit_worker_;
   WorkerPool maintenance_worker_;

@@ -13,6 +13,8 @@ namespace tandemkv {
 class DiskSpace;
 class EventLoop;
 
+inline constexpr const char* wal_commit_thread_name = "wal-commit";
+
 struct PosixWalOptions {
   std::filesystem::path directory;  // Holds only segments. Created if it is missing.
   // V4. Outside the data directory, on a file system that a reboot clears, and the same at every

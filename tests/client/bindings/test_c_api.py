@@ -14,7 +14,7 @@ def read_enumeration(header, name):
     body = re.search(rf"enum (?:class )?{name}\b.*?}};", (INCLUDE_DIRECTORY / header).read_text(),
                      re.DOTALL).group()
     return {normalize_name(name): int(value)
-            for name, value in re.findall(r"^  (?:TANDEMKV_)?(\w+) = (\d+)", body, re.MULTILINE)}
+            for name, value in re.findall(r" (?:TANDEMKV_(?:TYPE_)?)?(\w+) = (\d+)", body)}
 
 
 def normalize_name(name):
@@ -24,8 +24,12 @@ def normalize_name(name):
 def test_constants_agree_in_all_languages():
     kinds = read_enumeration("operation.h", "OperationKind")
     del kinds["requireunclaimed"], kinds["storeoutcome"]  # Only the client library sends these.
+    del kinds["getversion"], kinds["requireversion"], kinds["preview"]  # Only the gateway does.
     assert read_enumeration("tandemkv.h", "TandemkvOperationKind") == kinds
     assert {normalize_name(kind.name): kind for kind in tandemkv.OperationKind} == kinds
+    for name in ("FieldType", "Direction"):
+        values = read_enumeration("range.h", name)
+        assert values and read_enumeration("tandemkv.h", f"Tandemkv{name}") == values
     codes = read_enumeration("status.h", "ErrorCode")
     assert read_enumeration("tandemkv.h", "TandemkvErrorCode") == codes
     for name, code in codes.items():

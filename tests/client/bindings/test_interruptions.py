@@ -40,7 +40,8 @@ def run_after_lost_step(cluster, run_session):
 
 
 def test_c_api_fails_requests_until_the_event_is_taken(lossy_cluster):
-    client = _native.open_client(bytes(lossy_cluster.config_path), _native.NativeOptions(20_000))
+    client = _native.open_client(bytes(lossy_cluster.config_path), _native.NativeOptions(20_000),
+                                 None)
     session = _native.open_session(client, None)
 
     def run_request(request, user_data):

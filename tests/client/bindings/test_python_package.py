@@ -152,3 +152,42 @@ def test_wheel_installs_without_index_and_runs(config_path, tmp_path):
               "print(session.execute_request(request).results[0].get_integer())")
     assert subprocess.check_output([sys.executable, "-c", script, config_path],
                                    env={"PYTHONPATH": str(tmp_path)}, text=True) == "7\n"
+
+
+@pytest.mark.parametrize("batch_interval", [0, 0.0001, 0.001])
+def test_on_warning_gets_slow_requests(config_path, batch_interval):
+    async def read_asynchronously():
+        async with AsyncClient(config_path, **options) as async_client:
+            await async_client.open_session().execute_request(Request().get_record("slow:2"))
+
+    warnings = queue.SimpleQueue()
+    options = {"slow_request_threshold": 1e-6, "on_warning": warnings.put, "default_timeout": 20,
+               "batch_interval": batch_interval, "uses_reserved_connections": True}
+    with Client(config_path, **options) as client:
+        client.open_session().execute_request(Request().get_record("slow:1"))
+        assert "slow:1" in warnings.get(timeout=20)
+    asyncio.run(read_asynchronously())
+    assert "slow:2" in warnings.get(timeout=20)
+
+
+def test_program_gets_every_warning_before_it_exits(config_path):
+    program = """if True:
+        import sys, time, tandemkv
+        def print_warning(message):
+            time.sleep(0.05)
+            print(message, flush=True)
+        with tandemkv.Client(sys.argv[1], default_timeout=20, slow_request_threshold=1e-6,
+                             on_warning=print_warning) as client:
+            for key in ("slow:1", "slow:2"):
+                client.open_session().execute_request(tandemkv.Request().get_record(key))
+    """
+    output = subprocess.check_output([sys.executable, "-c", program, config_path], text=True,
+                                     cwd=pathlib.Path(tandemkv.__file__).parents[1])
+    assert "slow:1" in output and "slow:2" in output
+
+
+@pytest.mark.parametrize("name, seconds", [
+    ("batch_interval", -1), ("batch_interval", 100), ("slow_request_threshold", float("nan"))])
+def test_invalid_duration_names_its_option(config_path, name, seconds):
+    with pytest.raises(tandemkv.InvalidArgumentError, match=name):
+        Client(config_path, **{name: seconds})

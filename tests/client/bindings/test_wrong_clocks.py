@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import signal
 import subprocess
 import time
 import urllib.request
@@ -128,3 +129,33 @@ def test_no_transaction_that_starts_after_deadline_finds_locked_record(config_pa
                                           for index in range(64)))
 
     assert sum(asyncio.run(run_buyers())) > 0
+
+
+def test_leader_hides_expired_records_after_its_clocks_stood_still(make_cluster, tmp_path):
+    suspension_seconds = 4
+    cluster = make_cluster("--nodes", "3", "--shards", "6",
+                           "--set", "settings.leader_return_delay=500ms")
+    offset_path = set_offset(tmp_path / "offset", "+0")
+    with shift_clocks(cluster.environment, offset_path, shifts_monotonic_clock=True):
+        cluster.restart_node(2)
+    wait_for_clock_problems(cluster, {})
+    keys = [f"offer:{index}" for index in range(30)]
+
+    async def read_after_suspension():
+        async with AsyncClient(cluster.config_path, default_timeout=20) as client:
+            def execute_on_all_keys(make_request):
+                return asyncio.gather(
+                    *(client.open_session().execute_request(make_request(key)) for key in keys))
+
+            await execute_on_all_keys(
+                lambda key: Request().set_field(key, "field", 1).set_expiry(key, 2))
+            await asyncio.sleep(0.2)  # Other sessions see the writes once they are committed.
+            cluster.signal_nodes(signal.SIGSTOP, 2)
+            await asyncio.sleep(suspension_seconds)
+            set_offset(offset_path, f"-{suspension_seconds}")
+            replies = execute_on_all_keys(lambda key: Request("causal").get_field(key, "field"))
+            await asyncio.sleep(0.02)  # The requests reach the sockets of node 2.
+            cluster.signal_nodes(signal.SIGCONT, 2)
+            return [reply.results[0].value for reply in await replies]
+
+    assert asyncio.run(read_after_suspension()) == [None] * len(keys)

@@ -155,13 +155,15 @@ class ScriptedClusterTest : public testing::Test, private Transport, private Clo
     TransportHandler* handler = nullptr;
     bool is_open = true;
     ByteBuffer output;
+    BatchTiming batch_timing;
+    bool may_wait_for_batch = false;  // Applies to the last frame.
   };
   std::deque<Connection> connections;
   std::unique_ptr<ClientCore> core;
 
- private:
   Connection& get_connection(ConnectionId id) { return connections[to_integer(id) - 1]; }
 
+ private:
   // Returns whether anything happened.
   bool serve_connections() {
     bool has_event = false;
@@ -208,7 +210,14 @@ class ScriptedClusterTest : public testing::Test, private Transport, private Clo
     return ConnectionId{connections.size()};
   }
   void close_connection(ConnectionId id) override { get_connection(id).is_open = false; }
-  ByteBuffer* get_output(ConnectionId id) override { return &get_connection(id).output; }
+  ByteBuffer* get_output(ConnectionId id) override { return get_timed_output(id, Duration::max()); }
+  ByteBuffer* get_timed_output(ConnectionId id, Duration max_delay) override {
+    get_connection(id).may_wait_for_batch = max_delay > Duration::zero();
+    return &get_connection(id).output;
+  }
+  void set_batch_timing(ConnectionId id, BatchTiming timing) override {
+    get_connection(id).batch_timing = timing;
+  }
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId /*id*/) const override { return 0; }
   [[nodiscard]] Rights get_rights(ConnectionId /*id*/) const override { return {}; }
   void set_frame_limit(ConnectionId /*id*/, std::size_t /*max_payload_bytes*/) override {}

@@ -64,6 +64,52 @@ TEST_F(StrongPathTest, ReportsOverloadOnlyAfterCancellingWitnessRecords) {
   EXPECT_THAT(resolutions, IsEmpty());
 }
 
+TEST_F(StrongPathTest, CancelsUncertainWriteWhoseRetryIsInvalid) {
+  const PendingReply reply = submit_request(make_write(Strong, 0));
+  send_reply(take_request(RequestKind::StrongWrite), {.kind = ReplyKind::Interrupted});
+  advance_time(100ms);
+  send_reply(take_request(RequestKind::StrongWrite),
+             {.kind = ReplyKind::Invalid, .outcome = ErrorCode::Unauthorized});
+  ASSERT_EQ(get_code(reply), std::nullopt);
+  send_reply(take_request(RequestKind::Cancel), {.kind = ReplyKind::Committed});
+  EXPECT_EQ(get_code(reply), ErrorCode::Ok);
+}
+
+TEST_F(StrongPathTest, FastRepliesEmptyTheInputQueueAfterAnOverload) {
+  SessionId session = 0;
+  std::deque<ReceivedRequest> reads;
+  const auto answer_first_read = [&] {
+    send_reply(reads.front(), {.kind = ReplyKind::Executed});
+    reads.pop_front();
+  };
+  // The node answers a quarter of the reads.
+  while (get_code(submit_request(make_read(Causal, 0), ++session)) != ErrorCode::Overloaded) {
+    ASSERT_LT(session, 10'000);
+    reads.push_back(take_request(RequestKind::CausalRead));
+    if (session % 4 == 0) {
+      advance_time(1ms);
+      answer_first_read();
+    }
+  }
+  while (!reads.empty()) {
+    answer_first_read();
+  }
+  // This reply sets the smallest window.
+  submit_request(make_read(Causal, 0));
+  advance_time(1ms);
+  send_reply(take_request(RequestKind::CausalRead), {.kind = ReplyKind::Executed});
+
+  for (int count = 0; count < 1000; ++count) {
+    const PendingReply reply = submit_request(make_write(Strong, 0), ++session);
+    ASSERT_EQ(get_code(reply), std::nullopt) << "count=" << count;
+    send_reply(take_request(RequestKind::StrongWrite), {.kind = ReplyKind::Fast, .index = session});
+    for (const ReceivedRequest& copy : take_requests(RequestKind::Witness)) {
+      send_reply(copy, {.kind = ReplyKind::Accepted});
+    }
+    ASSERT_EQ(get_code(reply), ErrorCode::Ok);
+  }
+}
+
 TEST_F(StrongPathTest, RetriesUnderNewIdAfterUnrequestedCancellation) {
   submit_request(make_write(Strong, 0));
   const ReceivedRequest first = take_request(RequestKind::StrongWrite);
@@ -149,19 +195,75 @@ TEST_F(TransactionTest, AbortsAndRetriesConflictUnderNewId) {
   EXPECT_NE(take_requests(RequestKind::Prepare).at(0).transactions, prepares[0].transactions);
 }
 
-TEST_F(TransactionTest, WaitsBrieflyForLocksFromTheThirdAttempt) {
-  std::vector<ReceivedRequest> prepares = start_transaction();
-  for (int count = 0; count < 2; ++count) {
-    EXPECT_FALSE(prepares.at(0).waits_for_lock);
-    EXPECT_GT(prepares.at(0).timeout_ms, 10);
-    for (const ReceivedRequest& prepare : prepares) {
-      send_reply(prepare, {.kind = ReplyKind::Committed, .outcome = ErrorCode::Conflict});
-    }
-    advance_time(5ms);
-    prepares = take_requests(RequestKind::Prepare);
+TEST_F(TransactionTest, QueuesForContendedPartsInShardOrder) {
+  info.feature_level = parallel_commit_feature_level;
+  for (const ReceivedRequest& prepare : start_transaction()) {
+    EXPECT_FALSE(prepare.waits_for_lock);
+    send_reply(prepare, {.kind = ReplyKind::Committed, .outcome = ErrorCode::Conflict});
   }
-  EXPECT_TRUE(prepares.at(0).waits_for_lock);
-  EXPECT_EQ(prepares.at(0).timeout_ms, 10);
+  advance_time(5ms);
+  for (const ShardId shard : {ShardId{0}, ShardId{1}}) {
+    const ReceivedRequest prepare = take_request(RequestKind::Prepare);
+    EXPECT_EQ(prepare.shard, shard);
+    EXPECT_TRUE(prepare.waits_for_lock);
+    EXPECT_GT(prepare.timeout_ms, 1000);
+    send_reply(prepare, {.kind = ReplyKind::Committed});
+  }
+  EXPECT_FALSE(take_request(RequestKind::StrongWrite).waits_for_lock);
+}
+
+TEST_F(TransactionTest, QueuesNoPartOnShardWithOldNode) {
+  for (const ReceivedRequest& prepare : start_transaction()) {
+    send_reply(prepare, {.kind = ReplyKind::Committed, .outcome = ErrorCode::Conflict});
+  }
+  advance_time(5ms);
+  const std::vector<ReceivedRequest> prepares = take_requests(RequestKind::Prepare);
+  EXPECT_EQ(std::ranges::count(prepares, false, &ReceivedRequest::waits_for_lock), 2);
+}
+
+TEST_F(TransactionTest, RisksDeadlockInEveryFourthRetryWithGrowingWait) {
+  info.feature_level = parallel_commit_feature_level;
+  submit_request(
+      make_write(Strong, 0).delete_record(make_key(1)).set_decider(make_key(0)).set_timeout(10s));
+  std::vector<std::uint32_t> waits_ms;
+  for (int retry_count = 0; retry_count <= 24; ++retry_count) {
+    send_reply(take_request(RequestKind::Prepare), {.kind = ReplyKind::Committed});
+    const ReceivedRequest decider_part = take_request(RequestKind::StrongWrite);
+    EXPECT_EQ(decider_part.waits_for_lock, retry_count > 0 && retry_count % 4 == 0);
+    if (decider_part.waits_for_lock) {
+      waits_ms.push_back(decider_part.timeout_ms);
+    } else {
+      EXPECT_GT(decider_part.timeout_ms, 1000);  // A load may take that long.
+    }
+    send_reply(decider_part,
+               {.kind = decider_part.waits_for_lock ? ReplyKind::TimedOut : ReplyKind::Committed,
+                .outcome = ErrorCode::Conflict});
+    send_reply(take_request(RequestKind::AbortTransaction), {.kind = ReplyKind::Committed});
+    advance_time(200ms);
+  }
+  EXPECT_LE(waits_ms.at(0), 15);
+  EXPECT_GE(waits_ms.at(5), 160);
+}
+
+TEST_F(TransactionTest, CommitsInParallelOnceRepliesReportFeatureLevel) {
+  const Request trade = make_write(Strong, 0).delete_record(make_key(1));
+  const ClientReply success{.kind = ReplyKind::Committed,
+                            .feature_level = parallel_commit_feature_level};
+  submit_request(trade);
+  send_reply(take_request(RequestKind::Prepare), success);
+  send_reply(take_request(RequestKind::StrongWrite), success);
+  submit_request(trade);
+  EXPECT_EQ(take_requests(RequestKind::Prepare).size(), 2);
+}
+
+TEST_F(TransactionTest, SessionFailsEarlyDuringOutageOfUnresolvedPart) {
+  const ReceivedRequest decider_part = prepare_transaction();
+  info.leader = NodeId::None;
+  info.leaderless_ms = 5000;
+  send_reply(decider_part, {.kind = ReplyKind::Interrupted});
+  advance_time(2s);
+  ASSERT_EQ(get_code(reply), ErrorCode::Indeterminate);
+  EXPECT_EQ(get_code(submit_request(make_write(Strong, 0))), ErrorCode::Unavailable);
 }
 
 TEST_F(TransactionTest, TimeoutBeforeDeciderPartIsUnavailable) {

@@ -110,6 +110,26 @@ TEST_P(ClientTest, DestructionAnswersRequestsAndEndsResubmission) {
   EXPECT_THAT(session.flush_writes(), HasCode(ErrorCode::Unavailable));
 }
 
+TEST(PolledClientTest, CompletesMoreThanOneRequestOfASessionPerFrame) {
+  TestCluster cluster({.node_count = 1});
+  Client client = cluster.open_client({.use_io_thread = false, .default_timeout = 60s});
+  Session session = client.open_session();
+  constexpr int request_count = 100;
+  int reply_count = 0;
+  for (int count = 0; count < request_count; ++count) {
+    session.submit_request(Request(Causal).set_integer("player", "x", count),
+                           [&](const Reply& /*reply*/) { ++reply_count; });
+  }
+  int frame_count = 0;
+  while (reply_count < request_count) {
+    ++frame_count;
+    std::this_thread::sleep_for(33ms);
+    client.poll_events(0us);
+  }
+  EXPECT_LT(frame_count, request_count);
+  EXPECT_EQ(read_integer(session, "player", "x"), request_count - 1);
+}
+
 // The parameter is use_io_thread. The node commits a causal write only on request.
 class ClientCloseTest : public testing::TestWithParam<bool> {
  protected:

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "backup/backup_format.h"
+#include "backup/record_stream.h"
+
+namespace tandemkv {
+
+// Some or all parts of one backup, of any format version. A file of version 1 or 2 counts as that
+// of a cluster with one shard.
+class BackupReader final : public RecordSource {
+ public:
+  // Checks that the files are distinct parts of one backup, and that each was written to its end.
+  // Precondition: paths is not empty.
+  static Result<BackupReader> open_files(const std::vector<std::filesystem::path>& paths);
+
+  // Its counts are those of the open parts.
+  [[nodiscard]] const BackupSummary& get_summary() const { return summary_; }
+  [[nodiscard]] std::uint32_t get_shard_count() const { return files_.front().index.shard_count; }
+  [[nodiscard]] bool has_shard(ShardId shard) const { return find_file(shard) != nullptr; }
+  // Returns an error that names the missing parts, if there are any.
+  Status check_complete() const;
+
+  [[nodiscard]] std::vector<ShardId> list_shards() const override;
+  // Reads only the blocks that may have such records, and checks their checksums.
+  Status read_shard(std::size_t job_index, ShardId shard, std::string_view key_prefix,
+                    const OperationHandler& handle_operation) override;
+  // Reads every block.
+  Status verify_blocks(std::size_t job_count, const ProgressHandler& report_progress);
+
+ private:
+  struct File {
+    std::filesystem::path path;
+    BackupIndex index;
+    bool is_legacy = false;
+  };
+
+  static Result<File> open_file(const std::filesystem::path& path);
+  [[nodiscard]] const File* find_file(ShardId shard) const;
+
+  std::vector<File> files_;
+  BackupSummary summary_;
+};
+
+}  // namespace tandemkv

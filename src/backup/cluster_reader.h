@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "backup/backup_format.h"
+#include "backup/cluster_snapshot.h"
+
+namespace tandemkv {
+
+struct CutOptions {
+  // Writes to the cluster wait for at most this long in each attempt at a cut.
+  Duration max_pause{};
+  // The processes of all parts pass the same name, and that of part 1 takes the cut.
+  BackupPart part;
+  std::string name;
+};
+
+// The records of a running cluster at one cut of the causal order, with every transaction whole or
+// absent.
+class ClusterReader final : public RecordSource {
+ public:
+  // Each job needs one of job_clients.
+  ClusterReader(AdminClient& admin, std::vector<std::unique_ptr<AdminClient>> job_clients)
+      : job_clients_(std::move(job_clients)), admin_(admin), snapshot_(admin) {}
+
+  Status open_cut(const CutOptions& options, const ProgressHandler& report_progress);
+  [[nodiscard]] const ClusterSnapshot& get_snapshot() const { return snapshot_; }
+
+  [[nodiscard]] std::vector<ShardId> list_shards() const override { return shards_; }
+  // Passes the records in key order, and then releases the shard's snapshots.
+  Status read_shard(std::size_t job_index, ShardId shard, std::string_view key_prefix,
+                    const OperationHandler& handle_operation) override;
+
+ private:
+  // D5: returns the CellsReply on which enough replicas agree.
+  Result<std::string> read_chunk(AdminClient& client, ShardId shard, std::string_view key_prefix,
+                                 std::string_view cursor);
+
+  // A node of release 0.2.0 ends a snapshot when the connection that last used it closes.
+  const std::vector<std::unique_ptr<AdminClient>> job_clients_;
+  AdminClient& admin_;
+  ClusterSnapshot snapshot_;
+  std::vector<ShardId> shards_;
+  std::vector<std::pair<ShardId, std::string>> committed_effects_;  // Of the locks in the cut.
+};
+
+}  // namespace tandemkv

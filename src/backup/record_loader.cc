@@ -1,0 +1,182 @@
+#include "backup/record_loader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "backup/tool_requests.h"
+#include "common/config.h"
+#include "wire/idempotency_record.h"
+#include "wire/operations.h"
+
+namespace tandemkv {
+namespace {
+
+using enum OperationKind;
+
+// A request of this size delays its node's other requests by less than a millisecond.
+constexpr std::size_t batch_bytes = 128 * kibibyte;
+constexpr std::size_t max_queued_bytes = 4 * mebibyte;
+// The next operation of a record still fits its request.
+constexpr std::size_t max_record_bytes = max_request_bytes - max_value_bytes - 64 * kibibyte;
+
+// A request cannot delete more than max_deleted_cell_count cells of records that it uses again.
+// After any other error, a deletion by itself would leave its record without the new contents.
+bool exceeds_deletion_limit(const Status& status) {
+  return status.code == ErrorCode::InvalidArgument &&
+         status.message.ends_with("delete it in a request of its own");
+}
+
+// Returns a request for each record. A single record gets one for its deletion and one for the
+// rest.
+std::vector<Request> split_request(const Request& request) {
+  const std::vector<Operation> operations = request.get_operations();
+  const bool has_one_record = std::ranges::find(operations.begin() + 1, operations.end(),
+                                                DeleteRecord, &Operation::kind) == operations.end();
+  std::vector<Request> requests;
+  for (std::size_t index = 0; index < operations.size(); ++index) {
+    if (index == 0 || (has_one_record ? index == 1 : operations[index].kind == DeleteRecord)) {
+      requests.emplace_back();
+    }
+    requests.back().add_operation(operations[index]);
+  }
+  return requests;
+}
+
+}  // namespace
+
+RecordLoader::~RecordLoader() {
+  status_.code = ErrorCode::Unavailable;
+  while (in_flight_count_ > 0) {
+    client_.poll_events(retry_interval);
+  }
+}
+
+Status RecordLoader::add_operation(const Operation& operation) {
+  if (operation.kind == DeleteRecord || record_.operation_count == max_operation_count ||
+      record_.get_size() > max_record_bytes) {
+    finish_record();
+    record_shard_ = &get_shard(operation.key);
+  }
+  record_.request.add_operation(operation);
+  ++record_.operation_count;
+  if (operation.kind == ExpireAt) {
+    convert_version_1_record(operation);
+  }
+  return status_;
+}
+
+Status RecordLoader::finish_records() {
+  finish_record();
+  for (auto& [number, shard] : shards_) {
+    queue_batch(shard);
+  }
+  wait_for_replies(0);
+  return status_;
+}
+
+void RecordLoader::finish_record() {
+  if (record_.operation_count > 0) {
+    append_operations(*record_shard_, std::exchange(record_, {}));
+  }
+}
+
+RecordLoader::Shard& RecordLoader::get_shard(std::string_view key) {
+  const std::uint32_t number = client_.get_shard(key);
+  const auto item = shards_.find(number);
+  return item != shards_.end()
+             ? item->second
+             : shards_.emplace(number, Shard{client_.open_session()}).first->second;
+}
+
+void RecordLoader::append_operations(Shard& shard, const Batch& operations) {
+  if (shard.batch.operation_count + operations.operation_count > max_unpaced_operation_count ||
+      shard.batch.get_size() + operations.get_size() > batch_bytes) {
+    queue_batch(shard);
+  }
+  shard.batch.request.add_operations(operations.request);
+  shard.batch.operation_count += operations.operation_count;
+  if (shard.batch.get_size() > batch_bytes) {
+    queue_batch(shard);
+  }
+}
+
+void RecordLoader::queue_batch(Shard& shard) {
+  if (shard.batch.operation_count > 0) {
+    queued_bytes_ += shard.batch.get_size();
+    shard.requests.push_back(std::exchange(shard.batch, {}).request);
+    if (shard.requests.size() == 1) {
+      send_request(shard);
+    }
+    wait_for_replies(max_queued_bytes);
+  }
+}
+
+void RecordLoader::send_request(Shard& shard) {
+  shard.retry_time.reset();
+  if (status_.is_ok() && !shard.requests.empty()) {
+    ++in_flight_count_;
+    shard.session.submit_request(
+        shard.requests.front().set_timeout(tool_request_timeout).permit_reserved_keys(),
+        [this, &shard](const Reply& reply) { handle_reply(shard, reply.status); });
+  }
+}
+
+void RecordLoader::handle_reply(Shard& shard, const Status& status) {
+  --in_flight_count_;
+  const Time now = std::chrono::steady_clock::now();
+  shard.failure_time = shard.failure_time.value_or(now);
+  if (is_refusal(status.code) && now < *shard.failure_time + tool_request_timeout) {
+    shard.retry_time = now + retry_interval;
+    return;
+  }
+  const std::vector<Request> replacements = exceeds_deletion_limit(status)
+                                                ? split_request(shard.requests.front())
+                                                : std::vector<Request>();
+  if (!status.is_ok() && replacements.size() <= 1 && status_.is_ok()) {
+    status_ = status;
+  }
+  queued_bytes_ -=
+      replacements.empty() ? shard.requests.front().get_encoded_operations().size() : 0;
+  shard.requests.pop_front();
+  shard.requests.insert(shard.requests.begin(), replacements.begin(), replacements.end());
+  shard.failure_time.reset();
+  send_request(shard);
+}
+
+void RecordLoader::wait_for_replies(std::size_t max_remaining_bytes) {
+  for (Duration timeout{};
+       status_.is_ok() && (timeout == Duration() || queued_bytes_ > max_remaining_bytes);
+       timeout = retry_interval) {
+    client_.poll_events(timeout);
+    for (auto& [number, shard] : shards_) {
+      if (shard.retry_time && *shard.retry_time <= std::chrono::steady_clock::now()) {
+        send_request(shard);
+      }
+    }
+  }
+}
+
+// The name of a version 1 idempotency record depends on the shard count, so no request may find it
+// here. Its deadline therefore also claims the key in today's format. Several records can have the
+// same key: the first claim stays, with the latest deadline.
+void RecordLoader::convert_version_1_record(const Operation& deadline) {
+  const std::optional<std::string_view> idempotency_key = parse_version_1_record_key(deadline.key);
+  if (!idempotency_key) {
+    return;
+  }
+  const std::string key = make_idempotency_record_key(*idempotency_key);
+  const Operation set_deadline{.kind = ExpireAt, .key = key, .integer = deadline.integer};
+  Batch claim;
+  for (const Operation& operation : std::initializer_list<Operation>{
+           {.kind = RequireNoPrefix, .key = key, .skip_count = 2},
+           {Set, key, outcome_field, applied_marker},
+           set_deadline,
+           {.kind = RequireExpiryAtMost, .key = key, .integer = deadline.integer, .skip_count = 1},
+           set_deadline}) {
+    claim.request.add_operation(operation);
+    ++claim.operation_count;
+  }
+  append_operations(get_shard(key), claim);
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <chrono>
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "backup/record_stream.h"
+#include "tandemkv/client.h"
+
+namespace tandemkv {
+
+// Replaces records in a cluster with batches of strong writes, in their order within each shard.
+// A record that fits one request is replaced atomically. It repeats requests that were refused.
+class RecordLoader final : public RecordSink {
+ public:
+  // client must have no I/O thread.
+  explicit RecordLoader(Client& client) : client_(client) {}
+  RecordLoader(const RecordLoader&) = delete;
+  RecordLoader& operator=(const RecordLoader&) = delete;
+  // Waits for the requests that were sent, and sends no others.
+  ~RecordLoader() override;
+
+  Status add_operation(const Operation& operation) override;
+  Status finish_records() override;
+
+ private:
+  using Time = std::chrono::steady_clock::time_point;
+
+  struct Batch {
+    Request request{Consistency::Strong};
+    std::size_t operation_count = 0;
+
+    [[nodiscard]] std::size_t get_size() const { return request.get_encoded_operations().size(); }
+  };
+  struct Shard {
+    Session session;
+    Batch batch;
+    std::deque<Request> requests;    // The first is in flight, or awaits retry_time.
+    std::optional<Time> retry_time;  // These two are for the first request.
+    std::optional<Time> failure_time;
+  };
+
+  void finish_record();
+  Shard& get_shard(std::string_view key);
+  // Adds all of operations to one request.
+  void append_operations(Shard& shard, const Batch& operations);
+  void queue_batch(Shard& shard);
+  void send_request(Shard& shard);
+  void handle_reply(Shard& shard, const Status& status);
+  void wait_for_replies(std::size_t max_remaining_bytes);
+  void convert_version_1_record(const Operation& deadline);
+
+  Client& client_;
+  std::map<std::uint32_t, Shard> shards_;
+  Batch record_;  // The operations of the current record that no shard has yet.
+  Shard* record_shard_ = nullptr;
+  std::size_t queued_bytes_ = 0;
+  std::size_t in_flight_count_ = 0;
+  Status status_;  // The first error.
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,255 @@
+#include "backup/rollback.h"
+
+#include <algorithm>
+
+#include "backup/record_loader.h"
+#include "backup/tool_requests.h"
+#include "common/check.h"
+#include "common/keys.h"
+#include "wire/codec.h"
+#include "wire/collection_arguments.h"
+#include "wire/key_scan.h"
+
+namespace tandemkv {
+namespace {
+
+std::string format_name(std::string_view bytes) { return quote_bytes(bytes, bytes.size()); }
+
+// What a description shows of a field or a deadline, and enough to compare all of it.
+struct ItemSummary {
+  std::string text = "absent";
+  std::uint64_t hash = 0;
+  FieldType type = FieldType::Absent;               // Of a collection.
+  std::multimap<std::uint64_t, std::string> items;  // The text of each, by its hash.
+
+  void set_bytes(std::string_view bytes) { *this = {quote_bytes(bytes, 40), hash_bytes(bytes)}; }
+  // The order of the calls counts only in a list.
+  void add_item(FieldType collection_type, std::string_view value, double score = 0) {
+    type = collection_type;
+    const std::string suffix = type == FieldType::SortedSet ? fmt::format(" {}", score) : "";
+    items.emplace(hash_bytes(encode_to_string(value, suffix)), quote_bytes(value, 40) + suffix);
+    hash += type == FieldType::List ? hash_bytes(encode_to_string(items.size(), value)) : 0;
+  }
+  [[nodiscard]] std::string format_text() const {
+    const std::string_view set_name = type == FieldType::Set ? "set" : "sorted set";
+    return type == FieldType::Absent
+               ? text
+               : fmt::format("{} of {}", type == FieldType::List ? "list" : set_name, items.size());
+  }
+  bool operator==(const ItemSummary&) const = default;
+};
+using RecordSummary = std::map<std::string, ItemSummary>;  // By the name that a description shows.
+
+const std::string deadline_name = "expires_at_ms";
+
+// Prints the first few items that field has and other_field lacks.
+void print_extra_items(const ItemSummary& field, const ItemSummary& other_field, char sign,
+                       const std::function<void(std::string_view)>& print_line) {
+  constexpr std::size_t max_line_count = 20;
+  std::vector<std::pair<std::uint64_t, std::string>> items;
+  std::ranges::set_difference(field.items, other_field.items, std::back_inserter(items));
+  std::ranges::sort(items, {}, [](const auto& item) -> const std::string& { return item.second; });
+  for (std::size_t index = 0; index < std::min(items.size(), max_line_count); ++index) {
+    print_line(fmt::format("    {} {}", sign, items[index].second));
+  }
+  if (items.size() > max_line_count) {
+    print_line(fmt::format("    {} {} more", sign, items.size() - max_line_count));
+  }
+}
+
+RecordSummary summarize_operations(const Request& record) {
+  RecordSummary summary;
+  for (const Operation& operation : record.get_operations()) {
+    if (operation.kind == OperationKind::Set) {
+      summary[format_name(operation.field)].set_bytes(operation.value);
+    } else if (operation.kind == OperationKind::Append ||
+               operation.kind == OperationKind::PushBack) {
+      summary[format_name(operation.field)].add_item(FieldType::List, operation.value);
+    } else if (operation.kind == OperationKind::SetNextSequenceNumber) {
+      summary[format_name(operation.field)].type = FieldType::List;
+    } else if (operation.kind == OperationKind::AddMember) {
+      summary[format_name(operation.field)].add_item(FieldType::Set, operation.value);
+    } else if (operation.kind == OperationKind::SetScore) {
+      summary[format_name(operation.field)].add_item(FieldType::SortedSet,
+                                                     operation.value.substr(sortable_number_bytes),
+                                                     decode_score(operation.value));
+    } else if (operation.kind == OperationKind::ExpireAt) {
+      summary[deadline_name].text = std::to_string(operation.integer);
+      if (std::chrono::milliseconds(operation.integer) <=
+          std::chrono::floor<std::chrono::milliseconds>(
+              std::chrono::system_clock::now().time_since_epoch())) {
+        return {};
+      }
+    }
+  }
+  return summary;
+}
+
+Status read_members(Session& session, std::string_view key, const Field& field,
+                    ItemSummary& summary) {
+  constexpr std::int64_t page_size = 1000;
+  for (Range range = Range::select_first(page_size);;) {
+    const Reply reply = execute_with_retries(session, Request().get_range(key, field.name, range));
+    if (!reply.is_ok()) {
+      return reply.status;
+    }
+    for (const CollectionItem& item : reply.results[0].items) {
+      summary.add_item(field.type, item.value, item.score);
+    }
+    if (range.set_cursor(reply.results[0].value.value_or("")).cursor.empty()) {
+      return {};
+    }
+  }
+}
+
+Result<RecordSummary> read_summary(Session& session, std::string_view key) {
+  const Reply reply = execute_with_retries(session, Request().get_record(key).get_expiry(key));
+  if (reply.status.code == ErrorCode::InvalidArgument) {
+    return RecordSummary{{"the present record", {"too large to compare"}}};
+  }
+  if (!reply.is_ok()) {
+    return reply.status;
+  }
+  RecordSummary summary;
+  for (const Field& field : reply.results[0].fields) {
+    ItemSummary& item = summary[format_name(field.name)];
+    if (field.type == FieldType::Bytes) {
+      item.set_bytes(field.value);
+    } else if (field.type == FieldType::List) {
+      item.type = field.type;
+      for (const std::string& element : field.elements) {
+        item.add_item(field.type, element);
+      }
+    } else if (Status status = read_members(session, key, field, item); !status.is_ok()) {
+      return status;
+    }
+  }
+  if (const std::optional<std::string>& deadline = reply.results[1].value) {
+    summary[deadline_name].text = *deadline;
+  }
+  return summary;
+}
+
+}  // namespace
+
+Status Rollback::select_records(BackupReader& backup, const KeySelection& selection) {
+  for (const auto* names : {&selection.keys, &selection.key_prefixes}) {
+    for (const std::string& name : *names) {
+      if (Status status = select_keys(backup, name, names == &selection.keys); !status.is_ok()) {
+        return status;
+      }
+    }
+  }
+  return records_.empty() ? make_error(ErrorCode::InvalidArgument,
+                                       "neither the backup nor the cluster has a selected key")
+                          : Status();
+}
+
+void Rollback::add_operation(const Operation& operation) {
+  if (operation.kind == OperationKind::DeleteRecord) {
+    records_.insert_or_assign(std::string(operation.key), Request());
+  }
+  records_.find(operation.key)->second.add_operation(operation);
+}
+
+Status Rollback::select_keys(BackupReader& backup, const std::string& key_prefix,
+                             bool is_whole_key) {
+  bool has_match = false;
+  const auto select_operation = [&](const Operation& operation) {
+    if (is_whole_key ? operation.key == key_prefix : is_scanned_key(operation.key, key_prefix)) {
+      has_match = true;
+      add_operation(operation);
+    }
+    return Status();
+  };
+  const auto delete_records = [&](const std::vector<std::string>& keys) {
+    return std::ranges::all_of(keys, [&](const std::string& key) {
+      return select_operation({OperationKind::DeleteRecord, key}).is_ok();
+    });
+  };
+  Status status =
+      is_whole_key ? execute_with_retries(session_, Request().require_no_record(key_prefix)).status
+                   : scan_keys(client_, {key_prefix}, delete_records);
+  if (status.code == ErrorCode::ConditionFailed) {
+    status = select_operation({OperationKind::DeleteRecord, key_prefix});
+  }
+  const std::uint32_t shard_count = backup.get_shard_count();
+  const std::optional<ShardId> only_shard = is_whole_key
+                                                ? get_key_shard(key_prefix, shard_count)
+                                                : find_prefix_shard(key_prefix, shard_count);
+  for (ShardId shard{}; to_integer(shard) < shard_count && status.is_ok();
+       shard = get_successor(shard)) {
+    if (shard == only_shard.value_or(shard)) {
+      status = backup.read_shard(0, shard, key_prefix, select_operation);
+    }
+  }
+  if (status.is_ok() && is_whole_key && !has_match) {
+    return make_error(ErrorCode::InvalidArgument, "neither the backup nor the cluster has key {}",
+                      quote_bytes(key_prefix));
+  }
+  return status;
+}
+
+Result<std::size_t> Rollback::describe_changes(
+    const std::function<void(std::string_view)>& print_line) {
+  std::size_t change_count = 0;
+  for (const auto& [key, record] : records_) {
+    Result<RecordSummary> present = read_summary(session_, key);
+    if (!present.is_ok()) {
+      return present.get_status();
+    }
+    RecordSummary saved = summarize_operations(record);
+    if (*present == saved) {
+      continue;
+    }
+    ++change_count;
+    const std::string_view action = present->empty() ? "create" : "replace";
+    print_line(fmt::format("{} {}", saved.empty() ? "delete" : action, format_name(key)));
+    for (const auto& [name, item] : *present) {
+      saved.try_emplace(name);
+    }
+    for (const auto& [name, item] : saved) {
+      if (const ItemSummary& old_item = (*present)[name]; old_item != item) {
+        print_line(fmt::format("  {}: {} -> {}", name, old_item.format_text(), item.format_text()));
+        print_extra_items(old_item, item, '-', print_line);
+        print_extra_items(item, old_item, '+', print_line);
+      }
+    }
+  }
+  return change_count;
+}
+
+bool Rollback::fits_one_request() const {
+  std::size_t operation_count = 0;
+  std::size_t byte_count = 0;
+  return std::ranges::all_of(records_, [&](const auto& item) {
+    return (byte_count += item.second.get_encoded_operations().size()) <= max_request_bytes &&
+           (operation_count += item.second.get_operations().size()) <= max_operation_count;
+  });
+}
+
+Result<bool> Rollback::apply_changes() {
+  if (fits_one_request()) {
+    Request transaction;
+    for (const auto& [key, record] : records_) {
+      transaction.add_operations(record);
+    }
+    const Status status = execute_with_retries(session_, transaction.permit_reserved_keys()).status;
+    // One request cannot replace a record that has grown very large.
+    if (status.code != ErrorCode::InvalidArgument) {
+      return status.is_ok() ? Result(true) : status;
+    }
+  }
+  RecordLoader loader(client_);
+  for (const auto& [key, record] : records_) {
+    for (const Operation& operation : record.get_operations()) {
+      if (Status status = loader.add_operation(operation); !status.is_ok()) {
+        return status;
+      }
+    }
+  }
+  const Status status = loader.finish_records();
+  return status.is_ok() ? Result(false) : status;
+}
+
+}  // namespace tandemkv

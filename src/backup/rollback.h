@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "backup/backup_reader.h"
+#include "tandemkv/client.h"
+
+namespace tandemkv {
+
+struct KeySelection {
+  std::vector<std::string> keys;
+  std::vector<std::string> key_prefixes;
+};
+
+// Returns selected records of a running cluster to their state in a backup. That deletes those
+// which the backup lacks. It holds the selected records of the backup in memory.
+class Rollback {
+ public:
+  // client must have no I/O thread.
+  explicit Rollback(Client& client) : client_(client), session_(client.open_session()) {}
+
+  // Reads only. Fails if it finds no record, or none for one of selection.keys.
+  Status select_records(BackupReader& backup, const KeySelection& selection);
+  // Passes a line for each record that differs, and one for each of its differences. Returns the
+  // number of such records.
+  Result<std::size_t> describe_changes(const std::function<void(std::string_view)>& print_line);
+  [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
+  // Returns true if one transaction sufficed. Otherwise it works as RecordLoader does.
+  Result<bool> apply_changes();
+
+ private:
+  [[nodiscard]] bool fits_one_request() const;
+  Status select_keys(BackupReader& backup, const std::string& key_prefix, bool is_whole_key);
+  void add_operation(const Operation& operation);
+
+  Client& client_;
+  Session session_;
+  std::map<std::string, Request, std::less<>> records_;  // The operations for each key.
+};
+
+}  // namespace tandemkv

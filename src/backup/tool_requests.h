@@ -1,0 +1,39 @@
+#pragma once
+
+// The requests of an operator's commands, which outlast a failover or an overload.
+
+#include <chrono>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "tandemkv/client.h"
+
+namespace tandemkv {
+
+// Of each attempt, and of the repetition of refused attempts.
+inline constexpr std::chrono::seconds tool_request_timeout{60};
+inline constexpr std::chrono::milliseconds retry_interval{20};
+
+// True if a request with this outcome had no effect, and may succeed later.
+inline bool is_refusal(ErrorCode code) {
+  return code == ErrorCode::Overloaded || code == ErrorCode::Unavailable ||
+         code == ErrorCode::Conflict;
+}
+
+// Blocks, and repeats request while it is refused, for up to timeout.
+Reply execute_with_retries(Session& session, Request request,
+                           std::chrono::milliseconds timeout = tool_request_timeout);
+
+struct ScanOptions {
+  std::string key_prefix;
+  Consistency consistency = Consistency::Strong;
+  std::chrono::milliseconds timeout = tool_request_timeout;  // Of each page.
+  bool reads_only_first_keys = false;  // Of each shard, up to its first page with a key.
+};
+
+// Passes the keys, a page at a time, until handle_keys returns false.
+Status scan_keys(Client& client, const ScanOptions& options,
+                 const std::function<bool(const std::vector<std::string>&)>& handle_keys);
+
+}  // namespace tandemkv

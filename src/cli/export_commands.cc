@@ -1,0 +1,166 @@
+#include <mutex>
+
+#include "backup/backup_reader.h"
+#include "backup/output_file.h"
+#include "backup/record_formatter.h"
+#include "backup/record_loader.h"
+#include "backup/record_parser.h"
+#include "backup/text_lines.h"
+#include "cli/transfer_support.h"
+#include "common/check.h"
+#include "wire/key_scan.h"
+
+namespace tandemkv {
+namespace {
+
+struct ExportOptions : TransferOptions {
+  ConnectionOptions connection;
+  std::filesystem::path path = standard_stream_path;
+  std::vector<std::filesystem::path> backup_paths;
+  std::string key_prefix;
+  bool is_dry_run = false;
+};
+
+// Omits the records that had expired at time_ms.
+Status export_records(RecordSource& source, std::int64_t time_ms, const ExportOptions& options,
+                      OutputFile& output) {
+  std::mutex mutex;
+  std::uint64_t record_count = 0;
+  const auto write_record = [&](const FormattedRecord& record) {
+    if (record.deadline_ms.value_or(INT64_MAX) <= time_ms ||
+        !is_scanned_key(record.key, options.key_prefix)) {
+      return Status();
+    }
+    const std::string line = record.format_line();
+    const std::scoped_lock lock(mutex);
+    ++record_count;
+    return output.write_bytes(line);
+  };
+  const auto make_sink = [&](std::size_t, ShardId) {
+    return std::make_unique<RecordFormatter>(write_record);
+  };
+  Status status =
+      copy_records(source, options.key_prefix, options.job_count, make_sink, ProgressPrinter())
+          .get_status();
+  if (status = status.is_ok() ? output.finish_file() : status; status.is_ok()) {
+    fmt::print(stderr, "Exported {} records.\n", record_count);
+  }
+  return status;
+}
+
+Status run_export(const ExportOptions& options) {
+  if (options.backup_paths.empty() && options.connection.config_path.empty()) {
+    return {ErrorCode::InvalidArgument, "export needs --config or --backup"};
+  }
+  OutputFile output(options.path);
+  if (Status status = output.create_file(); !status.is_ok()) {
+    return status;
+  }
+  if (options.backup_paths.empty()) {
+    return run_admin_action(options.connection, [&](AdminClient& admin, const auto& connection) {
+      const Result<ClusterCut> cut = open_cluster_cut(admin, connection, options);
+      return cut.is_ok()
+                 ? export_records(*cut->reader, cut->reader->get_snapshot().get_cut_time_ms(),
+                                  options, output)
+                 : cut.get_status();
+    });
+  }
+  Result<BackupReader> backup = BackupReader::open_files(options.backup_paths);
+  if (Status status = backup.is_ok() ? backup->check_complete() : backup.get_status();
+      !status.is_ok()) {
+    return status;
+  }
+  return export_records(*backup, static_cast<std::int64_t>(backup->get_summary().creation_time_ms),
+                        options, output);
+}
+
+// Returns the number of selected records. loader may be null.
+Result<std::uint64_t> read_records(const std::filesystem::path& path, std::string_view key_prefix,
+                                   RecordLoader* loader) {
+  constexpr std::uint64_t progress_period = 10000;
+  ProgressPrinter report_progress;
+  std::uint64_t record_count = 0;
+  const Status status = read_lines(path, [&](std::uint64_t line_number, std::string_view line) {
+    if (line_number % progress_period == 0) {
+      report_progress(fmt::format("{} line {}", loader ? "importing" : "checking", line_number));
+    }
+    const Result<Request> record = parse_record(line);
+    if (!record.is_ok()) {
+      return make_error(ErrorCode::InvalidArgument, "line {}: {}", line_number,
+                        record.get_status().message);
+    }
+    Status load_status;
+    if (const auto operations = record->get_operations();
+        operations[0].key.starts_with(key_prefix)) {
+      ++record_count;
+      for (const Operation& operation : operations) {
+        load_status = loader ? loader->add_operation(operation) : Status();
+      }
+    }
+    return load_status;
+  });
+  return status.is_ok() ? Result(record_count) : status;
+}
+
+Status run_import(const ExportOptions& options) {
+  const std::filesystem::path& path = options.path;
+  // A pipe can be read only once.
+  if (std::error_code error;
+      options.is_dry_run || (path != standard_stream_path && !is_other(path, error))) {
+    const Result<std::uint64_t> count = read_records(path, options.key_prefix, nullptr);
+    if (!count.is_ok()) {
+      return make_error(count.get_status().code, "{}; nothing was imported",
+                        count.get_status().message);
+    }
+    if (options.is_dry_run) {
+      fmt::print("Would import {} records.\n", *count);
+      return {};
+    }
+  }
+  Result<Client> client = open_tool_client(options.connection);
+  if (!client.is_ok()) {
+    return client.get_status();
+  }
+  RecordLoader loader(*client);
+  const Result<std::uint64_t> count = read_records(path, options.key_prefix, &loader);
+  if (const Status status = loader.finish_records(); !status.is_ok()) {
+    return make_error(status.code, "{}; the import is incomplete, so repeat it", status.message);
+  }
+  if (!count.is_ok()) {
+    return make_error(count.get_status().code, "{}; only the earlier lines were imported",
+                      count.get_status().message);
+  }
+  fmt::print("Imported {} records.\n", *count);
+  return {};
+}
+
+void add_export_commands(CLI::App& program) {
+  auto options = std::make_shared<ExportOptions>();
+  CLI::App& exporter =
+      *program.add_subcommand("export", "Write the records of a cluster or a backup as JSON Lines");
+  CLI::App& importer =
+      *program.add_subcommand("import", "Create or replace records from JSON Lines");
+  for (CLI::App* command : {&exporter, &importer}) {
+    add_connection_options(*command, options->connection);
+    command->add_option("--prefix", options->key_prefix, "Only the keys that start with this");
+  }
+  exporter.get_option("--config")->required(false);
+  exporter.add_option("FILE", options->path, "File to create (default: the standard output)");
+  exporter
+      .add_option("--backup", options->backup_paths,
+                  "Read this backup, not the cluster. Repeat it for each part")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
+  add_pause_option(exporter, *options);
+  add_jobs_option(exporter, *options);
+  set_action(exporter, [options] { return run_export(*options); });
+
+  importer.add_option("FILE", options->path, "File to read (default: the standard input)");
+  importer.add_flag("--dry-run", options->is_dry_run, "Only check the file");
+  set_action(importer, [options] { return run_import(*options); });
+}
+
+const CommandFamily export_family(add_export_commands);
+
+}  // namespace
+}  // namespace tandemkv

@@ -1,0 +1,230 @@
+#include <absl/algorithm/container.h>
+
+#include "backup/record_loader.h"
+#include "backup/rollback.h"
+#include "backup/tool_requests.h"
+#include "cli/transfer_support.h"
+#include "cluster/admin/map_client.h"
+#include "cluster/admin/settings_client.h"
+#include "common/check.h"
+#include "common/cluster_id.h"
+#include "common/keys.h"
+#include "wire/idempotency_record.h"
+
+namespace tandemkv {
+namespace {
+
+struct RestoreOptions : TransferOptions {
+  std::vector<std::filesystem::path> paths;
+  bool can_overwrite = false;
+  bool is_partial = false;
+  bool is_dry_run = false;
+  std::optional<std::string> source_cluster;  // An id or a name.
+  KeySelection selection;
+
+  [[nodiscard]] bool has_selection() const {
+    return !selection.keys.empty() || !selection.key_prefixes.empty();
+  }
+};
+
+std::string format_source_option(const BackupSummary& summary) {
+  return "--source-cluster " + (summary.cluster_id == ClusterId::None
+                                    ? quote_bytes(summary.cluster_name)
+                                    : format_cluster_id(summary.cluster_id));
+}
+
+Status check_source(const std::string& name, const ClusterMap& map, const BackupSummary& summary,
+                    const RestoreOptions& options) {
+  const std::string source = format_name_and_id(summary.cluster_name, summary.cluster_id);
+  const bool has_id = summary.cluster_id != ClusterId::None;
+  if (options.source_cluster) {
+    return options.source_cluster == summary.cluster_name ||
+                   (has_id && options.source_cluster == format_cluster_id(summary.cluster_id))
+               ? Status{}
+               : make_error(ErrorCode::InvalidArgument,
+                            "the backup is of cluster {}, not of --source-cluster {}", source,
+                            quote_bytes(*options.source_cluster));
+  }
+  if (!options.can_overwrite && !options.has_selection()) {
+    return {};
+  }
+  if (has_id ? summary.cluster_id == map.cluster_id : summary.cluster_name == name) {
+    return {};
+  }
+  return make_error(ErrorCode::InvalidArgument,
+                    "the backup is of cluster {}, but the target is cluster {}; to overwrite its "
+                    "records all the same, add {}",
+                    source, format_name_and_id(name, map.cluster_id),
+                    format_source_option(summary));
+}
+
+// Other processes may already be restoring the other parts.
+Status check_cluster_empty(Client& client, const BackupReader& backup) {
+  std::string found_key;
+  const auto is_of_other_part = [&](const std::string& key) {
+    if (backup.has_shard(get_key_shard(key, backup.get_shard_count()))) {
+      found_key = key;
+    }
+    return found_key.empty();
+  };
+  for (const std::string_view key_prefix : {std::string_view(), idempotency_record_prefix}) {
+    Status status =
+        scan_keys(client, {.key_prefix = std::string(key_prefix), .reads_only_first_keys = true},
+                  [&](const auto& keys) { return std::ranges::all_of(keys, is_of_other_part); });
+    if (!found_key.empty()) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "the cluster is not empty: it has key {}; --overwrite replaces the records "
+                        "that are in the backup",
+                        quote_bytes(found_key));
+    }
+    if (!status.is_ok()) {
+      return status;
+    }
+  }
+  return {};
+}
+
+// The file from which the target was created may predate a `config set` in the source.
+Status restore_strong_only_fields(AdminClient& admin, const BackupSummary& summary) {
+  const Result<ClusterMap> map = MapClient(admin).fetch_map();
+  if (!map.is_ok() || map->cluster_id == summary.cluster_id) {
+    return map.get_status();
+  }
+  ClusterConfig config;
+  apply_stored_settings(map->settings, config);
+  for (const std::string& field : summary.strong_only_fields) {
+    if (!absl::c_linear_search(config.strong_only_fields, field)) {
+      config.strong_only_fields.push_back(field);
+    }
+  }
+  std::vector<std::string> changes = list_stored_assignments(config);
+  std::erase_if(changes, [&](const std::string& change) {
+    return absl::c_linear_search(map->settings.assignments, change);
+  });
+  if (changes.empty()) {
+    return {};
+  }
+  fmt::print("Setting {}, which adds those of the backup.\n", fmt::join(changes, " "));
+  return set_stored_settings(admin, changes).get_status();
+}
+
+Status restore_selection(Client& client, BackupReader& backup, const RestoreOptions& options) {
+  Rollback rollback(client);
+  if (Status status = rollback.select_records(backup, options.selection); !status.is_ok()) {
+    return status;
+  }
+  const Result<std::size_t> change_count =
+      rollback.describe_changes([](std::string_view line) { fmt::print("{}\n", line); });
+  if (!change_count.is_ok()) {
+    return change_count.get_status();
+  }
+  BackupSummary summary = backup.get_summary();
+  summary.record_count = rollback.get_record_count();
+  if (options.is_dry_run) {
+    fmt::print("Would restore {}, of which {} differ.\n", describe_backup(summary), *change_count);
+    return {};
+  }
+  const Result<bool> was_atomic = rollback.apply_changes();
+  if (!was_atomic.is_ok()) {
+    return make_error(was_atomic.get_status().code, "{}; repeat the command",
+                      was_atomic.get_status().message);
+  }
+  fmt::print("Restored {}, in {}.\n", describe_backup(summary),
+             *was_atomic ? "one transaction" : "several requests");
+  return {};
+}
+
+Status load_backup(const ConnectionOptions& connection, BackupReader& backup,
+                   std::size_t job_count) {
+  std::vector<Client> clients;
+  while (clients.size() < std::min<std::size_t>(job_count, backup.get_shard_count())) {
+    Result<Client> client = open_tool_client(connection);
+    if (!client.is_ok()) {
+      return client.get_status();
+    }
+    clients.push_back(std::move(*client));
+  }
+  const auto make_sink = [&](std::size_t job_index, ShardId) {
+    return std::make_unique<RecordLoader>(clients[job_index]);
+  };
+  const Status status =
+      copy_records(backup, "", clients.size(), make_sink, ProgressPrinter()).get_status();
+  return status.is_ok() ? status
+                        : make_error(status.code,
+                                     "{}; the restore is incomplete, repeat it with --overwrite {}",
+                                     status.message, format_source_option(backup.get_summary()));
+}
+
+Status restore_all_records(AdminClient& admin, Client& client, const ConnectionOptions& connection,
+                           BackupReader& backup, const RestoreOptions& options) {
+  const Status completeness = backup.check_complete();
+  if (!completeness.is_ok() && !options.is_partial) {
+    return make_error(completeness.code, "{}; add --partial if other commands restore the rest",
+                      completeness.message);
+  }
+  Status status = options.can_overwrite ? Status() : check_cluster_empty(client, backup);
+  status = status.is_ok() ? backup.verify_blocks(options.job_count, ProgressPrinter()) : status;
+  if (!options.is_dry_run) {
+    status = status.is_ok() ? restore_strong_only_fields(admin, backup.get_summary()) : status;
+    status = status.is_ok() ? load_backup(connection, backup, options.job_count) : status;
+  }
+  if (status.is_ok()) {
+    fmt::print("{} {}.{}\n", options.is_dry_run ? "Would restore" : "Restored",
+               describe_backup(backup.get_summary()),
+               completeness.is_ok() ? "" : " The cluster also needs the other parts.");
+  }
+  return status;
+}
+
+Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
+                   const RestoreOptions& options) {
+  Result<BackupReader> backup = BackupReader::open_files(options.paths);
+  if (!backup.is_ok()) {
+    return backup.get_status();
+  }
+  const Result<ClusterMap> map = MapClient(admin).fetch_map();
+  if (Status status =
+          map.is_ok() ? check_source(admin.get_config().name, *map, backup->get_summary(), options)
+                      : map.get_status();
+      !status.is_ok()) {
+    return status;
+  }
+  Result<Client> client = open_tool_client(connection);
+  if (!client.is_ok()) {
+    return client.get_status();
+  }
+  return options.has_selection()
+             ? restore_selection(*client, *backup, options)
+             : restore_all_records(admin, *client, connection, *backup, options);
+}
+
+void add_restore_command(CLI::App& program) {
+  auto options = std::make_shared<RestoreOptions>();
+  CLI::App& restore = add_admin_command(
+      program, "restore", "Load a backup into an empty cluster, or roll some keys back to it",
+      [options](AdminClient& admin, const auto& connection) {
+        return run_restore(admin, connection, *options);
+      });
+  restore.add_option("FILE", options->paths, "Backup file, or all of its parts")->required();
+  restore.add_flag("--overwrite", options->can_overwrite,
+                   "Permit a cluster with data, and replace the records that are in the backup");
+  restore.add_flag("--partial", options->is_partial,
+                   "Accept only some of the parts, since other commands restore the rest");
+  restore.add_option("--key", options->selection.keys, "Roll back only this record; repeatable")
+      ->allow_extra_args(false)
+      ->check(make_nonempty_validator());
+  restore
+      .add_option("--prefix", options->selection.key_prefixes,
+                  "Roll back only the keys with this prefix, and delete newer ones; repeatable")
+      ->allow_extra_args(false)
+      ->check(make_nonempty_validator());
+  restore.add_flag("--dry-run", options->is_dry_run, "Only print what would change");
+  restore.add_option("--source-cluster", options->source_cluster,
+                     "Id or name of the backup's cluster, to replace records of another cluster");
+  add_jobs_option(restore, *options);
+}
+
+const CommandFamily restore_family(add_restore_command);
+
+}  // namespace
+}  // namespace tandemkv

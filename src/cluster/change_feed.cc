@@ -1,0 +1,128 @@
+#include "cluster/change_feed.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/instrumentation.h"
+#include "wire/codec.h"
+
+namespace tandemkv {
+
+ChangeFeed::ChangeFeed(ChangeFilter filter, const std::vector<ChangeCursor>& cursors,
+                       bool follows_log, WriteHandler handle_write, GapHandler handle_gap)
+    : filter_(std::move(filter)),
+      follows_log_(follows_log),
+      handle_write_(std::move(handle_write)),
+      handle_gap_(std::move(handle_gap)) {
+  for (const ChangeCursor& cursor : cursors) {
+    shards_[cursor.shard].cursor = cursor;
+  }
+}
+
+void ChangeFeed::set_cursor(ShardFeed& shard, ChangeCursor cursor) {
+  std::erase_if(shard.gaps,
+                [&](const auto& item) { return item.second.end_index <= cursor.next_index; });
+  shard.cursor = std::move(cursor);
+}
+
+NodeId ChangeFeed::choose_source(ShardFeed& shard, const std::vector<NodeId>& replicas) {
+  const auto is_untried = [&](NodeId node) {
+    return node != NodeId::None && !shard.gaps.contains(node) &&
+           !shard.exhausted_nodes.contains(node);
+  };
+  if (is_untried(shard.leader)) {
+    return shard.leader;
+  }
+  if (const auto replica = std::ranges::find_if(replicas, is_untried); replica != replicas.end()) {
+    return *replica;
+  }
+  shard.exhausted_nodes.clear();
+  if (shard.gaps.size() <= replicas.size() / 2) {
+    shard.is_unavailable = true;
+    return replicas.front();
+  }
+  COVER_BRANCH("Y3_gap_reported");
+  const auto [node, gap] = *std::ranges::min_element(
+      shard.gaps, {}, [](const auto& item) { return item.second.end_index; });
+  handle_gap_(shard.cursor.shard, gap);
+  set_cursor(shard, {shard.cursor.shard, gap.end_index});
+  return node;
+}
+
+std::map<NodeId, ChangeQuery> ChangeFeed::make_queries(
+    const std::vector<std::vector<NodeId>>& placement) {
+  has_progress_ = false;
+  std::map<NodeId, ChangeQuery> queries;
+  for (auto& [id, shard] : shards_) {
+    if (shard.cursor.next_index <= shard.last_index) {
+      shard.source = choose_source(shard, placement.at(to_integer(id)));
+      queries.try_emplace(shard.source, ChangeQuery{filter_})
+          .first->second.cursors.push_back(shard.cursor);
+    }
+  }
+  return queries;
+}
+
+void ChangeFeed::advance_shard(ShardFeed& shard, const ShardProgress& progress) {
+  const NodeId node = std::exchange(shard.source, NodeId::None);
+  const bool has_more = progress.cursor.next_index <= progress.commit_index;
+  has_progress_ |= has_more && !shard.gaps.contains(node);
+  shard.leader = progress.leader;
+  if (progress.leader == node) {
+    if (!follows_log_) {
+      shard.last_index = std::min(shard.last_index, progress.last_index);
+    }
+    if (progress.gap.end_index == 0) {
+      shard.is_unavailable = false;
+      shard.exhausted_nodes.clear();
+    }
+  } else if (!has_more) {
+    shard.exhausted_nodes.insert(node);
+  }
+  set_cursor(shard, progress.cursor);
+  if (progress.gap.end_index != 0) {
+    shard.gaps[node] = progress.gap;
+  }
+}
+
+void ChangeFeed::handle_reply(NodeId node, std::string_view body) {
+  ChangePage page;
+  Decoder decoder(body);
+  decoder(page);
+  if (decoder.is_ok()) {
+    LoggedWrite write;
+    for (Decoder writes(page.writes); !writes.is_at_end();) {
+      writes(write);
+      CHECK_INVARIANT(writes.is_ok(), "node {} has sent a malformed write", node);
+      handle_write_(write);
+    }
+    for (const ShardProgress& progress : page.shards) {
+      advance_shard(shards_.at(progress.cursor.shard), progress);
+    }
+  }
+  for (auto& [id, shard] : shards_) {
+    if (shard.source == node) {
+      shard.exhausted_nodes.insert(std::exchange(shard.source, NodeId::None));
+    }
+  }
+}
+
+std::optional<ShardId> ChangeFeed::find_unavailable_shard() const {
+  for (const auto& [id, shard] : shards_) {
+    if (shard.is_unavailable && shard.cursor.next_index <= shard.last_index) {
+      return id;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<ChangeCursor> ChangeFeed::list_cursors() const {
+  std::vector<ChangeCursor> cursors;
+  cursors.reserve(shards_.size());
+  for (const auto& [id, shard] : shards_) {
+    cursors.push_back({id, shard.cursor.next_index});
+  }
+  return cursors;
+}
+
+}  // namespace tandemkv

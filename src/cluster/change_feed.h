@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/change_query.h"
+
+namespace tandemkv {
+
+// Reads the history of shards from their leaders, and from other replicas where a leader lacks it
+// (Y3). It does no I/O: the caller sends each round's queries, and passes the replies.
+class ChangeFeed {
+ public:
+  using WriteHandler = std::function<void(const LoggedWrite&)>;
+  using GapHandler = std::function<void(ShardId, const HistoryGap&)>;
+
+  // Without follows_log, each shard ends with the log that its leader has at the first contact.
+  ChangeFeed(ChangeFilter filter, const std::vector<ChangeCursor>& cursors, bool follows_log,
+             WriteHandler handle_write, GapHandler handle_gap);
+
+  // Starts a round. placement has the replicas of each shard. Returns nothing at the end.
+  std::map<NodeId, ChangeQuery> make_queries(const std::vector<std::vector<NodeId>>& placement);
+  // Call once for each query of the round. body is empty if the node has sent no page.
+  void handle_reply(NodeId node, std::string_view body);
+
+  // False if no shard has advanced in this round, so that the next should follow a pause.
+  [[nodiscard]] bool has_progress() const { return has_progress_; }
+  // Returns a shard whose replicas have all been tried since its leader last sent a page without
+  // a gap.
+  [[nodiscard]] std::optional<ShardId> find_unavailable_shard() const;
+  // They cover exactly what the handlers have received.
+  [[nodiscard]] std::vector<ChangeCursor> list_cursors() const;
+
+ private:
+  struct ShardFeed {
+    ChangeCursor cursor;
+    NodeId source = NodeId::None;  // In this round.
+    NodeId leader = NodeId::None;
+    LogIndex last_index = UINT64_MAX;
+    std::map<NodeId, HistoryGap> gaps;  // Of the replicas that lack the next entry.
+    std::set<NodeId> exhausted_nodes;   // They did not answer, or have nothing more.
+    bool is_unavailable = false;
+  };
+
+  NodeId choose_source(ShardFeed& shard, const std::vector<NodeId>& replicas);
+  void advance_shard(ShardFeed& shard, const ShardProgress& progress);
+  static void set_cursor(ShardFeed& shard, ChangeCursor cursor);
+
+  const ChangeFilter filter_;
+  const bool follows_log_;
+  const WriteHandler handle_write_;
+  const GapHandler handle_gap_;
+  std::map<ShardId, ShardFeed> shards_;
+  bool has_progress_ = false;
+};
+
+}  // namespace tandemkv

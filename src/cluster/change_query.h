@@ -1,0 +1,89 @@
+#pragma once
+
+// The arguments and the reply of the admin command "read_changes" (Y1 to Y3).
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/types.h"
+#include "wire/subscriptions.h"
+
+namespace tandemkv {
+
+struct ChangeFilter {
+  std::string key_prefix;
+  bool is_whole_key = false;
+  std::int64_t start_time_ms = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.key_prefix, self.is_whole_key, self.start_time_ms);
+  }
+};
+
+struct ChangeCursor {
+  ShardId shard{};
+  LogIndex next_index = 0;  // 0 until a node has found the entries from start_time_ms on.
+  std::string hint;         // Where the node that returned it continues. Others ignore it.
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.next_index, self.hint);
+  }
+};
+
+struct ChangeQuery {
+  ChangeFilter filter;
+  std::vector<ChangeCursor> cursors;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.filter, self.cursors); }
+};
+
+enum class WriteSource : std::uint8_t { Causal, Strong, Expiry };
+
+// What one committed entry did to one record.
+struct LoggedWrite {
+  ShardId shard{};
+  LogIndex index = 0;
+  std::int64_t time_ms = 0;  // When the node wrote it to its WAL. 0 if release 0.2.0 did.
+  WriteSource source = WriteSource::Causal;
+  TransactionId transaction;  // The same for all records of a request. Unset for an expiry.
+  std::string_view key;
+  std::vector<ChangeView> changes;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.index, self.time_ms, self.source, self.transaction, self.key,
+          self.changes);
+  }
+};
+
+// Entries that a replica does not have. Its history continues at end_index.
+struct HistoryGap {
+  LogIndex first_index = 0;
+  LogIndex end_index = 0;  // 0: there is no gap.
+  std::int64_t end_time_ms = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.first_index, self.end_index, self.end_time_ms);
+  }
+};
+
+struct ShardProgress {
+  ChangeCursor cursor;  // It stops before a gap.
+  HistoryGap gap;
+  NodeId leader = NodeId::None;  // The sender only if it serves.
+  LogIndex commit_index = 0;
+  LogIndex last_index = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.cursor, self.gap, self.leader, self.commit_index, self.last_index);
+  }
+};
+
+struct ChangePage {
+  std::vector<ShardProgress> shards;  // Those of the query of which the node has a replica.
+  std::string_view writes;            // Encoded LoggedWrites, in the order of each shard's log.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.shards, self.writes); }
+};
+
+}  // namespace tandemkv

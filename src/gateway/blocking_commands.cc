@@ -1,0 +1,142 @@
+// As in Redis, these commands do not block inside a script or a MULTI block.
+
+#include "gateway/blocking_commands.h"
+
+#include <absl/strings/str_join.h>
+
+#include <list>
+
+#include "gateway/channel_hub.h"
+#include "gateway/command_table.h"
+#include "gateway/database_prefix.h"
+#include "gateway/record_layout.h"
+#include "gateway/transaction.h"
+
+namespace tandemkv::gateway {
+namespace {
+
+// Ends an attempt without using its idempotency key.
+struct NoItem {};
+
+void reply_without_item(const Transaction& transaction, RespWriter& writer) {
+  if (transaction.context.may_block) {
+    throw NoItem();
+  }
+  writer.write_null_array();
+}
+
+// The command without its first letter pops from one key.
+Task<> pop_item(Transaction& transaction, const Words& arguments, RespWriter& writer) {
+  for (const std::string& key : std::span(arguments).subspan(1, arguments.size() - 2)) {
+    const RespValue item = co_await transaction.run_command(arguments[0].c_str() + 1, key);
+    const bool has_score = !item.elements.empty();
+    if (has_score || item.type == RespValue::Type::Bulk) {
+      writer.write_array_header(has_score ? 3 : 2);
+      writer.write_bulk(remove_database_prefix(key));
+      writer.write_bulk(has_score ? item.elements[0].text : item.text);
+      if (has_score) {
+        writer.write_double(parse_double(item.elements[1].text).value_or(0));
+      }
+      co_return;
+    }
+  }
+  reply_without_item(transaction, writer);
+}
+
+Task<> move_item(Transaction& transaction, const Words& arguments, RespWriter& writer) {
+  Words words(arguments.begin(), arguments.end() - 1);
+  words[0].erase(0, 1);
+  const RespValue item = co_await transaction.run_command(std::move(words));
+  item.is_null() ? reply_without_item(transaction, writer) : writer.write_bulk(item.text);
+}
+
+template <bool is_move>
+void translate_blocking_pop(Command& command) {
+  constexpr double unlimited_seconds = 1e9;
+  const std::optional<double> seconds = parse_double(command.arguments.back());
+  if (!seconds || *seconds < 0) {
+    command.set_error(seconds ? "ERR timeout is negative"
+                              : "ERR timeout is not a float or out of range");
+    return;
+  }
+  Procedure& procedure = add_procedure(command);
+  procedure.body = is_move ? move_item : pop_item;
+  const Arguments keys = command.arguments.subspan(1, is_move ? 1 : command.arguments.size() - 2);
+  procedure.keys.assign(keys.begin(), keys.end());
+  procedure.blocking_timeout = std::chrono::ceil<Duration>(std::chrono::duration<double>(
+      *seconds == 0 ? unlimited_seconds : std::min(*seconds, unlimited_seconds)));
+  command.plan.has_mutation = true;
+}
+
+Task<std::optional<std::string>> try_pop(ProcedureContext& context, const Plan& plan) {
+  try {
+    co_return co_await run_transaction(context, plan);
+  } catch (const NoItem&) {
+  }
+  co_return std::nullopt;
+}
+
+// Of the connections that wait for the same keys, only the first subscribes to them.
+Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const Plan& plan,
+                                               Instant deadline) {
+  const Words& keys = plan.procedure->keys;
+  const KeyQueues::Entry entry(
+      context, Words(1, std::string(gateway_record_prefix) + absl::StrJoin(keys, "\n")));
+  bool has_changed = false;
+  Status failure;
+  std::list<KeySubscription> subscriptions;
+  std::optional<std::string> reply;
+  while (!reply && !context.is_abandoned && context.get_time() < deadline) {
+    while (entry.has_turn() && subscriptions.size() < keys.size()) {
+      subscriptions.emplace_back(context.environment.client, keys[subscriptions.size()],
+                                 [&](const Notification& notification) {
+                                   has_changed = true;
+                                   failure = failure.is_ok() ? notification.status : failure;
+                                   context.wake_up();
+                                 });
+    }
+    if (!failure.is_ok()) {
+      throw RequestFailure{failure};
+    }
+    if (std::exchange(has_changed, false)) {
+      reply = co_await try_pop(context, plan);
+    } else {
+      co_await context.wait_until(deadline);
+    }
+  }
+  co_return reply;
+}
+
+}  // namespace
+
+Task<std::string> run_blocking_pop(ProcedureContext& context, const Plan& plan) {
+  const Instant deadline = context.get_time() + *plan.procedure->blocking_timeout;
+  context.may_block = true;
+  std::optional<std::string> reply = co_await try_pop(context, plan);
+  if (!reply) {
+    reply = co_await wait_for_item(context, plan, deadline);
+  }
+  if (!reply && context.is_abandoned) {
+    throw RequestFailure{{ErrorCode::Unavailable, "the connection is closing"}};
+  }
+  if (!reply) {
+    context.may_block = false;
+    reply = co_await try_pop(context, plan);
+  }
+  co_return std::move(*reply);
+}
+
+CommandDefinitions get_blocking_commands() {
+  using enum CommandKind;
+  constexpr KeyRange keys{1, -2, 1};
+  return {
+      {"blpop", -3, Write, keys, translate_blocking_pop<false>},
+      {"brpop", -3, Write, keys, translate_blocking_pop<false>},
+      {"bzpopmin", -3, Write, keys, translate_blocking_pop<false>},
+      {"bzpopmax", -3, Write, keys, translate_blocking_pop<false>},
+      {"blmove", 6, Write, two_keys, translate_blocking_pop<true>},
+      {"brpoplpush", 4, Write, two_keys, translate_blocking_pop<true>},
+  };
+}
+
+}  // namespace tandemkv::gateway

@@ -1,0 +1,70 @@
+#pragma once
+
+// The rule for writes without an idempotency key.
+
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "client/client_core.h"
+#include "gateway/strong_only_guard.h"
+
+namespace tandemkv::gateway {
+
+inline constexpr std::string_view strong_only_message =
+    "a write that can change a strong-only field needs an idempotency key, since a client "
+    "library can send it twice; use STRONG APPLY ID, also inside MULTI";
+
+// The request was executed and had no effect.
+inline bool is_rejected(const Reply& reply) {
+  return reply.status.code == ErrorCode::ConditionFailed ||
+         reply.status.code == ErrorCode::InvalidArgument;
+}
+
+// The request had no effect, and may succeed later.
+inline bool is_transient(const Reply& reply) {
+  return reply.status.code == ErrorCode::Conflict || reply.status.code == ErrorCode::Unavailable ||
+         reply.status.code == ErrorCode::Overloaded;
+}
+
+// Turns reply into that of the request without its first guard_size operations.
+inline void remove_guard_results(Reply& reply, std::size_t guard_size) {
+  if (reply.is_ok()) {
+    reply.results.erase(reply.results.begin(),
+                        reply.results.begin() + static_cast<std::ptrdiff_t>(guard_size));
+  } else if (reply.failed_operation_index >= guard_size) {
+    reply.failed_operation_index -= guard_size;
+  } else {
+    reply.failed_operation_index = max_operation_count;  // No FailureRule has it.
+    if (reply.status.code == ErrorCode::ConditionFailed) {
+      reply.status = {ErrorCode::InvalidArgument, std::string(strong_only_message)};
+    }
+  }
+}
+
+// Submits request, which fails if is_plain_write and it can change a strong-only field. callback
+// gets nothing instead of a reply if those fields have changed, so that it must be submitted again.
+void submit_guarded_request(ClientCore& client, SessionId session, RequestNumber number,
+                            Request request, bool is_plain_write, auto callback) {
+  const StrongOnlyFields& fields = client.get_strong_only_fields();
+  const bool permits_reserved_keys = request.permits_reserved_keys();
+  const std::size_t guard_size =
+      is_plain_write ? insert_strong_only_guard(request, fields.patterns) : 0;
+  if (permits_reserved_keys) {
+    request.permit_reserved_keys();
+  }
+  const std::uint64_t version_bound = is_plain_write ? fields.settings_version + 1 : 0;
+  client.submit_bounded_request(
+      session, number, std::move(request), version_bound,
+      [&client, guard_size, version_bound, callback](Reply reply) {
+        if (is_transient(reply) && version_bound != 0 &&
+            client.get_strong_only_fields().settings_version >= version_bound) {
+          callback(std::nullopt);
+        } else {
+          remove_guard_results(reply, guard_size);
+          callback(std::move(reply));
+        }
+      });
+}
+
+}  // namespace tandemkv::gateway

@@ -1,0 +1,156 @@
+#include "gateway/procedure.h"
+
+#include <algorithm>
+
+#include "client/client_core.h"
+#include "common/keys.h"
+#include "gateway/guarded_request.h"
+#include "gateway/shard_reads.h"
+#include "wire/codec.h"
+
+namespace tandemkv::gateway {
+namespace {
+
+Reply check_execution(Reply reply) {
+  if (!reply.is_ok() && !is_rejected(reply)) {
+    throw RequestFailure{reply.status};
+  }
+  return reply;
+}
+
+}  // namespace
+
+std::int64_t require_integer(std::string_view text) {
+  const std::optional<std::int64_t> value = parse_integer(text);
+  if (!value) {
+    throw CommandError{std::string(integer_error)};
+  }
+  return *value;
+}
+
+void ProcedureTimers::resume_due_procedures(Instant time) {
+  // The limit leaves a procedure that is due again at once to the next iteration.
+  for (std::size_t count = waiters_.size(); count > 0 && get_deadline() <= time; --count) {
+    ProcedureContext& context = *waiters_.extract(waiters_.begin()).mapped();
+    context.timer_.reset();
+    context.resumption_.set_value();
+  }
+}
+
+Task<Reply> ProcedureContext::execute_request(Request request, bool is_plain_write) {
+  std::optional<Reply> reply;
+  while (!reply) {
+    Future<std::optional<Reply>> future;
+    submit_guarded_request(
+        environment.client, state.id, ++last_request_number_, request, is_plain_write,
+        [&](std::optional<Reply> result) { future.set_value(std::move(result)); });
+    reply = co_await future;
+  }
+  co_return check_execution(std::move(*reply));
+}
+
+Task<Reply> ProcedureContext::read_without_locks(Request request) {
+  const std::vector<Operation> operations = request.get_operations();
+  const auto get_shard = [&](const Operation& operation) {
+    return get_key_shard(operation.key, environment.config.shard_count);
+  };
+  if (std::all_of(operations.begin(), operations.end(), [&](const Operation& operation) {
+        return operation.key == operations[0].key ||
+               get_shard(operation) == get_shard(operations[0]);
+      })) {
+    co_return co_await execute_request(std::move(request));
+  }
+  Future<Reply> future;
+  read_shards(environment, state.id, ++last_request_number_, request,
+              [&](Reply reply) { future.set_value(std::move(reply)); });
+  co_return check_execution(co_await future);
+}
+
+Task<Reply> ProcedureContext::require_success(Request request) {
+  Reply reply = co_await execute_request(std::move(request));
+  if (!reply.is_ok()) {
+    throw RequestFailure{reply.status};
+  }
+  co_return reply;
+}
+
+Task<> ProcedureContext::wait_until(Instant deadline) {
+  timer_ = environment.timers.waiters_.emplace(deadline, this);
+  co_await resumption_;
+}
+
+void ProcedureContext::wake_up() {
+  if (timer_) {
+    environment.timers.waiters_.erase(*timer_);
+    timer_ = environment.timers.waiters_.emplace(get_time(), this);
+  }
+}
+
+std::uint64_t hash_words(Arguments words, std::uint64_t seed) {
+  for (const std::string_view word : words) {
+    seed = hash_bytes(encode_to_string(seed, hash_bytes(word)));
+  }
+  return seed;
+}
+
+Procedure& add_procedure(Command& command) {
+  Plan& plan = command.plan;
+  plan.action = Plan::Action::RunProcedure;
+  plan.procedure = std::make_shared<Procedure>();
+  for (const std::string_view argument : command.arguments) {
+    plan.procedure->arguments.emplace_back(argument);
+    plan.byte_count += sizeof(std::string) + argument.size();
+  }
+  plan.procedure->fingerprint = hash_words(command.arguments, 0);
+  return *plan.procedure;
+}
+
+KeyQueues::Entry::Entry(ProcedureContext& context, Words keys)
+    : context_(context), keys_(std::move(keys)) {
+  std::sort(keys_.begin(), keys_.end());
+  keys_.erase(std::unique(keys_.begin(), keys_.end()), keys_.end());
+  for (const std::string& key : keys_) {
+    context_.environment.key_queues.queues_[key].push_back(this);
+  }
+}
+
+KeyQueues::Entry::~Entry() {
+  auto& queues = context_.environment.key_queues.queues_;
+  for (const std::string& key : keys_) {
+    std::deque<Entry*>& queue = queues.at(key);
+    queue.erase(std::find(queue.begin(), queue.end(), this));
+    if (queue.empty()) {
+      queues.erase(key);
+    } else {
+      queue.front()->context_.wake_up();
+    }
+  }
+}
+
+bool KeyQueues::Entry::has_turn() const {
+  return std::ranges::all_of(keys_, [&](const std::string& key) {
+    return context_.environment.key_queues.queues_.at(key).front() == this;
+  });
+}
+
+Task<> KeyQueues::Entry::wait_for_turn() {
+  while (failure_.is_ok() && !has_turn()) {
+    co_await context_.wait_until(Instant::max());
+  }
+  if (!failure_.is_ok()) {
+    throw RequestFailure{failure_};
+  }
+}
+
+void KeyQueues::Entry::fail_waiters(const Status& status) {
+  for (const std::string& key : keys_) {
+    for (Entry* entry : context_.environment.key_queues.queues_.at(key)) {
+      entry->failure_ = {ErrorCode::Unavailable,
+                         fmt::format("an earlier command for key {} failed: {}", quote_bytes(key),
+                                     status.message)};
+      entry->context_.wake_up();
+    }
+  }
+}
+
+}  // namespace tandemkv::gateway

@@ -1,0 +1,143 @@
+#pragma once
+
+// A procedure is a command that is not one request, because its steps depend on the stored data.
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "gateway/command.h"
+#include "gateway/task.h"
+
+namespace tandemkv::gateway {
+
+class Transaction;
+using Words = std::vector<std::string>;
+
+// These two exceptions end a procedure. The first is an error reply.
+struct CommandError {
+  std::string text;
+  bool is_final = true;  // If false, an idempotency key remains unused.
+};
+struct RequestFailure {
+  Status status;
+};
+
+// Throws CommandError unless text is an integer.
+std::int64_t require_integer(std::string_view text);
+
+class ProcedureContext;
+
+// Resumes the procedures that wait.
+class ProcedureTimers {
+ public:
+  void resume_due_procedures(Instant time);
+  [[nodiscard]] Instant get_deadline() const {
+    return waiters_.empty() ? Instant::max() : waiters_.begin()->first;
+  }
+
+ private:
+  friend class ProcedureContext;
+  using Waiters = std::multimap<Instant, ProcedureContext*>;
+  Waiters waiters_;
+};
+
+// The one running procedure of a connection.
+class ProcedureContext {
+ public:
+  ProcedureContext(const Environment& environment, const ConnectionState& state,
+                   RequestNumber& last_request_number, Protocol protocol)
+      : environment(environment),
+        state(state),
+        protocol(protocol),
+        last_request_number_(last_request_number) {}
+
+  // These return a reply that is Ok, ConditionFailed or InvalidArgument, or throw RequestFailure.
+  // A plain write gets the conditions of insert_strong_only_guard.
+  Task<Reply> execute_request(Request request, bool is_plain_write = false);
+  Task<Reply> read_without_locks(Request request);
+  // Throws RequestFailure unless the reply is Ok.
+  Task<Reply> require_success(Request request);
+
+  // Returns at deadline, or earlier after wake_up.
+  Task<> wait_until(Instant deadline);
+  // Ends the present wait, if there is one, from the event loop.
+  void wake_up();
+  [[nodiscard]] Instant get_time() const { return environment.clock.get_time(); }
+
+  const Environment& environment;
+  const ConnectionState& state;  // It reflects the later commands of the pipeline too.
+  const Protocol protocol;
+  bool may_block = false;     // See run_blocking_pop.
+  bool is_abandoned = false;  // The connection is closing, so nothing may wait indefinitely.
+
+ private:
+  friend class ProcedureTimers;
+
+  RequestNumber& last_request_number_;
+  std::optional<ProcedureTimers::Waiters::iterator> timer_;
+  Future<> resumption_;
+};
+
+struct Procedure {
+  // Exactly one of these two is set. Only a body can be a part of a MULTI block or a script.
+  std::function<Task<>(ProcedureContext&, const Words&, RespWriter&)> run;
+  std::function<Task<>(Transaction&, const Words&, RespWriter&)> body;
+  Words arguments;
+  Words keys;  // That body probably writes. See KeyQueues.
+  std::shared_ptr<const WatchedKeys> watched_keys;
+  std::optional<Duration> blocking_timeout;
+  bool is_local = false;  // It changes only the connection, so it runs even after a failed write.
+  std::uint64_t fingerprint = 0;  // Identifies the command under an idempotency key.
+};
+
+std::uint64_t hash_words(Arguments words, std::uint64_t seed);
+
+// Makes the plan of command that of a new procedure with its arguments.
+Procedure& add_procedure(Command& command);
+
+template <auto body>
+void translate_read_procedure(Command& command) {
+  add_procedure(command).body = body;
+}
+
+// body writes the first key_count arguments.
+template <auto body, int key_count = 1>
+void translate_write_procedure(Command& command) {
+  Procedure& procedure = add_procedure(command);
+  procedure.body = body;
+  procedure.keys.assign(command.arguments.begin() + 1, command.arguments.begin() + 1 + key_count);
+  command.plan.has_mutation = true;
+}
+
+// Lets the procedures of one gateway that write a key run one at a time, so they do not conflict.
+class KeyQueues {
+ public:
+  // Has a position in the queue of each key. All are taken at once, so there is no deadlock.
+  class Entry {
+   public:
+    Entry(ProcedureContext& context, Words keys);
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry();
+
+    [[nodiscard]] bool has_turn() const;
+    // Throws RequestFailure if an earlier entry has called fail_waiters.
+    Task<> wait_for_turn();
+    // Each waiter would otherwise take another timeout.
+    void fail_waiters(const Status& status);
+
+   private:
+    ProcedureContext& context_;
+    Words keys_;
+    Status failure_;
+  };
+
+ private:
+  std::map<std::string, std::deque<Entry*>> queues_;
+};
+
+}  // namespace tandemkv::gateway

@@ -1,0 +1,77 @@
+#include "gateway/stored_reply.h"
+
+#include "client/idempotency.h"
+#include "wire/codec.h"
+#include "wire/idempotency_record.h"
+
+namespace tandemkv::gateway {
+namespace {
+
+// This name is a stored format.
+std::string make_reply_field(const Plan& plan) {
+  return fmt::format("resp{}:{:016x}", to_integer(plan.protocol), plan.procedure->fingerprint);
+}
+
+bool was_applied(std::string_view outcome) {
+  Decoder decoder(outcome);
+  std::uint64_t fingerprint = 0;
+  PartOutcome part;
+  for (decoder(fingerprint); !decoder.is_at_end() && part.outcome == ErrorCode::Ok;) {
+    decoder(part);
+  }
+  return part.outcome == ErrorCode::Ok;
+}
+
+}  // namespace
+
+Task<std::optional<std::string>> find_stored_reply(ProcedureContext& context, const Plan& plan) {
+  for (const IdempotencyKey& key : plan.request.get_idempotency_keys()) {
+    if (const Status status = validate_idempotency_key(key); !status.is_ok()) {
+      throw RequestFailure{status};
+    }
+    const std::string record = make_idempotency_record_key(key.key);
+    Request request;
+    request.get_field(record, outcome_field).get_field(record, make_reply_field(plan));
+    const Reply reply = co_await context.require_success(std::move(request));
+    if (!reply.results[0].value) {
+      continue;
+    }
+    const bool is_applied = was_applied(*reply.results[0].value);
+    if (!reply.results[1].value) {
+      throw CommandError{
+          fmt::format("{} the idempotency key belongs to a different command, which {}",
+                      is_applied ? "DUPLICATE" : "ERR", is_applied ? "was applied" : "failed")};
+    }
+    if (is_applied && plan.refuses_repeat) {
+      throw CommandError{"DUPLICATE this command was already applied"};
+    }
+    co_return reply.results[1].value;
+  }
+  co_return std::nullopt;
+}
+
+Request make_claim(const Plan& plan, std::string_view reply, bool has_failed) {
+  Request claim;
+  const std::vector<IdempotencyKey>& keys = plan.request.get_idempotency_keys();
+  if (!keys.empty() && reply.size() > max_stored_outcome_bytes) {
+    throw RequestFailure{{ErrorCode::InvalidArgument,
+                          describe_outcome_limit(reply.size(), max_stored_outcome_bytes)}};
+  }
+  const std::string outcome =
+      has_failed ? encode_to_string(plan.procedure->fingerprint,
+                                    PartOutcome{.outcome = ErrorCode::InvalidArgument})
+                 : std::string(applied_marker);
+  for (const IdempotencyKey& key : keys) {
+    claim.require_absent(make_idempotency_record_key(key.key), outcome_field);
+  }
+  for (const IdempotencyKey& key : keys) {
+    const std::string record = make_idempotency_record_key(key.key);
+    claim.set_field(record, outcome_field, outcome).set_expiry(record, key.time_to_live);
+    if (&key == keys.data()) {
+      claim.set_field(record, make_reply_field(plan), reply);
+    }
+  }
+  return claim;
+}
+
+}  // namespace tandemkv::gateway

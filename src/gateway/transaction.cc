@@ -1,0 +1,314 @@
+#include "gateway/transaction.h"
+
+#include <algorithm>
+#include <random>
+#include <set>
+
+#include "common/keys.h"
+#include "gateway/command_table.h"
+#include "gateway/stored_reply.h"
+#include "wire/idempotency_record.h"
+#include "wire/operations.h"
+
+namespace tandemkv::gateway {
+namespace {
+
+using enum OperationKind;
+
+// Such an operation cannot fail and has no result, whatever its record holds.
+bool is_blind_write(const Operation& operation) {
+  return operation.kind == Set || operation.kind == DeleteRecord || operation.kind == ExpireAfter;
+}
+
+RespValue require_result(std::string_view reply) {
+  RespValue value = parse_resp_value(reply);
+  if (value.type == RespValue::Type::Error) {
+    throw CommandError{value.text};
+  }
+  return value;
+}
+
+// Returns nothing if another send has used the idempotency key meanwhile.
+Task<std::optional<std::string>> run_attempt(ProcedureContext& context, const Plan& plan) {
+  Transaction transaction(context, plan.has_idempotency_key);
+  if (plan.procedure->watched_keys) {
+    for (const auto& [key, version] : plan.procedure->watched_keys->versions) {
+      transaction.require_version(key, version);
+    }
+  }
+  ByteBuffer reply;
+  RespWriter writer(reply, plan.protocol);
+  bool has_failed = false;
+  try {
+    co_await plan.procedure->body(transaction, plan.procedure->arguments, writer);
+  } catch (const CommandError& error) {
+    if (!error.is_final) {
+      throw;
+    }
+    has_failed = true;
+    transaction.discard_writes();
+    reply.clear_contents();
+    writer.write_error(plan.format_error(error.text));
+  }
+  Request claim = make_claim(plan, reply.get_view(), has_failed);
+  const bool is_committed = co_await transaction.commit_writes(std::move(claim));
+  co_return is_committed ? std::optional(std::string(reply.get_view())) : std::nullopt;
+}
+
+}  // namespace
+
+Transaction::Transaction(ProcedureContext& context, bool has_idempotency_key)
+    : context(context),
+      has_idempotency_key_(has_idempotency_key),
+      reservation_(context.environment.memory_budget.reserve_bytes(MemoryPool::Transactions, 0)) {}
+
+Task<std::string> Transaction::run_plan(const Plan& plan) {
+  ByteBuffer output;
+  RespWriter writer(output, plan.protocol);
+  if (plan.procedure) {
+    const std::size_t operation_count = write_order_.size();
+    try {
+      co_await plan.procedure->body(*this, plan.procedure->arguments, writer);
+    } catch (const CommandError& error) {
+      if (!error.is_final) {
+        throw;
+      }
+      discard_writes(operation_count);
+      output.clear_contents();
+      writer.write_error(error.text);
+    }
+  } else if (plan.action != Plan::Action::SubmitRequest) {
+    plan.write_success({}, writer);
+  } else {
+    const Reply reply = co_await preview_request(plan.request);
+    if (reply.is_ok()) {
+      add_writes(plan, reply.results);
+      plan.write_success(reply.results, writer);
+    } else {
+      plan.write_failure(reply, writer);
+    }
+  }
+  co_return std::string(output.get_view());
+}
+
+Task<std::string> Transaction::run_words(Words words, ConnectionState& state, bool is_read_only) {
+  const std::vector<std::string_view> arguments(words.begin(), words.end());
+  state.is_read_only = context.state.is_read_only;
+  const Plan plan = translate_nested_command(arguments, state, context.environment, is_read_only);
+  co_return co_await run_plan(plan);
+}
+
+Task<RespValue> Transaction::run_handler(Arguments arguments,
+                                         const std::function<void(Command&)>& translate) {
+  ConnectionState state;
+  Command command(arguments, Consistency::Strong, state, context.environment);
+  translate(command);
+  command.finish_plan();
+  if (!command.get_error().empty()) {
+    throw CommandError{command.get_error()};
+  }
+  const std::string reply = co_await run_plan(command.plan);
+  co_return require_result(reply);
+}
+
+Task<RespValue> Transaction::run_command(Words words) {
+  ConnectionState state;
+  const std::string reply = co_await run_words(std::move(words), state);
+  co_return require_result(reply);
+}
+
+void Transaction::require_version(const std::string& key, const std::string& version) {
+  if (version.empty()) {
+    throw VersionConflict{key};
+  }
+  accesses_[key].version = version;
+  ++read_record_count_;
+  is_validated_ = false;
+}
+
+Task<Reply> Transaction::preview_request(const Request& request) {
+  std::vector<Operation> operations;
+  Reply reply{decode_operations(request.get_encoded_operations(), operations)};
+  if (!reply.is_ok() || std::ranges::all_of(operations, is_blind_write)) {
+    reply.results.resize(operations.size());
+    reply.failed_operation_index = max_operation_count;
+    co_return reply;
+  }
+  std::map<std::string_view, Access*> accesses;
+  std::set<ShardId> shards;
+  for (const Operation& operation : operations) {
+    if (Access*& access = accesses[operation.key]; access == nullptr) {
+      access = &accesses_[std::string(operation.key)];
+      shards.insert(get_key_shard(operation.key, context.environment.config.shard_count));
+    }
+  }
+  // A failure has no results, so unknown versions are then read alone, and the request runs again.
+  for (bool reads_only_versions = false;;) {
+    Request preview;
+    preview.permit_reserved_keys();
+    std::vector<std::string_view> keys;
+    bool has_unknown_version = false;
+    for (const auto& [key, access] : accesses) {
+      keys.push_back(key);
+      has_unknown_version |= access->version.empty();
+      preview.add_operation({Preview, key});
+      preview.add_operation(
+          {access->version.empty() ? GetVersion : RequireVersion, key, {}, access->version});
+    }
+    std::size_t first_index = 2 * keys.size();
+    if (!reads_only_versions) {
+      for (const auto& [key, access] : accesses) {
+        preview.add_operations(access->writes);
+        first_index += access->operation_count;
+      }
+      preview.add_operations(request);
+    }
+    reply = co_await context.read_without_locks(std::move(preview));
+    if (reply.is_ok()) {
+      for (std::size_t index = 0; index < keys.size(); ++index) {
+        if (const std::optional<std::string>& version = reply.results[2 * index + 1].value) {
+          require_version(std::string(keys[index]), *version);
+        }
+      }
+      if (std::exchange(reads_only_versions, false)) {
+        continue;
+      }
+      reply.results.erase(reply.results.begin(), reply.results.end() - std::ssize(operations));
+    } else if (reply.status.code == ErrorCode::ConditionFailed &&
+               reply.failed_operation_index < 2 * keys.size()) {
+      throw VersionConflict{std::string(keys[reply.failed_operation_index / 2])};
+    } else if (reply.failed_operation_index < first_index) {
+      throw CommandError{format_status(reply.status, /*has_mutation=*/false)};
+    } else if (has_unknown_version) {
+      reads_only_versions = true;
+      continue;
+    } else {
+      reply.failed_operation_index -= first_index;
+    }
+    is_validated_ = shards.size() == 1 && keys.size() == read_record_count_;
+    co_return reply;
+  }
+}
+
+void Transaction::add_writes(const Plan& plan, Results results) {
+  const std::vector<Operation> operations = plan.request.get_operations();
+  std::size_t byte_count = reservation_.get_byte_count();
+  for (std::size_t index = 0; index < operations.size(); ++index) {
+    const Operation& operation = operations[index];
+    // While the versions hold, so do the conditions.
+    if (!operation.is_mutation() || results[index].is_skipped) {
+      continue;
+    }
+    if (!has_idempotency_key_ && !context.environment.accepts_plain_writes) {
+      throw CommandError{std::string(missing_key_error), /*is_final=*/false};
+    }
+    if (is_idempotency_record(operation.key)) {
+      throw CommandError{fmt::format("ERR key {} is read-only, since its prefix is reserved",
+                                     quote_bytes(operation.key))};
+    }
+    Access& access = accesses_[std::string(operation.key)];
+    access.writes.add_operation(operation);
+    ++access.operation_count;
+    write_order_.push_back(&access);
+    byte_count += operation.key.size() + operation.field.size() + operation.value.size();
+  }
+  if (const std::string error = check_transaction_size(
+          context.environment.memory_budget, write_order_.size() + read_record_count_, byte_count);
+      !error.empty()) {
+    throw CommandError{error, /*is_final=*/false};
+  }
+  reservation_.set_byte_count(byte_count);
+}
+
+void Transaction::discard_writes(std::size_t kept_count) {
+  std::set<Access*> accesses;
+  for (; write_order_.size() > kept_count; write_order_.pop_back()) {
+    --write_order_.back()->operation_count;
+    accesses.insert(write_order_.back());
+  }
+  for (Access* access : accesses) {
+    const Request writes = std::exchange(access->writes, Request());
+    const std::vector<Operation> operations = writes.get_operations();
+    for (const Operation& operation : std::span(operations).first(access->operation_count)) {
+      access->writes.add_operation(operation);
+    }
+  }
+}
+
+Task<bool> Transaction::commit_writes(Request claim) {
+  const bool has_claim = !claim.get_encoded_operations().empty();
+  const bool is_write = write_order_.size() > 0 || has_claim;
+  if (!is_write && is_validated_) {
+    co_return true;
+  }
+  Request request;
+  request.permit_reserved_keys();
+  std::vector<std::string_view> read_keys;
+  for (const auto& [key, access] : accesses_) {
+    if (!access.version.empty()) {
+      request.add_operation({RequireVersion, key, {}, access.version});
+      read_keys.push_back(key);
+    }
+  }
+  request.add_operations(claim);
+  for (const auto& [key, access] : accesses_) {
+    request.add_operations(access.writes);
+  }
+  // If no version has changed, all records were as read when the validation began.
+  Task<Reply> execution = is_write
+                              ? context.execute_request(std::move(request), !has_idempotency_key_)
+                              : context.read_without_locks(std::move(request));
+  const Reply reply = co_await execution;
+  if (reply.status.code == ErrorCode::InvalidArgument) {
+    throw RequestFailure{reply.status};
+  }
+  if (!reply.is_ok() && reply.failed_operation_index < read_keys.size()) {
+    throw VersionConflict{std::string(read_keys[reply.failed_operation_index])};
+  }
+  co_return reply.is_ok();
+}
+
+Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
+  static std::minstd_rand random(std::random_device{}());
+  KeyQueues::Entry entry(context, plan.procedure->keys);
+  co_await entry.wait_for_turn();
+  const Duration timeout = context.environment.script_timeout;
+  for (const Instant deadline = context.get_time() + timeout; context.get_time() < deadline;) {
+    const Instant start_time = context.get_time();
+    try {
+      std::optional<std::string> reply = co_await find_stored_reply(context, plan);
+      if (!reply) {
+        reply = co_await run_attempt(context, plan);
+      }
+      if (reply) {
+        co_return std::move(*reply);
+      }
+    } catch (const Transaction::VersionConflict& conflict) {
+      if (plan.procedure->watched_keys &&
+          plan.procedure->watched_keys->versions.contains(conflict.key)) {
+        break;
+      }
+    } catch (const RequestFailure& failure) {
+      if (failure.status.code == ErrorCode::Unavailable ||
+          failure.status.code == ErrorCode::Indeterminate) {
+        entry.fail_waiters(failure.status);
+      }
+      throw;
+    }
+    // Without this delay, a gateway that has won once stays one round trip ahead of the others.
+    const Duration duration = context.get_time() - start_time;
+    co_await context.wait_until(context.get_time() + duration * (random() % 100) / 100);
+  }
+  if (!plan.procedure->watched_keys) {
+    throw RequestFailure{{ErrorCode::Conflict,
+                          "other writes changed the command's keys in every attempt until "
+                          "--script-timeout-ms"}};
+  }
+  // An earlier send of this block may be what has changed the watched key.
+  const std::optional<std::string> stored_reply = co_await find_stored_reply(context, plan);
+  ByteBuffer null_reply;
+  RespWriter(null_reply, plan.protocol).write_null_array();
+  co_return stored_reply.value_or(std::string(null_reply.get_view()));
+}
+
+}  // namespace tandemkv::gateway

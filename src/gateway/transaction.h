@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "gateway/procedure.h"
+#include "gateway/resp_value.h"
+
+namespace tandemkv::gateway {
+
+// One attempt to run commands atomically, each of which may depend on the replies to those before.
+// Every command is previewed (G3) on top of the attempt's earlier writes. At the end, one request
+// applies the writes if no record that was read has a new version (G1).
+class Transaction {
+ public:
+  // Thrown when a record that the attempt has read has changed.
+  struct VersionConflict {
+    std::string key;
+  };
+
+  Transaction(ProcedureContext& context, bool has_idempotency_key);
+
+  // These return the encoded reply. After an error reply, the command has had no effect. They throw
+  // CommandError only if the whole transaction must fail.
+  Task<std::string> run_plan(const Plan& plan);
+  Task<std::string> run_words(Words words, ConnectionState& state, bool is_read_only = false);
+  // These take the keys of records. They return the reply in RESP2, and throw CommandError if it is
+  // an error. translate is a handler, which may build what no Redis command can express.
+  Task<RespValue> run_handler(Arguments arguments, const std::function<void(Command&)>& translate);
+  Task<RespValue> run_command(Words words);
+  template <typename... Word>
+  Task<RespValue> run_command(const char* name, const Word&... words) {
+    return run_command(Words{name, std::string(words)...});
+  }
+
+  void require_version(const std::string& key, const std::string& version);
+  // Keeps the first kept_count operations.
+  void discard_writes(std::size_t kept_count = 0);
+  // Applies the writes together with the operations of claim. Returns false, with no effect, if a
+  // condition of claim is false.
+  Task<bool> commit_writes(Request claim);
+
+  ProcedureContext& context;
+
+ private:
+  struct Access {
+    std::string version;  // Empty until a reply depends on the record.
+    Request writes;
+    std::size_t operation_count = 0;  // Of writes.
+  };
+  using Accesses = std::map<std::string, Access, std::less<>>;
+
+  Task<Reply> preview_request(const Request& request);
+  void add_writes(const Plan& plan, Results results);
+
+  const bool has_idempotency_key_;
+  Accesses accesses_;  // By key.
+  std::size_t read_record_count_ = 0;
+  std::vector<Access*> write_order_;  // One item for each operation of the writes.
+  bool is_validated_ = true;  // The last preview has read all of those records at one instant.
+  Reservation reservation_;   // Of the writes.
+};
+
+// Runs the body of plan's procedure until an attempt commits, and returns the encoded reply.
+Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan);
+
+}  // namespace tandemkv::gateway

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <list>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "net/connection_set.h"
+#include "net/listener.h"
+#include "net/resolver.h"
+#include "net/tls_rotation.h"
+
+namespace tandemkv {
+
+// Accepts and connects sockets, and authenticates the other side until handle_open, and again after
+// a change of the credentials.
+class ConnectionOpener {
+ public:
+  ConnectionOpener(EventLoop& loop, const Security& security, ConnectionSet& connections);
+
+  // See TcpStreams for these three.
+  Result<std::uint16_t> start_listening(const std::string& address, StreamHandler& handler);
+  void stop_listening() { listeners_.clear(); }
+  ConnectionId open_connection(const std::string& address, StreamHandler& handler);
+
+  // For an event in Phase::Connecting.
+  void finish_connecting(TcpConnection& connection);
+  // Call after each read in Phase::Handshaking.
+  void check_handshake(TcpConnection& connection);
+
+  // Fails the setups that have timed out, and follows the credentials.
+  void run_timers();
+  [[nodiscard]] Instant get_deadline() const {
+    return std::min(setup_deadlines_.empty() ? Instant::max() : setup_deadlines_.front().second,
+                    rotation_ ? rotation_->get_deadline() : Instant::max());
+  }
+
+ private:
+  TcpConnection& allocate_connection(StreamHandler& handler);
+  void accept_connection(FileDescriptor socket, StreamHandler& handler);
+  void connect_endpoint(ConnectionId id, const Result<Endpoint>& endpoint);
+  void start_session(TcpConnection& connection);
+  void report_open(TcpConnection& connection);
+
+  EventLoop& loop_;
+  const Security& security_;
+  ConnectionSet& connections_;
+  Resolver resolver_;
+  std::list<Listener> listeners_;
+  std::deque<std::pair<ConnectionId, Instant>> setup_deadlines_;  // In ascending order.
+  std::optional<TlsRotation> rotation_;                           // Empty without TLS.
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "net/buffer_pool.h"
+#include "net/connection_limiter.h"
+#include "net/connection_table.h"
+#include "net/credentials.h"
+#include "net/stream_handler.h"
+#include "runtime/event_loop.h"
+
+namespace tandemkv {
+
+// The connections of one TcpStreams with their sockets, subscriptions and memory, from allocation
+// to release. Handlers may close or open any connection, so callers look one up again after each
+// call of a handler.
+class ConnectionSet : public ConnectionTable {
+ public:
+  // An OpenSSL session with one record.
+  static constexpr std::size_t tls_session_bytes = 20 * kibibyte;
+
+  // event_handler receives the events of all sockets.
+  ConnectionSet(EventLoop& loop, EventLoop::DescriptorHandler& event_handler,
+                const Security& security, const InboundPolicy& policy);
+  ~ConnectionSet();
+
+  [[nodiscard]] ConnectionLimiter& get_limiter() { return limiter_; }
+  [[nodiscard]] BufferPool& get_buffer_pool() { return buffer_pool_; }
+
+  // Returns false if it has failed the connection.
+  bool watch_events(TcpConnection& connection, std::uint32_t events);
+  // Schedules a send and an update of the subscription.
+  void mark_dirty(TcpConnection& connection) {
+    if (!std::exchange(connection.is_dirty, true)) {
+      dirty_connections_.push_back(connection.id);
+    }
+  }
+  // In the order of mark_dirty. The caller that clears it resets each is_dirty.
+  [[nodiscard]] std::vector<ConnectionId>& get_dirty_connections() { return dirty_connections_; }
+  // Charges the queued output to the budget.
+  void record_output(TcpConnection& connection);
+
+  // Sends as much output as the socket takes. The handler is not called.
+  void close_connection(ConnectionId id);
+  void free_connection(TcpConnection& connection);
+  // The slot stays allocated until report_failures has called handle_close.
+  void fail_connection(TcpConnection& connection, Status reason);
+  // Fails the connections whose memory others need.
+  void fail_excess_connections();
+  void report_failures();
+
+  [[nodiscard]] Instant get_deadline() const {
+    return dirty_connections_.empty() && failures_.empty() ? limiter_.get_deadline() : Instant();
+  }
+
+ private:
+  void close_socket(TcpConnection& connection);
+
+  EventLoop& loop_;
+  EventLoop::DescriptorHandler& event_handler_;
+  const Security& security_;
+  ConnectionLimiter limiter_;
+  BufferPool buffer_pool_;
+  std::vector<ConnectionId> dirty_connections_;
+  std::vector<std::pair<ConnectionId, Status>> failures_;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,1 @@
+tandemkv_add_library(store_tables DETERMINISTIC DEPENDS tandemkv_store PkgConfig::lz4)

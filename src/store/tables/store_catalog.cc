@@ -1,0 +1,150 @@
+#include "store/tables/store_catalog.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tandemkv {
+namespace {
+
+std::vector<std::string> list_file_names(const Table& table) {
+  std::vector<std::string> names = {get_file_name(table.file, table_extension)};
+  if (table.is_metadata) {
+    names.push_back(get_file_name(table.file, copy_extension));
+  }
+  for (const ValueFileUsage& values : table.value_files) {
+    names.push_back(get_file_name(values.file, values_extension));
+  }
+  return names;
+}
+
+}  // namespace
+
+StoreCatalog::StoreCatalog(StoreFiles& files, const std::vector<CatalogEdit>& edits)
+    : files_(files), log_(files) {
+  for (const CatalogEdit& edit : edits) {
+    apply_edit(edit);
+    files_.next_file = edit.next_file;
+  }
+  retired_tables_.clear();
+  reference_counts_.clear();
+  for (const auto& [file, table] : tables_) {
+    count_references(*table);
+  }
+}
+
+std::shared_ptr<const GroupList> StoreCatalog::get_groups() const {
+  const std::lock_guard lock(groups_mutex_);
+  return groups_;
+}
+
+std::vector<std::shared_ptr<const Table>> StoreCatalog::list_tables_before(
+    FileNumber end_file, std::size_t max_count) const {
+  std::vector<std::shared_ptr<const Table>> tables;
+  for (auto table = tables_.lower_bound(end_file);
+       table != tables_.begin() && tables.size() < max_count;) {
+    tables.push_back((--table)->second);
+  }
+  return tables;
+}
+
+bool StoreCatalog::write_state() {
+  CatalogEdit state{++sequence_, files_.next_file, highest_generation_};
+  for (const auto& [file, table] : tables_) {
+    state.tables.push_back(*table);
+  }
+  for (const auto& group : *groups_) {
+    for (const auto& run : group->runs) {
+      state.added_slices.insert(state.added_slices.end(), run->slices.begin(), run->slices.end());
+    }
+  }
+  return log_.replace_contents(state);
+}
+
+bool StoreCatalog::commit_edit(CatalogEdit edit) {
+  edit.sequence = sequence_ + 1;
+  edit.next_file = files_.next_file;
+  edit.highest_generation = highest_generation_;
+  for (const SliceInfo& slice : edit.added_slices) {
+    edit.highest_generation =
+        std::max(edit.highest_generation,
+                 find_key_owner(slice.first_key).value_or(KeyOwner{}).generation.value_or(0));
+  }
+  if (!log_.append_edit(edit)) {
+    return false;
+  }
+  apply_edit(edit);
+  return !log_.is_replacement_due() || write_state();
+}
+
+void StoreCatalog::count_references(const Table& table) {
+  for (std::string& name : list_file_names(table)) {
+    ++reference_counts_[std::move(name)];
+  }
+}
+
+void StoreCatalog::apply_edit(const CatalogEdit& edit) {
+  sequence_ = edit.sequence;
+  highest_generation_ = edit.highest_generation;
+  auto groups = std::make_shared<GroupList>(*groups_);
+  std::vector<std::shared_ptr<Table>> removed_tables;
+  for (const Region& region : edit.removed_regions) {
+    remove_region(*groups, region, removed_tables);
+  }
+  std::vector<const Table*> new_tables;
+  for (const TableInfo& info : edit.tables) {
+    if (std::shared_ptr<Table>& table = tables_[info.file]; table == nullptr) {
+      table = std::make_shared<Table>(info);
+      new_tables.push_back(table.get());
+    } else {
+      table->set_samples(info);
+    }
+  }
+  for (std::span<const SliceInfo> infos = edit.added_slices; !infos.empty();) {
+    const RunNumber run = infos.front().run;
+    const std::string_view group = get_key_group(infos.front().first_key);
+    std::vector<Slice> slices;
+    for (; !infos.empty() && infos.front().run == run &&
+           get_key_group(infos.front().first_key) == group;
+         infos = infos.subspan(1)) {
+      slices.push_back({infos.front(), tables_.at(infos.front().file)});
+      if (Table& table = *slices.back().table; group == metadata_prefix && !table.is_metadata) {
+        table.is_metadata = true;  // Only for a new table, which has no reader yet.
+      }
+    }
+    add_slices(*groups, slices);
+  }
+  for (const Table* table : new_tables) {
+    count_references(*table);
+  }
+  for (std::shared_ptr<Table>& table : removed_tables) {
+    if (table->slice_count == 0) {  // Unless it has moved to another run.
+      tables_.erase(table->file);
+      retired_tables_.push_back(std::move(table));
+    }
+  }
+  std::shared_ptr<const GroupList> exchanged = std::move(groups);
+  const std::lock_guard lock(groups_mutex_);
+  groups_.swap(exchanged);
+}
+
+// No thread can obtain a new reference to a table whose only one is here.
+void StoreCatalog::release_unused_files() {
+  std::uint64_t pinned_bytes = 0;
+  std::erase_if(retired_tables_, [&](const std::shared_ptr<Table>& table) {
+    if (table.use_count() > 1) {
+      pinned_bytes += table->count_bytes();
+      return false;
+    }
+    files_.index_cache.erase_file(table->file);
+    for (std::string& name : list_file_names(*table)) {
+      if (const auto count = reference_counts_.find(name); --count->second == 0) {
+        reference_counts_.erase(count);
+        files_.spare_files.add_file(std::move(name));
+      }
+    }
+    return true;
+  });
+  pinned_bytes_ = pinned_bytes;
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,142 @@
+#include "store/tables/store_reads.h"
+
+#include <utility>
+
+#include "wire/codec.h"
+
+namespace tandemkv {
+namespace {
+
+// One request gets all blocks of a record up to this size.
+constexpr std::size_t load_readahead_bytes = 128 * kibibyte;
+
+std::optional<std::uint64_t> find_record_hash(std::string_view key) {
+  const std::size_t size = get_record_prefix_size(key);
+  return size > 0 ? std::optional(hash_bytes(key.substr(0, size))) : std::nullopt;
+}
+
+Result<ScanResult> read_pairs(StoreFiles& files, const GroupList& groups,
+                              const ReadOptions& options, std::size_t max_bytes,
+                              std::size_t max_pair_count, bool needs_values = true) {
+  ScanResult result;
+  ValueReader values(files, options.access);
+  for (auto group = seek_group(groups, options.begin);
+       group != groups.end() && (*group)->prefix < options.end; ++group) {
+    MergingCursor cursor(files, (*group)->runs, options);
+    for (; const RunCursor* entry = cursor.get_entry(); cursor.advance_entry()) {
+      if (entry->get_payload().empty()) {
+        continue;
+      }
+      if (max_pair_count-- == 0 ||
+          (!result.pairs.is_empty() && result.pairs.get_size() >= max_bytes)) {
+        result.next_key = entry->get_key();
+        return result;
+      }
+      const Result<std::string_view> value =
+          needs_values ? values.read_value(*entry) : std::string_view();
+      if (!value.is_ok()) {
+        return value.get_status();
+      }
+      encode_fields(result.pairs, StorePair{entry->get_key(), *value});
+    }
+    if (!cursor.get_status().is_ok()) {
+      return cursor.get_status();
+    }
+  }
+  return result;
+}
+
+KeyRange get_key_range(std::string_view key) { return {std::string(key), std::string(key) + '\0'}; }
+
+// Passes an entry of the newest run that has any in range to visit_entry.
+Status visit_newest_entry(StoreFiles& files, RunSpan runs, const KeyRange& range,
+                          const TableAccess& access, const auto& visit_entry) {
+  const ReadOptions options{range.begin, range.end, find_record_hash(range.begin), 0, access};
+  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
+    const RunCursor cursor(files, **run, options);
+    if (cursor.is_valid()) {
+      visit_entry(cursor);
+    }
+    if (cursor.is_valid() || !cursor.get_status().is_ok()) {
+      return cursor.get_status();
+    }
+  }
+  return {};
+}
+
+void visit_slices(const GroupList& groups, const auto& visit_slice) {
+  for (const auto& group : groups) {
+    for (const auto& run : group->runs) {
+      std::ranges::for_each(run->slices, visit_slice);
+    }
+  }
+}
+
+}  // namespace
+
+TableSnapshot::TableSnapshot(StoreFiles& files, const GroupList& all_groups,
+                             const KeyRange& range) {
+  for (auto group = seek_group(all_groups, range.begin);
+       group != all_groups.end() && (*group)->prefix < range.end; ++group) {
+    groups.push_back(*group);
+  }
+  visit_slices(groups, [&](const Slice& slice) {
+    ++slice.table->snapshot_count;
+    files.snapshot_index_cache.erase_file(slice.file);
+  });
+}
+
+TableSnapshot::~TableSnapshot() {
+  visit_slices(groups, [](const Slice& slice) { --slice.table->snapshot_count; });
+}
+
+Result<ScanResult> read_cells(StoreFiles& files, const GroupList& groups, const KeyRange& range,
+                              std::size_t max_pair_count) {
+  return read_pairs(files, groups,
+                    {range.begin, range.end, find_record_hash(range.begin), load_readahead_bytes},
+                    RecordStore::max_load_bytes, max_pair_count);
+}
+
+Result<ScanResult> read_range(StoreFiles& files, const GroupList& groups,
+                              const TableSnapshot* snapshot, const KeyRange& range,
+                              std::size_t max_bytes) {
+  return read_pairs(files, snapshot != nullptr ? snapshot->groups : groups,
+                    {.begin = range.begin,
+                     .end = range.end,
+                     .readahead_bytes = std::min(max_bytes, max_transfer_bytes),
+                     .access = {snapshot != nullptr ? &files.snapshot_index_cache : nullptr}},
+                    max_bytes, SIZE_MAX);
+}
+
+Result<ScanResult> read_keys(StoreFiles& files, const GroupList& groups, const KeyRange& range,
+                             std::size_t max_bytes) {
+  return read_pairs(files, groups, {range.begin, range.end, std::nullopt, load_readahead_bytes},
+                    max_bytes, SIZE_MAX, /*needs_values=*/false);
+}
+
+Result<std::string> read_newest_value(StoreFiles& files, const GroupList& groups,
+                                      std::string_view key, const TableAccess& access) {
+  const KeyGroup* const group = find_group(groups, key);
+  Result<std::string> result = std::string();
+  const Status status = visit_newest_entry(
+      files, group != nullptr ? RunSpan(group->runs) : RunSpan(), get_key_range(key), access,
+      [&](const RunCursor& entry) {
+        ValueReader values(files, access);
+        const Result<std::string_view> value = values.read_value(entry);
+        result = value.is_ok() ? Result(std::string(*value)) : value.get_status();
+      });
+  return status.is_ok() ? std::move(result) : status;
+}
+
+// After an error the entry counts as live. Whatever needs the newer runs reports their damage.
+Sample find_sample(StoreFiles& files, RunSpan runs, std::string_view key, bool is_record) {
+  Sample sample = get_live_sample(key);
+  std::ignore = visit_newest_entry(
+      files, runs, is_record ? get_prefix_range(key) : get_key_range(key), {},
+      [&](const RunCursor& entry) {
+        sample = !is_record && entry.get_payload().empty() ? deleted_sample : overwritten_sample;
+      });
+  return sample;
+}
+
+}  // namespace tandemkv

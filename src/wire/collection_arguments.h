@@ -1,0 +1,39 @@
+#pragma once
+
+// The encoding of scores, sequence numbers and ranges in operations, results and cells.
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "tandemkv/range.h"
+#include "tandemkv/request.h"
+
+namespace tandemkv {
+
+inline constexpr std::uint32_t collection_feature_level = 2;
+inline constexpr std::size_t sortable_number_bytes = 8;
+// Of set_next_sequence_number. No number of pushes then overflows.
+inline constexpr std::int64_t max_assigned_sequence_number = std::int64_t{1} << 62;
+
+// The encodings have sortable_number_bytes, and sort like the numbers. A score of -0 becomes 0.
+std::string encode_score(double score);
+std::string encode_sequence_number(std::int64_t sequence_number);
+// Precondition: bytes starts with an encoding.
+double decode_score(std::string_view bytes);
+std::int64_t decode_sequence_number(std::string_view bytes);
+
+std::string encode_range(const Range& range);
+std::optional<Range> decode_range(std::string_view bytes);
+
+// Returns the reason why an operation with the flag Collection is invalid, or an empty string.
+std::string find_collection_violation(const Operation& operation);
+// True for the operations on collections and on the versions of records.
+inline bool needs_feature_level_2(const Operation& operation) {
+  return operation.kind >= OperationKind::RequireType;
+}
+bool has_collection_operation(std::span<const Operation> operations);
+
+}  // namespace tandemkv

@@ -1,0 +1,42 @@
+#include "wire/key_scan.h"
+
+#include "common/check.h"
+#include "common/keys.h"
+#include "tandemkv/request.h"
+#include "wire/codec.h"
+#include "wire/idempotency_record.h"
+
+namespace tandemkv {
+
+std::string encode_scan_cursor(const ScanCursor& cursor) { return encode_to_string(cursor); }
+
+std::optional<ScanCursor> decode_scan_cursor(std::string_view bytes) {
+  ScanCursor cursor;
+  return bytes.empty() || (decode_fields(bytes, cursor) && cursor.last_key.size() <= max_key_bytes)
+             ? std::optional(cursor)
+             : std::nullopt;
+}
+
+std::optional<ShardId> find_prefix_shard(std::string_view key_prefix, std::uint32_t shard_count) {
+  return find_key_tag(key_prefix).empty() ? std::nullopt
+                                          : std::optional(get_key_shard(key_prefix, shard_count));
+}
+
+Result<ScanCursor> find_scan_start(const Operation& operation, std::uint32_t shard_count) {
+  if (operation.value.empty()) {
+    return ScanCursor{find_prefix_shard(operation.field, shard_count).value_or(ShardId{0})};
+  }
+  const std::optional<ScanCursor> cursor = decode_scan_cursor(operation.value);
+  if (!cursor || to_integer(cursor->shard) >= shard_count) {
+    return make_error(ErrorCode::InvalidArgument, "cursor={} is not from a scan of this cluster",
+                      quote_bytes(operation.value));
+  }
+  return *cursor;
+}
+
+bool is_scanned_key(std::string_view key, std::string_view key_prefix) {
+  return key.starts_with(key_prefix) && !is_internal_record(key) &&
+         (!is_idempotency_record(key) || is_idempotency_record(key_prefix));
+}
+
+}  // namespace tandemkv

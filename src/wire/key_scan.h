@@ -1,0 +1,38 @@
+#pragma once
+
+// The cursor of OperationKind::ScanKeys. A scan visits the shards in ascending order, and the keys
+// of each in byte order, so no node keeps anything for it between two requests.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/types.h"
+#include "tandemkv/operation.h"
+#include "tandemkv/status.h"
+
+namespace tandemkv {
+
+struct ScanCursor {
+  ShardId shard{};
+  std::string_view last_key;  // The scan continues after it. Empty at the start of the shard.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.shard, self.last_key); }
+};
+
+std::string encode_scan_cursor(const ScanCursor& cursor);
+// Returns nothing if bytes is malformed. An empty cursor is the start of shard 0.
+std::optional<ScanCursor> decode_scan_cursor(std::string_view bytes);
+
+// Returns the shard of all keys that start with key_prefix, if it has a complete {tag}.
+std::optional<ShardId> find_prefix_shard(std::string_view key_prefix, std::uint32_t shard_count);
+
+// Returns where the request of operation starts, or InvalidArgument.
+Result<ScanCursor> find_scan_start(const Operation& operation, std::uint32_t shard_count);
+
+// True if a scan for key_prefix lists key. It lists the records of idempotency keys only if
+// key_prefix matches no others.
+bool is_scanned_key(std::string_view key, std::string_view key_prefix);
+
+}  // namespace tandemkv

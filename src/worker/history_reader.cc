@@ -1,0 +1,251 @@
+#include "worker/history_reader.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "common/instrumentation.h"
+#include "common/keys.h"
+#include "raft/wal_records.h"
+#include "wal/wal_time.h"
+#include "wire/idempotency_record.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::size_t max_job_count = 16;
+// All readers together take a quarter of the time, on the disk or on the event loop.
+constexpr int time_share_divisor = 4;
+constexpr Duration max_read_interval = std::chrono::milliseconds(100);
+// About a thousand small entries.
+constexpr std::size_t max_slice_bytes = 256 * kibibyte;
+
+bool is_selected(const ChangeFilter& filter, std::string_view key) {
+  return (filter.is_whole_key ? key == filter.key_prefix : key.starts_with(filter.key_prefix)) &&
+         !is_internal_record(key) && !is_idempotency_record(key);
+}
+
+}  // namespace
+
+std::string HistoryReader::make_hint(const ChangeCursor& cursor, const ScanStart& start) const {
+  return encode_to_string(
+      start, hash_bytes(encode_to_string(hint_secret_, cursor.shard, cursor.next_index, start)));
+}
+
+HistoryReader::ShardScan HistoryReader::make_scan(const Replica& replica, ChangeCursor cursor,
+                                                  std::int64_t start_time_ms) const {
+  const RaftState& raft = replica.get_raft_state();
+  const RaftLeader* const leader = replica.get_raft_leader();
+  const std::vector<WalIndexEntry>& index = history_.get_index();
+  const auto get_last_index = [&](const WalIndexEntry& entry) {
+    return entry.log_ends[to_integer(cursor.shard)].last_index;
+  };
+  const auto entry =
+      cursor.next_index == 0
+          ? find_entry_before(index, start_time_ms)
+          : std::find_if(index.rbegin(), index.rend(), [&](const WalIndexEntry& other) {
+              return get_last_index(other) < cursor.next_index;
+            });
+  ScanStart start{index.empty() ? wal_.get_durable_end() : index.front().boundary, 1};
+  if (cursor.next_index > raft.get_log().get_last_index()) {
+    start.boundary = wal_.get_durable_end();
+  } else if (entry != index.rend()) {
+    start = {entry->boundary, get_last_index(*entry) + 1};
+  }
+  ScanStart hinted_start;
+  Decoder(cursor.hint)(hinted_start);
+  if (cursor.hint == make_hint(cursor, hinted_start) &&
+      hinted_start.boundary.position > start.boundary.position) {
+    start = hinted_start;
+  }
+  const bool is_scanning = cursor.next_index <= raft.get_commit_index();
+  return {
+      {.cursor = std::move(cursor),
+       .leader = leader == nullptr || leader->is_serving() ? raft.get_leader_node() : NodeId::None,
+       .commit_index = raft.get_commit_index(),
+       .last_index = raft.get_log().get_last_index()},
+      start,
+      is_scanning,
+      raft.get_log().get_term_starts(raft.get_commit_index())};
+}
+
+Status HistoryReader::add_query(ChangeQuery query, PageCallback callback) {
+  if (jobs_.size() == max_job_count) {
+    return make_error(ErrorCode::Overloaded, "{} queries of the history wait", max_job_count);
+  }
+  if (hint_secret_ == 0) {
+    hint_secret_ = environment_.random.draw_bits();
+  }
+  Job job{.filter = std::move(query.filter),
+          .batch = wal_.get_open_batch() - (wal_.get_open_buffer().is_empty() ? 1 : 0),
+          .callback = std::move(callback)};
+  for (const ChangeCursor& cursor : query.cursors) {
+    if (cursor.shard >= environment_.metadata_shard) {
+      return make_error(ErrorCode::InvalidArgument, "shard={} is not below shard_count={}",
+                        cursor.shard, environment_.metadata_shard);
+    }
+    if (const Replica* const replica = replicas_.find_replica(cursor.shard);
+        replica != nullptr && replica->get_raft_state().get_commit_index() > 0) {
+      job.scans[cursor.shard] = make_scan(*replica, cursor, job.filter.start_time_ms);
+    }
+  }
+  jobs_.push_back(std::move(job));
+  return {};
+}
+
+// Both waits grow when the disk or the event loop is busy, so the reads yield to requests.
+Instant HistoryReader::start_job() {
+  const Instant now = environment_.clock.get_time();
+  if (wal_.get_durable_batch() < jobs_.front().batch) {
+    return Instant::max();
+  }
+  if (now < next_read_time_) {
+    return next_read_time_;
+  }
+  const WalBoundary wal_end = wal_.get_durable_end();
+  WalBoundary start = wal_end;
+  for (const auto& [shard, scan] : jobs_.front().scans) {
+    if (scan.is_scanning && scan.start.boundary.position < start.position) {
+      start = scan.start.boundary;
+    }
+  }
+  const auto finish_read = [this, now, wal_end](const WalSlice& slice) {
+    is_reading_ = false;
+    scan_slice(jobs_.front(), slice, wal_end);
+    finish_job();
+    environment_.clock.refresh_time();
+    next_read_time_ = now + std::min(time_share_divisor * (environment_.clock.get_time() - now),
+                                     max_read_interval);
+  };
+  if (start == wal_end) {
+    finish_read({.end = wal_end});
+    return now;
+  }
+  is_reading_ = true;
+  wal_.read_slice(start, std::min(environment_.settings.wal_segment_bytes / 4, max_slice_bytes),
+                  finish_read);
+  return Instant::max();
+}
+
+void HistoryReader::scan_slice(Job& job, const WalSlice& slice, const WalBoundary& wal_end) {
+  for (auto& [shard, scan] : job.scans) {
+    scan.is_scanning &= scan.start.boundary.position <= slice.end.position;
+  }
+  std::vector<WalEntries> records;  // Of one batch, whose time follows them.
+  const auto scan_records = [&](std::int64_t time_ms) {
+    for (const WalEntries& record : records) {
+      if (const auto item = job.scans.find(record.shard); item != job.scans.end()) {
+        scan_run(job, item->second, record.run, time_ms);
+      }
+    }
+    records.clear();
+  };
+  std::string_view frames = slice.frames.get_view();
+  while (const std::optional<std::string_view> payload = take_frame(frames)) {
+    if (get_frame_type<WalRecordType>(*payload) == WalRecordType::Entries) {
+      records.push_back(decode_trusted<WalEntries>(payload->substr(1)));
+    } else if (get_frame_type<std::uint8_t>(*payload) == WalTime::type) {
+      scan_records(decode_trusted<WalTime>(payload->substr(1)).time_ms);
+    }
+  }
+  scan_records(0);
+  WalBoundary end = slice.end;
+  if (slice.is_next_unreadable) {  // The indexes then show which entries are missing.
+    const auto entry = std::ranges::find_if(history_.get_index(), [&](const WalIndexEntry& other) {
+      return other.boundary.position > end.position;
+    });
+    end = entry == history_.get_index().end() ? wal_end : entry->boundary;
+  }
+  for (auto& [shard, scan] : job.scans) {
+    // The slice is read again once its pending entries have committed.
+    if (scan.is_scanning &&
+        !(scan.has_pending_entry && scan.cursor.next_index > scan.commit_index)) {
+      scan.start.boundary = end;
+      if (end.position >= wal_end.position) {
+        finish_at_wal_end(scan, environment_.cluster_clock.get_history_time_ms());
+      }
+    }
+  }
+}
+
+// Y1. The WAL also has entries that were replaced, that are pending, and that a checkpoint
+// repeated.
+void HistoryReader::scan_run(Job& job, ShardScan& scan, const EntryRun& run, std::int64_t time_ms) {
+  LogIndex& next_index = scan.cursor.next_index;
+  LogIndex index = run.previous.index;
+  for (Decoder decoder(run.entries); scan.is_scanning && !decoder.is_at_end();) {
+    std::string_view entry;
+    decoder(entry);
+    if (++index > scan.commit_index) {
+      scan.has_pending_entry = true;
+      resolve_start_time(scan);
+      return;
+    }
+    const Term committed_term =
+        std::prev(std::ranges::upper_bound(scan.term_starts, index, {}, &Position::index))->term;
+    if (run.term != committed_term) {
+      COVER_BRANCH("Y1_replaced_entry_skipped");
+      return;
+    }
+    if (next_index == 0) {
+      next_index = std::min(index, scan.start.first_later_index);
+    }
+    if (index > next_index) {
+      scan.gap = {next_index, index, time_ms};
+      scan.is_scanning = false;
+    } else if (index == next_index) {
+      ++next_index;
+      add_writes(job, {scan.cursor.shard, index, time_ms}, decode_trusted<Entry>(entry));
+    }
+  }
+}
+
+void HistoryReader::add_writes(Job& job, LoggedWrite write, const Entry& entry) {
+  if (entry.effects.empty() || (write.time_ms != 0 && write.time_ms < job.filter.start_time_ms)) {
+    return;
+  }
+  if (entry.kind == EntryKind::ExpireRecord) {
+    write.source = WriteSource::Expiry;
+  } else {
+    write.source = entry.kind == EntryKind::CausalWrite ? WriteSource::Causal : WriteSource::Strong;
+    write.transaction = entry.kind == EntryKind::Decision
+                            ? decode_trusted<DecisionDetail>(entry.detail).transaction
+                            : TransactionId{write.shard, entry.id};
+  }
+  change_reader_.visit_changes(
+      entry, [&](std::string_view key) { return is_selected(job.filter, key); },
+      [&](std::string_view key, std::vector<ChangeView>& changes) {
+        write.key = key;
+        write.changes.swap(changes);
+        encode_fields(job.writes, write);
+        write.changes.swap(changes);
+      });
+}
+
+void HistoryReader::resolve_start_time(ShardScan& scan) {
+  if (scan.cursor.next_index == 0) {
+    scan.cursor.next_index = std::min(scan.start.first_later_index, scan.commit_index + 1);
+    scan.start = {};  // A pending entry may precede the scanned part.
+  }
+}
+
+// Y2. A committed entry that has not been found came with a snapshot, or is no longer retained.
+void HistoryReader::finish_at_wal_end(ShardScan& scan, std::int64_t time_ms) {
+  resolve_start_time(scan);
+  if (scan.cursor.next_index <= scan.commit_index) {
+    scan.gap = {scan.cursor.next_index, scan.commit_index + 1, time_ms};
+  }
+}
+
+void HistoryReader::finish_job() {
+  Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  ChangePage page{.writes = job.writes.get_view()};
+  for (auto& [shard, scan] : job.scans) {
+    scan.cursor.hint = make_hint(scan.cursor, scan.start);
+    page.shards.push_back(std::move(scan));
+  }
+  job.callback(encode_to_string(page));
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/leader_placement.h"
+#include "worker/cache_warmer.h"
+
+namespace tandemkv {
+
+// H7: measures the load of this node's leaders, keeps their successors warm, and makes every
+// transfer of a leadership that can wait for its target to be warmed.
+class LeaderBalancer {
+ public:
+  LeaderBalancer(const ShardEnvironment& environment, ReplicaSet& replicas)
+      : environment_(environment),
+        replicas_(replicas),
+        warmer_(environment, replicas),
+        shards_(to_integer(environment.metadata_shard) + 1) {}
+
+  // Call once per tick.
+  void run_timers();
+  void handle_message(NodeId sender, const WarmRequest& request);
+  void handle_message(NodeId sender, const WarmReply& reply) {
+    warmer_.handle_reply(sender, reply);
+  }
+  // For an operator: warms target and hands over, whatever the load. Precondition: replica leads.
+  void request_transfer(const Replica& replica, NodeId target);
+
+ private:
+  struct ShardRecord {
+    std::uint64_t request_count = 0;  // At the last measurement.
+    std::uint64_t request_rate = 0;   // Per second. A follower has the last that it was told.
+    Instant next_move_time;
+    // Of the last pass that warmed the successor.
+    NodeId warm_node = NodeId::None;
+    Instant warm_time;
+  };
+
+  [[nodiscard]] ShardRecord& get_record(const Replica& replica) {
+    return shards_[to_integer(replica.get_shard())];
+  }
+  // Also fills leaders_.
+  void measure_load();
+  [[nodiscard]] LeaderChoice choose_target(const Replica& replica);
+  void start_moves();
+  void start_move(const Replica& replica, NodeId target, bool is_requested);
+  void warm_successor(const Replica& replica);
+  [[nodiscard]] WarmRequest make_request(const Replica& replica, bool precedes_transfer);
+
+  const ShardEnvironment& environment_;
+  ReplicaSet& replicas_;
+  CacheWarmer warmer_;
+  std::vector<ShardRecord> shards_;  // Indexed by shard.
+  std::vector<const Replica*> leaders_;
+  std::uint64_t won_election_count_ = 0;
+  Instant measurement_time_;
+  Instant change_time_;    // When this node last won or handed over a leadership.
+  Instant balanced_time_;  // When it last had no load to shed.
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,176 @@
+"""Backups in parts, export, import, the rollback of keys, and deletion by prefix."""
+
+import concurrent.futures
+import json
+import subprocess
+
+import pytest
+import tandemkv
+from tandemkv import Request
+
+from cluster_fixtures import BIN_DIRECTORY, run_cluster
+
+BINARY_KEY = b"binary\x00\xff\n"
+KEYS = [BINARY_KEY, *(f"player:{index}" for index in range(100))]
+
+
+def run_command(cluster, *arguments, input_bytes=b""):
+    return subprocess.run([BIN_DIRECTORY / "tandemkv", *arguments], input=input_bytes,
+                          env={**cluster.environment, "TANDEMKV_CONFIG": str(cluster.config_path)},
+                          capture_output=True, timeout=120, check=False)
+
+
+def get_output(cluster, *arguments, **options):
+    result = run_command(cluster, *arguments, **options)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def get_error(cluster, *arguments, **options):
+    result = run_command(cluster, *arguments, **options)
+    assert result.returncode > 0
+    return result.stderr.decode()
+
+
+def execute_request(cluster, request):
+    with tandemkv.Client(cluster.config_path, default_timeout=30) as client:
+        return client.open_session().execute_request(request).results
+
+
+def read_records(cluster, keys):
+    request = Request()
+    for key in keys:
+        request.get_record(key).get_expiry(key)
+    return execute_request(cluster, request)
+
+
+def export_lines(cluster, *arguments):
+    return sorted(get_output(cluster, "export", *arguments).splitlines())
+
+
+@pytest.fixture(scope="module")
+def source(make_cluster):
+    cluster = make_cluster("--nodes=3", "--shards=7")
+    request = Request().set_field(BINARY_KEY, b"\x80", bytes(range(256)))
+    for key in KEYS:
+        request.set_field(key, "coins", 100).set_field(key, "", "")
+        for index in range(4):
+            request.append_element(key, "mail", f"é{index}", 3)
+    execute_request(cluster, request.set_expiry(BINARY_KEY, 3600))
+    return cluster
+
+
+@pytest.fixture
+def target():
+    with run_cluster("--nodes=1", "--shards=3") as cluster:
+        yield cluster
+
+
+def test_parts_form_one_backup_that_is_complete_only_with_all(source, target, tmp_path):
+    paths = [tmp_path / f"part-{number}" for number in (1, 2, 3)]
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        early_part = pool.submit(get_output, source, "backup", paths[1], "--part=2/3", "--name=a")
+        get_output(source, "backup", paths[0], "--part=1/3", "--name=a")
+        assert b"in part 2 of 3" in early_part.result()
+    expected = read_records(source, KEYS)
+    later_write = Request()
+    for key in KEYS:
+        later_write.increment_field(key, "coins", 1)
+    execute_request(source, later_write)
+    paths[2].write_bytes(get_output(source, "backup", "-", "--part=3/3", "--name=a"))
+
+    assert "has used the name" in get_error(source, "backup", "-", "--part=1/3", "--name=a")
+    assert "released shard" in get_error(source, "backup", "-", "--part=2/3", "--name=a")
+    get_output(source, "backup", tmp_path / "other", "--part=1/3", "--name=b")
+    for command in ("verify-backup", "restore"):
+        assert "lack part 2 of 3" in get_error(target, command, paths[0], paths[2])
+        assert "different backups" in get_error(target, command, tmp_path / "other", *paths[1:])
+    assert b"Verified 101 records" in get_output(source, "verify-backup", *paths)
+    for path in paths:
+        assert b"needs the other parts" in get_output(target, "restore", path, "--partial")
+    assert "not empty" in get_error(target, "restore", paths[0], "--partial")
+    assert read_records(target, KEYS) == expected
+
+
+def test_export_and_import_keep_every_record(source, target, tmp_path):
+    get_output(source, "export", tmp_path / "all.jsonl")
+    lines = sorted((tmp_path / "all.jsonl").read_bytes().splitlines())
+    assert json.loads(lines[0])["fields"]["mail"]["list"] == ["é1", "é2", "é3"]
+    get_output(source, "backup", tmp_path / "backup")
+    for options in ([], ["--backup", tmp_path / "backup"]):
+        assert export_lines(source, *options) == lines
+        assert len(export_lines(source, *options, "--prefix=player:1")) == 11
+
+    assert b"Imported 11 " in get_output(target, "import", "--prefix=player:1",
+                                         input_bytes=b"\r\n".join(lines))
+    assert b"Imported 101 " in get_output(target, "import", tmp_path / "all.jsonl")
+    assert read_records(target, KEYS) == read_records(source, KEYS)
+    assert export_lines(target) == lines
+
+
+def test_import_names_a_bad_line_and_what_was_imported(target, tmp_path):
+    contents = b'{"key":"a","fields":{"coins":1}}\n\n{"key":"b"}\n'
+    (tmp_path / "bad").write_bytes(contents)
+    assert ('line 3: member "fields" is missing; nothing was imported'
+            in get_error(target, "import", tmp_path / "bad"))
+    assert get_output(target, "scan") == b""
+    assert "only the earlier lines" in get_error(target, "import", input_bytes=contents)
+    assert get_output(target, "scan") == b"a\n"
+
+
+def test_rollback_changes_only_the_selected_keys(target, tmp_path):
+    keys = ["p:1", "p:1:mail", "p:1:new", "p:10"]
+    execute_request(target, Request().set_field("p:1", "coins", 100).set_field("p:10", "coins", 1)
+                    .append_element("p:1:mail", "inbox", "hello", 5))
+    expected = read_records(target, keys[:3])
+    get_output(target, "backup", tmp_path / "backup")
+    execute_request(target, Request().set_field("p:1", "coins", 5).set_field("p:1", "junk", 1)
+                    .delete_record("p:1:mail").set_field("p:1:new", "a", 1)
+                    .set_field("p:10", "coins", 2))
+    damaged = read_records(target, keys)
+
+    command = ["restore", "--key", "p:1", tmp_path / "backup", "--prefix", "p:1:"]
+    assert get_output(target, *command, "--dry-run").decode().splitlines()[:-1] == [
+        'replace "p:1"', '  "coins": "5" -> "100"', '  "junk": "1" -> absent',
+        'create "p:1:mail"', '  "inbox": absent -> list of 1', '    + "hello"',
+        'delete "p:1:new"', '  "a": "1" -> absent']
+    assert 'has key "p:2"' in get_error(target, *command, "--key", "p:2")
+    assert "must not be empty" in get_error(target, *command, "--prefix", "")
+    assert read_records(target, keys) == damaged
+    assert b"in one transaction" in get_output(target, *command)
+    assert read_records(target, keys) == expected + damaged[-2:]
+
+
+def test_collections_survive_import_rollback_and_export(target, tmp_path):
+    fields = {"ranks": {"sorted_set": [[f"{index:05}", -index / 7] for index in range(5000)]},
+              "friends": {"set": ["", "bob", {"base64": "/w=="}]},
+              "mail": {"list": ["a", "b"], "sequence_numbers": [-3, 8], "next_sequence_number": 20}}
+    record = {"key": "guild", "fields": fields}
+    get_output(target, "import", input_bytes=json.dumps(record).encode())
+    get_output(target, "backup", tmp_path / "backup")
+    command = ["restore", tmp_path / "backup", "--key=guild"]
+    assert b"of which 0 differ" in get_output(target, *command, "--dry-run")
+    get_output(target, "import", input_bytes=b'{"key":"guild","fields":{"friends":{"set":[1]}}}')
+    assert json.loads(get_output(target, "export"))["fields"] == {"friends": {"set": ["1"]}}
+    differences = get_output(target, *command)
+    assert b'"friends": set of 1 -> set of 3\n    - "1"\n    + ""\n' in differences
+    assert b'    + "00007" -1\n' in differences and b"    + 4980 more\n" in differences
+    assert json.loads(get_output(target, "export")) == record
+
+
+def test_deletion_by_prefix_leaves_other_keys(target):
+    request = Request().set_field("test", "a", 1)
+    for index in range(2500):
+        request.set_field(f"test:{index}", "a", 1)
+    execute_request(target, request)
+    assert "must not be empty" in get_error(target, "delete-prefix", "")
+    assert b"Would delete 2500 " in get_output(target, "delete-prefix", "test:", "--dry-run")
+    with tandemkv.Client(target.config_path, default_timeout=30) as client:
+        session, cursor, keys = client.open_session(), b"", []
+        while cursor is not None:
+            page = session.execute_request(Request("causal").scan_keys("test:", cursor)).results[0]
+            keys += page.elements
+            cursor = page.value
+    assert sorted(keys) == sorted(b"test:%d" % index for index in range(2500))
+    assert get_output(target, "delete-prefix", "test:") == b"Deleted 2500 records.\n"
+    assert get_output(target, "scan", "--consistency=causal") == b"test\n"

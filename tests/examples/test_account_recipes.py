@@ -1,0 +1,103 @@
+import concurrent.futures
+import contextlib
+import os
+import subprocess
+import sys
+
+import pytest
+
+from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY
+
+
+@pytest.fixture(scope="module")
+def cluster(make_cluster):
+    return make_cluster("--nodes=1", "--set", 'strong_only_fields=["player:*/coins"]')
+
+
+def start_example(name, cluster, *arguments):
+    environment = {**os.environ, "PYTHONPATH": str(SOURCE_DIRECTORY / "clients" / "python"),
+                   "PATH": f"{BIN_DIRECTORY}:{os.environ['PATH']}"}
+    return subprocess.Popen(
+        [sys.executable, SOURCE_DIRECTORY / "examples" / name, cluster.config_path, *arguments],
+        env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+def run_example(name, cluster, *arguments):
+    return start_example(name, cluster, *arguments).communicate(timeout=120)[0]
+
+
+@contextlib.contextmanager
+def keep_example_running(name, cluster, *arguments):
+    with start_example(name, cluster, *arguments) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def test_second_login_ends_the_first(cluster):
+    def log_in(save_interval):
+        return keep_example_running("login_takeover.py", cluster, "eve",
+                                    f"--save-interval={save_interval}")
+
+    # The first server never saves, so only the notification can end it.
+    with log_in(3600) as first:
+        assert first.stdout.readline() == "logged in\n"
+        with log_in(0.01) as second:
+            assert second.stdout.readline() == "logged in\n"
+            assert first.stdout.read() == "logged in elsewhere\n"
+            assert second.poll() is None
+            cluster.run_client_command("set", "login:{eve}", "owner", "third")
+            saves = cluster.run_client_command("increment", "player:{eve}", "saves", "0")
+            assert second.stdout.read() == "logged in elsewhere\n"
+    assert cluster.run_client_command("get", "player:{eve}", "saves") == saves
+
+
+def test_guild_chat_shows_stored_and_new_messages_once(cluster):
+    def send_message(text):
+        assert run_example("guild_chat.py", cluster, "red", "--say", text) == ""
+
+    send_message("seen")
+    send_message("stored")
+    with keep_example_running("guild_chat.py", cluster, "red", "--after=1", "--count=3") as reader:
+        assert reader.stdout.readline() == "2 stored\n"
+        send_message("new")
+        send_message("last")
+        assert reader.stdout.read() == "3 new\n4 last\n"
+
+
+def test_receipt_is_credited_once(cluster):
+    def send_receipt(player, receipt_id="r1"):
+        return run_example("payment_receipt.py", cluster, receipt_id, player, "50")
+
+    for player in ("ada", "bob"):
+        cluster.run_client_command("set", f"player:{player}", "coins", "100")
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        outputs = list(pool.map(send_receipt, ["ada"] * 4))
+    assert all("credited" in output for output in outputs)
+    assert outputs.count("already credited\n") >= 3
+    assert "belongs to another payment" in send_receipt("bob")
+    assert "does not exist" in send_receipt("eve", "r2")
+    assert cluster.run_client_command("get", "player:ada", "coins") == "150\n"
+    assert cluster.run_client_command("get", "player:bob", "coins") == "100\n"
+
+
+def test_support_rolls_one_player_back_and_can_undo_that(cluster, tmp_path):
+    keys = ["player:42", "player:42:bank", "player:420"]
+
+    def read_coins():
+        return [int(cluster.run_client_command("get", key, "coins")) for key in keys]
+
+    for key in keys:
+        cluster.run_client_command("set", key, "coins", "100")
+    cluster.run_client_command("backup", tmp_path / "backup")
+    for key in keys:
+        cluster.run_client_command("set", key, "coins", "0")
+
+    assert '"0" -> "100"' in run_example("support_rollback.py", cluster, "420", tmp_path / "backup")
+    assert read_coins() == [0, 0, 0]
+    assert "Restored 2 records" in run_example("support_rollback.py", cluster, "42",
+                                               tmp_path / "backup", "--apply", tmp_path / "saved")
+    assert read_coins() == [100, 100, 0]
+    assert "Imported 2 records" in cluster.run_client_command("import", tmp_path / "saved")
+    assert read_coins() == [0, 0, 0]

@@ -1,0 +1,68 @@
+"""Publish and subscribe across gateways."""
+
+import pytest
+
+from resp_connection import Push, RespConnection
+from stock_client import wait_until
+
+
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_messages_of_a_channel_arrive_in_order(connection, other_connection, protocol):
+    channel, pattern = b"chat:%d:\x00" % protocol, b"ch?t:[%d]:*" % protocol
+    connection.run_pipeline(["HELLO", protocol], ["SUBSCRIBE", channel], ["PSUBSCRIBE", pattern])
+    messages = [b"%d" % (index // 2) for index in range(200)] + [b"", b"x" * 500_000]
+    other_connection.run_pipeline("PUBLISH chat:other a",
+                                  *(["PUBLISH", channel, message] for message in messages))
+    for message in messages:
+        reply = connection.read_reply()
+        assert reply == [b"message", channel, message]
+        assert isinstance(reply, Push) == (protocol == 3)
+        assert connection.read_reply() == [b"pmessage", pattern, channel, message]
+
+
+@pytest.mark.parametrize("prefix", ["", "P"])
+@pytest.mark.parametrize("has_other_subscriber", [False, True])
+def test_subscriber_gets_no_earlier_message(gateway, connection, other_connection, prefix,
+                                            has_other_subscriber):
+    with RespConnection(gateway.port) as other_subscriber:
+        if has_other_subscriber:
+            other_subscriber.run_command("SUBSCRIBE logout")
+        for _ in range(30):
+            other_connection.run_command("PUBLISH logout earlier")
+            connection.run_command(f"{prefix}SUBSCRIBE logout")
+            other_connection.run_command("PUBLISH logout later")
+            assert connection.read_reply()[-1] == b"later"
+            connection.run_command(f"{prefix}UNSUBSCRIBE")
+
+
+def test_message_is_published_only_with_its_transaction(connection, default_connection, key):
+    connection.run_command(f"SUBSCRIBE {key}")
+    script = ["EVAL", "redis.call('PUBLISH', ARGV[1], ARGV[2]) assert(ARGV[3])", 0, key]
+    replies = default_connection.run_pipeline(
+        f"PUBLISH {key} refused", ["APPLY", "ID", f"{key}:1", *script, "failed"],
+        *[["APPLY", "ID", f"{key}:2", *script, "first", 1]] * 2,
+        *[f"APPLY ID {key}:3 PUBLISH {key} second"] * 2, f"APPLY ID {key}:4 PUBLISH {key} third")
+    assert "needs an idempotency key" in replies[0]
+    assert [connection.read_reply()[2] for _ in range(3)] == [b"first", b"second", b"third"]
+
+
+def test_pubsub_counts_the_subscribers_of_all_gateways(gateway, connection, other_connection):
+    def has_count(count):
+        return connection.run_command("PUBSUB NUMSUB counted none") == [
+            b"counted", count, b"none", 0]
+
+    with RespConnection(gateway.port) as subscriber:
+        subscriber.run_command("SUBSCRIBE counted")
+        other_connection.run_command("SUBSCRIBE counted")
+        wait_until(lambda: has_count(2))
+    wait_until(lambda: has_count(1))
+    assert connection.run_command("PUBSUB CHANNELS count*") == [b"counted"]
+    other_connection.close()
+    wait_until(lambda: has_count(0))
+
+
+def test_subscriber_that_does_not_read_is_closed(gateway, connection, key):
+    with RespConnection(gateway.port) as subscriber:
+        subscriber.run_command(f"SUBSCRIBE {key}")
+        assert any(connection.run_command(["PUBLISH", key, "x" * 500_000]) == 0
+                   for _ in range(400))

@@ -1,0 +1,96 @@
+"""What test_differential.py cannot compare: size, the lists of earlier releases, and blocking."""
+
+import contextlib
+import socket
+
+import pytest
+
+from resp_connection import NULL_ARRAY, RespConnection
+
+
+def test_list_has_no_capacity(connection, key):
+    assert connection.run_pipeline(*[["RPUSH", key, *range(1024)]] * 64)[-1] == 65536
+    assert connection.run_pipeline(f"RPUSH {key} z", f"LPUSH {key} a", f"LRANGE {key} 0 1",
+                                   f"RPOP {key} 2") == [65537, 65538, [b"a", b"0"], [b"z", b"1023"]]
+
+
+@pytest.mark.parametrize("first_push", ["LPUSH", "RPUSH"])
+@pytest.mark.parametrize("elements", [[b"%d" % index for index in range(4080)],
+                                      [b"a" * 2**23, b"b"]], ids=["many", "large"])
+def test_push_can_fill_a_request(connection, key, first_push, elements):
+    assert connection.run_pipeline([first_push, key, "first"], ["RPUSH", key, *elements],
+                                   ["LPOP", key, 5000]) == [1, len(elements) + 1,
+                                                            [b"first", *elements]]
+    assert connection.run_pipeline(["APPLY", "ID", key, first_push, key, *elements],
+                                   [f"{first_push[0]}POP", key, 5000])[1] == elements[::-1]
+
+
+@pytest.mark.parametrize("push, order", [("LPUSH", b"newest_first"), ("RPUSH", b"oldest_first")])
+def test_new_list_has_the_layout_of_earlier_releases(connection, key, push, order):
+    connection.run_command(f"{push} {key} a b c")
+    assert connection.run_command(["APPLY", "GET", key, "list_order", "GETTAIL", key, "", 2]) == [
+        order, [b"b", b"c"]]
+
+
+@pytest.mark.parametrize("push", ["LPUSH", "RPUSH"])
+@pytest.mark.parametrize("arguments, error", [(":absent 0", "no such key"), (" 2", "out of range"),
+                                              (" -3", "out of range")])
+def test_failed_lset_aborts_its_block(connection, key, push, arguments, error):
+    connection.run_command(f"{push} {key} a b")
+    reply = connection.run_pipeline("MULTI", f"SET {key}:other 1", f"LSET {key}{arguments} x",
+                                    "EXEC")[-1]
+    assert "EXECABORT" in reply and error in reply
+    assert connection.run_command(f"EXISTS {key}:other") == 0
+
+
+def test_search_and_insertion_in_a_long_list(connection, key):
+    connection.run_pipeline(*(["RPUSH", key, *range(start, start + 1000)]
+                              for start in range(0, 9000, 1000)))
+    *replies, error, length = connection.run_pipeline(
+        f"LPOS {key} 2000", f"LPOS {key} 999 RANK -1", f"LPOS {key} 1500 MAXLEN 1500",
+        f"LINSERT {key} BEFORE 6000 a", f"LRANGE {key} 5999 6001", f"LINSERT {key} AFTER 4500 b",
+        f"LLEN {key}")
+    assert replies == [2000, 999, None, 9001, [b"5999", b"a", b"6000"]]
+    assert "at most 4000" in error and length == 9001
+
+
+def test_list_that_an_earlier_release_stored_in_reverse(connection, key):
+    connection.run_command(f"APPLY SET {key} list_order newest_first")
+    connection.run_pipeline(*(["APPLY", "APPEND", key, "", 65536, element] for element in "cbcb"))
+    assert connection.run_pipeline(
+        f"LRANGE {key} 0 1", f"LPUSH {key} a", f"RPUSH {key} d e f", f"LREM {key} -1 b",
+        f"LSET {key} 2 x", f"LTRIM {key} 0 -2", f"RPOP {key}", f"TYPE {key}", f"LPOP {key} 9",
+        f"EXISTS {key}") == [[b"b", b"c"], 5, 8, 1, "OK", "OK", b"e", "list",
+                             [b"a", b"b", b"x", b"c", b"d"], 0]
+
+
+def test_each_blocked_connection_gets_one_element(gateway, second_gateway, connection, key):
+    with contextlib.ExitStack() as stack:
+        workers = [stack.enter_context(RespConnection(server.port))
+                   for server in (gateway, second_gateway) * 5]
+        for worker in workers:
+            worker.send_commands(f"LLEN {key}", f"BLPOP {key}:other {key} 0")
+            assert worker.read_reply() == 0
+        assert connection.run_command(f"BLPOP {key}:other {key} 0.01") == NULL_ARRAY
+        for index in range(5):
+            connection.run_command(["RPUSH", key, index, index + 5])
+        assert sorted(int(worker.read_reply()[1]) for worker in workers) == list(range(10))
+
+
+def test_connection_that_ends_while_blocked_takes_no_element(connection, other_connection, key):
+    other_connection.send_commands(f"BLPOP {key} 0", f"SET {key}:done 1")
+    other_connection.socket.shutdown(socket.SHUT_WR)
+    assert other_connection.read_reply().startswith("TRYAGAIN")
+    assert other_connection.read_reply().startswith("ABORTED")
+    assert connection.run_pipeline(f"RPUSH {key} a", f"LLEN {key}", f"EXISTS {key}:done") == [
+        1, 1, 0]
+
+
+def test_resend_pops_nothing(default_connection, key):
+    default_connection.run_command(f"APPLY ID {key} RPUSH {key} a b c d")
+    for command in (f"LPOP {key}", f"BLPOP {key} 0", f"LMOVE {key} {key}:2 LEFT LEFT"):
+        assert "needs an idempotency key" in default_connection.run_command(command)
+        first, second = default_connection.run_pipeline(
+            *[["APPLY", "ID", command, *command.split()]] * 2)
+        assert first == second
+    assert default_connection.run_command(f"LRANGE {key} 0 -1") == [b"d"]

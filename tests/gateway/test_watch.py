@@ -1,0 +1,54 @@
+import pytest
+
+from resp_connection import NULL_ARRAY
+
+
+def run_block(connection, *commands):
+    return connection.run_pipeline("MULTI", *commands, "EXEC")[-1]
+
+
+@pytest.mark.parametrize("writes", [["SET {} 2"], ["SET {} 1"], ["INCR {}", "DECR {}"], ["DEL {}"],
+                                    ["EXPIRE {} 1000"]])
+def test_any_write_aborts_the_block(connection, other_connection, key, writes):
+    connection.run_pipeline(f"SET {key} 1", f"WATCH {key}:a {key} {key}:b")
+    other_connection.run_pipeline(*(write.format(key) for write in writes))
+    connection.run_command(f"WATCH {key}")
+    assert run_block(connection, f"INCR {key}:result") == NULL_ARRAY
+    assert run_block(connection, f"INCR {key}:result") == [1]
+
+
+def test_key_that_was_created_and_deleted_aborts_a_read(connection, other_connection, key):
+    connection.run_command(f"WATCH {key}")
+    other_connection.run_pipeline(f"HSET {key} a 1", f"DEL {key}")
+    assert run_block(connection, "PING") == NULL_ARRAY
+
+
+def test_reads_and_ineffective_writes_do_not_abort(connection, other_connection, key):
+    connection.run_pipeline(f"SET {key} 1", f"WATCH {key} {key}:a {key}:b")
+    other_connection.run_pipeline(f"MGET {key} {key}:a {key}:b {key}:c", f"SETNX {key} 2",
+                                  f"HSET {key} a 1", f"SET {{{key}}}:neighbor 1")
+    assert run_block(connection, f"INCR {key}", f"GET {key}") == [2, b"2"]
+
+
+@pytest.mark.parametrize("commands", [["UNWATCH"], ["MULTI", "DISCARD"], ["MULTI", "EXEC"]])
+def test_watch_ends(connection, key, commands):
+    connection.run_pipeline(f"WATCH {key}", *commands, f"INCR {key}")
+    assert run_block(connection, f"INCR {key}") == [2]
+
+
+def test_block_fails_after_a_failed_watch(connection, key):
+    assert "1024" in connection.run_command(["WATCH", "k" * 2000])
+    assert run_block(connection, f"INCR {key}") == NULL_ARRAY
+
+
+def test_aborted_block_leaves_its_idempotency_key_unused(default_connection, connection, key):
+    block = [f"APPLY ID {key}", f"HINCRBY {key} coins 5"]
+    default_connection.run_command(f"WATCH {key}")
+    connection.run_command(f"HSET {key} name ada")
+    assert run_block(default_connection, *block) == NULL_ARRAY
+    for _ in range(2):
+        default_connection.run_command(f"WATCH {key}")
+        assert run_block(default_connection, *block) == [[], 5]
+    for opened in (connection, default_connection):
+        opened.run_command(f"WATCH {key}")
+        assert "needs an idempotency key" in run_block(opened, block[1])

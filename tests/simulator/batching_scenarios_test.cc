@@ -1,0 +1,138 @@
+#include <random>
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using enum Consistency;
+
+class BatchingScenario : public ScenarioTest {
+ protected:
+  // Submits a write of a new session at random times with a mean of interval, without waiting for
+  // replies. Returns the mean time between the WAL writes of node meanwhile.
+  Duration measure_write_interval(const TestSession& session, SimulatedNode& node,
+                                  Consistency consistency, Duration interval) {
+    const GroupCommit& group_commit = node.get_node().get_group_commit();
+    const BatchNumber first_batch = group_commit.get_open_batch();
+    const Instant start_time = node.get_node().get_time();
+    for (std::uint32_t count = 0; count < 2000; ++count) {
+      submit_request({session.client, session.client->open_session()},
+                     make_set(consistency, std::to_string(random_()), "value",
+                              ShardId{count % options_.shard_count}));
+      run_for(interval * (1 + random_() % 199) / 100);
+    }
+    return (node.get_node().get_time() - start_time) /
+           static_cast<Duration::rep>(group_commit.get_open_batch() - first_batch);
+  }
+
+  std::mt19937 random_{1};
+};
+
+// Writes in succession would start half of normal_disk_latency apart on average.
+TEST_F(BatchingScenario, SpacesWalWritesUnderConcurrentRequests) {
+  start_cluster();
+  EXPECT_GT(measure_write_interval(open_session(), wait_for_leader(), Strong, 50us),
+            SimulatedNode::normal_disk_latency * 8 / 10);
+}
+
+TEST_F(BatchingScenario, StartsTheWalWriteOfALoneRequestAtOnce) {
+  options_.replica_count = 1;
+  start_cluster();
+  const TestSession session = open_session();
+  const Node& node = wait_for_leader().get_node();
+  int delay_count = 0;
+  for (int count = 0; count < 200; ++count) {
+    ASSERT_TRUE(execute_request(session, make_set(Strong, std::to_string(count), "value")).is_ok());
+    const GroupCommit& group_commit = node.get_group_commit();
+    delay_count +=
+        count >= 20 && !group_commit.is_writing() && group_commit.get_ready_time() > node.get_time()
+            ? 1
+            : 0;
+  }
+  EXPECT_EQ(delay_count, 0);
+}
+
+TEST_F(BatchingScenario, OneWalWritePerWindowServesTheEntriesOfAllLeaders) {
+  options_.shard_count = 10;
+  options_.settings.batch_window = 5ms;
+  start_cluster();
+  EXPECT_GT(measure_write_interval(open_session(), wait_for_leader(), Causal, 200us), 3500us);
+}
+
+TEST_F(BatchingScenario, EveryReplicaStartsToWriteACausalWriteWithinTheWindow) {
+  options_.settings.batch_window = 20ms;
+  start_cluster();
+  const TestSession session = open_session();
+  const Node& follower = get_followers().front()->get_node();
+  for (int count = 0; count < 50; ++count) {
+    run_for(Duration(40'000 + random_() % 20'000));
+    ASSERT_TRUE(execute_request(session, make_set(Causal, "field", "value")).is_ok());
+    const LogIndex index = wait_for_leader()
+                               .get_node()
+                               .find_replica(first_shard)
+                               ->get_raft_state()
+                               .get_log()
+                               .get_last_index();
+    run_for(options_.settings.batch_window + NetworkConditions().max_latency);
+    ASSERT_EQ(follower.find_replica(first_shard)->get_raft_state().get_log().get_last_index(),
+              index);
+    ASSERT_EQ(follower.get_group_commit().get_open_bytes(), 0) << "count=" << count;
+  }
+}
+
+TEST_F(BatchingScenario, UrgentFlushReachesFollowersWhileWalWriteOfLeaderHangs) {
+  start_cluster();
+  const TestSession session = open_session();
+  SimulatedNode& leader = wait_for_leader();
+  const GroupCommit& group_commit = leader.get_node().get_group_commit();
+  leader.get_storage().set_extra_latency(DiskOperation::WalWrite, 400ms);
+  // Without these replies, the write commits only after another flush, which no entry schedules.
+  filter_messages<StreamReply>(FilterAction::Drop,
+                               [](const Envelope&, const auto&) { return true; });
+  ASSERT_TRUE(execute_request(session, make_set(Causal, "field", "value")).is_ok());
+  run_for(3 * options_.settings.batch_window);
+  ASSERT_TRUE(group_commit.is_writing());
+  const BatchNumber hung_batch = group_commit.get_open_batch() - 1;
+
+  const PendingReply read = submit_request(session, make_get(Strong, "field"));
+  run_for(options_.settings.batch_window + 4 * NetworkConditions().max_latency +
+          2 * SimulatedNode::normal_disk_latency);
+  ASSERT_TRUE(read->has_value());
+  EXPECT_EQ(wait_for_reply(read).results.at(0).value, "value");
+  EXPECT_FALSE(group_commit.is_durable(hung_batch));
+}
+
+TEST_F(BatchingScenario, RequestDoesNotWaitForTheLateRepliesToAnEarlierFlush) {
+  options_.settings.batch_window = 20ms;
+  start_cluster();
+  const TestSession session = open_session();
+  const auto unawaited_count = count_messages<Append>([](const Envelope&, const Append& append) {
+    return !append.is_awaited && append.needs_reply;
+  });
+  ASSERT_TRUE(execute_request(session, make_set(Causal, "field", "value")).is_ok());
+  // The simulated network sends at once, so this stands for replies that wait for a packet.
+  filter_messages<StreamReply>(FilterAction::Drop,
+                               [](const Envelope&, const auto&) { return true; });
+  wait_until("the window has ended", [&] { return *unawaited_count == 4; });
+  const PendingReply read = submit_request(session, make_get(Strong, "field"));
+  run_for(5ms);
+  EXPECT_TRUE(read->has_value());
+}
+
+TEST_F(BatchingScenario, ConfirmsTheAppendsOfSeveralShardsInOneReply) {
+  options_.shard_count = 20;
+  start_cluster();
+  const TestSession session = open_session();
+  const auto joint_reply_count = count_messages<StreamReply>(
+      [](const Envelope&, const StreamReply& reply) { return reply.count > 1; });
+  for (std::uint32_t shard = 0; shard < options_.shard_count; ++shard) {
+    submit_request({session.client, session.client->open_session()},
+                   make_set(Consistency::Causal, "field", "value", ShardId{shard}));
+  }
+  run_for(100ms);
+  EXPECT_GT(*joint_reply_count, 0);
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator

@@ -1,0 +1,210 @@
+// T7 and I5: transactions on contended records.
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+class ContentionScenario : public ScenarioTest {
+ protected:
+  void SetUp() override {
+    options_.shard_count = 3;
+    start_cluster();
+    for (int index = 0; index < 4; ++index) {
+      clients_.push_back(open_session().client);
+    }
+  }
+
+  // Submits make_request(number) for count new numbers at once, and expects that all succeed.
+  void run_rivals(std::size_t count, const std::function<Request(std::size_t)>& make_request) {
+    std::vector<PendingReply> replies;
+    while (replies.size() < count) {
+      SimulatedClient* const client = clients_[++last_number_ % clients_.size()];
+      replies.push_back(
+          submit_request({client, client->open_unrecorded_session()}, make_request(last_number_)));
+    }
+    for (const PendingReply& reply : replies) {
+      EXPECT_EQ(wait_for_reply(reply).status.message, "");
+    }
+  }
+
+  void expect_each_sale_without_lock_timeout() {
+    const TestSession session{clients_[0], clients_[0]->open_unrecorded_session()};
+    EXPECT_EQ(
+        execute_request(session, make_get(Consistency::Strong, "sold")).results.at(0).get_integer(),
+        last_number_);
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      EXPECT_EQ(node.get_counters().lock_timeouts, 0);
+    }
+  }
+
+  [[nodiscard]] Request make_sale(const std::vector<ShardId>& shards) const {
+    Request sale;
+    for (const ShardId shard : shards) {
+      sale.increment_field(get_key(shard), "sold", 1);
+    }
+    return sale;
+  }
+
+  std::vector<SimulatedClient*> clients_;
+  std::size_t last_number_ = 0;
+};
+
+constexpr ShardId third_shard{2};
+
+TEST_F(ContentionScenario, StopsLockingHotRecordOfPurchasesWithUntaggedKeys) {
+  const auto make_purchase = [&](std::size_t number) {
+    return Request()
+        .increment_field(fmt::format("player:{}", number), "coins", -1)
+        .increment_field(get_key(), "sold", 1)
+        .set_idempotency_key(fmt::format("order:{}", number));
+  };
+  run_rivals(100, make_purchase);
+  const auto hot_prepare_count =
+      count_messages<ClientRequest>([](const Envelope&, const auto& request) {
+        return request.kind == RequestKind::Prepare && request.shard == first_shard;
+      });
+  const auto abort_count = count_requests(RequestKind::AbortTransaction);
+  run_rivals(400, make_purchase);
+
+  EXPECT_EQ(*hot_prepare_count, 0);
+  EXPECT_EQ(*abort_count, 0);
+  expect_each_sale_without_lock_timeout();
+}
+
+TEST_F(ContentionScenario, QueuesRivalsOnSeveralHotRecords) {
+  std::vector shards = {first_shard, second_shard, third_shard};
+  const auto make_request = [&](std::size_t /*number*/) {
+    std::ranges::next_permutation(shards);
+    return make_sale(shards);
+  };
+  run_rivals(24, make_request);
+  const auto abort_count = count_requests(RequestKind::AbortTransaction);
+  // This outlasts the clients' memory of the conflicts.
+  for (int round = 0; round < 20; ++round) {
+    run_rivals(12, make_request);
+    run_for(100ms);
+  }
+
+  EXPECT_EQ(*abort_count, 0);
+  expect_each_sale_without_lock_timeout();
+}
+
+TEST_F(ContentionScenario, ServesEveryKindOfRequestWhileLockQueueIsNeverEmpty) {
+  const Request sale = make_sale({first_shard, second_shard});
+  run_rivals(24, [&](std::size_t /*number*/) { return Request(sale); });
+  std::vector<PendingReply> sales(12);
+  const auto replace_finished_sales = [&] {
+    for (PendingReply& reply : sales) {
+      if (reply == nullptr || reply->has_value()) {
+        EXPECT_TRUE(reply == nullptr || (*reply)->is_ok());
+        SimulatedClient* const client = clients_[++last_number_ % clients_.size()];
+        reply = submit_request({client, client->open_unrecorded_session()}, sale);
+      }
+    }
+    run_for(1ms);
+  };
+  for (int count = 0; count < 20; ++count) {
+    replace_finished_sales();
+  }
+  for (const auto& [name, request] : std::map<std::string_view, Request>{
+           {"causal read", make_get(Consistency::Causal, "sold")},
+           {"strong read", make_get(Consistency::Strong, "sold")},
+           {"strong write", Request().increment_field(get_key(), "sold", 0)},
+           {"read-only transaction",
+            make_get(Consistency::Strong, "sold").get_field(get_key(second_shard), "sold")}}) {
+    const PendingReply reply = submit_request({clients_[0], clients_[0]->open_unrecorded_session()},
+                                              Request(request).set_timeout(500ms));
+    while (!reply->has_value()) {
+      replace_finished_sales();
+    }
+    EXPECT_EQ((*reply)->status.code, ErrorCode::Ok) << name << ": " << (*reply)->status.message;
+  }
+}
+
+TEST_F(ContentionScenario, EndsDeadlocksOfOppositeDeciders) {
+  for (int round = 0; round < 3; ++round) {
+    run_rivals(8, [&](std::size_t number) {
+      return make_sale({first_shard, second_shard})
+          .set_decider(get_key(number % 2 == 0 ? first_shard : second_shard));
+    });
+  }
+
+  expect_each_sale_without_lock_timeout();
+}
+
+TEST_F(ContentionScenario, DropsQueuedPreparesOfCrashedClient) {
+  const Request sale = make_sale({first_shard, second_shard});
+  run_rivals(24, [&](std::size_t /*number*/) { return Request(sale); });
+  const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::StrongWrite);
+  for (int count = 0; count < 20; ++count) {
+    submit_request({clients_[0], clients_[0]->open_unrecorded_session()}, sale);
+  }
+  run_for(10ms);
+  clients_[0]->crash_process(Failure::ProcessCrash);
+  get_network().remove_filter(filter);
+
+  EXPECT_TRUE(execute_request({clients_[1], clients_[1]->open_unrecorded_session()},
+                              Request(sale).set_timeout(2s))
+                  .is_ok());
+}
+
+TEST_F(ContentionScenario, TakesNoLockForQueuedPrepareOfAbortedTransaction) {
+  const Request sale = make_sale({first_shard, second_shard});
+  const auto make_request = [&](std::size_t /*number*/) { return Request(sale); };
+  run_rivals(24, make_request);
+  // A waiter expires at a tick, so the rounds vary the time from the abort to the next tick.
+  for (int round = 0; round < 4; ++round) {
+    run_for(15ms);
+    const FilterId filter = filter_requests(FilterAction::Stall, RequestKind::CommitTransaction);
+    run_rivals(1, make_request);
+    const auto abort_count = count_requests(RequestKind::AbortTransaction);
+    EXPECT_FALSE(execute_request({clients_[0], clients_[0]->open_unrecorded_session()},
+                                 Request(sale).set_timeout(2ms))
+                     .is_ok());
+    run_for(1ms);
+    get_network().remove_filter(filter);
+    run_rivals(3, make_request);
+    EXPECT_GT(*abort_count, 0);
+  }
+
+  expect_each_sale_without_lock_timeout();
+}
+
+class WideReadScenario : public ScenarioTest {};
+
+// The read locks the hot record and then waits for buyers, whose purchases wait for the hot record.
+TEST_F(WideReadScenario, FailsNoPurchaseBesideReadsOfAllAccounts) {
+  constexpr std::size_t account_count = 48;
+  options_.shard_count = 16;
+  start_cluster();
+  const std::array clients = {open_session().client, open_session().client, open_session().client};
+  const auto get_account = [](std::size_t index) { return fmt::format("account:{}", index); };
+  Request read;
+  read.get_field(get_key(), "coins");
+  for (std::size_t index = 0; index < account_count; ++index) {
+    read.get_field(get_account(index), "coins");
+  }
+  std::vector<PendingReply> replies;
+  for (std::size_t number = 0; number < 3000; ++number) {
+    SimulatedClient* const client = clients.at(number % clients.size());
+    Request purchase;
+    purchase.increment_field(get_account(number * 7 % account_count), "coins", -1)
+        .increment_field(number % 5 < 3 ? get_key() : get_account(number * 11 % account_count),
+                         "coins", 1);
+    replies.push_back(submit_request({client, client->open_unrecorded_session()},
+                                     Request(number % 100 == 0 ? read : purchase).set_timeout(2s)));
+    run_for(1ms);
+  }
+
+  EXPECT_EQ(std::ranges::count_if(
+                replies, [&](const PendingReply& reply) { return !wait_for_reply(reply).is_ok(); }),
+            0);
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator

@@ -1,0 +1,235 @@
+// T6, and what T1 and T4 add for it.
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using enum Consistency;
+
+class ParallelCommitScenario : public ScenarioTest {
+ protected:
+  void start_trader(std::uint32_t shard_count = 2) {
+    options_.shard_count = shard_count;
+    start_cluster();
+    trader_ = open_session();
+  }
+
+  [[nodiscard]] Request make_trade() const {
+    Request trade;
+    for (std::uint32_t shard = 0; shard < options_.shard_count; ++shard) {
+      trade.set_field(get_key(ShardId{shard}), "item", "traded");
+    }
+    return trade;
+  }
+
+  // Applies action to the trader's requests to shard: those of kind, or all.
+  FilterId filter_trader(FilterAction action, ShardId shard, std::optional<RequestKind> kind = {}) {
+    return filter_messages<ClientRequest>(
+        action, [=, this](const Envelope& envelope, const auto& request) {
+          return envelope.source == &trader_.get_host() && request.shard == shard &&
+                 kind.value_or(request.kind) == request.kind;
+        });
+  }
+
+  FilterId drop_votes(ShardId shard) {
+    return filter_messages<ClientReply>(
+        FilterAction::Drop, [=, this](const Envelope& envelope, const auto& reply) {
+          return envelope.destination == &trader_.get_host() && reply.shard == shard;
+        });
+  }
+
+  // Afterward, only a kept result holds the trader's vote on shard.
+  void raise_watermark(ShardId shard) {
+    ASSERT_TRUE(execute_request({trader_.client, trader_.client->open_session()},
+                                make_set(Strong, "watermark", "passed", shard))
+                    .is_ok());
+  }
+
+  // Afterward, no node knows the feature level of that one.
+  void restart_all_nodes_but_one() {
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.stop_process(Failure::ProcessCrash);
+    }
+    run_for(1s);
+    for (std::size_t index = 1; index < cluster_->get_nodes().size(); ++index) {
+      cluster_->get_nodes()[index].start_process();
+    }
+  }
+
+  void crash_trader() {
+    trader_.client->crash_process(Failure::ProcessCrash);
+    run_for(10ms);
+    get_network().end_faults();
+  }
+
+  void expect_item(std::string_view expected_value) {
+    for (std::uint32_t shard = 0; shard < options_.shard_count; ++shard) {
+      EXPECT_EQ(read_value("item", ShardId{shard}), expected_value) << "shard=" << shard;
+    }
+  }
+
+  TestSession trader_;
+};
+
+TEST_F(ParallelCommitScenario, RecoversAcknowledgedTradeThatNoFollowerLogged) {
+  start_trader();
+  drop_appends(first_shard);
+  drop_appends(second_shard);
+  const auto decider_count = count_requests(RequestKind::StrongWrite);
+  ASSERT_TRUE(execute_request(trader_, make_trade()).used_fast_path);
+  EXPECT_EQ(*decider_count, 0);
+  for (SimulatedNode* leader : {&wait_for_leader(first_shard), &wait_for_leader(second_shard)}) {
+    leader->stop_process(Failure::PowerLoss);
+  }
+  crash_trader();
+
+  expect_item("traded");
+}
+
+TEST_F(ParallelCommitScenario, BarsPrepareThatArrivesAfterOthersHaveAborted) {
+  start_trader(3);
+  const FilterId filter = filter_trader(FilterAction::Stall, second_shard);
+  const PendingReply reply = submit_request(trader_, make_trade());
+  run_for(10ms);
+  expect_item("absent");
+  get_network().remove_filter(filter);
+
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  expect_item("traded");
+}
+
+TEST_F(ParallelCommitScenario, KeepsVoteUntilLatePrepareIsDecided) {
+  start_trader();
+  filter_requests(FilterAction::Drop, RequestKind::Cancel);
+  filter_trader(FilterAction::Drop, second_shard, RequestKind::CommitTransaction);
+  const FilterId filter = filter_trader(FilterAction::Stall, second_shard, RequestKind::Prepare);
+  filter_trader(FilterAction::Drop, second_shard, RequestKind::Witness);
+  const PendingReply reply = submit_request(trader_, make_trade());
+  run_for(6s);
+  raise_watermark(first_shard);
+  get_network().remove_filter(filter);
+  ASSERT_TRUE(wait_for_reply(reply).is_ok());
+  run_for(6s);
+  crash_trader();
+
+  expect_item("traded");
+}
+
+TEST_F(ParallelCommitScenario, ReportsLostVoteAsIndeterminateAndHoldsReadsOfEachShard) {
+  start_trader();
+  drop_votes(first_shard);
+  const auto abort_count = count_requests(RequestKind::AbortTransaction);
+  EXPECT_EQ(execute_request(trader_, make_trade().set_timeout(50ms)).status.code,
+            ErrorCode::Indeterminate);
+  EXPECT_EQ(execute_request(trader_, make_get(Causal, "other", second_shard).set_timeout(50ms))
+                .status.code,
+            ErrorCode::Unavailable);
+  crash_trader();
+
+  expect_item("traded");
+  EXPECT_EQ(*abort_count, 0);
+}
+
+TEST_F(ParallelCommitScenario, SendsNoDecisionAfterVoteHasExpired) {
+  options_.settings.client_expiry = 1s;
+  start_trader();
+  const FilterId filter = drop_votes(first_shard);
+  filter_requests(FilterAction::Drop, RequestKind::Cancel);
+  const PendingReply reply =
+      submit_request(trader_, make_trade().require_exists(get_key(), "missing"));
+  run_for(4s);
+  get_network().remove_filter(filter);
+  get_network().reset_connections(trader_.get_host(), wait_for_leader().get_host());
+  EXPECT_EQ(wait_for_reply(reply).status.code, ErrorCode::Indeterminate);
+  run_for(10ms);
+  get_network().end_faults();
+
+  expect_item("absent");
+}
+
+TEST_F(ParallelCommitScenario, ResolvesLocksFromCheckpoints) {
+  options_.settings.checkpoint_interval = 200ms;
+  start_trader(3);
+  filter_requests(FilterAction::Drop, RequestKind::Cancel);
+  filter_trader(FilterAction::Drop, second_shard);
+  submit_request(trader_, make_trade());
+  run_for(3s);
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.stop_process(Failure::ProcessCrash);
+  }
+  crash_trader();
+  cluster_->end_faults();
+
+  expect_item("absent");
+}
+
+TEST_F(ParallelCommitScenario, UsesDeciderWhileFeatureLevelOfMemberIsUnknown) {
+  options_.shard_count = 2;
+  start_nodes();
+  wait_for_leader();
+  restart_all_nodes_but_one();  // Before the leader's next tick logs the level.
+  const TestSession session = open_session();
+  const auto decider_count = count_requests(RequestKind::StrongWrite);
+
+  for (int count = 1; count <= 2; ++count) {
+    EXPECT_TRUE(execute_request(session, make_trade()).is_ok());
+    EXPECT_EQ(*decider_count, count);
+  }
+}
+
+TEST_F(ParallelCommitScenario, KeepsFeatureLevelThatAllMembersOnceReported) {
+  start_trader();
+  run_for(1s);
+  restart_all_nodes_but_one();
+  const TestSession session = open_session();
+  EXPECT_TRUE(execute_request(session, Request().add_member(get_key(), "guild", "ada")).is_ok());
+  ASSERT_TRUE(execute_request(session, make_trade()).is_ok());
+  const auto decider_count = count_requests(RequestKind::StrongWrite);
+
+  EXPECT_TRUE(execute_request(session, make_trade()).is_ok());
+  EXPECT_EQ(*decider_count, 0);
+}
+
+TEST_F(ParallelCommitScenario, NeedsNoBarrierAndIsLostWithItsDependency) {
+  start_trader();
+  drop_appends();
+  ASSERT_TRUE(execute_request(trader_, make_set(Causal, "position", "market")).is_ok());
+  const auto prepare_count = count_requests(RequestKind::Prepare);
+  const PendingReply reply = submit_request(trader_, make_trade());
+  run_for(20ms);
+  EXPECT_EQ(*prepare_count, 2);
+  wait_for_leader().stop_process(Failure::PowerLoss);
+  get_network().end_faults();
+
+  EXPECT_EQ(wait_for_reply(reply).status.code, ErrorCode::RolledBack);
+  expect_item("absent");
+}
+
+TEST_F(ParallelCommitScenario, ReportsNoFalseConditionWhileDependencyCanBeLost) {
+  start_trader();
+  drop_appends();
+  ASSERT_TRUE(execute_request(trader_, make_set(Causal, "position", "market")).is_ok());
+  const Request trade =
+      make_trade().require_exists(get_key(second_shard), "missing").set_timeout(20ms);
+
+  EXPECT_EQ(execute_request(trader_, trade).status.code, ErrorCode::Unavailable);
+}
+
+TEST_F(ParallelCommitScenario, ReadsOwnTradeThatCarriedCommittedDependency) {
+  start_trader();
+  filter_messages<CommitNotice>(FilterAction::Drop,
+                                [](const Envelope&, const auto&) { return true; });
+  ASSERT_TRUE(execute_request(trader_, make_set(Causal, "position", "market")).is_ok());
+  run_for(10ms);
+  const FilterId filter = drop_appends();
+  ASSERT_TRUE(execute_request(trader_, make_trade()).used_fast_path);
+  const PendingReply reply = submit_request(trader_, make_get(Causal, "item"));
+  run_for(10ms);
+  get_network().remove_filter(filter);
+
+  EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "traded");
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator

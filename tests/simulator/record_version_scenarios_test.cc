@@ -1,0 +1,80 @@
+// G1 to G3, on which the gateway's scripts and WATCH rest.
+
+#include "data/record_versions.h"
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using enum OperationKind;
+
+class RecordVersionScenario : public ScenarioTest {
+ protected:
+  RecordVersionScenario() {
+    start_cluster();
+    session_ = open_unrecorded_session();
+  }
+
+  TestSession open_unrecorded_session() {
+    SimulatedClient* const client = open_session().client;
+    return {client, client->open_unrecorded_session()};
+  }
+
+  [[nodiscard]] std::string get_record() const { return get_key() + "versioned"; }
+
+  Request make_request(OperationKind kind, std::string_view value = {}) {
+    return Request().permit_reserved_keys().add_operation({kind, get_record(), {}, value});
+  }
+
+  std::string read_version() {
+    return execute_request(session_, make_request(GetVersion)).results.at(0).value.value();
+  }
+
+  Reply write_at_version(std::string_view version) {
+    return execute_request(
+        session_, make_request(RequireVersion, version).set_field(get_record(), "coins", "1"));
+  }
+
+  TestSession session_;
+};
+
+TEST_F(RecordVersionScenario, ChangesOnlyWithAnEffectOnItsRecord) {
+  const std::string version = read_version();
+  write_value("field", "of another record");
+  const Reply preview =
+      execute_request(session_, make_request(Preview).increment_field(get_record(), "coins", 5));
+  EXPECT_EQ(preview.results.at(1).value, "5");
+
+  const Reply write = write_at_version(version);
+  EXPECT_TRUE(write.is_ok());
+  EXPECT_FALSE(write.used_fast_path);
+  const std::string next_version = read_version();
+  EXPECT_EQ(write_at_version(version).status.code, ErrorCode::ConditionFailed);
+  EXPECT_TRUE(write_at_version(next_version).is_ok());
+}
+
+TEST_F(RecordVersionScenario, IsNotAcceptedByAnotherLeader) {
+  const std::string version = read_version();
+  ASSERT_TRUE(write_at_version(version).is_ok());
+  run_for(1s);
+  wait_for_leader().stop_process(Failure::PowerLoss);
+  wait_for_leader();
+  EXPECT_NE(read_version(), version);
+}
+
+TEST(RecordVersionsTest, NeverMissesAWriteAfterOtherRecordsWereRead) {
+  for (const std::size_t generation_count : {0, 1, 2}) {
+    RecordVersions versions;
+    const LogIndex written_version = versions.read_version("written");
+    const LogIndex unchanged_version = versions.read_version("unchanged");
+    for (std::size_t index = 0; index < generation_count * versions.generation_size; ++index) {
+      versions.read_version(std::to_string(index));
+    }
+    versions.record_write("written", 1);
+    EXPECT_EQ(versions.read_version("unchanged") == unchanged_version, generation_count < 2);
+    EXPECT_NE(versions.read_version("written"), written_version);
+  }
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
