@@ -4,8 +4,10 @@ CMAKE_OPTIONS ?=
 JOBS ?= $(shell scripts/get-job-count)
 # Many tests run several node processes, so each gets two cores.
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
+# A reproduction loads a whole cluster, so each gets five cores.
+REPRODUCTION_JOBS ?= $(shell echo $$(( ($(JOBS) + 4) / 5 )))
 
-.PHONY: programs test faults demo package clean configure
+.PHONY: programs test faults reproductions known-issues demo package clean configure
 .NOTPARALLEL:
 
 programs: configure
@@ -19,6 +21,15 @@ test: configure
 faults: programs
 	scripts/install-packages test
 	python3 -B tests/faults --bin-directory $(BUILD_DIRECTORY)/bin
+
+reproductions: programs
+	scripts/install-packages test monitoring
+	TANDEMKV_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin PYTHONPATH=tests/support \
+	  /usr/bin/python3 -B -m pytest -q -rfsX -p no:cacheprovider -n $(REPRODUCTION_JOBS) \
+	  $(REPRODUCTION_OPTIONS) tests/reproductions/test_reproductions.py
+
+known-issues: REPRODUCTION_OPTIONS = -m xfail
+known-issues: reproductions
 
 demo: programs
 	python3 bench/scripts/demo.py --bin-directory $(BUILD_DIRECTORY)/bin

@@ -1,0 +1,80 @@
+"""A scrub rebuilds a replica that differs, and one bad replica of three stops no shard.
+
+A replica that was filled by a snapshot does not count in the scrub. So one intact replica stands
+against one divergent replica, and the shard refuses requests until an operator runs `shard
+rebuild`.
+
+Steps, with 3 nodes and 1 shard that node 1 leads:
+1. Write a value. A preloaded library changes one byte of it in node 2's receive buffer, as a memory
+error would.
+2. Give node 3 an empty directory. It gets a snapshot from node 1, which starts a scrub.
+3. Read another record, and the value.
+
+Expected: both reads succeed within 30 s, and return the written values.
+Got: `replicas differ`, and every request is refused, although nodes 1 and 3 agree.
+--control leaves out the changed byte.
+"""
+
+import shutil
+import subprocess
+import sys
+import time
+
+from report_support import Client, Request, report_result, try_request, wait_until
+from storage_support import StorageCluster
+
+VALUE = b"ORIGINAL-VALUE-0123456789"
+LIBRARY_SOURCE = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <unistd.h>
+static ssize_t change_value(void* buffer, ssize_t size) {
+  for (char* match; size > 0 && (match = memmem(buffer, size, "ORIGINAL-VALUE", 14));) *match = 'X';
+  return size;
+}
+ssize_t recv(int descriptor, void* buffer, size_t size, int flags) {
+  return change_value(
+      buffer, ((__typeof__(recv)*)dlsym(RTLD_NEXT, "recv"))(descriptor, buffer, size, flags));
+}
+ssize_t read(int descriptor, void* buffer, size_t size) {
+  return change_value(buffer,
+                      ((__typeof__(read)*)dlsym(RTLD_NEXT, "read"))(descriptor, buffer, size));
+}
+"""
+
+with StorageCluster(3, 1) as cluster:
+    library_path = cluster.directory / "change_value.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-x", "c", "-o", library_path, "-", "-ldl"],
+        input=LIBRARY_SOURCE,
+        text=True,
+        check=True,
+    )
+    if "--control" not in sys.argv:
+        cluster.extra_environments[2] = {"LD_PRELOAD": str(library_path)}
+    cluster.start_cluster()
+    cluster.require_command("shard", "transfer", 0, 1)
+    assert wait_until(lambda: cluster.get_leader_count(1) == 1, 20)
+    client = Client(cluster.config)
+    client.open_session().execute_request(
+        Request().set_field("player", "item", VALUE).set_field("other", "coins", 5)
+    )
+    time.sleep(1)
+    assert (cluster.run_command("shard", "compare").returncode == 0) == ("--control" in sys.argv)
+    cluster.stop_nodes(3)
+    shutil.rmtree(cluster.get_data_directory(3))
+    cluster.start_nodes(3)
+    assert wait_until(lambda: "snapshot of shard 0 to node 3" in cluster.read_log(1), 20)
+    time.sleep(10)
+
+    def read_values():
+        return [
+            try_request(client, Request(timeout=2).get_field(*names))
+            for names in (("other", "coins"), ("player", "item"))
+        ]
+
+    is_served = wait_until(lambda: read_values() == [b"5", VALUE], 30)
+    print(cluster.run_command("status").stdout)
+    report_result(is_served, f"the reads return {read_values()}")

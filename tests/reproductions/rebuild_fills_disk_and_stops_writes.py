@@ -1,0 +1,59 @@
+"""One follower has one flipped bit. Its disk holds one replica and is over a third free, as
+docs/operations.md advises.
+
+The two other replicas are intact, so the shard must accept writes, whether or not the rebuild fits
+on the disk. Mounts tmpfs in a private mount namespace.
+"""
+import time
+
+from store_support import (
+    SMALL_NODE,
+    Accounts,
+    SmallDiskCluster,
+    describe_files,
+    enter_mount_namespace,
+    run_checkpoint,
+)
+from stress_support import report_result
+
+DISK_MEBIBYTES, ACCOUNT_COUNT = 1024, 17_000
+
+enter_mount_namespace()
+with SmallDiskCluster(DISK_MEBIBYTES, 3, 1, SMALL_NODE) as cluster:
+    accounts = Accounts(cluster, ACCOUNT_COUNT)
+    accounts.run_load("load", concurrency=4)
+    run_checkpoint(cluster)
+    time.sleep(5)
+    follower = next(
+        node_id for node_id in cluster.node_ids if node_id not in cluster.get_shard_leaders()
+    )
+    data_directory = cluster.get_data_directory(follower)
+    free_mebibytes = cluster.get_free_mebibytes(follower)
+    print(describe_files(cluster, follower))
+    assert (
+        cluster.wait_until_healthy(30) and free_mebibytes > DISK_MEBIBYTES / 3
+    ), f"free_mebibytes={free_mebibytes}"
+    with open(
+        max((data_directory / "store").glob("*.table"), key=lambda path: path.stat().st_size), "r+b"
+    ) as table_file:
+        first_byte = table_file.read(1)[0]
+        table_file.seek(0)
+        table_file.write(bytes([first_byte ^ 1]))
+    cluster.run_command("shard", "compare")  # Reads every block, as the daily scrub does.
+    assert "is damaged" in cluster.read_log(follower), "no read has met the flipped bit"
+    results = []
+    for index in range(60):
+        results.append(
+            cluster.run_command("increment", f"wallet:{index}", "coins", 1, "--timeout-ms", 1000)
+        )
+        time.sleep(1)
+    errors = [result.stderr.strip() for result in results if result.returncode != 0]
+    print(cluster.run_command("status").stdout, *errors[-1:])
+    final_free_mebibytes = cluster.get_free_mebibytes(follower)
+report_result(
+    not errors,
+    (
+        f"{len(errors)} of 60 writes in 60 s failed; the follower had {free_mebibytes} of "
+        f"{DISK_MEBIBYTES} MiB free before the rebuild, and {final_free_mebibytes} at the end"
+    ),
+)

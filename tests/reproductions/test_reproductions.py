@@ -1,0 +1,71 @@
+"""Runs each reproduction script of this directory as one test. See docs/testing.md."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import tomllib
+from pathlib import Path
+
+import pytest
+from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY, reserve_ports
+
+SCRIPT_DIRECTORY = Path(__file__).parent
+KNOWN_ISSUES = tomllib.loads((SCRIPT_DIRECTORY / "known_issues.toml").read_text())
+PORT_COUNT = 200
+TIMEOUT_SECONDS = 420
+BUG_STATUS = 1
+SETUP_FAILURE_STATUS = 2
+
+
+class BugReproducedError(AssertionError):
+    pass
+
+
+def list_cases():
+    scripts = {path.stem for path in SCRIPT_DIRECTORY.glob("*.py")
+               if not path.stem.endswith("_support") and path != Path(__file__)}
+    marks = {}
+    for issue_name, issue in KNOWN_ISSUES.items():
+        for script in issue["scripts"]:
+            assert script in scripts, f"known issue {issue_name} names no script: {script}"
+            marks[script] = pytest.mark.xfail(reason=issue_name, raises=BugReproducedError,
+                                              strict=issue.get("is_deterministic", False))
+    return [pytest.param(script, marks=marks.get(script, ())) for script in sorted(scripts)]
+
+
+@pytest.fixture(scope="session")
+def base_port():
+    return reserve_ports(PORT_COUNT)
+
+
+def run_script(script, base_port):
+    """Returns the exit status, or None after TIMEOUT_SECONDS. Ends the script's processes."""
+    with tempfile.TemporaryDirectory(prefix="reproduction-") as data_directory:
+        process = subprocess.Popen(
+            [sys.executable, "-B", SCRIPT_DIRECTORY / f"{script}.py"], stdin=subprocess.DEVNULL,
+            start_new_session=True,
+            env={**os.environ, "PROJECT_DIRECTORY": str(SOURCE_DIRECTORY),
+                 "BUILD_DIRECTORY": str(BIN_DIRECTORY.parent), "BASE_PORT": str(base_port),
+                 "TMPDIR": data_directory})
+        try:
+            return process.wait(TIMEOUT_SECONDS)
+        except subprocess.TimeoutExpired:
+            return None
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+
+
+@pytest.mark.parametrize("script", list_cases())
+def test_reproduction(script, base_port, request):
+    exit_status = run_script(script, base_port)
+    if exit_status == BUG_STATUS:
+        raise BugReproducedError(f"{script} reproduced its bug")
+    mark = request.node.get_closest_marker("xfail")
+    if mark and not mark.kwargs["strict"] and exit_status in (SETUP_FAILURE_STATUS, None):
+        pytest.skip(f"{script} did not reach its race: exit_status={exit_status}")
+    assert exit_status == 0
