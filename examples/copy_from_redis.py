@@ -12,29 +12,52 @@ from typing import Any
 
 import redis  # type: ignore[import]
 
-# Both are well below the limits of one command.
+# The first two are well below the limits of one command.
 MAX_BATCH_ITEM_COUNT = 500
 MAX_BATCH_BYTES = 4 << 20
+MAX_VALUE_BYTES = 8 << 20
 # Exceeds the time in which TCP or redis-py can send a command again.
 IDEMPOTENCY_TIME_TO_LIVE_MS = 20 * 60 * 1000
+MAX_ATTEMPT_COUNT = 5
+TRANSIENT_ERRORS = ("TRYAGAIN", "ABORTED", "INDETERMINATE")
+
+Command = tuple[str | bytes | int, ...]
 
 
-def write_once(target: Any, *command: str | bytes | int) -> None:
-    block = target.pipeline()
-    block.execute_command("APPLY", "ID", f"copy:{uuid.uuid4()}", "PX", IDEMPOTENCY_TIME_TO_LIVE_MS)
-    block.execute_command(*command).execute()
+def write_once(target: Any, *commands: Command) -> None:
+    """Applies all commands or none. A repeat after a transient error has the same key."""
+    idempotency_key = f"copy:{uuid.uuid4()}"
+    for attempt_count in range(1, MAX_ATTEMPT_COUNT + 1):
+        block = target.pipeline()
+        block.execute_command("APPLY", "ID", idempotency_key, "PX", IDEMPOTENCY_TIME_TO_LIVE_MS)
+        for command in commands:
+            block.execute_command(*command)
+        try:
+            block.execute()
+            return
+        except redis.ResponseError as error:
+            if attempt_count == MAX_ATTEMPT_COUNT or not str(error).startswith(TRANSIENT_ERRORS):
+                raise
+            target.connection_pool.disconnect()  # That connection accepts no further write.
 
 
-def write_batches(target: Any, command: str, key: bytes, items: list[tuple[bytes, ...]]) -> None:
-    arguments: list[bytes] = []
-    batch_bytes = 0
-    for index, item in enumerate(items, 1):
-        arguments += item
-        batch_bytes += sum(map(len, item)) + len(key)
-        if (index % MAX_BATCH_ITEM_COUNT == 0 or batch_bytes >= MAX_BATCH_BYTES
-                or index == len(items)):
-            write_once(target, command, key, *arguments)
-            arguments, batch_bytes = [], 0
+def split_batches(key: bytes, items: list[tuple[bytes, ...]]) -> list[list[bytes]]:
+    """Returns the arguments of each command. Raises ValueError for an item that is too large."""
+    batches: list[list[bytes]] = []
+    item_count = batch_bytes = 0
+    for item in items:
+        value_bytes = max(map(len, (key, *item)))
+        if value_bytes > MAX_VALUE_BYTES:
+            raise ValueError(f"a value has {value_bytes} bytes; the limit is {MAX_VALUE_BYTES}")
+        item_bytes = sum(map(len, item)) + len(key)
+        if (not batches or item_count == MAX_BATCH_ITEM_COUNT
+                or batch_bytes + item_bytes > MAX_BATCH_BYTES):
+            batches.append([])
+            item_count = batch_bytes = 0
+        batches[-1] += item
+        item_count += 1
+        batch_bytes += item_bytes
+    return batches
 
 
 def copy_key(source: Any, target: Any, key: bytes) -> None:
@@ -59,14 +82,17 @@ def copy_key(source: Any, target: Any, key: bytes) -> None:
         return
     else:
         raise ValueError(f"the type {type_name} is not supported")
-    write_once(target, "DEL", key)
+    deletion: Command = ("DEL", key)
+    # Every block sets the deadline, so neither an interruption nor an expiry between two blocks
+    # leaves the key without it.
+    expiry: list[Command] = [("PEXPIREAT", key, deadline_ms)] if deadline_ms > 0 else []
+    batches = split_batches(key, items)
     try:
-        write_batches(target, command, key, items)
+        for index, arguments in enumerate(batches):
+            write_once(target, *[deletion] * (index == 0), (command, key, *arguments), *expiry)
     except redis.ResponseError:
-        write_once(target, "DEL", key)  # A part of a hash or list would look like the whole.
+        write_once(target, deletion)  # A part of a hash or list would look like the whole.
         raise
-    if deadline_ms > 0:
-        write_once(target, "PEXPIREAT", key, deadline_ms)
 
 
 def main() -> int:

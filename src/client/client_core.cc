@@ -108,6 +108,10 @@ void ClientCore::close_session(SessionId session) {
   implementation_->scheduler.close_session(session);
 }
 
+bool ClientCore::has_unresolved_write(SessionId session) const {
+  return implementation_->scheduler.has_unresolved_write(session);
+}
+
 void ClientCore::submit_request(SessionId session, RequestNumber number, Request request,
                                 ReplyCallback callback, Delivery delivery) {
   implementation_->scheduler.submit_request(session, number, std::move(request), std::nullopt,

@@ -81,6 +81,8 @@ class ClientCore {
   void set_node_address(NodeId node, const std::string& address);
   void add_metrics(MetricList& list) const;
 
+  // Whether an indeterminate write of session can still take effect.
+  [[nodiscard]] bool has_unresolved_write(SessionId session) const;
   // Whether a request waits for an earlier one of its session.
   [[nodiscard]] bool has_queued_request() const;
   // Call after each batch of events and submissions. Returns the latest time for the next call:

@@ -37,6 +37,10 @@ class SessionScheduler final : private WriteListener {
   void close_session(SessionId id);
   // Makes every request that has no call in flight run at the next opportunity.
   void wake_waiting_tasks();
+  [[nodiscard]] bool has_unresolved_write(SessionId id) const {
+    const auto found = sessions_.find(id);
+    return found != sessions_.end() && found->second->unresolved_task != nullptr;
+  }
   [[nodiscard]] bool has_unanswered_request() const { return unanswered_count_ != 0; }
   [[nodiscard]] std::size_t get_running_count() const { return unanswered_count_ - queued_count_; }
   [[nodiscard]] bool has_queued_request() const { return queued_count_ != 0; }

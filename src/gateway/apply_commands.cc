@@ -3,10 +3,12 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "common/check.h"
 #include "common/keys.h"
 #include "gateway/command_table.h"
+#include "gateway/record_layout.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -134,19 +136,27 @@ void translate_apply(Command& command) {
     }
   }
   std::vector<OperationKind> kinds;
+  std::set<std::string_view> deletion_keys;
   while (!words.empty()) {
     const std::optional<Operation> operation = take_operation(command, words);
     if (!operation) {
       return;
     }
     kinds.push_back(operation->kind);
-    const std::size_t index = command.add_operation(*operation);
+    // Later operations must not write into a record whose deadline has passed.
+    const bool is_expired = operation->kind == ExpireAfter && operation->integer == 0;
+    const std::size_t index =
+        command.add_operation(is_expired ? Operation{DeleteRecord, operation->key} : *operation);
     if (operation->is_condition()) {
       command.plan.failure_rules.push_back({index, "CONDITIONFAILED operation", {}, kinds.size()});
+    } else if (operation->kind == DeleteField) {
+      deletion_keys.insert(operation->key);
     }
   }
+  for (const std::string_view key : deletion_keys) {
+    add_stale_deadline_removal(command, key);
+  }
   command.plan.format_reply = [kinds = std::move(kinds)](Results results, RespWriter& writer) {
-    results = results.last(kinds.size());
     writer.write_array_header(kinds.size());
     for (std::size_t index = 0; index < kinds.size(); ++index) {
       write_result(kinds[index], results[index], writer);

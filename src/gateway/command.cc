@@ -17,7 +17,7 @@ std::string check_transaction_size(const MemoryBudget& budget, std::size_t opera
                        max_request_bytes);
   }
   return budget.is_full_for(MemoryPool::Transactions, byte_count + overhead_bytes)
-             ? "OOM the gateway's memory for open transactions is full"
+             ? std::string(transaction_memory_error)
              : "";
 }
 

@@ -40,6 +40,8 @@ inline constexpr std::string_view syntax_error = "ERR syntax error";
 inline constexpr std::string_view integer_error = "ERR value is not an integer or out of range";
 inline constexpr std::string_view float_error = "ERR value is not a valid float";
 inline constexpr std::string_view standalone_error = "ERR Command not allowed inside a transaction";
+inline constexpr std::string_view transaction_memory_error =
+    "OOM the gateway's memory for open transactions is full";
 
 // What all connections of one gateway share.
 struct Environment {
@@ -67,6 +69,7 @@ struct OpenTransaction {
   std::size_t operation_count = 0;
   std::size_t byte_count = 0;
   bool has_error = false;
+  bool has_transient_error = false;
   std::optional<Reservation> reservation{};
 };
 
@@ -156,6 +159,7 @@ class Command {
   ConnectionState& state;
   const Environment& environment;
   Plan plan;
+  bool has_transient_error = false;  // The commands behind this one must not run (L2).
 
  private:
   absl::InlinedVector<Operation, 8> operations_;

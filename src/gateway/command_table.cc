@@ -40,6 +40,31 @@ void queue_command(Command& command) {
   command.get_writer().write_status("QUEUED");
 }
 
+bool has_valid_arity(const Command& command, const CommandDefinition& definition) {
+  const auto count = static_cast<int>(command.arguments.size());
+  return definition.arity >= 0 ? count == definition.arity : count >= -definition.arity;
+}
+
+Plan make_failure_plan(const Command& command, std::string_view error) {
+  if (!command.has_transient_error) {
+    return make_error_plan(error);
+  }
+  Plan plan(Consistency::Strong);
+  plan.action = Plan::Action::SubmitRequest;
+  plan.refusal = error;
+  return plan;
+}
+
+// As in Redis, an EXEC that is refused discards its block.
+Plan refuse_exec(Command& command, std::string_view reason) {
+  if (command.state.transaction) {
+    command.state.transaction->has_error = true;
+    find_command("exec")->translate(command);
+  }
+  return make_failure_plan(command,
+                           fmt::format("EXECABORT Transaction discarded because of: {}", reason));
+}
+
 }  // namespace
 
 std::span<const CommandDefinition> get_command_table() {
@@ -81,8 +106,7 @@ std::optional<Consistency> parse_consistency(std::string_view text) {
 }
 
 void run_definition(Command& command, const CommandDefinition& definition) {
-  const auto count = static_cast<int>(command.arguments.size());
-  if (definition.arity >= 0 ? count != definition.arity : count < -definition.arity) {
+  if (!has_valid_arity(command, definition)) {
     command.set_arity_error();
   } else if (command.state.is_resp2_subscriber() && !definition.name.ends_with("subscribe") &&
              definition.name != "ping" && definition.name != "quit") {
@@ -102,14 +126,17 @@ Plan translate_command(Arguments arguments, ConnectionState& state,
                        const Environment& environment) {
   Consistency consistency =
       state.transaction ? state.transaction->default_consistency : state.default_consistency;
-  if (const auto prefix = parse_consistency(arguments[0]); prefix && arguments.size() > 1) {
-    if (is_keyword(arguments[1], "exec")) {
-      return make_error_plan("ERR the consistency prefix belongs before MULTI, not EXEC");
-    }
+  const std::optional<Consistency> prefix =
+      arguments.size() > 1 ? parse_consistency(arguments[0]) : std::nullopt;
+  if (prefix) {
     consistency = *prefix;
     arguments = arguments.subspan(1);
   }
   Command command(arguments, consistency, state, environment);
+  if (is_keyword(arguments[0], "exec") && (prefix || arguments.size() > 1)) {
+    return refuse_exec(command, prefix ? "the consistency prefix belongs before MULTI, not EXEC"
+                                       : "wrong number of arguments for 'exec' command");
+  }
   const CommandDefinition* definition = find_command(arguments[0]);
   if (definition == nullptr) {
     command.set_error(format_unknown_command(arguments[0]));
@@ -129,10 +156,12 @@ Plan translate_command(Arguments arguments, ConnectionState& state,
     command.set_error(missing_key_error);
   }
   if (!command.get_error().empty()) {
-    if (is_queued) {
+    // As in Redis, only a well-formed MULTI or WATCH fails without aborting the block.
+    if (state.transaction && (is_queued || !has_valid_arity(command, *definition))) {
       state.transaction->has_error = true;
+      state.transaction->has_transient_error |= command.get_error() == transaction_memory_error;
     }
-    return make_error_plan(command.get_error());
+    return make_failure_plan(command, command.get_error());
   }
   command.plan.protocol = state.protocol;
   // Whether a script writes is known only when it runs, and Transaction then applies these rules.

@@ -23,11 +23,11 @@ constexpr std::size_t max_queued_plan_bytes = mebibyte;
 constexpr std::size_t unreserved_plan_bytes = 4 * kibibyte;
 // A refused plan holds no values. The whole pipeline should fit, so that its end is seen.
 constexpr std::size_t max_interrupted_plan_count = 16384;
-// After a merged transaction fails, a connection merges only within shards for this long.
-constexpr Duration transaction_merge_pause = std::chrono::seconds(1);
+// With more unsent, a client may be blocked in sending, and closing would stop reading it.
+constexpr std::size_t max_closing_output_bytes = 16 * kibibyte;
 
 constexpr std::string_view interrupted_error =
-    "ABORTED not executed; an earlier pipelined command failed";
+    "ABORTED not executed; an earlier write of this connection failed, so writes need a new one";
 constexpr std::string_view earlier_send_error =
     "INDETERMINATE not executed, but an earlier send may have been applied; repeat it with its "
     "idempotency key";
@@ -89,6 +89,7 @@ std::size_t Connection::translate_input(std::string_view input) {
       queue_plan(std::move(plan));
     } else if (*byte_count == 0) {
       has_incomplete_command_ = true;
+      interruption_.record_incomplete_command(clock_.get_time());
       services_.streams.expect_message(id_, services_.parser.get_expected_bytes());
       break;
     } else {
@@ -134,6 +135,12 @@ void Connection::resume_after_stall() {
   run_plans();
 }
 
+void Connection::check_interruption() {
+  if (plans_.empty() && !is_closed_ && !is_stalled_) {
+    resume_after_stall();
+  }
+}
+
 bool Connection::is_stream_open() const { return services_.streams.is_open(id_); }
 
 bool Connection::is_queue_full() const {
@@ -165,6 +172,11 @@ void Connection::queue_plan(Plan plan) {
   is_closing_ |= plan.action == Plan::Action::Close;
   queued_bytes_ += plan.byte_count;
   plan.arrival_time = clock_.get_time();
+  const bool is_later_write = plan.has_mutation && interruption_.has_begun() &&
+                              !interruption_.covers_arrival(plan.arrival_time);
+  if (!plan.refusal.empty() || is_later_write) {
+    begin_interruption();
+  }
   if (interruption_.covers_arrival(plan.arrival_time)) {
     refuse_plan(plan, interrupted_error);
   }
@@ -179,8 +191,33 @@ void Connection::discard_waiting_plans() {
   update_reservation();
 }
 
-void Connection::interrupt_pipeline() {
+void Connection::begin_interruption() {
+  if (!interruption_.has_begun()) {
+    services_.interrupted_connections.push_back(id_);
+  }
   interruption_.begin_interruption(clock_.get_time());
+}
+
+void Connection::close_if_interrupted() {
+  const Instant time = clock_.get_time();
+  // SESSION FLUSH on another connection would not wait for an indeterminate write of this one.
+  if (!interruption_.has_begun() || is_closed_ || is_closing_ || !is_stream_open() ||
+      has_untranslated_input_ || state_.transaction || client_.has_unresolved_write(state_.id)) {
+    return;
+  }
+  if (interruption_.is_idle(time) &&
+      services_.streams.get_queued_bytes(id_) <= max_closing_output_bytes) {
+    // The FIN directly follows the last error, so a pool does not reuse the connection.
+    services_.streams.close_after_flush(id_);
+    is_closed_ = true;
+  } else if (interruption_.has_timed_out(time)) {
+    is_closing_ = true;
+    is_shutting_down_ = true;
+  }
+}
+
+void Connection::interrupt_pipeline() {
+  begin_interruption();
   for (Plan& plan : plans_) {
     refuse_plan(plan, interrupted_error);
   }
@@ -239,6 +276,7 @@ void Connection::run_plans() {
 
 bool Connection::close_if_finished() {
   TcpStreams& streams = services_.streams;
+  close_if_interrupted();
   if (is_closed_) {
     services_.environment.channels.remove_connection(id_);
     client_.close_session(state_.id);
@@ -299,6 +337,7 @@ DetachedTask Connection::run_procedure() {
   ByteBuffer output;
   RespWriter writer(output, plan.protocol);
   Reply failure;
+  bool is_memory_full = false;
   // A procedure that ended at once would call run_plans from within itself.
   co_await context.wait_until(clock_.get_time());
   try {
@@ -312,11 +351,17 @@ DetachedTask Connection::run_procedure() {
   } catch (const CommandError& error) {
     output.clear_contents();
     writer.write_error(plan.format_error(error.text));
+    is_memory_full = plan.has_mutation && error.text == transaction_memory_error;
   } catch (const RequestFailure& error) {
     failure.status = error.status;
   }
   procedure_context_ = nullptr;
-  if (failure.is_ok()) {
+  if (is_memory_full) {
+    running_count_ = 0;
+    refuse_plan(plans_.front(), plan.format_error(transaction_memory_error));
+    interrupt_pipeline();
+    run_plans();
+  } else if (failure.is_ok()) {
     running_count_ = 0;
     answer_first_plan(
         [&](const Plan& /*plan*/, RespWriter& reply) { reply.write_encoded(output.get_view()); });
@@ -327,35 +372,24 @@ DetachedTask Connection::run_procedure() {
 }
 
 void Connection::submit_plans() {
-  const Merge merge = unmerged_count_ > 0
-                          ? Merge()
-                          : select_merge(plans_, {.permits_transaction = clock_.get_time() >=
-                                                                         transaction_merge_time_});
-  running_count_ = merge.plan_count;
+  running_count_ = unmerged_count_ > 0 ? 1 : select_merge(plans_);
   Request request(Consistency::Strong);
-  bool has_plain_write = false;
-  for (std::size_t index = 0; index < merge.plan_count; ++index) {
+  for (std::size_t index = 0; index < running_count_; ++index) {
     append_operations(request, plans_[index].request);
-    has_plain_write |= plans_[index].is_plain_write();
   }
-  request.set_conflict_retry(!merge.is_transaction);
-  submit_guarded_request(
-      client_, state_.id, ++last_request_number_, std::move(request), has_plain_write,
-      [this, is_transaction = merge.is_transaction](const std::optional<Reply>& reply) {
-        const bool is_contended = reply && is_transaction && is_transient(*reply);
-        if (!reply) {
-          running_count_ = 0;
-          run_plans();
-        } else if (is_contended || (is_rejected(*reply) && running_count_ > 1)) {
-          if (is_contended) {
-            transaction_merge_time_ = clock_.get_time() + transaction_merge_pause;
-          }
-          unmerged_count_ = std::exchange(running_count_, 0);
-          run_plans();
-        } else {
-          handle_reply(*reply);
-        }
-      });
+  submit_guarded_request(client_, state_.id, ++last_request_number_, std::move(request),
+                         plans_.front().is_plain_write(),
+                         [this](const std::optional<Reply>& reply) {
+                           if (!reply) {
+                             running_count_ = 0;
+                             run_plans();
+                           } else if (is_rejected(*reply) && running_count_ > 1) {
+                             unmerged_count_ = std::exchange(running_count_, 0);
+                             run_plans();
+                           } else {
+                             handle_reply(*reply);
+                           }
+                         });
 }
 
 void Connection::handle_reply(const Reply& reply, bool has_write_failed) {
@@ -394,6 +428,7 @@ void Connection::answer_first_plan(const auto& write_reply) {
     }
     services_.command_latency.record_duration(clock_.get_time() - plan.arrival_time);
   }
+  interruption_.record_reply(!plan.refusal.empty(), clock_.get_time());
   queued_bytes_ -= plan.byte_count;
   unmerged_count_ -= unmerged_count_ > 0 ? 1 : 0;
   plans_.pop_front();

@@ -28,6 +28,8 @@ struct ConnectionServices {
   RespParser parser;
   // The gateway calls Connection::resume_after_stall on these soon.
   std::vector<ConnectionId> stalled_connections;
+  // The gateway calls Connection::check_interruption on these until they are closed.
+  std::vector<ConnectionId> interrupted_connections;
   // The gateway destroys these. No callback refers to them.
   std::vector<ConnectionId> finished_connections;
   LatencyHistogram command_latency;
@@ -53,6 +55,8 @@ class Connection {
   // Closes the connection once the client has the reply to the running request.
   void begin_shutdown();
   void resume_after_stall();
+  // Closes the connection if a write has failed and its pipeline has been answered.
+  void check_interruption();
 
  private:
   [[nodiscard]] bool is_stream_open() const;
@@ -63,7 +67,9 @@ class Connection {
   void queue_plan(Plan plan);
   void discard_waiting_plans();
 
+  void begin_interruption();
   void interrupt_pipeline();
+  void close_if_interrupted();
   // Replaces the request of plan with error, unless it has none or is already refused.
   void refuse_plan(Plan& plan, std::string_view error, bool is_indeterminate = false);
   void look_up_idempotency_key();
@@ -94,7 +100,6 @@ class Connection {
   std::size_t queued_bytes_ = 0;    // Of plans_.
   std::size_t running_count_ = 0;   // The first plans_, which the session is executing.
   std::size_t unmerged_count_ = 0;  // The first plans_, which failed as one request.
-  Instant transaction_merge_time_;  // The earliest time to merge plans across shards.
 
   bool is_closing_ = false;  // No further input is translated.
   bool is_shutting_down_ = false;

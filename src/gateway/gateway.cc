@@ -8,6 +8,7 @@ namespace tandemkv::gateway {
 namespace {
 
 constexpr Duration stall_retry_interval = std::chrono::milliseconds(5);
+constexpr Duration interruption_check_interval = std::chrono::milliseconds(50);
 
 std::string make_run_id() {
   std::random_device random;
@@ -105,15 +106,31 @@ void Gateway::handle_close(ConnectionId id, const Status& /*reason*/) {
   connections_.at(id).handle_close();
 }
 
+void Gateway::check_interruptions() {
+  if (loop_.get_time() < interruption_check_time_) {
+    return;
+  }
+  interruption_check_time_ = loop_.get_time() + interruption_check_interval;
+  for (const ConnectionId id : std::exchange(services_.interrupted_connections, {})) {
+    if (const auto entry = connections_.find(id); entry != connections_.end()) {
+      services_.interrupted_connections.push_back(id);
+      entry->second.check_interruption();
+    }
+  }
+}
+
 Instant Gateway::run_pending_work() {
   for (const ConnectionId id : std::exchange(services_.stalled_connections, {})) {
     if (const auto entry = connections_.find(id); entry != connections_.end()) {
       entry->second.resume_after_stall();
     }
   }
+  check_interruptions();
   timers_.resume_due_procedures(loop_.get_time());
   const Instant client_deadline = environment_.client.run_pending_work();
-  const Instant deadline = std::min(client_deadline, timers_.get_deadline());
+  const Instant deadline = std::min(
+      {client_deadline, timers_.get_deadline(),
+       services_.interrupted_connections.empty() ? Instant::max() : interruption_check_time_});
   for (const ConnectionId id : std::exchange(services_.finished_connections, {})) {
     connections_.erase(id);
   }

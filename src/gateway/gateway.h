@@ -42,6 +42,7 @@ class Gateway final : private StreamHandler {
   std::size_t handle_input(ConnectionId id, std::string_view input) override;
   void handle_input_end(ConnectionId id) override;
   void handle_close(ConnectionId id, const Status& reason) override;
+  void check_interruptions();
   Instant run_pending_work();
 
   const GatewayOptions options_;
@@ -56,6 +57,7 @@ class Gateway final : private StreamHandler {
   ConnectionServices services_;
   // Includes closed connections until their requests have finished.
   absl::node_hash_map<ConnectionId, Connection> connections_;
+  Instant interruption_check_time_;
   SessionId last_session_id_ = 0;
   std::uint64_t refused_connection_count_ = 0;
   bool is_shutting_down_ = false;

@@ -75,8 +75,7 @@ void translate_hdel(Command& command) {
     command.add_operation({GetSize, key, field});
     command.add_operation({DeleteField, key, field});
   }
-  // A deadline that outlived the last field would delete the next record with this key.
-  command.add_conditional({RequireNoPrefix, key}, [&] { add_deadline_removal(command, key); });
+  add_stale_deadline_removal(command, key);
   command.plan.format_reply = write_value_count;
 }
 

@@ -14,28 +14,30 @@ using enum OperationKind;
 // Expiry conditions compare a record without a deadline as if it had this one.
 constexpr std::int64_t no_deadline = std::numeric_limits<std::int64_t>::max();
 
-// results holds a condition and one operation for each key.
+// results holds operation_count results for each key, of which the first is its RequirePrefix.
+template <std::size_t operation_count>
 void write_key_count(Results results, RespWriter& writer) {
-  writer.write_integer(
-      std::count_if(results.begin(), results.end(),
-                    [](const OperationResult& result) { return !result.is_skipped; }) /
-      2);
+  std::int64_t key_count = 0;
+  for (std::size_t index = 0; index < results.size(); index += operation_count) {
+    key_count += results[index].is_skipped ? 0 : 1;
+  }
+  writer.write_integer(key_count);
 }
 
+// The deletion is unconditional, since a native client can leave a deadline without a field.
 void translate_del(Command& command) {
   for (const std::string_view key : command.arguments.subspan(1)) {
-    command.add_conditional({RequirePrefix, key}, [&] {
-      command.add_operation({DeleteRecord, key});
-    });
+    add_existence_read(command, key);
+    command.add_operation({DeleteRecord, key});
   }
-  command.plan.format_reply = write_key_count;
+  command.plan.format_reply = write_key_count<3>;
 }
 
 void translate_exists(Command& command) {
   for (const std::string_view key : command.arguments.subspan(1)) {
     add_existence_read(command, key);
   }
-  command.plan.format_reply = write_key_count;
+  command.plan.format_reply = write_key_count<2>;
 }
 
 void translate_type(Command& command) {
@@ -104,6 +106,7 @@ void translate_expire(Command& command) {
 void translate_persist(Command& command) {
   add_deadline_change(command, /*is_absolute=*/true, 0, no_deadline - 1,
                       [&] { add_deadline_removal(command, command.arguments[1]); });
+  add_stale_deadline_removal(command, command.arguments[1]);
 }
 
 template <const TimeFormat& format>

@@ -1,7 +1,7 @@
 #pragma once
 
-// A session has one request in flight, so pipelined commands gain only by sharing a request.
-// journal/gateway-pipelines.md has the measurements behind this policy.
+// A session has one request in flight, so pipelined reads gain only by sharing a request. Writes
+// never share one: if it timed out, those behind the first could take effect after its error (L2).
 
 #include <cstddef>
 #include <deque>
@@ -10,16 +10,8 @@
 
 namespace tandemkv::gateway {
 
-struct MergePolicy {
-  bool permits_transaction = true;
-};
-
-struct Merge {
-  std::size_t plan_count = 1;
-  bool is_transaction = false;  // Several plans, on several shards.
-};
-
-// Selects the first plans that run as one request. Precondition: the first submits a request.
-Merge select_merge(const std::deque<Plan>& plans, MergePolicy policy);
+// Returns the number of first plans that run as one request. Precondition: the first submits a
+// request.
+std::size_t select_merge(const std::deque<Plan>& plans);
 
 }  // namespace tandemkv::gateway

@@ -72,7 +72,7 @@ struct Plan {
   bool has_idempotency_key = false;
   bool refuses_repeat = false;  // APPLY ID key NX: a repeat of a success gets DUPLICATE.
 
-  // Set by the connection.
+  // Set by the connection, or for a transient failure, by the translation.
   Instant arrival_time;
   std::string refusal;  // If not empty, the error that is sent instead of running the plan.
   bool needs_key_lookup = false;  // refusal holds only if request finds the idempotency key unused.

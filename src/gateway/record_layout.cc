@@ -43,6 +43,10 @@ void add_deadline_removal(Command& command, std::string_view key) {
   command.add_operation({ExpireAt, key});
 }
 
+void add_stale_deadline_removal(Command& command, std::string_view key) {
+  command.add_conditional({RequireNoPrefix, key}, [&] { add_deadline_removal(command, key); });
+}
+
 Deadline parse_deadline(Command& command, std::string_view text, TimeFormat format,
                         bool requires_positive) {
   // As in Redis, a time to live is invalid if its deadline could overflow.

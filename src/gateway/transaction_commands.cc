@@ -80,6 +80,7 @@ void translate_exec(Command& command) {
   const std::shared_ptr<WatchedKeys> watched_keys = std::exchange(command.state.watched_keys, {});
   if (transaction->has_error) {
     command.state.database = transaction->earlier_database;
+    command.has_transient_error = transaction->has_transient_error;
     command.set_error("EXECABORT Transaction discarded because of previous errors.");
   } else if (watched_keys || has_procedure(transaction->plans)) {
     add_block_procedure(command, std::move(transaction->plans));

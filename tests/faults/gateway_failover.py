@@ -21,9 +21,10 @@ def run_gateway_failover(run: Run) -> None:
     with (start_gateway(run.cluster) as port, RespConnection(port) as observer,
           start_gateway(run.cluster, SHORT_TIMEOUT_MS) as short_timeout_port,
           contextlib.ExitStack() as stack):
-        connections = [stack.enter_context(RespConnection(gateway_port))
-                       for gateway_port in [port, short_timeout_port] * PLAYER_COUNT]
         for node_id in NODE_IDS:
+            # A connection on which a write has failed runs no other.
+            connections = [stack.enter_context(RespConnection(gateway_port))
+                           for gateway_port in [port, short_timeout_port] * PLAYER_COUNT]
             players = {connection: [
                 ("CAUSAL", f"player:{index} step:{node_id}"),
                 ("CAUSAL", f"zone:{index} step:{node_id}"),
@@ -34,11 +35,9 @@ def run_gateway_failover(run: Run) -> None:
                 connection.run_pipeline(*(f"HGET {cell}" for _, cell in cells))
             network.partition_nodes([node_id], [other for other in NODE_IDS if other != node_id])
             for connection, cells in players.items():
-                # PING keeps two writes from sharing a request, and so its outcome.
-                connection.send_commands(*(command for level, cell in cells
-                                           for command in (f"{level} HSET {cell} new", "PING")))
+                connection.send_commands(*(f"{level} HSET {cell} new" for level, cell in cells))
             outcomes = {
-                connection: [str(connection.read_reply()).split()[0] for _ in cells * 2][::2]
+                connection: [str(connection.read_reply()).split()[0] for _ in cells]
                 for connection, cells in players.items()}
             network.heal_links()
             run.cluster.wait_until_healthy()

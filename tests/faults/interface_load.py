@@ -189,15 +189,20 @@ class InterfaceLoad:
             self.record_python_outcome("complete", session.id, outcome)
 
     def run_gateway_session(self, port: int, session: int) -> None:
-        with RespConnection(port) as connection:
-            for batch in self.generate_batches(GATEWAY_CLIENT, session):
-                for number, request in batch:
-                    self.record_event("invoke", GATEWAY_CLIENT, session, request=number, **request)
-                connection.send_commands(*(make_command(request) for _, request in batch))
-                for number, request in batch:
-                    outcome = self.convert_reply(connection.read_reply(), request)
-                    self.record_event("complete", GATEWAY_CLIENT, session, request=number,
-                                      **outcome)
+        connection = RespConnection(port)
+        for batch in self.generate_batches(GATEWAY_CLIENT, session):
+            for number, request in batch:
+                self.record_event("invoke", GATEWAY_CLIENT, session, request=number, **request)
+            connection.send_commands(*(make_command(request) for _, request in batch))
+            has_failed = False
+            for number, request in batch:
+                outcome = self.convert_reply(connection.read_reply(), request)
+                self.record_event("complete", GATEWAY_CLIENT, session, request=number, **outcome)
+                has_failed |= "status" in outcome
+            if has_failed:
+                connection.close_after_resolution()
+                connection = RespConnection(port)
+        connection.close()
 
     @staticmethod
     def convert_reply(reply: Any, request: Json) -> Json:
@@ -252,8 +257,7 @@ class InterfaceLoad:
         """Requires a passed history check, and returns figures."""
         path = self.cluster.directory / "interface_history.jsonl"
         header = {"type": "tandemkv_history", "version": 1, "shard_count": SHARD_COUNT,
-                  "initial_state": "empty", "has_delivery_order": True,
-                  "has_merged_requests": True}
+                  "initial_state": "empty", "has_delivery_order": True}
         path.write_text("".join(json.dumps(event) + "\n" for event in [header, *self.events]))
         counts = check_history(self.cluster, path)
         statuses = Counter(

@@ -170,9 +170,9 @@ def run_require_session(connect: Callable[[], Any], seed: int,
             expected_count = 0
             for _ in range(generator.randint(1, 20)):
                 reply = connection.run_command(["CAUSAL", "HINCRBY", key, "n", 1])
-                if str(reply).startswith("INDETERMINATE"):
-                    break
-                expected_count += isinstance(reply, int)
+                if not isinstance(reply, int):
+                    break  # The connection runs no further write.
+                expected_count += 1
                 time.sleep(0.002)
             else:
                 reply = other_connection.run_pipeline(*block)[-1]

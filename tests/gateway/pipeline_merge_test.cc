@@ -4,7 +4,6 @@
 
 #include <cctype>
 #include <string_view>
-#include <utility>
 
 namespace tandemkv::gateway {
 namespace {
@@ -22,37 +21,30 @@ std::deque<Plan> make_plans(std::string_view shards,
   return plans;
 }
 
-std::pair<int, bool> get_merge(const std::deque<Plan>& plans, MergePolicy policy = {}) {
-  const Merge merge = select_merge(plans, policy);
-  return {merge.plan_count, merge.is_transaction};
+TEST(PipelineMergeTest, MergesReadsOfOneShard) {
+  EXPECT_EQ(select_merge(make_plans("aaaba")), 3);
+  EXPECT_EQ(select_merge(make_plans("aaaba", Consistency::Causal)), 3);
 }
 
-TEST(PipelineMergeTest, UsesATransactionOnlyForSeveralWrites) {
-  EXPECT_EQ(get_merge(make_plans("AaBCdAB")), std::pair(7, true));
-  EXPECT_EQ(get_merge(make_plans("AaBCdA")), std::pair(2, false));
-  EXPECT_EQ(get_merge(make_plans("aabcdefg")), std::pair(2, false));
-  EXPECT_EQ(get_merge(make_plans("AaBCdAB", Consistency::Causal)), std::pair(7, true));
-  EXPECT_EQ(get_merge(make_plans("AaBCdAB"), {.permits_transaction = false}), std::pair(2, false));
-}
-
-TEST(PipelineMergeTest, MergesReadsAndWritesOfOneShard) {
-  EXPECT_EQ(get_merge(make_plans("aaAa", Consistency::Causal)).first, 4);
-  EXPECT_EQ(get_merge(make_plans("AaaA", Consistency::Causal)).first, 4);
-  EXPECT_EQ(get_merge(make_plans("aaAa")).first, 4);
+TEST(PipelineMergeTest, SubmitsEachWriteAlone) {
+  EXPECT_EQ(select_merge(make_plans("AAAA")), 1);
+  EXPECT_EQ(select_merge(make_plans("ABCDEF")), 1);
+  EXPECT_EQ(select_merge(make_plans("Aaaa")), 1);
+  EXPECT_EQ(select_merge(make_plans("aaAa")), 2);
 }
 
 TEST(PipelineMergeTest, StopsAtAPlanThatCannotShareTheRequest) {
-  std::deque<Plan> plans = make_plans("AAAAAA");
+  std::deque<Plan> plans = make_plans("aaaaaa");
   plans[5].action = Plan::Action::FlushSession;
-  EXPECT_EQ(get_merge(plans).first, 5);
-  plans[4].has_idempotency_key = true;
-  EXPECT_EQ(get_merge(plans).first, 4);
+  EXPECT_EQ(select_merge(plans), 5);
+  plans[4].spans_shards = true;
+  EXPECT_EQ(select_merge(plans), 4);
   plans[3].refusal = "ABORTED";
-  EXPECT_EQ(get_merge(plans).first, 3);
+  EXPECT_EQ(select_merge(plans), 3);
   plans[2].operation_count = max_operation_count;
-  EXPECT_EQ(get_merge(plans).first, 2);
+  EXPECT_EQ(select_merge(plans), 2);
   plans[0].byte_count = max_value_bytes;
-  EXPECT_EQ(get_merge(plans).first, 1);
+  EXPECT_EQ(select_merge(plans), 1);
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 """A minimal Redis client that keeps reply types apart, for exact comparisons."""
 
+import contextlib
 import socket
+import time
 
 NULL_ARRAY = "null array"
 
@@ -43,6 +45,12 @@ class RespConnection:
     def close(self):
         self.reader.close()
         self.socket.close()
+
+    def close_after_resolution(self):
+        """Waits until no indeterminate write can take effect, as the gateway's own close does."""
+        with self, contextlib.suppress(ConnectionError):
+            while self.run_command("SESSION FLUSH") != "OK":
+                time.sleep(0.02)
 
     def send_commands(self, *commands):
         """Each command is a list of arguments, or a string of space-separated arguments."""

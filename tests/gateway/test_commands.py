@@ -31,6 +31,44 @@ def test_causal_command_keeps_no_stale_deadline_under_strong_only_fields(connect
         "CAUSAL HDEL hash:1 a", "CAUSAL HSET hash:1 b 1", "TTL hash:1") == [1, 1, -1]
 
 
+@pytest.mark.parametrize("write", ["HSET {} a 1", "INCR {}", "RPUSH {} a", "SADD {} a"])
+def test_apply_delete_of_the_last_field_removes_the_deadline(connection, key, write):
+    assert connection.run_pipeline(
+        f"HSET {key} a 1 b 1", f"EXPIRE {key} 1000", f"APPLY DELETE {key} a",
+        f"APPLY DELETE {key} b SET {key} c 1")[2:] == [["OK"], ["OK", "OK"]]
+    assert connection.run_command(f"TTL {key}") > 0
+    assert connection.run_pipeline(f"APPLY ID {key} IFEXISTS {key} c DELETE {key} c",
+                                   write.format(key), f"TTL {key}") == [["OK", "OK"], 1, -1]
+
+
+@pytest.mark.parametrize("command", ["DEL", "UNLINK", "PERSIST"])
+def test_deadline_that_a_native_client_left_can_be_removed(cluster, connection, key, command):
+    connection.run_pipeline(f"HSET {key} a 1", f"EXPIRE {key} 1000")
+    cluster.run_client_command("delete", key, "a")
+    assert connection.run_pipeline(f"{command} {key}", f"HSET {key} b 1",
+                                   f"TTL {key}") == [0, 1, -1]
+
+
+@pytest.mark.parametrize("commands", [["APPLY PEXPIRE {0} 0", "HSET {0} price 2"],
+                                      ["MULTI", "APPLY PEXPIRE {0} 0", "HSET {0} price 2", "EXEC"],
+                                      ["APPLY PEXPIRE {0} 0 SET {0} price 2"]])
+def test_write_behind_a_time_to_live_of_zero_creates_a_new_record(connection, key, commands):
+    connection.run_command(f"HSET {key} price 1 seller a")
+    connection.run_pipeline(*(command.format(key) for command in commands))
+    assert connection.run_pipeline(f"HGETALL {key}", f"TTL {key}") == [[b"price", b"2"], -1]
+
+
+@pytest.mark.parametrize("command, last_error", [
+    ("DISCARD now", "EXECABORT"), ("MULTI now", "EXECABORT"), ("WATCH", "EXECABORT"),
+    ("EXEC now", "ERR EXEC without MULTI"), ("STRONG EXEC", "ERR EXEC without MULTI")])
+def test_malformed_transaction_command_aborts_its_block(connection, key, command, last_error):
+    *_, error, last_reply, count = connection.run_pipeline("MULTI", f"SET {key} sword", command,
+                                                           "EXEC", f"EXISTS {key}")
+    assert error.startswith("EXECABORT" if "EXEC" in command else "ERR wrong number")
+    assert last_reply.startswith(last_error)
+    assert count == 0
+
+
 def test_causal_commands_span_shards(connection):
     assert connection.run_pipeline(
         "CAUSAL MSET span:a 1 span:b 2 span:c 3 span:d 4 span:e 5",

@@ -1,5 +1,7 @@
 """The script of docs/redis-migration.md, against redis-server."""
 
+import importlib.util
+import itertools
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -32,6 +34,7 @@ def test_copies_supported_keys_and_names_the_others(default_gateway: Gateway, so
     source.rpush("list", *range(1200))
     source.sadd("set", "member")
     source.zadd("zset", {"a": 0.1, "b": float("inf")})
+    source.setbit("bitmap", 300_000_000, 1)
     source.xadd("stream", {"a": 1})
     source.hset("long_name", mapping={**{str(index): 1 for index in range(5000)}, "n" * 1025: 1})
 
@@ -40,8 +43,9 @@ def test_copies_supported_keys_and_names_the_others(default_gateway: Gateway, so
             [sys.executable, SOURCE_DIRECTORY / "examples" / "copy_from_redis.py", source_url,
              f"redis://127.0.0.1:{default_gateway.port}", "--push", push_command],
             capture_output=True, text=True, check=False)
-        assert (result.returncode, result.stdout) == (1, "copied 6 keys; 2 failed\n")
+        assert (result.returncode, result.stdout) == (1, "copied 6 keys; 3 failed\n")
         assert "b'stream': the type stream" in result.stderr and "b'long_name': " in result.stderr
+        assert "b'bitmap': a value has 37500001 bytes" in result.stderr
 
     assert target.exists("stream", "long_name") == 0
     for command in ("GET string", "PEXPIRETIME string", "PEXPIRETIME wide", "HGETALL wide",
@@ -49,3 +53,26 @@ def test_copies_supported_keys_and_names_the_others(default_gateway: Gateway, so
         assert target.execute_command(*command.split()) == source.execute_command(*command.split())
     block = target.pipeline().execute_command("APPLY", "ID", push_command)
     assert block.execute_command(push_command, "list", "new").execute()[1] == 1201
+
+
+def test_interrupted_copy_leaves_no_key_without_its_deadline(default_gateway: Gateway,
+                                                             source_url: str) -> None:
+    class InterruptedTarget(redis.Redis):
+        def pipeline(self):
+            if next(block_indexes) == block_count:
+                raise KeyboardInterrupt
+            return super().pipeline()
+
+    specification = importlib.util.spec_from_file_location(
+        "copy_from_redis", SOURCE_DIRECTORY / "examples" / "copy_from_redis.py")
+    script = importlib.util.module_from_spec(specification)
+    specification.loader.exec_module(script)
+    source, target = redis.Redis.from_url(source_url), InterruptedTarget(port=default_gateway.port)
+    source.rpush("locks", *range(2000))
+    source.pexpireat("locks", 4_000_000_000_123)
+    for block_count in range(1, 4):
+        block_indexes = itertools.count()
+        with pytest.raises(KeyboardInterrupt):
+            script.copy_key(source, target, b"locks")
+        assert target.execute_command("PEXPIRETIME", "locks") in (-2, 4_000_000_000_123)
+    assert target.llen("locks") > 0

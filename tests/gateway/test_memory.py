@@ -67,8 +67,10 @@ def test_open_transactions_share_a_limit_that_spares_small_ones(gateway, connect
         holders = [stack.enter_context(RespConnection(gateway.port)) for _ in range(4)]
         for holder in holders:
             assert holder.run_pipeline("MULTI", large_write) == ["OK", "QUEUED"]
-        replies = connection.run_pipeline("MULTI", large_write, "EXEC")
-        assert [reply.split()[0] for reply in replies] == ["OK", "OOM", "EXECABORT"]
+        with RespConnection(gateway.port) as refused:
+            replies = refused.run_pipeline("MULTI", large_write, "EXEC", "SET reward 1")
+        assert [reply.split()[0] for reply in replies] == ["OK", "OOM", "EXECABORT", "ABORTED"]
+        assert connection.run_command("EXISTS reward") == 0
         assert connection.run_pipeline("MULTI", "SET small 1", "EXEC")[2] == ["OK"]
         holders[0].run_command("DISCARD")
         assert connection.run_pipeline("MULTI", large_write, "EXEC")[2] == ["OK"]

@@ -147,16 +147,23 @@ def test_session_require_refuses_a_resend_after_a_gateway_crash(cluster, gateway
 
 
 def test_errors_during_an_outage_tell_whether_a_retry_is_safe(cluster):
-    with (start_gateway(cluster, "--timeout-ms", "500") as gateway,
+    def run_alone(command):
+        with RespConnection(gateway.port) as opened:
+            return opened.run_command(command)
+
+    cluster.run_client_command("set", "counter", "", "1")
+    with (start_gateway(cluster, "--timeout-ms", "1000") as gateway,
           RespConnection(gateway.port) as connection):
-        connection.run_command("INCR counter")
+        wait_until(lambda: connection.run_command("GET counter") == b"1")
         cluster.signal_nodes(signal.SIGSTOP)
-        assert connection.run_command("GET counter").startswith("TRYAGAIN")
+        # It comes first, since a gateway that knows of the outage does not send a write.
         write, pong, read = connection.run_pipeline("INCR other", "PING", "GET counter")
         assert write.startswith("INDETERMINATE")
         assert pong == "PONG"
         assert read.startswith("ABORTED")
-        assert connection.run_command("INCR counter").startswith("TRYAGAIN")
+        assert connection.run_command("INCR counter").startswith("ABORTED")
+        assert connection.run_command("SESSION FLUSH").startswith("TRYAGAIN")
+        assert run_alone("GET counter").startswith("TRYAGAIN")
         # This one is not sent either, but could be the resend of a write that was applied.
         assert connection.run_command("APPLY ID 1 SET a b c").startswith("INDETERMINATE")
         cluster.signal_nodes(signal.SIGCONT)

@@ -218,15 +218,18 @@ def test_unavailable_shard_fails_only_its_own_writes(library, make_cluster):
 
 def test_client_that_is_slow_to_read_keeps_its_connection(gateway, connection, key):
     value = b"v" * 2**23
-    write_count = 600_000
+    command_count = 600_000
+    write_interval = 1000  # Each write takes a durable round trip.
     connection.run_command(["SET", f"{key}:large", value])
     with RespConnection(gateway.port) as loader:
         loader.socket.settimeout(300)
         connection.send_commands(*[f"GET {key}:large"] * 2, f"INCR {key}")
         resume_time = time.monotonic() + 15
         loader.socket.sendall(b"".join(
-            encode_command("SET", "slow:last", index) for index in range(write_count)))
+            encode_command("SET", "slow:last", index) if index % write_interval == 0
+            else encode_command("CLIENT", "SETNAME", index)
+            for index in range(1, command_count + 1)))
         time.sleep(max(resume_time - time.monotonic(), 0))
-        assert loader.reader.read(5 * write_count) == b"+OK\r\n" * write_count
+        assert loader.reader.read(5 * command_count) == b"+OK\r\n" * command_count
     assert [connection.read_reply() for _ in range(3)] == [value, value, 1]
-    assert connection.run_command("GET slow:last") == b"%d" % (write_count - 1)
+    assert connection.run_command("GET slow:last") == b"%d" % command_count
