@@ -20,8 +20,6 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from tandemkv import InvalidArgumentError
-
 from report_support import (
     BASE_PORT,
     Client,
@@ -33,6 +31,7 @@ from report_support import (
     try_request,
     wait_until,
 )
+from tandemkv import InvalidArgumentError
 
 KEYS = [f"player:{index}" for index in range(40)]
 GATEWAY_PORT = BASE_PORT + 90

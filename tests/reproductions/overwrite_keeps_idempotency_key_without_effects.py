@@ -14,9 +14,8 @@ coins.
 
 import sys
 
-from tandemkv import DuplicateError
-
 from report_support import Client, FaultCluster, Request, TandemKVError, report_result
+from tandemkv import DuplicateError
 
 is_control = "--control" in sys.argv
 

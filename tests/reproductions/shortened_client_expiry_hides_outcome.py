@@ -22,10 +22,9 @@ import asyncio
 import signal
 import time
 
-from tandemkv import IndeterminateError
-
 from report_support import AsyncClient, Request, report_result
 from time_support import IS_CONTROL, ClockCluster
+from tandemkv import IndeterminateError
 
 SHARD_COUNT = 512
 CLIENT_COUNT = 2 if IS_CONTROL else 200
