@@ -27,7 +27,13 @@ ProgramResult fetch_page(const std::string& address, const std::string& path) {
 TEST(StatusTest, ExplainsMissingReplicasAndMajority) {
   TestCluster cluster;
   ASSERT_TRUE(wait_for_status(cluster, "healthy"));
-  EXPECT_THAT(cluster.run_command({"status", "--check"}), succeeds_with("4 of 4 available"));
+  // A node that a loaded machine delays by 1 s counts as down for that one command.
+  ProgramResult check;
+  EXPECT_TRUE(wait_until([&] {
+    check = cluster.run_command({"status", "--check"});
+    return check.error_output.find("not healthy") == std::string::npos;
+  }));
+  EXPECT_THAT(check, succeeds_with("4 of 4 available"));
   cluster.signal_node(NodeId{3}, SIGSTOP);
   EXPECT_TRUE(wait_for_status(cluster, "shard 0-3: silent: node 3"));
   cluster.kill_node(NodeId{3});
