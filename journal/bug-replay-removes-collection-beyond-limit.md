@@ -1,0 +1,11 @@
+# A failover executes a removal that exceeds the limit
+
+Found by a model-labelled tester in version 0.3.0. `tests/reproductions/replay_removes_collection_beyond_limit.py` shows it.
+
+**Promise.** One request removes at most 65,536 items per shard, also by deleting or overwriting their field (docs/collections.md).
+
+**How it showed.** A strong `delete_field` on a sorted set of 100,000 members fails with `invalid_argument`. Sent while the shard's leader is paused, it succeeds and deletes the set. With 1,500,000 members and `memory_bytes` of 512 MiB on a busy machine, it took 20 to 28 s, leaders of other shards were deposed too, and a node reached 643 MiB. The documented leaderboard has 10 million members.
+
+**Cause.** Witnesses accept the small request without evaluating it, and `Collection::remove_items` (src/data/collection.cc:131) skips the limit if `is_replay`. The entry is then as large as the collection. By reading, an entry above `max_node_frame_bytes` (1 GiB) could never be replicated, and each later leader would replay it again. `remove_elements` and prefix operations have the same exemption.
+
+Open.
