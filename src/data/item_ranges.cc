@@ -129,9 +129,46 @@ void finish_removal(OperationContext& context, Collection& collection,
   collection.close_field(collection.count_removed_items() > 0, selection.deletes_empty_list);
 }
 
+// Unlike its rank, the position of a member in this order does not depend on its score.
+void read_in_member_order(OperationContext& context, const Range& range) {
+  std::optional<Collection> collection =
+      Collection::open_field(context, {&sorted_set_value_tag, 1}, "sorted set");
+  if (!collection || collection->get_size() == 0) {
+    return;
+  }
+  const std::string prefix(collection->make_cell_name(""));
+  OperationCursor& cursor = context.cursor;
+  if (cursor.next_name.empty()) {
+    cursor.next_name = prefix + range.cursor.substr(1);
+  }
+  const auto visit_item = [&](std::string_view name, std::string_view value) {
+    const std::string_view member = name.substr(prefix.size());
+    if (!context.workspace.reserve_work(1 + member.size() / bytes_per_work_unit)) {
+      return false;
+    }
+    if (value.empty()) {
+      return true;
+    }
+    if (cursor.field_count == range.limit) {
+      context.result.add_item(ResultItemKind::Value, member_cursor_tag + std::string(member));
+      return false;
+    }
+    ++cursor.field_count;
+    context.result.add_item(ResultItemKind::ScoredMember, member, value.substr(1));
+    return !context.result.has_failed();
+  };
+  context.workspace.scan_cells(*context.record, prefix, cursor.next_name, /*needs_values=*/true,
+                               visit_item);
+}
+
 }  // namespace
 
 void read_range(OperationContext& context) {
+  if (const Range range = decode_range(context.operation->value).value();
+      range.cursor.starts_with(member_cursor_tag)) {
+    read_in_member_order(context, range);
+    return;
+  }
   select_items(context, [&](Collection& collection, const RangeSelection& selection) {
     const RankRange ranks = selection.ranks;
     std::uint64_t& read_count = context.cursor.collection->visited_count;

@@ -144,6 +144,10 @@ void Connection::check_interruption() {
 bool Connection::is_stream_open() const { return services_.streams.is_open(id_); }
 
 bool Connection::is_queue_full() const {
+  // The keys of the next command depend on the outcome of this block.
+  if (!plans_.empty() && plans_.back().selected_database) {
+    return true;
+  }
   return plans_.size() >= (interruption_.withholds_errors() ? max_interrupted_plan_count
                                                             : max_queued_plan_count) ||
          queued_bytes_ >= max_queued_plan_bytes ||
@@ -231,6 +235,7 @@ void Connection::refuse_plan(Plan& plan, std::string_view error, bool is_indeter
   plan.refusal = error;
   plan.format_reply = nullptr;
   plan.procedure = nullptr;
+  plan.selected_database.reset();
   plan.needs_key_lookup = plan.has_idempotency_key && !is_indeterminate;
   const Request released = std::exchange(plan.request, Request());
   if (plan.needs_key_lookup) {
@@ -422,7 +427,13 @@ void Connection::answer_first_plan(const auto& write_reply) {
   const Plan& plan = plans_.front();
   if (ByteBuffer* output = services_.streams.get_output(id_)) {
     RespWriter writer(*output, plan.protocol);
+    const std::size_t reply_offset = output->get_size();
     write_reply(plan, writer);
+    // EXEC replies with an array exactly if its block has run.
+    if (const std::string_view reply = output->get_view().substr(reply_offset);
+        plan.selected_database && reply.starts_with('*') && !reply.starts_with("*-")) {
+      state_.database = *plan.selected_database;
+    }
     if (output->get_size() > max_usual_request_bytes) {
       services_.streams.record_output(id_);
     }

@@ -70,7 +70,8 @@ struct Plan {
   bool has_mutation = false;
   bool is_multi_block = false;
   bool has_idempotency_key = false;
-  bool refuses_repeat = false;  // APPLY ID key NX: a repeat of a success gets DUPLICATE.
+  bool refuses_repeat = false;           // APPLY ID key NX: a repeat of a success gets DUPLICATE.
+  std::optional<int> selected_database;  // By a block, for the commands that follow its success.
 
   // Set by the connection, or for a transient failure, by the translation.
   Instant arrival_time;

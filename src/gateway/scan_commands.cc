@@ -8,11 +8,18 @@
 #include "gateway/scan_cursor.h"
 #include "gateway/strong_only_guard.h"
 #include "gateway/transaction.h"
+#include "wire/collection_arguments.h"
 
 namespace tandemkv::gateway {
 namespace {
 
 constexpr std::int64_t page_key_count = 1000;
+
+bool matches_key(std::string_view database_prefix, std::string_view pattern, std::string_view key) {
+  return key.starts_with(database_prefix) &&
+         !(database_prefix.empty() && key.starts_with(gateway_record_prefix)) &&
+         matches_glob(pattern, key.substr(database_prefix.size()));
+}
 
 // Returns the record keys that match among the next key_count of one shard, and advances position.
 // pattern applies to what follows database_prefix.
@@ -24,10 +31,8 @@ Task<Words> scan_page(ProcedureContext& context, std::string_view database_prefi
                     position.value_or(""), key_count);
   Reply reply = co_await context.require_success(std::move(request));
   position = reply.results[0].value;
-  std::erase_if(reply.results[0].elements, [&](std::string_view key) {
-    return (database_prefix.empty() && key.starts_with(gateway_record_prefix)) ||
-           !matches_glob(pattern, key.substr(database_prefix.size()));
-  });
+  std::erase_if(reply.results[0].elements,
+                [&](std::string_view key) { return !matches_key(database_prefix, pattern, key); });
   co_return std::move(reply.results[0].elements);
 }
 
@@ -53,6 +58,34 @@ Task<Words> select_type(ProcedureContext& context, Words keys, std::string_view 
   co_return selected_keys;
 }
 
+// Like scan_page, but on top of the earlier writes of transaction, and only for keys of type if
+// that is not empty. The first page also has the keys of those writes, which later pages may
+// repeat.
+Task<Words> scan_visible_page(Transaction& transaction, std::string_view database_prefix,
+                              std::string_view pattern, std::string_view type,
+                              std::int64_t key_count, std::optional<std::string>& position) {
+  const bool is_first_page = !position;
+  Words keys =
+      co_await scan_page(transaction.context, database_prefix, pattern, key_count, position);
+  Words written_keys = transaction.list_written_keys();
+  std::erase_if(written_keys, [&](std::string_view key) {
+    return is_first_page ? !matches_key(database_prefix, pattern, key)
+                         : std::ranges::find(keys, key) == keys.end();
+  });
+  std::erase_if(
+      keys, [&](const std::string& key) { return std::ranges::binary_search(written_keys, key); });
+  if (!type.empty() && !keys.empty()) {
+    keys = co_await select_type(transaction.context, std::move(keys), type);
+  }
+  for (const std::string& key : written_keys) {
+    const RespValue key_type = co_await transaction.run_command("type", key);
+    if (key_type.text != "none" && (type.empty() || is_keyword(type, key_type.text))) {
+      keys.push_back(key);
+    }
+  }
+  co_return keys;
+}
+
 Task<> run_scan(Transaction& transaction, const Words& arguments, RespWriter& writer,
                 std::string database_prefix) {
   ProcedureContext& context = transaction.context;
@@ -63,10 +96,8 @@ Task<> run_scan(Transaction& transaction, const Words& arguments, RespWriter& wr
   Words keys;
   std::uint32_t page_count = 0;
   do {
-    Words page = co_await scan_page(context, database_prefix, options.pattern, key_count, position);
-    if (!options.type.empty() && !page.empty()) {
-      page = co_await select_type(context, std::move(page), options.type);
-    }
+    const Words page = co_await scan_visible_page(transaction, database_prefix, options.pattern,
+                                                  options.type, key_count, position);
     for (const std::string& key : page) {
       keys.emplace_back(remove_database_prefix(key));
     }
@@ -83,7 +114,9 @@ Task<> scan_items(Transaction& transaction, const Words& arguments, RespWriter& 
   const auto position = co_await load_position(transaction.context, arguments[2]);
   const ScanOptions options = parse_scan_options(arguments, 3, /*has_type=*/false);
   Range range = Range::select_first(std::min(options.count, 10 * page_key_count));
-  range.set_cursor(position.value_or(""));
+  // In the order of the scores, a change would move a member behind the cursor.
+  range.set_cursor(
+      position.value_or(type == FieldType::SortedSet ? std::string(1, member_cursor_tag) : ""));
   const auto results = co_await read_ranges(transaction, arguments[1], type, std::span(&range, 1));
   OperationResult page = results[0];
   std::erase_if(page.fields,
@@ -117,14 +150,19 @@ Task<> list_keys(Transaction& transaction, const Words& arguments, RespWriter& w
   Reservation reservation = budget.reserve_bytes(MemoryPool::Transactions, 0);
   ByteBuffer encoded_keys;
   std::size_t key_count = 0;
+  const Words written_keys = transaction.list_written_keys();
   std::optional<std::string> position;
   do {
     if (pattern.size() > max_key_bytes ||
         !check_transaction_size(budget, 0, encoded_keys.get_size()).empty()) {
       throw CommandError{"ERR the pattern or the reply of KEYS is too large; use SCAN"};
     }
-    const Words page =
-        co_await scan_page(transaction.context, database_prefix, pattern, page_key_count, position);
+    const bool is_first_page = !position;
+    Words page = co_await scan_visible_page(transaction, database_prefix, pattern, "",
+                                            page_key_count, position);
+    std::erase_if(page, [&](const std::string& key) {
+      return !is_first_page && std::ranges::binary_search(written_keys, key);
+    });
     key_count += page.size();
     for (std::size_t index = 0; has_pattern && index < page.size(); ++index) {
       RespWriter(encoded_keys, Protocol::Resp2).write_bulk(remove_database_prefix(page[index]));

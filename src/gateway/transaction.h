@@ -33,6 +33,17 @@ class Transaction {
     return run_command(Words{name, std::string(words)...});
   }
 
+  // Returns the keys of the records that the attempt has written so far, in ascending order.
+  [[nodiscard]] Words list_written_keys() const {
+    Words keys;
+    for (const auto& [key, access] : accesses_) {
+      if (access.operation_count > 0) {
+        keys.push_back(key);
+      }
+    }
+    return keys;
+  }
+
   void require_version(const std::string& key, const std::string& version);
   // Keeps the first kept_count operations.
   void discard_writes(std::size_t kept_count = 0);

@@ -78,8 +78,8 @@ void translate_exec(Command& command) {
     return;
   }
   const std::shared_ptr<WatchedKeys> watched_keys = std::exchange(command.state.watched_keys, {});
+  const int database = std::exchange(command.state.database, transaction->earlier_database);
   if (transaction->has_error) {
-    command.state.database = transaction->earlier_database;
     command.has_transient_error = transaction->has_transient_error;
     command.set_error("EXECABORT Transaction discarded because of previous errors.");
   } else if (watched_keys || has_procedure(transaction->plans)) {
@@ -87,6 +87,9 @@ void translate_exec(Command& command) {
     command.plan.procedure->watched_keys = watched_keys;
   } else {
     command.plan = combine_transaction(std::move(transaction->plans));
+  }
+  if (database != transaction->earlier_database) {
+    command.plan.selected_database = database;
   }
 }
 

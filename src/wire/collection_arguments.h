@@ -15,6 +15,9 @@ namespace tandemkv {
 
 inline constexpr std::uint32_t collection_feature_level = 2;
 inline constexpr std::size_t sortable_number_bytes = 8;
+// With a cursor of this byte and a member, GetRange reads a sorted set in the order of its members,
+// from that one on. Of the range, only the limit applies.
+inline constexpr char member_cursor_tag = 'm';
 // Of set_next_sequence_number. No number of pushes then overflows.
 inline constexpr std::int64_t max_assigned_sequence_number = std::int64_t{1} << 62;
 

@@ -56,3 +56,47 @@ def test_scan_of_one_key(connection, default_connection, key, addition, width):
     connection.run_command([addition, key, *words])
     assert sorted(collect_pages([connection, default_connection], [f"{addition[0]}SCAN", key],
                                 ["COUNT", 30])) == sorted(words)
+
+
+@pytest.mark.parametrize("member_count, page_size", [(100, 7), (12_000, 5000)])
+def test_zscan_returns_members_whose_scores_change(connection, key, member_count, page_size):
+    members = [b"%d" % index for index in range(member_count)] + [b""]
+    for index in range(0, len(members), 1000):
+        connection.run_command(["ZADD", key, *(word for member in members[index:index + 1000]
+                                               for word in (member or 0, member))])
+    connection.run_command(["ZREM", key, members.pop(50)])
+    cursor, items = b"0", []
+    for page_index in itertools.count(1):
+        cursor, page = connection.run_command(["ZSCAN", key, cursor, "COUNT", page_size])
+        items += page
+        if cursor == b"0":
+            break
+        connection.run_command(["ZADD", key, -page_index, members[-1 - page_index]])
+    assert page_index == -(-len(members) // page_size)
+    assert sorted(items[::2]) == sorted(members)
+    assert dict(zip(items[::2], items[1::2]))[b"20"] == b"20"
+
+
+def test_zscan_sees_earlier_writes_of_its_block(connection, key):
+    connection.run_command(f"ZADD {key} 1 b 2 c")
+    replies = connection.run_pipeline("MULTI", f"ZADD {key} 3 a 4 b", f"ZREM {key} c",
+                                      f"ZSCAN {key} 0", f"ZSCAN {key}:absent 0", "EXEC")
+    assert replies[-1][2:] == [[b"0", [b"a", b"3", b"b", b"4"]], [b"0", []]]
+
+
+@pytest.mark.parametrize("database", [0, 7])
+def test_key_scans_see_earlier_writes_of_their_block(connection, database):
+    prefix = "overlay:"
+    connection.run_pipeline(f"SELECT {database}", *(
+        f"SET {prefix}{name} 1" for name in ("deleted", "kept", "rewritten", "retyped")))
+    key_count = connection.run_command("DBSIZE")
+    *_, keys, size, scan, hash_scan = connection.run_pipeline(
+        "MULTI", f"DEL {prefix}deleted {prefix}retyped", f"HSET {prefix}retyped a 1",
+        f"SET {prefix}rewritten 2", f"SET {prefix}new 1", "SET unmatched 1", "SELECT 8",
+        f"SET {prefix}foreign 1", f"SELECT {database}", f"KEYS {prefix}*", "DBSIZE",
+        f"SCAN 0 MATCH {prefix}*", f"SCAN 0 MATCH {prefix}* TYPE hash", "EXEC")[-1]
+    expected_keys = [f"{prefix}{name}".encode() for name in ("kept", "new", "retyped", "rewritten")]
+    assert sorted(keys) == expected_keys
+    assert size == key_count + 1
+    assert (scan[0], sorted(set(scan[1]))) == (b"0", expected_keys)
+    assert set(hash_scan[1]) == {f"{prefix}retyped".encode()}

@@ -52,3 +52,25 @@ def test_aborted_block_leaves_its_idempotency_key_unused(default_connection, con
     for opened in (connection, default_connection):
         opened.run_command(f"WATCH {key}")
         assert "needs an idempotency key" in run_block(opened, block[1])
+
+
+@pytest.mark.parametrize("is_watched, command, expected_database", [
+    (True, "GET {key}", b"1"), (False, "LPUSH {key} a", b"1"), (False, "SET {key} 2 EX 0", b"1"),
+    (False, "GET {key}", b"2"), (False, "PING", b"2"), (False, "KEYS {key}", b"2")])
+def test_select_of_a_block_takes_effect_only_if_the_block_runs(
+        connection, other_connection, key, is_watched, command, expected_database):
+    other_connection.run_pipeline("SELECT 2", f"SET {key} 2", "SELECT 1", f"SET {key} 1")
+    connection.run_pipeline("SELECT 1", *[f"WATCH {key}"] * is_watched)
+    other_connection.run_command(f"SET {key} 1")
+    replies = connection.run_pipeline("MULTI", "SELECT 2", command.format(key=key), "EXEC",
+                                      f"GET {key}")
+    assert replies[-1] == expected_database
+    assert connection.run_command(f"GET {key}") == expected_database
+
+
+def test_select_of_a_refused_block_has_no_effect(connection, default_connection, key):
+    connection.run_command(f"SET {key} 0")
+    replies = default_connection.run_pipeline("MULTI", "SELECT 2", f"SET {key} 2", "EXEC",
+                                              f"GET {key}")
+    assert "needs an idempotency key" in replies[-2]
+    assert replies[-1] == b"0"
