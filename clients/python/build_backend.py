@@ -23,7 +23,7 @@ def build_library() -> bytes:
         return Path(prebuilt_path).read_bytes()
     with tempfile.TemporaryDirectory() as directory:
         subprocess.run(
-            ["cmake", "-S", PROJECT_DIRECTORY.parents[1], "-B", directory,
+            ["cmake", "-S", PROJECT_DIRECTORY.parents[1], "-B", directory, "-G", "Ninja",
              "-DTANDEMKV_BUILD_TESTS=OFF", "-DCMAKE_SHARED_LINKER_FLAGS=-s"],
             check=True)
         subprocess.run(

@@ -85,6 +85,7 @@ class Session {
   Reply execute_request(Request request);
   Reply flush_writes();
   Result<std::string> export_token();
+  Reply execute_export_request();
 
  private:
   friend class Client;
@@ -122,9 +123,10 @@ class Client {
                                      ClientOptions options = {});
   Client(Client&& other) noexcept;
   Client& operator=(Client&& other) noexcept;
-  // Fails unanswered requests with Unavailable or Indeterminate. Must not run in a callback of this
-  // client. A later request of a surviving Session fails inside the call that submits it, and one
-  // that the callback of such a failure submits is discarded.
+  // Fails unanswered requests with Unavailable or Indeterminate, and waits up to 2 s for causal
+  // writes. Must not run in a callback of this client. A later request of a surviving Session fails
+  // inside the call that submits it, and one that the callback of such a failure submits is
+  // discarded.
   ~Client();
 
   // Opens an independent client on the event loop and with the credentials of this one, so that one
@@ -140,7 +142,9 @@ class Client {
 
   // Without use_io_thread: sends, receives and runs callbacks. Waits at most timeout for an event.
   // While requests queue behind others of their session, it may go on for an eighth of the time
-  // since the previous call, up to 4 ms. Must not be called from a callback.
+  // since the previous call, up to 4 ms. Must not be called from a callback. At its end, it throws
+  // the first exception that a callback has thrown since the previous call. The others go to
+  // on_warning.
   void poll_events(std::chrono::microseconds timeout);
 
   // Returns this client's metrics in the Prometheus text format. Waits for the I/O thread, so it

@@ -290,7 +290,8 @@ TandemkvClient* tandemkv_open_extended_client(const char* config, const Tandemkv
                                               const TandemkvExtendedOptions* extended_options);
 /* Fails unanswered and later requests, and closes the connections. Queued events remain. */
 void tandemkv_close_client(TandemkvClient* client);
-/* Closes client and frees it. Its sessions must still be freed. Accepts NULL. */
+/* Closes client and frees it. Lost writes and warnings whose events were not taken go to standard
+ * error. Its sessions must still be freed. Accepts NULL. */
 void tandemkv_free_client(TandemkvClient* client);
 /* Returns the client's metrics in the Prometheus text format, or an empty string if it is closed.
  * The text is valid until this thread's next call of this function. */

@@ -215,6 +215,10 @@ void ClientCore::set_node_address(NodeId node, const std::string& address) {
   implementation_->links.add_node(node, address);
 }
 
+void ClientCore::replace_transport(Transport& transport) {
+  implementation_->links.replace_transport(transport);
+}
+
 void ClientCore::add_metrics(MetricList& list) const {
   implementation_->context.metrics.add_metrics(list);
   list.add_gauge("client_pending_requests", "Submitted and not answered",

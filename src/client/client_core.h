@@ -79,6 +79,8 @@ class ClientCore {
   // As a node last reported them in refusing a bounded request, or else as in the configuration.
   [[nodiscard]] const StrongOnlyFields& get_strong_only_fields() const;
   void set_node_address(NodeId node, const std::string& address);
+  // Closes all connections, and opens later ones on transport, which must outlive this.
+  void replace_transport(Transport& transport);
   void add_metrics(MetricList& list) const;
 
   // Whether an indeterminate write of session can still take effect.

@@ -31,7 +31,7 @@ bool NodeLink::is_silent(Instant now) const {
 NodeLinks::~NodeLinks() {
   for (const auto& link : links_) {
     if (link->connection != ConnectionId::None) {
-      transport_.close_connection(link->connection);
+      transport_->close_connection(link->connection);
     }
   }
 }
@@ -50,6 +50,24 @@ NodeLink& NodeLinks::add_node(NodeId node, const std::string& address) {
   return *link;
 }
 
+void NodeLinks::replace_transport(Transport& transport) {
+  std::vector<NodeLink*> connected_links;
+  for (const auto& link : links_) {
+    if (link->connection != ConnectionId::None) {
+      transport_->close_connection(std::exchange(link->connection, ConnectionId::None));
+      link->is_ready = false;
+      link->cluster_id = ClusterId::None;
+      link->unanswered_time = link->lookup_time = Instant::max();
+      connected_links.push_back(link.get());
+    }
+  }
+  links_by_connection_.clear();
+  transport_ = &transport;
+  for (NodeLink* const link : connected_links) {
+    listener_.handle_link_failure(*link);
+  }
+}
+
 NodeLink& NodeLinks::pick_random_link() { return *links_[context_.random() % links_.size()]; }
 
 bool NodeLinks::connect_link(NodeLink& link, ShardId shard) {
@@ -58,7 +76,7 @@ bool NodeLinks::connect_link(NodeLink& link, ShardId shard) {
 
 bool NodeLinks::connect_responsive_link(NodeLink& link, ShardId shard) {
   return connect_link(link, shard) && link.failure_count == 0 &&
-         transport_.get_queued_bytes(link.connection) < max_responsive_queued_bytes;
+         transport_->get_queued_bytes(link.connection) < max_responsive_queued_bytes;
 }
 
 bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
@@ -69,17 +87,17 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
     if (context_.get_time() >= link.reconnect_time + max_failure_age) {
       link.silence_time = Instant::max();
     }
-    link.connection = transport_.open_connection(link.address, *this);
+    link.connection = transport_->open_connection(link.address, *this);
     links_by_connection_[link.connection] = &link;
-    transport_.send_message(link.connection,
-                            Hello{.cluster_name = context_.cluster_name,
-                                  .shard_count = context_.shard_count,
-                                  .target = link.node,
-                                  .cluster_id = context_.cluster_id,
-                                  .uses_reserve = context_.options.uses_reserved_connections});
+    transport_->send_message(link.connection,
+                             Hello{.cluster_name = context_.cluster_name,
+                                   .shard_count = context_.shard_count,
+                                   .target = link.node,
+                                   .cluster_id = context_.cluster_id,
+                                   .uses_reserve = context_.options.uses_reserved_connections});
     link.has_sent_cluster_id = context_.cluster_id != ClusterId::None;
   }
-  transport_.send_message(link.connection, ShardLookup{shard, context_.is_in_node});
+  transport_->send_message(link.connection, ShardLookup{shard, context_.is_in_node});
   link.lookup_time = std::min(link.lookup_time, context_.get_time());
   expect_answer(link);
   return true;
@@ -88,9 +106,9 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
 void NodeLinks::send_request(NodeLink& link, const ClientRequest& request) {
   // BatchTimer would take a decision and the caller's next request for concurrent requests.
   if (has_concurrent_requests_ || short_wait_credit_ > 0) {
-    transport_.send_message(link.connection, request);
+    transport_->send_message(link.connection, request);
   } else {
-    transport_.send_within(link.connection, Duration::zero(), request);
+    transport_->send_within(link.connection, Duration::zero(), request);
   }
   if (has_reply(request.kind)) {
     expect_answer(link);
@@ -113,7 +131,7 @@ void NodeLinks::record_round_trip(NodeLink& link, Instant send_time) {
               short_wait};
   }
   timing.interval = std::min(timing.interval, context_.options.batch_interval);
-  transport_.set_batch_timing(link.connection, timing);
+  transport_->set_batch_timing(link.connection, timing);
 }
 
 void NodeLinks::expect_answer(NodeLink& link) {
@@ -165,7 +183,7 @@ void NodeLinks::handle_frame(ConnectionId connection, std::string_view payload) 
                refusal.code != ErrorCode::Unavailable && !refusal.is_other_cluster);
   } else if (get_frame_type<MessageType>(payload) == Ping::type) {
     link.ping_time = context_.get_time();
-    transport_.send_message(connection, PingReply{});
+    transport_->send_message(connection, PingReply{});
   } else if (!listener_.handle_message(link, payload)) {
     close_link(link, {ErrorCode::Unavailable, "received a malformed frame"}, false);
   } else if (!link.is_ready) {
@@ -238,7 +256,7 @@ void NodeLinks::handle_close(ConnectionId connection, const Status& reason) {
 }
 
 void NodeLinks::close_link(NodeLink& link, const Status& reason, bool is_refused) {
-  transport_.close_connection(link.connection);
+  transport_->close_connection(link.connection);
   record_failure(link, reason, is_refused);
 }
 

@@ -63,11 +63,13 @@ class LinkListener {
 class NodeLinks final : private TransportHandler {
  public:
   NodeLinks(ClientContext& context, Transport& transport, LinkListener& listener)
-      : context_(context), transport_(transport), listener_(listener) {}
+      : context_(context), transport_(&transport), listener_(listener) {}
   ~NodeLinks() override;
 
   // The reference stays valid. address may be empty, and becomes the alternate if one is known.
   NodeLink& add_node(NodeId node, const std::string& address);
+  // Closes all connections, and opens later ones on transport.
+  void replace_transport(Transport& transport);
   // Precondition: a node was added.
   NodeLink& pick_random_link();
 
@@ -90,7 +92,7 @@ class NodeLinks final : private TransportHandler {
   // Without them, requests wait for no batch.
   void set_concurrent_requests(bool has_any) { has_concurrent_requests_ = has_any; }
   void send_unanswered_message(const NodeLink& link, const auto& message) {
-    transport_.send_message(link.connection, message);
+    transport_->send_message(link.connection, message);
   }
 
   // N4. Takes the cluster id from the first ShardInfo that names a leader. Returns the part of
@@ -111,7 +113,7 @@ class NodeLinks final : private TransportHandler {
   void record_failure(NodeLink& link, const Status& reason, bool is_refused);
 
   ClientContext& context_;
-  Transport& transport_;
+  Transport* transport_;
   LinkListener& listener_;
   int short_wait_credit_ = 0;
   bool has_concurrent_requests_ = false;

@@ -132,7 +132,7 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
     task.reply.status = make_error(ErrorCode::InvalidArgument, "timeout is {} ms; expected 1 to {}",
                                    timeout.count(), max_request_timeout.count());
     timeout = context_.options.default_timeout;
-  } else if (task_pool_.get_used_count() > context_.options.max_pending_request_count) {
+  } else if (unanswered_count_ > context_.options.max_pending_request_count) {
     task.reply.status =
         make_error(ErrorCode::Overloaded, "the client has reached max_pending_request_count={}",
                    context_.options.max_pending_request_count);

@@ -124,6 +124,11 @@ void ConnectionOpener::start_session(TcpConnection& connection) {
     report_open(connection);
     return;
   }
+  // A program that used OpenSSL before it loaded this library still has OpenSSL's exit handler.
+  if (OPENSSL_init_ssl(0, nullptr) != 1) {
+    connections_.fail_connection(connection, {ErrorCode::Unavailable, "OpenSSL was shut down"});
+    return;
+  }
   connection.phase = TcpConnection::Phase::Handshaking;
   connection.tls = std::make_unique<TlsSession>(rotation_->get_context(), connection.is_inbound);
   connections_.mark_dirty(connection);

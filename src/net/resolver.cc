@@ -1,7 +1,10 @@
 #include "net/resolver.h"
 
 #include <mutex>
+#include <system_error>
 #include <thread>
+
+#include "common/check.h"
 
 namespace tandemkv {
 
@@ -25,8 +28,7 @@ void Resolver::resolve_address(const std::string& address, Callback callback) {
   if (callbacks.size() > 1) {
     return;
   }
-  std::thread([state = shared_state_, address] {
-    const Result<Endpoint> endpoint = resolve_endpoint(address);
+  const auto post_result = [state = shared_state_, address](const Result<Endpoint>& endpoint) {
     const std::lock_guard lock(state->mutex);
     if (state->resolver != nullptr) {
       state->resolver->loop_.post_task([state, address, endpoint] {
@@ -35,7 +37,13 @@ void Resolver::resolve_address(const std::string& address, Callback callback) {
         }
       });
     }
-  }).detach();
+  };
+  try {
+    std::thread([post_result, address] { post_result(resolve_endpoint(address)); }).detach();
+  } catch (const std::system_error& error) {
+    post_result(make_error(ErrorCode::Unavailable, "cannot start a thread to resolve {}: {}",
+                           address, error.what()));
+  }
 }
 
 void Resolver::complete_lookup(const std::string& address, const Result<Endpoint>& endpoint) {

@@ -16,6 +16,12 @@
 namespace tandemkv {
 namespace {
 
+// OpenSSL's exit handler would run before the destructor of a global Client, and during its I/O
+// thread. Only the first initialization in the process can disable it, so this one precedes main.
+[[gnu::constructor]] void disable_openssl_exit_handler() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
 std::string get_subject_entry(const X509* certificate, int field) {
   std::array<char, 257> text{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), field, text.data(), text.size());

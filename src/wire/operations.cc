@@ -68,8 +68,7 @@ std::string find_violation(const Operation& operation) {
 void append_operation(std::string& encoded_operations, const Operation& operation) {
   // With this capacity, most requests need one allocation, of a size that glibc has a fast bin for.
   constexpr std::size_t min_capacity = 111;
-  thread_local ByteBuffer buffer;
-  buffer.clear_contents();
+  ByteBuffer buffer;  // An exit handler may build a request after a thread_local was destroyed.
   Encoder encoder(buffer);
   visit_operation(operation, encoder);
   if (encoded_operations.empty()) {

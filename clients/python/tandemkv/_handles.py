@@ -1,28 +1,38 @@
 """Ownership of the C API's clients and sessions, common to the blocking and asyncio interfaces."""
 
+import atexit
+import inspect
 import math
 import os
+import sys
 import weakref
 from collections.abc import Callable
+from typing import NoReturn, Self
 
 from . import _native
-from .errors import ERROR_CLASSES, InvalidArgumentError, RolledBackError, TandemKVError
+from ._calls import OUTCOME_USER_DATA, EventRouter, SessionInterruptions, append_result
+from .errors import ERROR_CLASSES, InvalidArgumentError, TandemKVError
 from .notification import Notification, consume_notification
 from .reply import Event, Reply
-from .request import Request, check_range, convert_timeout, encode_bytes
+from .request import check_range, convert_timeout, encode_bytes
 
-# A request, or a submitting function of the C API that takes a session's address and user_data.
-Call = Request | Callable[[int, int], object]
-
+_clients = weakref.WeakSet["ClientHandle"]()
 _process_id = os.getpid()
 
 
 def _record_fork() -> None:
     global _process_id
     _process_id = os.getpid()
+    _clients.clear()
+
+
+def _finish_all_callbacks() -> None:
+    for client in tuple(_clients):
+        client._finish_callbacks()
 
 
 os.register_at_fork(after_in_child=_record_fork)
+atexit.register(_finish_all_callbacks)
 
 
 def _encode_text(name: str, text: str | os.PathLike[str]) -> bytes:
@@ -38,36 +48,66 @@ def _convert_to_microseconds(name: str, seconds: float) -> int:
     return math.ceil(round(seconds * 1e6, 6))
 
 
-def submit_call(session_address: int, call: Call, user_data: int) -> None:
-    if isinstance(call, Request):
-        _native.submit_request(session_address, call._make_native_request(),
-                               call._make_native_idempotency_key(), user_data)
-    else:
-        call(session_address, user_data)
+def _print_warning(message: str) -> None:
+    print(f"tandemkv: warning: {message}", file=sys.stderr, flush=True)
 
 
-def _free_address(free: Callable[[int], None], address: int, process_id: int) -> None:
-    if process_id == _process_id:
-        free(address)
+def _describe_outcome(event: Event) -> str:
+    if event.kind == _native.EVENT_LOST_WRITES:
+        return f"a failover lost causal writes {event.lost_writes} of session {event.session_id}"
+    if event.kind == _native.EVENT_RESOLVED:
+        outcome = "was applied" if isinstance(event.outcome, Reply) else f"failed: {event.outcome}"
+        return f"request {event.outcome.request_number} of session {event.session_id} {outcome}"
+    return str(event.outcome)
+
+
+class _NativeOwner:
+    """Frees the C object in addresses when it is finalized."""
+
+    def __init__(self, addresses: list[int], free: Callable[[int], None]) -> None:
+        self._addresses = addresses
+        self._free = free
+
+    def __del__(self) -> None:
+        self._free(self._addresses.pop())
 
 
 class NativeHandle:
     """Frees a C object when it is garbage collected. A forked process can neither use nor free it,
     because the client's I/O thread does not exist there."""
 
+    _process_id: int | None = None
+
     def __init__(self, address: int | None, free: Callable[[int], None]) -> None:
         if address is None:
             message = _native.get_last_error_message().decode(errors="replace")
             raise ERROR_CLASSES[_native.get_last_error_code()](message)
-        self._address = address
+        self._addresses = [address]  # Empty once the object is freed.
+        self._free = free
         self._process_id = _process_id
-        # At exit, daemon threads may still use the object.
-        weakref.finalize(self, _free_address, free, address, _process_id).atexit = False
+
+    def __del__(self, is_finalizing: Callable[[], bool] = sys.is_finalizing) -> None:
+        # Other finalizers of the same reference cycle may still use the object. A new owner is not
+        # part of this collection, so it is finalized after all of them. At exit, daemon threads may
+        # still use the object.
+        if not is_finalizing() and self._process_id == _process_id:
+            self._owner = _NativeOwner(self._addresses, self._free)
+
+    def __copy__(self) -> Self:
+        return self
+
+    def __deepcopy__(self, copies: object) -> Self:
+        return self
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(f"a {type(self).__name__} cannot be pickled")
 
     def _get_address(self) -> int:
         if self._process_id != _process_id:
             raise InvalidArgumentError("the client was opened before fork(); open a new one")
-        return self._address
+        if not self._addresses:
+            raise InvalidArgumentError(f"the {type(self).__name__} was garbage collected")
+        return self._addresses[0]
 
 
 class ClientHandle(NativeHandle):
@@ -80,6 +120,8 @@ class ClientHandle(NativeHandle):
     on_warning(message) gets the warnings that otherwise go to standard error.
     """
 
+    _router: EventRouter
+
     def __init__(self, config_path: str | os.PathLike[str] | list[str] | tuple[str, ...], *,
                  default_timeout: float | None = None,
                  max_pending_request_count: int | None = None,
@@ -91,6 +133,9 @@ class ClientHandle(NativeHandle):
                  on_warning: Callable[[str], object] | None = None,
                  on_lost_writes: Callable[[int, list[int]], object] | None = None,
                  on_resolved: Callable[[int, Reply | TandemKVError], object] | None = None) -> None:
+        for callback in (on_warning, on_lost_writes, on_resolved):
+            if inspect.iscoroutinefunction(callback):
+                raise TypeError(f"the callback {callback!r} is never awaited; use a plain function")
         if isinstance(config_path, (list, tuple)):
             config_path = ",".join(config_path)
         options = _native.NativeOptions(
@@ -110,6 +155,7 @@ class ClientHandle(NativeHandle):
         self._on_lost_writes = on_lost_writes
         self._on_resolved = on_resolved
         self._start_event_delivery()
+        _clients.add(self)
 
     def format_metrics(self) -> str:
         """Return this client's metrics in the Prometheus text format."""
@@ -119,13 +165,23 @@ class ClientHandle(NativeHandle):
     def _start_event_delivery(self) -> None:
         raise NotImplementedError
 
+    def _finish_callbacks(self) -> None:
+        """Write to standard error the events that may never reach their callbacks."""
+        while self._addresses and self._router.route_matching_event(OUTCOME_USER_DATA, 0):
+            pass
+        for event in tuple(self._router.outcomes):
+            _print_warning(_describe_outcome(event))
+
     def _report_outcome(self, event: Event) -> None:
-        if event.kind == _native.EVENT_LOST_WRITES and self._on_lost_writes is not None:
+        if event.kind == _native.EVENT_RESOLVED:
+            if self._on_resolved is not None:
+                self._on_resolved(event.session_id, event.outcome)
+        elif event.kind == _native.EVENT_LOST_WRITES and self._on_lost_writes is not None:
             self._on_lost_writes(event.session_id, list(event.lost_writes))
-        elif event.kind == _native.EVENT_RESOLVED and self._on_resolved is not None:
-            self._on_resolved(event.session_id, event.outcome)
-        elif event.kind == _native.EVENT_WARNING and self._on_warning is not None:
-            self._on_warning(str(event.outcome))
+        elif self._on_warning is not None:
+            self._on_warning(_describe_outcome(event))
+        else:
+            _print_warning(_describe_outcome(event))
 
 
 class SessionHandle(NativeHandle):
@@ -136,29 +192,8 @@ class SessionHandle(NativeHandle):
         super().__init__(_native.open_session(client._get_address(), encoded_token),
                          _native.free_session)
         self._client = client
-        self.id: int = _native.get_session_id(self._address)
-        self._discarded_interruptions: dict[int, TandemKVError] = {}  # By request number.
-
-    def _discard_reply(self, event: Event) -> None:
-        """Handle the reply to a call that was cancelled. If it interrupted the session, the next
-        call fails because of it, and reports it."""
-        error = event.outcome
-        if isinstance(error, TandemKVError) and error.interrupted_by == error.request_number:
-            self._discarded_interruptions[error.request_number] = error
-
-    def _deliver_reply(self, event: Event) -> Reply:
-        """Return the reply or raise its error. Only now can the application know of it."""
-        if isinstance(event.outcome, Reply):
-            return event.outcome
-        error = event.outcome
-        interrupting_number = error.interrupted_by
-        if discarded_error := self._discarded_interruptions.pop(interrupting_number, None):
-            error.interrupted_by = error.request_number
-            if isinstance(error, RolledBackError) and isinstance(discarded_error, RolledBackError):
-                error.lost_writes = discarded_error.lost_writes
-        if error.interrupted_by == error.request_number:
-            _native.acknowledge_reply(self._address, interrupting_number)
-        raise error
+        self.id: int = _native.get_session_id(self._get_address())
+        self._interruptions = SessionInterruptions()
 
 
 class SubscriptionHandle(NativeHandle):
@@ -180,10 +215,9 @@ class SubscriptionHandle(NativeHandle):
         _native.close_subscription(self._get_address())
 
     def _take_address(self, timeout_ms: int) -> None:
-        # No Python code runs in between, so a pending signal cannot drop the address.
         if not self._taken_addresses:
-            self._taken_addresses.extend(
-                filter(None, map(_native.take_notification, [self._get_address()], [timeout_ms])))
+            append_result(self._taken_addresses, _native.take_notification, self._get_address(),
+                          timeout_ms)
 
     def _consume_address(self) -> Notification | None:
         if self._taken_addresses:

@@ -1,84 +1,69 @@
 """The asyncio interface."""
 
 import asyncio
-import itertools
 import weakref
 from collections.abc import Callable, Coroutine
-from dataclasses import dataclass
-from typing import Any, Self
+from types import CoroutineType
+from typing import Any, Self, cast
 
 from . import _native
-from ._handles import Call, ClientHandle, SessionHandle, SubscriptionHandle, submit_call
-from .errors import OverloadedError, RolledBackError, TandemKVError, UnavailableError
+from ._calls import Call, EventRouter, PendingCall, user_data_values
+from ._handles import ClientHandle, SessionHandle, SubscriptionHandle
+from .errors import TandemKVError
 from .notification import Notification
-from .reply import Event, Reply, consume_event, get_token
+from .reply import Reply, get_token
 from .request import Request
 
-_subscription_ids = itertools.count(1)
 
+class _AsyncCall(PendingCall):
+    __slots__ = ("coroutine",)
 
-@dataclass(frozen=True, eq=False)
-class _Interruption:
-    """An error that interrupted a session, and has been raised."""
+    coroutine: weakref.ref[Coroutine[Any, Any, Any]]
 
-    request_number: int
-    error_class: type[TandemKVError]
-
-    def make_follower_error(self, request_number: int) -> TandemKVError:
-        keeps_class = self.error_class in (RolledBackError, OverloadedError)
-        error = (self.error_class if keeps_class else UnavailableError)(
-            f"the request was not applied, because its coroutine was created before request "
-            f"{self.request_number} of its session raised {self.error_class.__name__}")
-        error.request_number = request_number
-        error.interrupted_by = self.request_number
-        return error
+    def has_caller(self) -> bool:
+        # A coroutine that is cancelled or dropped before its start runs no code of its own.
+        coroutine = cast("CoroutineType[Any, Any, Any] | None", self.coroutine())
+        return coroutine is not None and coroutine.cr_frame is not None
 
 
 class AsyncSession(SessionHandle):
-    """A session whose methods return coroutines that raise TandemKVError on failure.
+    """A session whose methods submit a request, and return a coroutine that awaits its reply and
+    raises TandemKVError on failure.
 
     Cancelling a coroutine does not cancel its request, which may still be applied.
     """
 
     _client: "AsyncClient"
-    _last_interruption: _Interruption | None = None
 
     def execute_request(self, request: Request) -> Coroutine[Any, Any, Reply]:
         """Run request after the session's earlier ones."""
-        return self._run_call(request, None, self._last_interruption)
+        return self._run_call(request, None)
 
     def flush_writes(self) -> Coroutine[Any, Any, None]:
         """Wait until all earlier writes of the session are committed."""
-        return self._run_call(_native.submit_flush, lambda reply: None, self._last_interruption)
+        return self._run_call(_native.submit_flush, lambda reply: None)
 
     def export_token(self) -> Coroutine[Any, Any, str]:
         """Flush, and return a token with which another client continues this session."""
-        return self._run_call(_native.submit_export, get_token, self._last_interruption)
+        return self._run_call(_native.submit_export, get_token)
 
-    # One coroutine without closures, since each object of a pending call adds work for the garbage
-    # collector.
-    async def _run_call(self, call: Call, convert_reply: Callable[[Reply], Any] | None,
-                        known_interruption: _Interruption | None) -> Any:
-        # A task starts an iteration after create_task, but the application decided on it earlier.
-        missed_interruption = (
-            None if self._last_interruption is known_interruption else self._last_interruption)
-        future = self._client._create_future(self)
-        # An empty request has no effect, and takes the call's number and turn.
-        submit_call(self._get_address(), Request() if missed_interruption else call, id(future))
-        try:
-            event = await future
-        except asyncio.CancelledError:
-            if future.done() and not future.cancelled():
-                self._discard_reply(future.result())
-            raise
-        if missed_interruption:
-            raise missed_interruption.make_follower_error(event.outcome.request_number)
-        try:
-            reply = self._deliver_reply(event)
-        except TandemKVError as error:
-            if error.interrupted_by == error.request_number:
-                self._last_interruption = _Interruption(error.request_number, type(error))
-            raise
+    def _run_call(self, call: Call,
+                  convert_reply: Callable[[Reply], Any] | None) -> Coroutine[Any, Any, Any]:
+        address = self._get_address()
+        if self._client._loop.is_closed():
+            raise RuntimeError("the event loop of the AsyncClient is closed")
+        pending_call = _AsyncCall(self._interruptions)
+        coroutine = self._wait_for_reply(pending_call, convert_reply)
+        pending_call.coroutine = weakref.ref(coroutine)
+        self._client._router.submit_call(address, call, pending_call)
+        return coroutine
+
+    async def _wait_for_reply(self, call: _AsyncCall,
+                              convert_reply: Callable[[Reply], Any] | None) -> Any:
+        if call.event is None:
+            await self._client._wait_for_arrival(call.user_data)
+        assert call.event is not None
+        reply = self._interruptions.deliver_reply(call.event)
         return convert_reply(reply) if convert_reply else reply
 
 
@@ -86,7 +71,7 @@ class AsyncSubscription(SubscriptionHandle):
     """An asynchronous iterator over notifications. Cancelling a wait loses none."""
 
     def __init__(self, client: "AsyncClient", key: str | bytes) -> None:
-        subscription_id = next(_subscription_ids)
+        subscription_id = next(user_data_values)
         super().__init__(client, key, subscription_id)
         self._arrival = client._arrivals[subscription_id] = asyncio.Event()
 
@@ -136,9 +121,9 @@ class AsyncClient(ClientHandle):
 
     def close(self) -> None:
         """Fail unanswered and later requests, and close the connections."""
-        self._is_closed = True
         _native.close_client(self._get_address())
-        self._loop.remove_reader(_native.get_event_descriptor(self._address))
+        self._is_closed = True
+        self._loop.remove_reader(_native.get_event_descriptor(self._get_address()))
         self._deliver_events()
 
     async def __aenter__(self) -> Self:
@@ -149,33 +134,41 @@ class AsyncClient(ClientHandle):
 
     def _start_event_delivery(self) -> None:
         self._loop = asyncio.get_running_loop()
-        # By the id() of the future, which is the event's user_data.
-        self._calls: dict[int, tuple[AsyncSession, asyncio.Future[Event]]] = {}
-        self._arrivals = weakref.WeakValueDictionary[int, asyncio.Event]()  # By user_data.
+        self._router = EventRouter(self._get_address(), self._notify_arrival)
+        # These two are by user_data.
+        self._futures: dict[int, asyncio.Future[None]] = {}
+        self._arrivals = weakref.WeakValueDictionary[int, asyncio.Event]()
         self._is_closed = False
-        self._loop.add_reader(_native.get_event_descriptor(self._address), self._deliver_events)
+        self._loop.add_reader(_native.get_event_descriptor(self._get_address()),
+                              self._deliver_events)
 
-    def _create_future(self, session: AsyncSession) -> asyncio.Future[Event]:
-        if self._is_closed:
-            raise UnavailableError("the client was closed")
+    def _wait_for_arrival(self, user_data: int) -> asyncio.Future[None]:
         if asyncio.get_running_loop() is not self._loop:
-            raise RuntimeError("the AsyncClient was opened on another event loop")
-        future: asyncio.Future[Event] = self._loop.create_future()
-        self._calls[id(future)] = session, future
+            raise RuntimeError("the request was submitted, but its reply must be awaited on the "
+                               "event loop on which the AsyncClient was opened")
+        future = self._futures[user_data] = self._loop.create_future()
+        if self._is_closed:
+            self._deliver_events()
         return future
 
+    def _notify_arrival(self, user_data: int) -> None:
+        if future := self._futures.get(user_data):
+            if not future.done() and not self._loop.is_closed():
+                future.set_result(None)
+            del self._futures[user_data]
+        elif arrival := self._arrivals.get(user_data):
+            arrival.set()
+
     def _deliver_events(self) -> None:
-        while address := _native.take_event(self._address, 0):
-            event = consume_event(address)
-            if event.kind == _native.EVENT_NOTIFICATIONS:
-                if arrival := self._arrivals.get(event.user_data):
-                    arrival.set()
-                continue
-            if event.kind != _native.EVENT_REPLY:
-                self._loop.call_soon(self._report_outcome, event)
-                continue
-            session, future = self._calls.pop(event.user_data)
-            if future.cancelled():
-                session._discard_reply(event)
-            else:
-                future.set_result(event)
+        try:
+            self._router.route_all_events()
+            while self._router.outcomes:
+                try:
+                    self._report_outcome(self._router.outcomes.popleft())
+                except Exception as error:
+                    self._loop.call_exception_handler(
+                        {"message": "a client callback raised an exception", "exception": error})
+        except BaseException:
+            if not self._loop.is_closed():
+                self._loop.call_soon(self._deliver_events)  # The descriptor may not be readable.
+            raise

@@ -101,27 +101,24 @@ def _read_results(event_address: int, address: int, count: int) -> list[Operatio
         in enumerate(_read_array(_native.RESULT_LAYOUT, address, count))]
 
 
-def consume_event(address: int) -> Event:
-    """Copy and free the TandemkvEvent at address."""
-    try:
-        (kind, code, used_fast_path, is_repeat, session_id, request_number, user_data, message,
-         message_size, results, result_count, failed_operation_index, lost_address, lost_count,
-         interrupted_by
-         ) = _native.EVENT_LAYOUT.unpack_from(_view_memory(address))
-        lost_writes = (c_uint64 * lost_count).from_address(lost_address)[:] if lost_count else ()
-        if code == 0 and kind != _native.EVENT_WARNING:
-            reply = Reply(request_number, _read_results(address, results, result_count),
-                          used_fast_path, is_repeat)
-            return Event(kind, session_id, user_data, lost_writes, reply)
-        error = ERROR_CLASSES.get(code, TandemKVError)(
-            _view_memory(message)[:message_size].decode(errors="replace"))
-        error.request_number = request_number
-        error.is_repeat = is_repeat
-        error.interrupted_by = interrupted_by
-        if isinstance(error, ConditionFailedError):
-            error.failed_operation_index = failed_operation_index
-        elif isinstance(error, RolledBackError):
-            error.lost_writes = lost_writes
-        return Event(kind, session_id, user_data, lost_writes, error)
-    finally:
-        _native.free_event(address)
+def read_event(address: int) -> Event:
+    """Copy the TandemkvEvent at address."""
+    (kind, code, used_fast_path, is_repeat, session_id, request_number, user_data, message,
+     message_size, results, result_count, failed_operation_index, lost_address, lost_count,
+     interrupted_by
+     ) = _native.EVENT_LAYOUT.unpack_from(_view_memory(address))
+    lost_writes = (c_uint64 * lost_count).from_address(lost_address)[:] if lost_count else ()
+    if code == 0 and kind != _native.EVENT_WARNING:
+        reply = Reply(request_number, _read_results(address, results, result_count),
+                      used_fast_path, is_repeat)
+        return Event(kind, session_id, user_data, lost_writes, reply)
+    error = ERROR_CLASSES.get(code, TandemKVError)(
+        _view_memory(message)[:message_size].decode(errors="replace"))
+    error.request_number = request_number
+    error.is_repeat = is_repeat
+    error.interrupted_by = interrupted_by
+    if isinstance(error, ConditionFailedError):
+        error.failed_operation_index = failed_operation_index
+    elif isinstance(error, RolledBackError):
+        error.lost_writes = lost_writes
+    return Event(kind, session_id, user_data, lost_writes, error)

@@ -144,6 +144,11 @@ class Request:
             (kind, key, len(key), field, len(field), value, len(value), integer, skip_count))
         return self
 
+    def add_operations(self, other: "Request") -> Self:
+        """Add the operations of other, but none of its options."""
+        self._operations += other._operations
+        return self
+
     def require_exists(self, key: Name, field: Name) -> Self:
         return self.add_operation(OperationKind.REQUIRE_EXISTS, key, field)
 
@@ -168,6 +173,9 @@ class Request:
     def set_field(self, key: Name, field: Name, value: Value) -> Self:
         return self.add_operation(OperationKind.SET, key, field, value)
 
+    def set_integer(self, key: Name, field: Name, value: int) -> Self:
+        return self.set_field(key, field, check_range("value", value, -2**63))
+
     def delete_field(self, key: Name, field: Name) -> Self:
         return self.add_operation(OperationKind.DELETE_FIELD, key, field)
 
@@ -181,6 +189,8 @@ class Request:
         return self.add_operation(OperationKind.DELETE_RECORD, key)
 
     def set_expiry(self, key: Name, seconds: float) -> Self:
+        if seconds is None:  # A time to live has no default, and 0 would delete the record.
+            raise TypeError("seconds is None; expected a positive number, or call clear_expiry")
         return self.add_operation(
             OperationKind.EXPIRE_AFTER, key, integer=convert_timeout("seconds", seconds))
 

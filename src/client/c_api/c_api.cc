@@ -1,4 +1,7 @@
+#include <pthread.h>
+
 #include <cerrno>
+#include <cstdlib>
 #include <cstring>
 #include <memory>
 #include <mutex>
@@ -9,6 +12,7 @@
 #include "client/c_api/event_queue.h"
 #include "client/c_api/notification_queue.h"
 #include "common/check.h"
+#include "common/rate_limited_log.h"
 #include "tandemkv/client.h"
 #include "tandemkv/tandemkv.h"
 #include "wire/collection_arguments.h"
@@ -37,10 +41,33 @@ struct TandemkvSession {
 namespace tandemkv {
 namespace {
 
-thread_local Status last_error;
+// One string per thread. Unlike a thread_local std::string, it is still usable in an exit handler.
+class ThreadText {
+ public:
+  ThreadText() {
+    CHECK_INVARIANT(::pthread_key_create(&key_, std::free) == 0, "cannot create a pthread key");
+  }
 
-std::nullptr_t record_error(Status status) {
-  last_error = std::move(status);
+  [[nodiscard]] const char* get_text() const {
+    const void* const text = ::pthread_getspecific(key_);
+    return text != nullptr ? static_cast<const char*>(text) : "";
+  }
+  void set_text(const std::string& text) const {
+    std::free(::pthread_getspecific(key_));
+    ::pthread_setspecific(key_, ::strdup(text.c_str()));
+  }
+
+ private:
+  pthread_key_t key_{};
+};
+
+thread_local ErrorCode last_error_code = ErrorCode::Ok;
+const ThreadText last_error_message;
+const ThreadText metrics_text;
+
+std::nullptr_t record_error(const Status& status) {
+  last_error_code = status.code;
+  last_error_message.set_text(status.message);
   return nullptr;
 }
 
@@ -115,10 +142,6 @@ std::size_t copy_output(std::string_view bytes, char* buffer, std::size_t capaci
   return bytes.size() <= capacity ? bytes.copy(buffer, capacity) : bytes.size();
 }
 
-Reply convert_token(const Result<std::string>& token) {
-  return token.is_ok() ? Reply{.results = {{.value = *token}}} : Reply{token.get_status()};
-}
-
 // The queue outlives the callback: a client answers every request before it is freed.
 auto make_reply_callback(const TandemkvSession& session, std::uint64_t user_data) {
   return [events = session.events.get(), weak_session = std::weak_ptr(session.session),
@@ -153,9 +176,9 @@ TandemkvEvent* make_reply_event(const TandemkvSession& session, Reply reply) {
 
 using namespace tandemkv;
 
-uint8_t tandemkv_get_last_error_code() { return static_cast<uint8_t>(last_error.code); }
+uint8_t tandemkv_get_last_error_code() { return static_cast<uint8_t>(last_error_code); }
 
-const char* tandemkv_get_last_error_message() { return last_error.message.c_str(); }
+const char* tandemkv_get_last_error_message() { return last_error_message.get_text(); }
 
 TandemkvClient* tandemkv_open_client(const char* config, const TandemkvOptions* options) {
   return tandemkv_open_extended_client(config, options, nullptr);
@@ -184,13 +207,26 @@ void tandemkv_close_client(TandemkvClient* client) {
   client->events->close_queue();
 }
 
-void tandemkv_free_client(TandemkvClient* client) { delete client; }
+void tandemkv_free_client(TandemkvClient* client) {
+  if (client == nullptr) {
+    return;
+  }
+  tandemkv_close_client(client);
+  while (const std::unique_ptr<OwnedEvent> event = client->events->take_event(std::nullopt, 0)) {
+    if (event->kind == TANDEMKV_EVENT_WARNING) {
+      print_warning(to_view(event->message));
+    } else if (event->kind == TANDEMKV_EVENT_LOST_WRITES) {
+      print_warning(fmt::format("a failover has lost {} causal writes of session {}",
+                                event->lost_write_count, event->session_id));
+    }
+  }
+  delete client;
+}
 
 const char* tandemkv_format_metrics(TandemkvClient* client) {
-  thread_local std::string text;
   const std::lock_guard lock(client->mutex);
-  text = client->client ? client->client->format_metrics() : "";
-  return text.c_str();
+  metrics_text.set_text(client->client ? client->client->format_metrics() : "");
+  return metrics_text.get_text();
 }
 
 TandemkvEvent* tandemkv_take_event(TandemkvClient* client, int64_t timeout_ms) {
@@ -288,7 +324,7 @@ TandemkvEvent* tandemkv_flush_writes(TandemkvSession* session) {
 }
 
 TandemkvEvent* tandemkv_export_token(TandemkvSession* session) {
-  return make_reply_event(*session, convert_token(session->session->export_token()));
+  return make_reply_event(*session, session->session->execute_export_request());
 }
 
 TandemkvSubscription* tandemkv_subscribe_key(TandemkvClient* client, const char* key,

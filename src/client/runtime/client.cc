@@ -133,11 +133,13 @@ Reply Session::flush_writes() {
   });
 }
 
-Result<std::string> Session::export_token() {
-  return get_token(run_blocking_call(*runtime_, id_, [&](ReplyCallback callback) {
+Result<std::string> Session::export_token() { return get_token(execute_export_request()); }
+
+Reply Session::execute_export_request() {
+  return run_blocking_call(*runtime_, id_, [&](ReplyCallback callback) {
     runtime_->submit_request(id_, last_request_number_, std::nullopt,
                              add_token(runtime_.get(), std::move(callback)), Delivery::Deferred);
-  }));
+  });
 }
 
 Client::Client(std::shared_ptr<ClientRuntime> runtime) : runtime_(std::move(runtime)) {}
@@ -147,14 +149,18 @@ Result<Client> Client::open_cluster(const std::filesystem::path& config, ClientO
     return status;
   }
   try {
+    const auto warning_handler = std::make_shared<WarningHandler>(get_warning_handler(options));
     Result<LocatedCluster> cluster =
         locate_cluster(config, {.credentials_directory = options.credentials_directory,
                                 .timeout = options.default_timeout,
-                                .warning_handler = get_warning_handler(options)});
+                                .warning_handler = [warning_handler](std::string_view message) {
+                                  (*warning_handler)(message);
+                                }});
     if (!cluster.is_ok()) {
       return cluster.get_status();
     }
     auto host = std::make_shared<ClientHost>(std::move(*cluster));
+    *warning_handler = std::bind_front(&ClientHost::report_warning, host.get());
     return Client(std::make_shared<ClientRuntime>(std::move(host), std::move(options)));
   } catch (const std::system_error& error) {
     return make_error(ErrorCode::IoError, "cannot start the client: {}", error.what());
@@ -199,7 +205,15 @@ Result<Session> Client::import_session(std::string_view token) {
   return session;
 }
 
-void Client::poll_events(std::chrono::microseconds timeout) { runtime_->poll_events(timeout); }
+void Client::poll_events(std::chrono::microseconds timeout) {
+  // The callback of a sibling may destroy this Client.
+  const std::shared_ptr<ClientRuntime> runtime = runtime_;
+  runtime->poll_events(timeout);
+  if (const std::exception_ptr exception =
+          std::exchange(runtime->get_host()->callback_exception, nullptr)) {
+    std::rethrow_exception(exception);
+  }
+}
 
 std::string Client::format_metrics() const { return runtime_->format_metrics(); }
 

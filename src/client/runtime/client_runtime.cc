@@ -5,7 +5,9 @@
 
 #include <algorithm>
 #include <future>
+#include <system_error>
 
+#include "client/client_context.h"
 #include "common/check.h"
 #include "runtime/random_seed.h"
 
@@ -28,6 +30,7 @@ constexpr Duration max_frame_duration = std::chrono::milliseconds(100);
 thread_local const ClientHost* running_host = nullptr;
 // This thread is running the callback of a request that failed because its client is closed.
 thread_local bool is_failing_request = false;
+thread_local bool is_reporting_exception = false;
 
 // Sets variable to value until the result is destroyed.
 template <typename Value>
@@ -36,24 +39,98 @@ template <typename Value>
       [&variable, previous = std::exchange(variable, value)] { variable = previous; });
 }
 
+// The event loop on which a client with siblings waits for its causal writes at the close. The
+// shared loop would run the callbacks of other clients inside this one's destructor, or may be
+// running it.
+struct ClosingLoop {
+  ClosingLoop(const ClientHost& host, ClientCore& core) : transport(loop, host.security) {
+    core.close_client_ids();
+    core.replace_transport(transport);
+    loop.add_work_hook([this, &host, &core] {
+      host.loop.update_time();  // It is the core's clock.
+      const Instant time = core.run_pending_work();
+      return time == Instant::max() ? time : loop.get_time() + (time - host.loop.get_time());
+    });
+  }
+
+  EventLoop loop;
+  TcpTransport transport;
+};
+
 }  // namespace
 
 ClientHost::ClientHost(LocatedCluster cluster)
     : config(cluster.config),
       placement(cluster.make_placement()),
-      credentials(cluster.security.credentials),
+      security(std::move(cluster.security)),
       loop(config.settings.poll_duration),
-      transport(loop, std::move(cluster.security)) {
+      transport(loop, security) {
   loop.add_work_hook([this] { return core_timers.run_due_timers(loop.get_time()); });
+}
+
+void ClientHost::report_warning(std::string_view message) const {
+  if (warning_handlers.empty()) {
+    print_warning(message);
+  } else {
+    (*warning_handlers.front())(message);
+  }
+}
+
+template <typename... Arguments>
+std::function<void(Arguments...)> ClientRuntime::guard_callback(
+    std::function<void(Arguments...)> callback) {
+  if (has_io_thread_ || !callback) {
+    return callback;
+  }
+  return [this, callback = std::move(callback)](Arguments... arguments) {
+    const auto scope = override_value(running_callback_count_, running_callback_count_ + 1);
+    try {
+      callback(std::forward<Arguments>(arguments)...);
+    } catch (...) {
+      if (!host_->callback_exception) {
+        host_->callback_exception = std::current_exception();
+      } else {
+        report_exception(std::current_exception());
+      }
+    }
+  };
+}
+
+ClientOptions ClientRuntime::guard_callbacks(ClientOptions options) {
+  options.on_lost_writes = guard_callback(std::move(options.on_lost_writes));
+  options.on_resolved = guard_callback(std::move(options.on_resolved));
+  options.on_warning = warning_handler_;
+  return options;
+}
+
+void ClientRuntime::report_exception(const std::exception_ptr& exception) {
+  std::string message = "a callback threw an exception";
+  try {
+    std::rethrow_exception(exception);
+  } catch (const std::exception& error) {
+    message += fmt::format(": {}", error.what());
+  } catch (...) {
+    message += " that is no std::exception";
+  }
+  // on_warning itself may be the callback that throws.
+  if (is_reporting_exception) {
+    print_warning(message);
+  } else {
+    const auto scope = override_value(is_reporting_exception, true);
+    warning_handler_(message);
+  }
 }
 
 ClientRuntime::ClientRuntime(std::shared_ptr<ClientHost> host, ClientOptions options)
     : host_(std::move(host)),
       has_io_thread_(options.use_io_thread),
       callback_delivery_(options.defers_delivery ? Delivery::Deferred : Delivery::AtCallback),
-      core_(std::make_unique<ClientCore>(host_->config, host_->placement, std::move(options),
-                                         host_->loop, host_->transport, make_random_seed())) {
+      warning_handler_(guard_callback(get_warning_handler(options))),
+      core_(std::make_unique<ClientCore>(host_->config, host_->placement,
+                                         guard_callbacks(std::move(options)), host_->loop,
+                                         host_->transport, make_random_seed())) {
   host_->cores.push_back(core_.get());
+  host_->warning_handlers.push_back(&warning_handler_);
   core_timer_.callback = [this] { schedule_core(core_->run_pending_work()); };
   core_->set_wake_handler([this](Instant time) {
     schedule_core(time);
@@ -152,7 +229,7 @@ RequestNumber ClientRuntime::submit_request(SessionId session, RequestNumber& la
     });
     return number;
   }
-  post_command({session, number, std::move(request), std::move(callback), delivery,
+  post_command({session, number, std::move(request), guard_callback(std::move(callback)), delivery,
                 !is_blocking && open_session_count_ >= min_independent_session_count});
   return number;
 }
@@ -201,7 +278,7 @@ SubscriptionId ClientRuntime::subscribe_key(std::string key, NotificationCallbac
   // Only a callback can subscribe while its Client is being destroyed.
   if (const std::unique_lock lock = lock_state(); !is_closed_) {
     run_on_loop([this, id, key = std::move(key), callback = std::move(callback)]() mutable {
-      core_->subscribe_key(id, std::move(key), std::move(callback));
+      core_->subscribe_key(id, std::move(key), guard_callback(std::move(callback)));
     });
   }
   return id;
@@ -218,8 +295,8 @@ std::string ClientRuntime::format_metrics() {
   const auto task = std::make_shared<std::packaged_task<std::string()>>([this] {
     MetricList list;
     core_->add_metrics(list);
-    if (host_->credentials) {
-      host_->credentials->add_metrics(list);
+    if (host_->security.credentials) {
+      host_->security.credentials->add_metrics(list);
     }
     return list.get_text();
   });
@@ -237,6 +314,7 @@ void ClientRuntime::poll_events(Duration timeout) {
   CHECK_INVARIANT(!has_io_thread_, "poll_events requires use_io_thread=false");
   CHECK_INVARIANT(running_host != host_.get(), "poll_events was called from a callback");
   const auto scope = override_value(running_host, host_.get());
+  host_->has_close_timed_out = false;
   EventLoop& loop = host_->loop;
   loop.update_time();
   const Duration absence = loop.get_time() - std::min(host_->poll_return_time, loop.get_time());
@@ -262,7 +340,8 @@ void ClientRuntime::poll_events(Duration timeout) {
 }
 
 void ClientRuntime::close_client() {
-  CHECK_INVARIANT(running_host != host_.get(), "a Client was destroyed in one of its callbacks");
+  CHECK_INVARIANT(has_io_thread_ ? running_host != host_.get() : running_callback_count_ == 0,
+                  "a Client was destroyed in one of its callbacks");
   std::unique_lock lock = lock_state();
   is_closed_ = true;
   if (has_io_thread_) {
@@ -279,19 +358,35 @@ void ClientRuntime::close_core() {
   const auto failure_scope = override_value(is_failing_request, true);
   core_->fail_unanswered_requests();
   host_->loop.update_time();
-  const Instant deadline = host_->loop.get_time() + close_timeout;
+  // So that the closes of many siblings during an outage wait only once.
+  const Instant deadline =
+      host_->loop.get_time() + (host_->has_close_timed_out ? Duration::zero() : close_timeout);
+  std::optional<ClosingLoop> closing_loop;
   core_->resolve_causal_writes([&] {
-    // A shared loop would run the callbacks of other clients inside this one's destructor.
-    if (host_.use_count() > 1 || host_->loop.get_time() >= deadline) {
+    if (host_->loop.get_time() >= deadline) {
+      host_->has_close_timed_out = true;
       return false;
     }
-    host_->loop.run_iteration(deadline - host_->loop.get_time());
+    if (!closing_loop && host_->cores.size() > 1) {
+      try {
+        closing_loop.emplace(*host_, *core_);
+      } catch (const std::system_error& error) {
+        warning_handler_(error.what());
+        return false;
+      }
+    }
+    (closing_loop ? closing_loop->loop : host_->loop)
+        .run_iteration(deadline - host_->loop.get_time());
     return true;
   });
   core_->close_client_ids();
   core_timer_.unlink();
   std::erase(host_->cores, core_.get());
   core_.reset();
+  if (host_->cores.empty() && host_->callback_exception) {
+    report_exception(host_->callback_exception);  // No poll_events will throw it.
+  }
+  std::erase(host_->warning_handlers, &warning_handler_);
 }
 
 }  // namespace tandemkv

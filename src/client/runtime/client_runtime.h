@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <exception>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -22,15 +23,21 @@ namespace tandemkv {
 struct ClientHost {
   explicit ClientHost(LocatedCluster cluster);
 
+  // Passes message to the on_warning of the oldest open client.
+  void report_warning(std::string_view message) const;
+
   const ClusterConfig config;
   const std::vector<std::vector<NodeId>> placement;
-  const std::shared_ptr<Credentials> credentials;  // Null without TLS.
-  TimerQueue core_timers;                          // One timer per ClientCore that has work.
+  const Security security;
+  TimerQueue core_timers;  // One timer per ClientCore that has work.
   EventLoop loop;
   TcpTransport transport;
   Instant poll_return_time = Instant::max();
   Instant frame_end_time;  // Until then, the program is expected to stay away from poll_events.
   std::vector<const ClientCore*> cores;
+  std::vector<const WarningHandler*> warning_handlers;  // Of the open clients.
+  std::exception_ptr callback_exception;                // For Client::poll_events to throw.
+  bool has_close_timed_out = false;                     // Since the last poll_events.
 };
 
 // Runs one ClientCore on a host, from an I/O thread or from poll_events.
@@ -78,6 +85,13 @@ class ClientRuntime {
     std::function<void()> task;
   };
 
+  // Without an I/O thread, the result counts as a running callback and throws nothing. An exception
+  // would unwind through the event loop and the core, and leave their work half done.
+  template <typename... Arguments>
+  std::function<void(Arguments...)> guard_callback(std::function<void(Arguments...)> callback);
+  ClientOptions guard_callbacks(ClientOptions options);
+  void report_exception(const std::exception_ptr& exception);
+
   // These two run their argument on the loop's thread, in the order of the calls. The caller holds
   // lock_state().
   void post_command(Command&& command);
@@ -93,6 +107,8 @@ class ClientRuntime {
   const std::shared_ptr<ClientHost> host_;
   const bool has_io_thread_;
   const Delivery callback_delivery_;
+  int running_callback_count_ = 0;  // Without an I/O thread.
+  const WarningHandler warning_handler_;
   std::unique_ptr<ClientCore> core_;  // Used only on the loop's thread.
   QueuedTimer core_timer_;
   std::atomic<SessionId> last_session_id_ = 0;

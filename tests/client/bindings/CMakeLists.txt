@@ -1,4 +1,4 @@
-foreach(name payment scores trade)
+foreach(name exit_handler payment scores trade)
   add_executable(c_${name} ${name}.c)
   set_target_properties(c_${name} PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)

@@ -1,6 +1,8 @@
 """No request that is submitted before the delivery of a loss takes effect."""
 
 import asyncio
+import gc
+import itertools
 import os
 import pathlib
 import select
@@ -13,11 +15,17 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import tandemkv
 from tandemkv import AsyncClient, Client, Request, RolledBackError, _native
-from tandemkv.reply import consume_event
+from tandemkv.reply import read_event
 
 STEP = Request("causal").set_field("player", "step", 1)
 ZONE_STEP = Request("causal").set_field("zone", "step", 2)
 REWARD = Request().set_field("player", "reward", "sword")
+
+
+def consume_event(address):
+    event = read_event(address)
+    _native.free_event(address)
+    return event
 
 
 def read_player(cluster):
@@ -89,7 +97,8 @@ def test_asyncio_fails_every_task_that_was_created_before_the_error(lossy_cluste
         while not tasks[0].done():
             tasks.append(asyncio.create_task(session.execute_request(REWARD)))
             await asyncio.sleep(0)
-        errors = await asyncio.gather(*tasks, unstarted_coroutine, return_exceptions=True)
+        errors = await asyncio.gather(tasks[0], unstarted_coroutine, *tasks[1:],
+                                      return_exceptions=True)
         assert {(type(error), error.interrupted_by) for error in errors} == {(RolledBackError, 2)}
         assert [error.lost_writes for error in errors if error.lost_writes] == [[1]]
         assert [error.request_number for error in errors] == list(range(2, len(errors) + 2))
@@ -107,6 +116,61 @@ def test_asyncio_reports_loss_whose_coroutine_was_cancelled(lossy_cluster):
         assert (error.value.lost_writes, error.value.interrupted_by) == ([1], 3)
 
     run_after_lost_step(lossy_cluster, cancel_first_call)
+
+
+@pytest.mark.parametrize("cancel_coroutine", [
+    lambda coroutine: None, lambda coroutine: asyncio.create_task(coroutine).cancel()])
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_asyncio_reports_loss_whose_coroutine_never_started(lossy_cluster, cancel_coroutine):
+    async def cancel_first_call(session):
+        cancel_coroutine(session.flush_writes())
+        await asyncio.sleep(0)
+        with pytest.raises(RolledBackError) as error:
+            await session.execute_request(REWARD)
+        assert (error.value.lost_writes, error.value.interrupted_by) == ([1], 3)
+
+    run_after_lost_step(lossy_cluster, cancel_first_call)
+
+
+def test_loss_is_reported_once_wherever_a_signal_handler_raises(lossy_cluster):
+    def flush_with_interrupt(session, point_index):
+        """Raises at that one of the points at which CPython runs signal handlers, if it exists."""
+        point_indexes = itertools.count()
+
+        def raise_at_point(frame, event, argument):
+            if event in ("call", "c_return") and next(point_indexes) == point_index:
+                raise KeyboardInterrupt
+
+        sys.setprofile(raise_at_point)
+        try:
+            session.flush_writes()
+        finally:
+            sys.setprofile(None)
+
+    with Client(lossy_cluster.config_path, default_timeout=20) as client:
+        sessions = [client.open_session() for _ in range(200)]
+        for session in sessions:
+            session.execute_request(STEP)
+        lossy_cluster.restart_node(1)
+        with pytest.raises(RolledBackError):
+            sessions.pop().flush_writes()
+        interrupt_count = 0
+        gc.disable()  # An exception in a finalizer would be ignored.
+        try:
+            for point_index, session in enumerate(sessions):
+                with pytest.raises(RolledBackError) as error:
+                    try:
+                        flush_with_interrupt(session, point_index)
+                    except KeyboardInterrupt:
+                        interrupt_count += 1
+                        session.execute_request(REWARD)
+                assert error.value.lost_writes == [1], point_index
+                assert error.value.interrupted_by == error.value.request_number
+                session.flush_writes()
+        finally:
+            gc.enable()
+        assert 10 < interrupt_count < len(sessions)
+    assert read_player(lossy_cluster) == {}
 
 
 def test_keyboard_interrupt_ends_blocking_call_and_next_call_reports_loss(lossy_cluster):

@@ -2,6 +2,7 @@ import asyncio
 import os
 import pathlib
 import queue
+import re
 import signal
 import subprocess
 import sys
@@ -37,6 +38,16 @@ def test_returns_every_kind_of_result(client):
     assert results[6].is_skipped
 
 
+def test_request_has_every_documented_builder_function(client):
+    page = (pathlib.Path(__file__).parents[3] / "docs" / "client-api.md").read_text()
+    rows = page[page.index("| Builder function"):].split("\n\n")[0].splitlines()
+    names = [name for row in rows for name in re.findall(r"`(\w+)`", row.split("|")[1])]
+    assert names and [name for name in names if not hasattr(Request, name)] == []
+    reply = client.open_session().execute_request(
+        Request().set_integer("builder", "x", -7).add_operations(Request().get_record("builder")))
+    assert reply.results[1].fields == {b"x": b"-7"}
+
+
 def test_false_condition_raises_with_its_index(client):
     with pytest.raises(tandemkv.ConditionFailedError) as error:
         client.open_session().execute_request(
@@ -58,6 +69,7 @@ def test_false_condition_names_key_field_and_value(client):
     (lambda: Request().increment_field("key", "field", 1.5), TypeError, "float"),
     (lambda: Request().set_field("key", "field", None), TypeError, "value has type NoneType"),
     (lambda: Request().set_field("", "field", 1), ValueError, "key has 0 bytes"),
+    (lambda: Request().set_expiry("key", None), TypeError, "seconds is None"),
     (Request, ValueError, "no operation"),
 ])
 def test_invalid_request_names_the_cause(client, build_request, error_class, message):
@@ -127,6 +139,24 @@ def test_concurrent_asyncio_purchases_never_overspend(config_path, client):
     assert reply.results[0].get_integer() == 0
 
 
+def test_asyncio_requests_run_in_the_order_of_their_calls(config_path):
+    async def append_elements():
+        def make_append(element):
+            return Request("causal").append_element("order", "log", element, 10)
+
+        async with AsyncClient(config_path, default_timeout=20) as client:
+            session = client.open_session()
+            first_task = asyncio.create_task(session.execute_request(request := make_append("a")))
+            request.delete_record("order")
+            asyncio.create_task(session.execute_request(make_append("b"))).cancel()
+            last_reply = await session.execute_request(make_append("c").get_field("order", "log"))
+            return (await first_task).request_number, last_reply
+
+    first_number, last_reply = asyncio.run(append_elements())
+    assert (first_number, last_reply.request_number) == (1, 3)
+    assert last_reply.results[1].elements == [b"a", b"b", b"c"]
+
+
 def test_asyncio_close_answers_waiting_and_cancelled_requests(lossy_cluster):
     async def close_during_requests():
         async with AsyncClient(lossy_cluster.config_path, default_timeout=1000) as client:
@@ -152,6 +182,16 @@ def test_wheel_installs_without_index_and_runs(config_path, tmp_path):
               "print(session.execute_request(request).results[0].get_integer())")
     assert subprocess.check_output([sys.executable, "-c", script, config_path],
                                    env={"PYTHONPATH": str(tmp_path)}, text=True) == "7\n"
+
+
+def test_wheel_build_needs_no_make(tmp_path):
+    (tmp_path / "cmake").write_text('#!/bin/sh\necho "$@"; exit 1\n')
+    (tmp_path / "cmake").chmod(0o755)
+    result = subprocess.run(
+        [sys.executable, "-B", "-c", "import build_backend; build_backend.build_library()"],
+        cwd=pathlib.Path(tandemkv.__file__).parents[1], env={"PATH": str(tmp_path)},
+        capture_output=True, text=True, check=False)
+    assert " -G Ninja " in result.stdout
 
 
 @pytest.mark.parametrize("batch_interval", [0, 0.0001, 0.001])

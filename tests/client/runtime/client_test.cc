@@ -6,6 +6,7 @@
 #include <atomic>
 #include <csignal>
 #include <future>
+#include <stdexcept>
 #include <thread>
 
 #include "common/config_file.h"
@@ -128,6 +129,111 @@ TEST(PolledClientTest, CompletesMoreThanOneRequestOfASessionPerFrame) {
   }
   EXPECT_LT(frame_count, request_count);
   EXPECT_EQ(read_integer(session, "player", "x"), request_count - 1);
+}
+
+TEST(PolledClientTest, ContinuesAfterCallbacksThrow) {
+  const TestCluster cluster({.node_count = 1});
+  std::vector<std::string> warnings;
+  Client client =
+      cluster.open_client({.use_io_thread = false, .on_warning = [&](std::string_view line) {
+                             warnings.emplace_back(line);
+                           }});
+  for (const char* message : {"first", "second"}) {
+    client.open_session().submit_request(
+        Request(), [message](const Reply& /*reply*/) { throw std::out_of_range(message); });
+  }
+  std::optional<Reply> reply;
+  client.open_session().submit_request(Request(), [&](const Reply& result) { reply = result; });
+  EXPECT_THAT([&] { client.poll_events(0us); },
+              testing::ThrowsMessage<std::out_of_range>(HasSubstr("first")));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("second")));
+  ASSERT_TRUE(reply.has_value());
+
+  // A blocking call must return its own reply.
+  Session session = client.open_session();
+  session.submit_request(Request().increment_field("key", "count", 1),
+                         [](const Reply& /*reply*/) { throw std::out_of_range("third"); });
+  EXPECT_EQ(read_integer(session, "key", "count"), 1);
+  EXPECT_THROW(client.poll_events(0us), std::out_of_range);
+}
+
+TEST(PolledClientTest, AnsweredRequestIsNotPending) {
+  const TestCluster cluster({.node_count = 1});
+  Client client = cluster.open_client({.use_io_thread = false, .max_pending_request_count = 1});
+  Session session = client.open_session();
+  const Request request = Request().increment_field("key", "count", 1);
+  std::optional<Reply> reply;
+  session.submit_request(request, [&](const Reply& /*reply*/) {
+    session.submit_request(request, [&](const Reply& result) { reply = result; });
+  });
+  while (!reply) {
+    client.poll_events(1s);
+  }
+  EXPECT_THAT(*reply, HasCode(ErrorCode::Ok));
+}
+
+// The node commits a causal write only on request.
+class SiblingCloseTest : public testing::Test {
+ protected:
+  SiblingCloseTest() {
+    EXPECT_THAT(session.execute_request(Request(Causal).set_integer("player", "step", 1)),
+                HasCode(ErrorCode::Ok));
+  }
+
+  void restart_node() {
+    cluster.kill_all_nodes();
+    cluster.start_all_nodes();
+  }
+
+  void expect_committed_write() {
+    restart_node();
+    EXPECT_EQ(cluster.run_command({"get", "player", "step"}).output, "1\n");
+    EXPECT_THAT(warnings, ElementsAre());
+  }
+
+  TestCluster cluster{{.node_count = 1, .adjust_config = [](ClusterConfig& config) {
+                         config.settings.batch_window = 1h;
+                       }}};
+  std::vector<std::string> warnings;
+  std::vector<RequestNumber> lost_writes;
+  std::optional<Client> client = cluster.open_client({.use_io_thread = false});
+  std::optional<Client> sibling = std::move(*client->open_sibling(
+      {.use_io_thread = false,
+       .default_timeout = 20s,
+       .on_lost_writes = [this](SessionId /*id*/, const auto& numbers) { lost_writes = numbers; },
+       .on_warning = [this](std::string_view line) { warnings.emplace_back(line); }}));
+  Session session = sibling->open_session();
+};
+
+TEST_F(SiblingCloseTest, CommitsCausalWritesWithoutCallbacksOfOtherClients) {
+  bool has_reply = false;
+  client->open_session().submit_flush([&](const Reply& /*reply*/) { has_reply = true; });
+  sibling.reset();
+  EXPECT_FALSE(has_reply);
+  client.reset();
+  expect_committed_write();
+}
+
+TEST_F(SiblingCloseTest, CommitsCausalWritesAfterCloseOfOtherClient) {
+  const Session other_session = client->open_session();
+  client.reset();
+  sibling.reset();
+  expect_committed_write();
+}
+
+TEST_F(SiblingCloseTest, CommitsCausalWritesInCallbackOfOtherClient) {
+  client->open_session().submit_request(Request(Causal).get_record("player"),
+                                        [&](const Reply& /*reply*/) { sibling.reset(); });
+  while (sibling) {
+    sibling->poll_events(1s);
+  }
+  expect_committed_write();
+}
+
+TEST_F(SiblingCloseTest, ReportsLostWrite) {
+  restart_node();
+  sibling.reset();
+  EXPECT_THAT(lost_writes, ElementsAre(1));
 }
 
 // The parameter is use_io_thread. The node commits a causal write only on request.
