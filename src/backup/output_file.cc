@@ -15,7 +15,7 @@ Status check_path_unused(const std::filesystem::path& path) {
                       quote_bytes(path.native()));
   }
   std::error_code ignored_error;  // The creation reports it.
-  return std::filesystem::exists(path, ignored_error)
+  return std::filesystem::exists(std::filesystem::symlink_status(path, ignored_error))
              ? make_error(ErrorCode::InvalidArgument, "{} already exists", path.string())
              : Status();
 }
@@ -45,7 +45,7 @@ Status OutputFile::finish_file() {
     return {};
   }
   const Status status = check_path_unused(file_.get_path());
-  return status.is_ok() ? file_.publish_file() : status;
+  return status.is_ok() ? file_.publish_file(/*can_replace=*/false) : status;
 }
 
 }  // namespace tandemkv

@@ -59,6 +59,8 @@ Status RecordFormatter::add_operation(const Operation& operation) {
     items += std::isinf(score) ? fmt::format(R"(,"{}"])", score) : fmt::format(",{}]", score);
   } else if (operation.kind == OperationKind::ExpireAt) {
     record_.deadline_ms = operation.integer;
+  } else if (operation.kind == OperationKind::DeleteField) {
+    record_ = {};  // It has only a deadline, which no line can hold.
   } else {
     return make_error(ErrorCode::InvalidArgument, "an operation of kind={} recreates no record",
                       operation.kind);

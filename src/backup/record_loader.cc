@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "backup/load_fence.h"
 #include "backup/tool_requests.h"
 #include "common/config.h"
 #include "wire/idempotency_record.h"
+#include "wire/key_scan.h"
 #include "wire/operations.h"
 
 namespace tandemkv {
@@ -16,8 +18,8 @@ using enum OperationKind;
 // A request of this size delays its node's other requests by less than a millisecond.
 constexpr std::size_t batch_bytes = 128 * kibibyte;
 constexpr std::size_t max_queued_bytes = 4 * mebibyte;
-// The next operation of a record still fits its request.
-constexpr std::size_t max_record_bytes = max_request_bytes - max_value_bytes - 64 * kibibyte;
+// Exceeds the encoding of an operation without its strings, plus the fence's condition.
+constexpr std::size_t max_overhead_bytes = 128;
 
 // A request cannot delete more than max_deleted_cell_count cells of records that it uses again.
 // After any other error, a deletion by itself would leave its record without the new contents.
@@ -44,6 +46,9 @@ std::vector<Request> split_request(const Request& request) {
 
 }  // namespace
 
+RecordLoader::RecordLoader(Client& client)
+    : client_(client), fence_keys_(make_fence_keys(client.get_shard_count())) {}
+
 RecordLoader::~RecordLoader() {
   status_.code = ErrorCode::Unavailable;
   while (in_flight_count_ > 0) {
@@ -52,15 +57,17 @@ RecordLoader::~RecordLoader() {
 }
 
 Status RecordLoader::add_operation(const Operation& operation) {
-  if (operation.kind == DeleteRecord || record_.operation_count == max_operation_count ||
-      record_.get_size() > max_record_bytes) {
+  // The fence takes one operation of each request.
+  if (operation.kind == DeleteRecord || record_.operation_count == max_operation_count - 1 ||
+      record_.get_size() + operation.key.size() + operation.field.size() + operation.value.size() >
+          max_request_bytes - max_overhead_bytes) {
     finish_record();
     record_shard_ = &get_shard(operation.key);
   }
   record_.request.add_operation(operation);
   ++record_.operation_count;
   if (operation.kind == ExpireAt) {
-    convert_version_1_record(operation);
+    convert_version_1_record(operation, applied_marker);
   }
   return status_;
 }
@@ -71,6 +78,33 @@ Status RecordLoader::finish_records() {
     queue_batch(shard);
   }
   wait_for_replies(0);
+  return status_;
+}
+
+Status RecordLoader::raise_fences(std::string_view key_prefix, bool is_whole_key) {
+  const std::uint32_t shard_count = client_.get_shard_count();
+  const std::optional<ShardId> only_shard = is_whole_key
+                                                ? get_key_shard(key_prefix, shard_count)
+                                                : find_prefix_shard(key_prefix, shard_count);
+  for (std::uint32_t number = 0; number < shard_count; ++number) {
+    if (ShardId{number} == only_shard.value_or(ShardId{number})) {
+      // Any request raises the fence first.
+      append_operations({{GetSize, fence_keys_[number], fence_field}});
+    }
+  }
+  return finish_records();
+}
+
+Status RecordLoader::invalidate_outcome(std::string_view record_key, std::int64_t deadline_ms) {
+  if (is_idempotency_record(record_key)) {
+    // A record that has expired must not be created again, without a deadline.
+    append_operations(
+        {{.kind = RequireExists, .key = record_key, .field = outcome_field, .skip_count = 1},
+         {Set, record_key, outcome_field, replaced_marker}});
+  } else {
+    convert_version_1_record({.kind = ExpireAt, .key = record_key, .integer = deadline_ms},
+                             replaced_marker);
+  }
   return status_;
 }
 
@@ -85,11 +119,12 @@ RecordLoader::Shard& RecordLoader::get_shard(std::string_view key) {
   const auto item = shards_.find(number);
   return item != shards_.end()
              ? item->second
-             : shards_.emplace(number, Shard{client_.open_session()}).first->second;
+             : shards_.emplace(number, Shard{client_.open_session(), fence_keys_[number]})
+                   .first->second;
 }
 
 void RecordLoader::append_operations(Shard& shard, const Batch& operations) {
-  if (shard.batch.operation_count + operations.operation_count > max_unpaced_operation_count ||
+  if (shard.batch.operation_count + operations.operation_count >= max_unpaced_operation_count ||
       shard.batch.get_size() + operations.get_size() > batch_bytes) {
     queue_batch(shard);
   }
@@ -98,6 +133,14 @@ void RecordLoader::append_operations(Shard& shard, const Batch& operations) {
   if (shard.batch.get_size() > batch_bytes) {
     queue_batch(shard);
   }
+}
+
+void RecordLoader::append_operations(std::initializer_list<Operation> operations) {
+  Batch batch{.operation_count = operations.size()};
+  for (const Operation& operation : operations) {
+    batch.request.add_operation(operation);
+  }
+  append_operations(get_shard(operations.begin()->key), batch);
 }
 
 void RecordLoader::queue_batch(Shard& shard) {
@@ -115,18 +158,34 @@ void RecordLoader::send_request(Shard& shard) {
   shard.retry_time.reset();
   if (status_.is_ok() && !shard.requests.empty()) {
     ++in_flight_count_;
+    Request request;
+    if (shard.command_count) {
+      request.add_operation(make_fence_condition(shard.fence_key, *shard.command_count));
+      request.add_operations(shard.requests.front());
+    } else {
+      request.increment_field(shard.fence_key, fence_field, shard.has_raised_fence ? 0 : 1);
+    }
+    request.set_timeout(tool_request_timeout).permit_reserved_keys();
     shard.session.submit_request(
-        shard.requests.front().set_timeout(tool_request_timeout).permit_reserved_keys(),
-        [this, &shard](const Reply& reply) { handle_reply(shard, reply.status); });
+        std::move(request), [this, &shard](const Reply& reply) { handle_reply(shard, reply); });
   }
 }
 
-void RecordLoader::handle_reply(Shard& shard, const Status& status) {
+void RecordLoader::handle_reply(Shard& shard, const Reply& reply) {
+  const Status& status = reply.status;
   --in_flight_count_;
   const Time now = std::chrono::steady_clock::now();
   shard.failure_time = shard.failure_time.value_or(now);
   if (is_refusal(status.code) && now < *shard.failure_time + tool_request_timeout) {
     shard.retry_time = now + retry_interval;
+    return;
+  }
+  const bool is_fenced = status.code == ErrorCode::ConditionFailed;
+  if (is_fenced || (status.is_ok() && !shard.command_count)) {
+    shard.command_count = is_fenced ? std::nullopt : reply.results[0].get_integer();
+    shard.has_raised_fence = true;
+    shard.failure_time.reset();
+    send_request(shard);
     return;
   }
   const std::vector<Request> replacements = exceeds_deletion_limit(status)
@@ -159,24 +218,19 @@ void RecordLoader::wait_for_replies(std::size_t max_remaining_bytes) {
 // The name of a version 1 idempotency record depends on the shard count, so no request may find it
 // here. Its deadline therefore also claims the key in today's format. Several records can have the
 // same key: the first claim stays, with the latest deadline.
-void RecordLoader::convert_version_1_record(const Operation& deadline) {
+void RecordLoader::convert_version_1_record(const Operation& deadline, std::string_view marker) {
   const std::optional<std::string_view> idempotency_key = parse_version_1_record_key(deadline.key);
   if (!idempotency_key) {
     return;
   }
   const std::string key = make_idempotency_record_key(*idempotency_key);
   const Operation set_deadline{.kind = ExpireAt, .key = key, .integer = deadline.integer};
-  Batch claim;
-  for (const Operation& operation : std::initializer_list<Operation>{
-           {.kind = RequireNoPrefix, .key = key, .skip_count = 2},
-           {Set, key, outcome_field, applied_marker},
-           set_deadline,
-           {.kind = RequireExpiryAtMost, .key = key, .integer = deadline.integer, .skip_count = 1},
-           set_deadline}) {
-    claim.request.add_operation(operation);
-    ++claim.operation_count;
-  }
-  append_operations(get_shard(key), claim);
+  append_operations(
+      {{.kind = RequireNoPrefix, .key = key, .skip_count = 2},
+       {Set, key, outcome_field, marker},
+       set_deadline,
+       {.kind = RequireExpiryAtMost, .key = key, .integer = deadline.integer, .skip_count = 1},
+       set_deadline});
 }
 
 }  // namespace tandemkv

@@ -4,6 +4,8 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "backup/record_stream.h"
 #include "tandemkv/client.h"
@@ -12,10 +14,11 @@ namespace tandemkv {
 
 // Replaces records in a cluster with batches of strong writes, in their order within each shard.
 // A record that fits one request is replaced atomically. It repeats requests that were refused.
+// No request takes effect after that of a later loader; see load_fence.h.
 class RecordLoader final : public RecordSink {
  public:
   // client must have no I/O thread.
-  explicit RecordLoader(Client& client) : client_(client) {}
+  explicit RecordLoader(Client& client);
   RecordLoader(const RecordLoader&) = delete;
   RecordLoader& operator=(const RecordLoader&) = delete;
   // Waits for the requests that were sent, and sends no others.
@@ -23,6 +26,12 @@ class RecordLoader final : public RecordSink {
 
   Status add_operation(const Operation& operation) override;
   Status finish_records() override;
+  // Afterward no request of an ended command changes the keys with key_prefix, or if is_whole_key,
+  // that key. A command calls this before it reads what it will replace.
+  Status raise_fences(std::string_view key_prefix, bool is_whole_key = false);
+  // Marks the idempotency key of record_key as one whose effects may have been replaced.
+  // deadline_ms is needed only for a version 1 record.
+  Status invalidate_outcome(std::string_view record_key, std::int64_t deadline_ms = 0);
 
  private:
   using Time = std::chrono::steady_clock::time_point;
@@ -35,6 +44,9 @@ class RecordLoader final : public RecordSink {
   };
   struct Shard {
     Session session;
+    std::string_view fence_key;
+    bool has_raised_fence = false;
+    std::optional<std::int64_t> command_count;  // Of the fence. Empty until it has been read.
     Batch batch;
     std::deque<Request> requests;    // The first is in flight, or awaits retry_time.
     std::optional<Time> retry_time;  // These two are for the first request.
@@ -45,13 +57,15 @@ class RecordLoader final : public RecordSink {
   Shard& get_shard(std::string_view key);
   // Adds all of operations to one request.
   void append_operations(Shard& shard, const Batch& operations);
+  void append_operations(std::initializer_list<Operation> operations);  // Of one key.
   void queue_batch(Shard& shard);
   void send_request(Shard& shard);
-  void handle_reply(Shard& shard, const Status& status);
+  void handle_reply(Shard& shard, const Reply& reply);
   void wait_for_replies(std::size_t max_remaining_bytes);
-  void convert_version_1_record(const Operation& deadline);
+  void convert_version_1_record(const Operation& deadline, std::string_view marker);
 
   Client& client_;
+  const std::vector<std::string> fence_keys_;
   std::map<std::uint32_t, Shard> shards_;
   Batch record_;  // The operations of the current record that no shard has yet.
   Shard* record_shard_ = nullptr;

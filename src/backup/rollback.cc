@@ -1,7 +1,9 @@
 #include "backup/rollback.h"
 
 #include <algorithm>
+#include <set>
 
+#include "backup/load_fence.h"
 #include "backup/record_loader.h"
 #include "backup/tool_requests.h"
 #include "common/check.h"
@@ -73,6 +75,8 @@ RecordSummary summarize_operations(const Request& record) {
       summary[format_name(operation.field)].add_item(FieldType::SortedSet,
                                                      operation.value.substr(sortable_number_bytes),
                                                      decode_score(operation.value));
+    } else if (operation.kind == OperationKind::DeleteField) {
+      summary.erase(format_name(operation.field));
     } else if (operation.kind == OperationKind::ExpireAt) {
       summary[deadline_name].text = std::to_string(operation.integer);
       if (std::chrono::milliseconds(operation.integer) <=
@@ -228,13 +232,35 @@ bool Rollback::fits_one_request() const {
   });
 }
 
-Result<bool> Rollback::apply_changes() {
-  if (fits_one_request()) {
+Status Rollback::execute_transaction() {
+  const std::vector<std::string> all_fence_keys = make_fence_keys(client_.get_shard_count());
+  std::set<std::string_view> fence_keys;
+  for (const auto& [key, record] : records_) {
+    fence_keys.insert(all_fence_keys[client_.get_shard(key)]);
+  }
+  Status status;
+  do {
     Request transaction;
+    for (const std::string_view fence_key : fence_keys) {
+      const Reply reply =
+          execute_with_retries(session_, Request().get_field(fence_key, fence_field));
+      if (!reply.is_ok()) {
+        return reply.status;
+      }
+      transaction.add_operation(
+          make_fence_condition(fence_key, reply.results[0].get_integer().value_or(0)));
+    }
     for (const auto& [key, record] : records_) {
       transaction.add_operations(record);
     }
-    const Status status = execute_with_retries(session_, transaction.permit_reserved_keys()).status;
+    status = execute_with_retries(session_, transaction.permit_reserved_keys()).status;
+  } while (status.code == ErrorCode::ConditionFailed);
+  return status;
+}
+
+Result<bool> Rollback::apply_changes() {
+  if (fits_one_request()) {
+    const Status status = execute_transaction();
     // One request cannot replace a record that has grown very large.
     if (status.code != ErrorCode::InvalidArgument) {
       return status.is_ok() ? Result(true) : status;

@@ -28,10 +28,12 @@ class Rollback {
   Result<std::size_t> describe_changes(const std::function<void(std::string_view)>& print_line);
   [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
   // Returns true if one transaction sufficed. Otherwise it works as RecordLoader does.
+  // Precondition: RecordLoader::raise_fences has preceded select_records.
   Result<bool> apply_changes();
 
  private:
   [[nodiscard]] bool fits_one_request() const;
+  Status execute_transaction();
   Status select_keys(BackupReader& backup, const std::string& key_prefix, bool is_whole_key);
   void add_operation(const Operation& operation);
 

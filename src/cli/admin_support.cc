@@ -30,7 +30,7 @@ CLI::App& add_admin_command(CLI::App& parent, const std::string& name,
 void ProgressPrinter::operator()(std::string_view line) {
   const auto time = std::chrono::steady_clock::now();
   if (time >= next_time_ && line != last_line_) {
-    fmt::print(stderr, "{}\n", line);
+    print_diagnostic("{}\n", line);
     last_line_ = line;
     next_time_ = time + std::chrono::seconds(1);
   }

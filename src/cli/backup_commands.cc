@@ -60,9 +60,10 @@ Status run_backup(AdminClient& admin, const ConnectionOptions& connection,
                    .cluster_id = cut->map.cluster_id,
                    .strong_only_fields = config.strong_only_fields}});
   if (summary.is_ok()) {
-    fmt::print(options.output_path == standard_stream_path ? stderr : stdout, "Saved {}{}.\n",
-               describe_backup(*summary),
-               part.count > 1 ? fmt::format(" in part {} of {}", part.number, part.count) : "");
+    const std::string line = fmt::format(
+        "Saved {}{}.\n", describe_backup(*summary),
+        part.count > 1 ? fmt::format(" in part {} of {}", part.number, part.count) : "");
+    std::fputs(line.c_str(), options.output_path == standard_stream_path ? stderr : stdout);
   }
   return summary.get_status();
 }

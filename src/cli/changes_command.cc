@@ -207,10 +207,10 @@ Status run_changes(AdminClient& admin, const ChangesArguments& arguments) {
   Status status = run_feed(admin, *map, feed, arguments.follows_log, print_cursor);
   print_cursor();
   if (gap_count > 0) {
-    fmt::print(stderr,
-               "tandemkv: the output has {} gaps, for entries that no reachable replica retains; "
-               "see history_retention and history_bytes\n",
-               gap_count);
+    print_diagnostic(
+        "tandemkv: the output has {} gaps, for entries that no reachable replica retains; "
+        "see history_retention and history_bytes\n",
+        gap_count);
     if (status.is_ok() && (arguments.since || arguments.cursor)) {
       throw CLI::RuntimeError(gap_exit_status);
     }

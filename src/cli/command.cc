@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <utility>
 #include <vector>
 
 #include "cluster/discovery/cluster_locator.h"
 #include "common/files.h"
+#include "common/keys.h"
 
 namespace tandemkv {
 namespace {
@@ -15,6 +17,32 @@ namespace {
 std::vector<CommandFamily::AddCommands>& get_families() {
   static std::vector<CommandFamily::AddCommands> families;
   return families;
+}
+
+// Returns an error message, or an empty string.
+std::string normalize_integer(std::string& text, bool is_signed) {
+  const std::size_t start = is_signed && text.starts_with('-') ? 1 : 0;
+  if (text.size() == start || text.find_first_not_of("0123456789", start) != std::string::npos) {
+    return fmt::format("expected a decimal integer{}, not {}", is_signed ? "" : " without a sign",
+                       quote_bytes(text));
+  }
+  text.erase(start, std::min(text.find_first_not_of('0', start), text.size() - 1) - start);
+  return "";
+}
+
+// CLI11 reads an integer with a leading zero as octal.
+void require_decimal_integers(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (const bool is_signed = type.starts_with("INT");
+        is_signed || type.starts_with("UINT") || type.starts_with("ENUM")) {
+      option->transform(CLI::Validator(
+          [is_signed](std::string& text) { return normalize_integer(text, is_signed); }, ""));
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) {
+    require_decimal_integers(*subcommand);
+  }
 }
 
 }  // namespace
@@ -25,6 +53,7 @@ void CommandFamily::add_all_commands(CLI::App& program) {
   for (const AddCommands add_commands : get_families()) {
     add_commands(program);
   }
+  require_decimal_integers(program);
 }
 
 void set_action(CLI::App& command, std::function<Status()> action) {
@@ -34,7 +63,7 @@ void set_action(CLI::App& command, std::function<Status()> action) {
       status = make_file_error("the command succeeded, but cannot write to", "standard output");
     }
     if (!status.is_ok()) {
-      fmt::print(stderr, "tandemkv: {}: {}\n", get_error_name(status.code), status.message);
+      print_diagnostic("tandemkv: {}: {}\n", get_error_name(status.code), status.message);
       throw CLI::RuntimeError(1);
     }
   });

@@ -10,9 +10,13 @@
 //   }
 //   const CommandFamily example_family(add_example_commands);
 
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
+#include <cstdio>
 #include <filesystem>
 #include <functional>
+#include <utility>
 
 #include "tandemkv/status.h"
 
@@ -25,6 +29,12 @@ class CommandFamily {
   explicit CommandFamily(AddCommands add_commands);
   static void add_all_commands(CLI::App& program);
 };
+
+// Prints to the standard error stream. Unlike fmt::print, it ignores a failure to write.
+template <typename... Arguments>
+void print_diagnostic(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  std::fputs(fmt::format(format, std::forward<Arguments>(arguments)...).c_str(), stderr);
+}
 
 // Runs action after parsing. If it or its output fails, prints the cause and exits with status 1.
 void set_action(CLI::App& command, std::function<Status()> action);

@@ -212,8 +212,7 @@ std::string format_result(OperationKind kind, const OperationResult& result) {
   }
   const bool has_cursor = result.value && (kind == GetRange || kind == GetFieldRange);
   if (has_cursor) {
-    fmt::print(stderr, "tandemkv: more follows; add {} to the range\n",
-               format_cursor(*result.value));
+    print_diagnostic("tandemkv: more follows; add {} to the range\n", format_cursor(*result.value));
   } else if (result.value && kind != PopRange) {
     return *result.value + '\n';
   }
@@ -245,7 +244,7 @@ void print_results(const DataArguments& arguments, const Request& request, const
                          kind == OperationKind::GetMember || kind == OperationKind::GetRank ||
                          kind == OperationKind::GetExpiry || kind == OperationKind::GetTimeToLive);
     if (is_absent && operations.size() == 1) {
-      fmt::print(stderr, "tandemkv: no such value\n");
+      print_diagnostic("tandemkv: no such value\n");
       throw CLI::RuntimeError(absent_value_exit_status);
     }
     output += is_absent ? "\n" : text;
@@ -276,7 +275,7 @@ Status run_operations(const DataArguments& arguments) {
   Session session = client->open_session();
   const Reply reply = session.execute_request(request);
   if (reply.is_repeat) {
-    fmt::print(stderr, "tandemkv: this is a repeat; the outcome is that of the first request\n");
+    print_diagnostic("tandemkv: this is a repeat; the outcome is that of the first request\n");
   }
   if (!reply.is_ok()) {
     return reply.status;

@@ -43,7 +43,7 @@ Status export_records(RecordSource& source, std::int64_t time_ms, const ExportOp
       copy_records(source, options.key_prefix, options.job_count, make_sink, ProgressPrinter())
           .get_status();
   if (status = status.is_ok() ? output.finish_file() : status; status.is_ok()) {
-    fmt::print(stderr, "Exported {} records.\n", record_count);
+    print_diagnostic("Exported {} records.\n", record_count);
   }
   return status;
 }

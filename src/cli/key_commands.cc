@@ -42,6 +42,9 @@ Status run_deletion(const KeyOptions& options) {
     return client.get_status();
   }
   RecordLoader loader(*client);
+  if (Status status = loader.raise_fences(options.key_prefix); !status.is_ok()) {
+    return status;
+  }
   ProgressPrinter report_progress;
   std::uint64_t key_count = 0;
   const auto delete_record = [&](const std::string& key) {

@@ -1,4 +1,5 @@
-#include <fmt/format.h>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <exception>
 
@@ -6,7 +7,22 @@
 #include "net/socket.h"
 #include "server/version.h"
 
+namespace {
+
+// A file or socket would otherwise take the number of a closed standard stream, and get its text.
+// The access mode makes each use of such a stream fail as before.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(descriptor, F_GETFD) < 0) {
+      ::open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+    }
+  }
+}
+
+}  // namespace
+
 int main(int argument_count, char** arguments) try {
+  reserve_standard_descriptors();
   tandemkv::raise_descriptor_limit();
   CLI::App program("TandemKV: a replicated key-value store with causal and strong requests",
                    "tandemkv");
@@ -16,6 +32,6 @@ int main(int argument_count, char** arguments) try {
   CLI11_PARSE(program, argument_count, arguments);
   return 0;
 } catch (const std::exception& error) {
-  fmt::print(stderr, "tandemkv: {}\n", error.what());
+  tandemkv::print_diagnostic("tandemkv: {}\n", error.what());
   return 1;
 }

@@ -108,6 +108,50 @@ Status restore_strong_only_fields(AdminClient& admin, const BackupSummary& summa
   return set_stored_settings(admin, changes).get_status();
 }
 
+// A repeat must neither report the success of effects that the restore replaces, nor apply those
+// again that it keeps. Loading then restores the outcomes that are in the backup.
+Status invalidate_outcomes(Client& client, const BackupReader& backup) {
+  RecordLoader loader(client);
+  Session session = client.open_session();
+  Status status;
+  const auto invalidate_outcome = [&](const std::string& key) {
+    // The command that restores another part may already have loaded its keys.
+    if (!backup.has_shard(get_key_shard(key, backup.get_shard_count()))) {
+      return true;
+    }
+    if (is_idempotency_record(key)) {
+      status = loader.invalidate_outcome(key);
+    } else if (const Reply reply = execute_with_retries(session, Request().get_expiry(key));
+               !reply.is_ok()) {
+      status = reply.status;
+    } else if (const std::optional<std::int64_t> deadline_ms = reply.results[0].get_integer()) {
+      status = loader.invalidate_outcome(key, *deadline_ms);
+    }
+    return status.is_ok();
+  };
+  for (const std::string_view key_prefix : {idempotency_record_prefix, version_1_prefix}) {
+    const Status scan_status =
+        scan_keys(client, {.key_prefix = std::string(key_prefix)},
+                  [&](const auto& keys) { return std::ranges::all_of(keys, invalidate_outcome); });
+    if (!status.is_ok() || !scan_status.is_ok()) {
+      return status.is_ok() ? scan_status : status;
+    }
+  }
+  return loader.finish_records();
+}
+
+Status raise_fences(Client& client, const RestoreOptions& options) {
+  RecordLoader loader(client);
+  Status status = options.has_selection() ? Status() : loader.raise_fences("");
+  for (const auto* names : {&options.selection.keys, &options.selection.key_prefixes}) {
+    for (const std::string& name : *names) {
+      status =
+          status.is_ok() ? loader.raise_fences(name, names == &options.selection.keys) : status;
+    }
+  }
+  return status;
+}
+
 Status restore_selection(Client& client, BackupReader& backup, const RestoreOptions& options) {
   Rollback rollback(client);
   if (Status status = rollback.select_records(backup, options.selection); !status.is_ok()) {
@@ -166,6 +210,7 @@ Status restore_all_records(AdminClient& admin, Client& client, const ConnectionO
   status = status.is_ok() ? backup.verify_blocks(options.job_count, ProgressPrinter()) : status;
   if (!options.is_dry_run) {
     status = status.is_ok() ? restore_strong_only_fields(admin, backup.get_summary()) : status;
+    status = status.is_ok() && options.can_overwrite ? invalidate_outcomes(client, backup) : status;
     status = status.is_ok() ? load_backup(connection, backup, options.job_count) : status;
   }
   if (status.is_ok()) {
@@ -192,6 +237,10 @@ Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
   Result<Client> client = open_tool_client(connection);
   if (!client.is_ok()) {
     return client.get_status();
+  }
+  if (Status status = options.is_dry_run ? Status() : raise_fences(*client, options);
+      !status.is_ok()) {
+    return status;
   }
   return options.has_selection()
              ? restore_selection(*client, *backup, options)

@@ -22,7 +22,6 @@ void add_server_command(CLI::App& program) {
   add_connection_options(*command, arguments->connection);
   require_config_file(*command);
   command->add_option("--node-id", server.node_id, "The node's id in the configuration")
-      ->type_name("N")
       ->required();
   command->add_option("--data-directory", server.data_directory, "Created if it is missing")
       ->type_name("DIR")
@@ -36,8 +35,7 @@ void add_server_command(CLI::App& program) {
       ->add_option("--listen-address", server.listen_address,
                    "Address to bind (default: the node's address in the configuration)")
       ->type_name("HOST:PORT");
-  command->add_option("--loop-core", server.loop_core, "Pin the event loop to this core")
-      ->type_name("N");
+  command->add_option("--loop-core", server.loop_core, "Pin the event loop to this core");
   set_action(*command, [arguments] {
     ignore_nonfatal_signals();
     start_background_logging();

@@ -54,10 +54,10 @@ Status check_reserved_operations(Operations operations, bool permits_reserved_ke
       return make_error(ErrorCode::InvalidArgument, "operation {}: kind={} is internal", index,
                         operation.kind);
     }
-    if (is_idempotency_record(operation.key) && operation.is_mutation() && !permits_reserved_keys) {
-      return make_error(ErrorCode::InvalidArgument,
-                        "operation {}: key {} is read-only, since the prefix {} is reserved", index,
-                        quote_bytes(operation.key), quote_bytes(idempotency_record_prefix));
+    if (operation.is_mutation() && !permits_reserved_keys) {
+      if (const Status status = check_key_writable(operation.key); !status.is_ok()) {
+        return make_error(status.code, "operation {}: {}", index, status.message);
+      }
     }
   }
   return {};
@@ -74,6 +74,10 @@ bool decode_stored_outcome(const RequestPlan& plan, std::string_view result, Rep
     reply.status = {ErrorCode::Duplicate,
                     "a request with this idempotency key was already applied, and its results are "
                     "not stored"};
+    return true;
+  }
+  if (item.value == replaced_marker) {
+    reply.status = {ErrorCode::Indeterminate, std::string(replaced_effects_message)};
     return true;
   }
   Decoder decoder(item.value);

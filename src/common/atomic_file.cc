@@ -52,13 +52,16 @@ Status AtomicFile::write_bytes(std::string_view bytes) {
              : make_file_error("cannot write", path_);
 }
 
-// Unlike rename, linkat replaces no file.
-bool AtomicFile::link_file() {
+// Unlike rename, linkat replaces no file. The lock on a named file excludes other writers.
+bool AtomicFile::link_file(bool can_replace) {
   const std::string partial_path = get_partial_path();
   if (!has_partial_path_) {
     const std::string source = fmt::format("/proc/self/fd/{}", ::fileno(file_.get()));
     if (::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path_.c_str(), AT_SYMLINK_FOLLOW) == 0) {
       return true;
+    }
+    if (!can_replace) {
+      return false;
     }
     ::unlink(partial_path.c_str());
     if (::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, partial_path.c_str(), AT_SYMLINK_FOLLOW) !=
@@ -70,13 +73,13 @@ bool AtomicFile::link_file() {
   return !has_partial_path_;
 }
 
-Status AtomicFile::publish_file() {
+Status AtomicFile::publish_file(bool can_replace) {
   const std::unique_ptr<DIR, int (*)(DIR*)> directory(::opendir(get_directory(path_).c_str()),
                                                       ::closedir);
   // The second sync is for the link count, which belongs to the file and was 0 with O_TMPFILE.
   const auto sync_file = [&] { return ::fsync(::fileno(file_.get())) == 0; };
-  return directory && std::fflush(file_.get()) == 0 && sync_file() && link_file() && sync_file() &&
-                 ::fsync(::dirfd(directory.get())) == 0
+  return directory && std::fflush(file_.get()) == 0 && sync_file() && link_file(can_replace) &&
+                 sync_file() && ::fsync(::dirfd(directory.get())) == 0
              ? Status()
              : make_file_error("cannot write", path_);
 }

@@ -19,12 +19,13 @@ class AtomicFile {
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   Status create_file(unsigned permissions);
   Status write_bytes(std::string_view bytes);
-  // Makes the file durable under its path, in place of any other.
-  Status publish_file();
+  // Makes the file durable under its path. Unless can_replace, it fails if another AtomicFile has
+  // taken that path meanwhile.
+  Status publish_file(bool can_replace = true);
 
  private:
   [[nodiscard]] std::string get_partial_path() const { return path_.native() + ".partial"; }
-  [[nodiscard]] bool link_file();
+  [[nodiscard]] bool link_file(bool can_replace);
 
   const std::filesystem::path path_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, std::fclose};

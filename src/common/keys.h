@@ -16,9 +16,13 @@ inline constexpr std::string_view obsolete_record_prefix = "tandemkv:gateway:v1:
 // See shard/result_record.h. No request may name a key with this prefix.
 inline constexpr std::string_view result_record_prefix = "\xFF\xFFtandemkv:result:";
 
+// See backup/load_fence.h.
+inline constexpr std::string_view fence_record_prefix = "\xFF\xFFtandemkv:fence:";
+
 // Scans, backups and exports omit such a record.
 inline bool is_internal_record(std::string_view key) {
-  return key.starts_with(obsolete_record_prefix) || key.starts_with(result_record_prefix);
+  return key.starts_with(obsolete_record_prefix) || key.starts_with(result_record_prefix) ||
+         key.starts_with(fence_record_prefix);
 }
 
 // Stable across releases and machines.

@@ -35,6 +35,12 @@ void push_element(OperationContext& context) {
     }
     number = decode_sequence_number(list->get_tree().get_key()) - 1;
   }
+  // A backup recreates the list with SetNextSequenceNumber, which accepts no other numbers.
+  if (number < -max_assigned_sequence_number || number >= max_assigned_sequence_number) {
+    return context.fail_field(fmt::format("would get sequence_number={}; expected {} to {}", number,
+                                          -max_assigned_sequence_number,
+                                          max_assigned_sequence_number - 1));
+  }
   const std::string key = encode_sequence_number(number);
   if (!list->insert_item(key, bytes_value_tag, operation.value)) {
     return;

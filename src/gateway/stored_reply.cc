@@ -36,6 +36,9 @@ Task<std::optional<std::string>> find_stored_reply(ProcedureContext& context, co
     if (!reply.results[0].value) {
       continue;
     }
+    if (reply.results[0].value == replaced_marker) {
+      throw RequestFailure{{ErrorCode::Indeterminate, std::string(replaced_effects_message)}};
+    }
     const bool is_applied = was_applied(*reply.results[0].value);
     if (!reply.results[1].value) {
       throw CommandError{

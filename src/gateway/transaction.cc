@@ -202,9 +202,8 @@ void Transaction::add_writes(const Plan& plan, Results results) {
     if (!has_idempotency_key_ && !context.environment.accepts_plain_writes) {
       throw CommandError{std::string(missing_key_error), /*is_final=*/false};
     }
-    if (is_idempotency_record(operation.key)) {
-      throw CommandError{fmt::format("ERR key {} is read-only, since its prefix is reserved",
-                                     quote_bytes(operation.key))};
+    if (const Status status = check_key_writable(operation.key); !status.is_ok()) {
+      throw CommandError{"ERR " + status.message};
     }
     Access& access = accesses_[std::string(operation.key)];
     access.writes.add_operation(operation);

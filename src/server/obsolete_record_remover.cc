@@ -62,6 +62,7 @@ void ObsoleteRecordRemover::delete_records(ShardId shard, std::string_view pairs
     keys.insert(get_record_key(pair.key));
   }
   Request request(Consistency::Strong);
+  request.permit_reserved_keys();
   for (const std::string& key : keys) {
     request.delete_record(key);
   }

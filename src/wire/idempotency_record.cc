@@ -2,15 +2,22 @@
 
 #include <fmt/format.h>
 
+#include "common/check.h"
 #include "common/keys.h"
 
 namespace tandemkv {
 namespace {
 
-constexpr std::string_view version_1_prefix = "idempotency:v1:";
 constexpr std::size_t hash_digit_count = 16;
 
 }  // namespace
+
+Status check_key_writable(std::string_view key) {
+  return is_idempotency_record(key) || is_internal_record(key)
+             ? make_error(ErrorCode::InvalidArgument,
+                          "key {} is read-only, since its prefix is reserved", quote_bytes(key))
+             : Status();
+}
 
 std::string make_idempotency_record_key(std::string_view idempotency_key) {
   return std::string(idempotency_record_prefix).append(idempotency_key);

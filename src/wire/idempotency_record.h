@@ -15,10 +15,17 @@ namespace tandemkv {
 
 // It has no brace, so a {tag} in the idempotency key selects the record's shard.
 inline constexpr std::string_view idempotency_record_prefix = "idempotency:v2:";
-// Holds applied_marker, or the request's fingerprint followed by one PartOutcome per shard.
+// Holds a marker, or the request's fingerprint followed by one PartOutcome per shard.
 inline constexpr std::string_view outcome_field = "outcome";
 // The key's request was applied, but this record does not have its results.
 inline constexpr std::string_view applied_marker = "1";
+// A restore may have replaced the effects of the key's request. Release 0.2 takes this value for a
+// malformed one, and so reports Indeterminate too.
+inline constexpr std::string_view replaced_marker = "0";
+inline constexpr std::string_view replaced_effects_message =
+    "the idempotency key was used before a restore that may have replaced its effects; the request "
+    "was not run again";
+inline constexpr std::string_view version_1_prefix = "idempotency:v1:";
 // The only field of a version 1 record, which the gateway of release 0.1 wrote: applied_marker.
 inline constexpr std::string_view version_1_field = "applied";
 
@@ -36,6 +43,9 @@ struct PartOutcome {
 inline bool is_idempotency_record(std::string_view key) {
   return key.starts_with(idempotency_record_prefix);
 }
+
+// Fails if an application may not write key, as for one that backups omit.
+Status check_key_writable(std::string_view key);
 
 std::string make_idempotency_record_key(std::string_view idempotency_key);
 

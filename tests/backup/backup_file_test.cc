@@ -6,6 +6,7 @@
 
 #include "backup/backup_reader.h"
 #include "backup/backup_writer.h"
+#include "common/atomic_file.h"
 #include "common/config.h"
 #include "common/files.h"
 #include "common/keys.h"
@@ -108,6 +109,19 @@ TEST_F(BackupFileTest, KeepsAFileThatAppearsDuringTheBackup) {
   ASSERT_TRUE(replace_file(path, "other").is_ok());
   EXPECT_THAT(writer.finish_file({}).get_status().message, HasSubstr("already exists"));
   EXPECT_EQ(*read_file(path, mebibyte), "other");
+}
+
+// The second file gets its name while the first is synced, after the check of that name.
+TEST_F(BackupFileTest, ReplacesNoFileThatAppearsDuringTheSync) {
+  AtomicFile first(path);
+  ASSERT_TRUE(first.create_file(0600).is_ok());
+  if (std::filesystem::exists(path.native() + ".partial")) {
+    GTEST_SKIP() << "the file system lacks O_TMPFILE";
+  }
+  write_records(1, "newer");
+  const std::uintmax_t file_bytes = std::filesystem::file_size(path);
+  EXPECT_THAT(first.publish_file(/*can_replace=*/false).message, HasSubstr("exists"));
+  EXPECT_EQ(std::filesystem::file_size(path), file_bytes);
 }
 
 }  // namespace

@@ -174,3 +174,109 @@ def test_deletion_by_prefix_leaves_other_keys(target):
     assert sorted(keys) == sorted(b"test:%d" % index for index in range(2500))
     assert get_output(target, "delete-prefix", "test:") == b"Deleted 2500 records.\n"
     assert get_output(target, "scan", "--consistency=causal") == b"test\n"
+
+
+def make_transfer(idempotency_key):
+    return (Request().increment_field("player:1", "coins", -30)
+            .increment_field("player:2", "coins", 30).increment_field("ledger", "count", 1)
+            .set_idempotency_key(idempotency_key))
+
+
+@pytest.mark.parametrize("part_count", [1, 2])
+def test_repeat_of_a_request_that_overwrite_has_replaced_is_indeterminate(target, tmp_path,
+                                                                          part_count):
+    saved_keys = [f"saved:{index}" for index in range(8)]
+    later_keys = [f"later:{index}" for index in range(8)]
+    first_results = [execute_request(target, make_transfer(key)) for key in saved_keys]
+    paths = [tmp_path / f"part-{index}" for index in range(part_count)]
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        list(pool.map(lambda index: get_output(target, "backup", paths[index], "--name=a",
+                                               f"--part={index + 1}/{part_count}"),
+                      range(part_count)))
+    saved_lines = export_lines(target)
+    for key in later_keys:
+        execute_request(target, make_transfer(key))
+    for path in paths:
+        get_output(target, "restore", "--overwrite", "--partial", path)
+
+    assert [execute_request(target, make_transfer(key)) for key in saved_keys] == first_results
+    for key in later_keys:
+        with pytest.raises(tandemkv.IndeterminateError, match="before a restore"):
+            execute_request(target, make_transfer(key))
+    assert export_lines(target) == saved_lines
+    assert [b"expires_at_ms" in line
+            for line in export_lines(target, "--prefix=idempotency:v2:")] == [True] * 16
+
+
+def test_backup_keeps_the_deadline_of_a_record_without_fields(target, tmp_path):
+    execute_request(target, Request().set_field("cart", "sword", 1).set_expiry("cart", 3600))
+    execute_request(target, Request().delete_field("cart", "sword"))
+    saved_record = read_records(target, ["cart"])
+    assert saved_record[1].value
+    get_output(target, "backup", tmp_path / "backup")
+    assert export_lines(target) == export_lines(target, "--backup", tmp_path / "backup") == []
+    for option in ("--overwrite", "--key=cart"):
+        execute_request(target, Request().delete_record("cart"))
+        get_output(target, "restore", option, tmp_path / "backup")
+        assert read_records(target, ["cart"]) == saved_record
+
+
+@pytest.mark.parametrize("key", [b"tandemkv:gateway:v1:a", b"\xff\xfftandemkv:fence:{0}"])
+def test_key_that_backups_omit_cannot_be_written(source, key):
+    with pytest.raises(tandemkv.InvalidArgumentError, match="is reserved"):
+        execute_request(source, Request().set_field(key, "coins", 1))
+
+
+def test_backup_replaces_no_symbolic_link(source, tmp_path):
+    (tmp_path / "backup").symlink_to(tmp_path / "unmounted")
+    assert "already exists" in get_error(source, "backup", tmp_path / "backup")
+
+
+@pytest.mark.parametrize("redirection", ["2>/dev/full", "2>&-", "<&- 2>&-"])
+def test_commands_need_no_standard_error_stream(source, tmp_path, redirection):
+    def get_exit_status(*arguments):
+        return subprocess.run(["sh", "-c", f'exec "$@" {redirection}', "sh",
+                               BIN_DIRECTORY / "tandemkv", *arguments, "--config",
+                               source.config_path], check=False).returncode
+
+    assert [get_exit_status("backup", tmp_path / "backup") for _ in range(2)] == [0, 1]
+    assert get_exit_status("export", tmp_path / "lines") == 0
+    get_output(source, "verify-backup", tmp_path / "backup")
+
+
+def test_integer_arguments_are_decimal(source):
+    assert len(get_output(source, "scan", "--limit", "010").splitlines()) == 10
+    assert len(get_output(source, "scan", "--limit", "09").splitlines()) == 9
+    assert "node 10 " in get_error(source, "node", "add", "010")
+    assert "shard=10 " in get_error(source, "shard", "compare", "--shard", "010")
+    for text in ("0x10", "-1", "1e1", " 1"):
+        assert "expected a decimal integer" in get_error(source, "scan", f"--limit={text}")
+
+
+def test_import_replaces_a_record_of_15_mebibytes_in_one_request(target, tmp_path):
+    fields = {name: "x" * (5 << 20) for name in "abc"} | {"wallet": "100"}
+    (tmp_path / "lines").write_text(json.dumps({"key": "player", "fields": fields}))
+    with tandemkv.Client(target.config_path, default_timeout=30) as client, \
+            concurrent.futures.ThreadPoolExecutor() as pool:
+        session = client.open_session()
+        session.execute_request(Request().set_field("player", "wallet", 100))
+        imports = pool.submit(
+            lambda: [get_output(target, "import", tmp_path / "lines") for _ in range(3)])
+        while not imports.done():
+            reply = session.execute_request(Request().get_field("player", "wallet"))
+            assert reply.results[0].value == b"100"
+        imports.result()
+
+
+@pytest.mark.parametrize("number, push", [(2**62 - 1, Request.push_back),
+                                          (-2**62, Request.push_front)])
+def test_push_takes_no_sequence_number_that_a_backup_cannot_hold(target, tmp_path, number, push):
+    execute_request(target, push(Request().set_next_sequence_number("mail", "inbox", number),
+                                 "mail", "inbox", "first"))
+    with pytest.raises(tandemkv.InvalidArgumentError, match="sequence_number"):
+        execute_request(target, push(Request(), "mail", "inbox", "second"))
+    lines = get_output(target, "export")
+    get_output(target, "backup", tmp_path / "backup")
+    get_output(target, "restore", "--overwrite", tmp_path / "backup")
+    get_output(target, "import", input_bytes=lines)
+    assert get_output(target, "export") == lines

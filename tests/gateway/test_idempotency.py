@@ -1,3 +1,4 @@
+import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -98,3 +99,21 @@ def test_command_line_shares_keys_with_the_gateway(cluster, connection, capfd):
     assert "the idempotency key has 0 bytes" in error.value.stderr
     assert "idempotency" not in cluster.run_client_command("scan")
     assert len(cluster.run_client_command("scan", "idempotency:v2:shell").splitlines()) == 2
+
+
+def test_repeat_after_an_overwrite_is_indeterminate(make_cluster, tmp_path):
+    cluster = make_cluster("--nodes", "1", "--shards", "4")
+    key, first_key, version_1_record = VERSION_1_RECORDS[0]
+    payments = ["APPLY ID a INCREMENT payer coins 5", "APPLY ID b INCRBYFLOAT counter 1.5"]
+    cluster.run_client_command("backup", tmp_path / "backup")
+    with start_gateway(cluster) as gateway:
+        with RespConnection(gateway.port) as connection:
+            assert connection.run_pipeline(
+                *payments, f"APPLY SET {version_1_record} applied 1 PEXPIRE {version_1_record} "
+                "3600000") == [[5], b"1.5", ["OK", "OK"]]
+        cluster.run_client_command("restore", "--overwrite", tmp_path / "backup")
+        lines = sorted(cluster.run_client_command("export").splitlines())
+        for payment in (*payments, f"APPLY ID {key} INCREMENT {first_key} coins 5"):
+            with RespConnection(gateway.port) as connection:
+                assert re.match("INDETERMINATE.*before a restore", connection.run_command(payment))
+    assert sorted(cluster.run_client_command("export").splitlines()) == lines

@@ -195,6 +195,15 @@ def test_full_disks_refuse_additions_and_deletions_free_space(tmp_path):
         assert "No space left" not in read_logs(cluster)
 
 
+def test_deletion_by_prefix_runs_on_full_disks(tmp_path):
+    with run_small_cluster(tmp_path, [DISK_BYTES] * 3) as cluster:
+        assert write_records(cluster, "first", 8)
+        with keep_disks_full(cluster):
+            wait_until(lambda: write_records(cluster, "second", 1) == [])
+        cluster.run_client_command("delete-prefix", "first")
+        assert cluster.run_client_command("scan", "first") == ""
+
+
 def test_one_small_disk_stops_no_write_and_rebuilds_after_deletions(tmp_path):
     with run_small_cluster(tmp_path, [DISK_BYTES // 3, 8 * DISK_BYTES, 8 * DISK_BYTES],
                            "--set=settings.checkpoint_interval=2s") as cluster:

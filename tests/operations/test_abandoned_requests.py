@@ -1,0 +1,84 @@
+"""A request of a command that has ended arrives after a later command, and has no effect."""
+
+import contextlib
+import json
+import signal
+import subprocess
+
+import pytest
+
+from cluster_fixtures import BIN_DIRECTORY, run_cluster
+from cutting_proxy import CuttingProxy
+from operations_support import wait_until
+
+
+@pytest.fixture
+def cluster():
+    with run_cluster("--nodes=1", "--shards=1") as started:
+        yield started
+
+
+@contextlib.contextmanager
+def delay_request(cluster, trigger, *arguments, is_killed=True):
+    """Delivers the command's first request that contains trigger only after the body has run."""
+    address = json.loads(cluster.run_client_command("status", "--json"))["nodes"][0]["address"]
+    with CuttingProxy(int(address.split(":")[1])) as proxy:
+        config_path = cluster.directory / "proxy.toml"
+        config_path.write_text(
+            cluster.config_path.read_text().replace(address, f"127.0.0.1:{proxy.port}"))
+        proxy.delay_requests_from(trigger)
+        with subprocess.Popen([BIN_DIRECTORY / "tandemkv", *arguments, "--config", config_path],
+                              env=cluster.environment) as command:
+            wait_until(lambda: proxy.delayed_requests)
+            node_socket = next(iter(proxy.delayed_requests))
+            command.send_signal(signal.SIGSTOP)
+            try:
+                proxy.delay_requests_from(None)
+                if is_killed:
+                    proxy.cut_connections("rst", "open")
+                    command.kill()
+                yield
+                node_socket.sendall(proxy.delayed_requests[node_socket])
+                del proxy.delayed_requests[node_socket]
+            finally:
+                command.send_signal(signal.SIGCONT)
+            if is_killed:
+                node_socket.settimeout(60)
+                assert node_socket.recv(1), "the node has not answered the request"
+            else:
+                assert command.wait() == 0
+
+
+def make_commands(cluster, owner):
+    """Returns commands that each give the record player:1 a state which depends on owner."""
+    backup_path, lines_path = cluster.directory / f"{owner}.backup", cluster.directory / owner
+    cluster.run_client_command("set", "player:1", "owner", owner)
+    cluster.run_client_command("backup", backup_path)
+    cluster.run_client_command("export", lines_path)
+    return {"restore": ["restore", "--overwrite", backup_path], "import": ["import", lines_path],
+            "rollback": ["restore", "--key", "player:1", backup_path],
+            "deletion": ["delete-prefix", "player:"]}
+
+
+@pytest.mark.parametrize("first_name, second_name", [
+    ("restore", "restore"), ("import", "rollback"), ("rollback", "import"),
+    ("deletion", "restore"), ("import", "deletion")])
+def test_write_does_not_undo_a_later_command(cluster, first_name, second_name):
+    first, second = make_commands(cluster, "alice"), make_commands(cluster, "bob")
+    if second_name == "deletion":  # It then finds no key to delete.
+        cluster.run_client_command(*second[second_name])
+    with delay_request(cluster, b"player:1" if first_name == "deletion" else b"alice",
+                       *first[first_name]):
+        cluster.run_client_command(*second[second_name])
+        expected_lines = cluster.run_client_command("export")
+    assert cluster.run_client_command("export") == expected_lines
+    assert ("bob" in expected_lines) == (second_name != "deletion")
+
+
+@pytest.mark.parametrize("name", ["import", "rollback"])
+def test_running_command_completes_beside_a_later_one(cluster, name):
+    commands = make_commands(cluster, "alice")
+    cluster.run_client_command("set", "player:1", "owner", "bob")
+    with delay_request(cluster, b"alice", *commands[name], is_killed=False):
+        cluster.run_client_command("delete-prefix", "guild:")
+    assert cluster.run_client_command("get", "player:1", "owner") == "alice\n"
