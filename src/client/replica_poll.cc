@@ -55,6 +55,9 @@ bool WitnessPolicy::is_fast_path_possible(const ShardRoute& route, const ClientR
     return false;
   }
   for (const Operation& operation : operations_) {
+    if (get_traits(operation.kind).has_flag(OperationTraits::UsesTime)) {
+      return false;  // X5
+    }
     const auto hint = hint_deadlines_.find(hash_cell(operation));
     if (hint != hint_deadlines_.end() && context_.get_time() < hint->second) {
       COVER_BRANCH("client_skips_witnesses_for_contended_key");

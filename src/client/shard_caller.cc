@@ -151,7 +151,6 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
                              !request.waits_for_lock && call.options.uses_witnesses &&
                              witness_policy_.is_fast_path_possible(route, request);
   request.view = call.has_witness_records ? route.view : Position{};
-  request.client_time_ms = router_.get_latest_time_ms();
   links_.send_request(*route.leader, request);
   if (call.has_witness_records || request.kind == RequestKind::StrongRead) {
     call.poll.reset_poll(route.view, route.voters);

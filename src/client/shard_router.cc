@@ -69,11 +69,6 @@ std::optional<Duration> ShardRouter::get_cluster_time() const {
   return context_.get_time().time_since_epoch() + *cluster_time_offset_;
 }
 
-std::uint64_t ShardRouter::get_latest_time_ms() const {
-  return std::max(context_.clock.get_wall_time(), get_cluster_time().value_or(Duration(0))) /
-         std::chrono::milliseconds(1);
-}
-
 std::string ShardRouter::describe_outage(ShardId shard) const {
   const ShardRoute& route = get_route(shard);
   if (route.has_ready_leader()) {

@@ -63,8 +63,6 @@ class ShardRouter {
   }
   // R7: an estimate from the last ShardInfo with a time. Absent before the first.
   [[nodiscard]] std::optional<Duration> get_cluster_time() const;
-  // X7: the later of that and the wall clock.
-  [[nodiscard]] std::uint64_t get_latest_time_ms() const;
   // Returns why shard has not answered, for an error message.
   [[nodiscard]] std::string describe_outage(ShardId shard) const;
 

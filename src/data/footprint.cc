@@ -116,10 +116,6 @@ OperationKind get_footprint_kind(const Operation& operation) {
 
 }  // namespace
 
-bool reads_deadline(const Operation& operation) {
-  return get_traits(operation.kind).footprint == OperationTraits::Footprint::Deadline;
-}
-
 std::ptrdiff_t count_times_to_live(Operations operations) {
   return std::count_if(operations.begin(), operations.end(), [](const Operation& operation) {
     return get_traits(operation.kind).has_flag(OperationTraits::UsesTime);

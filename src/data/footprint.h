@@ -13,8 +13,6 @@ inline bool is_record_mutation(const Operation& operation) {
   return get_traits(operation.kind).footprint == OperationTraits::Footprint::WholeRecord;
 }
 
-// True for an operation whose result depends on the value of its record's deadline.
-bool reads_deadline(const Operation& operation);
 // True if an operation sets, reads or tests a time to live, and so needs the present time.
 std::ptrdiff_t count_times_to_live(Operations operations);
 inline bool has_time_to_live(Operations operations) { return count_times_to_live(operations) > 0; }

@@ -29,8 +29,9 @@ struct Heartbeat {
   bool hears_receiver = false;  // Frames of the receiver reach the sender.
   bool needs_link = false;
   bool is_stopping = false;
-  bool requests_reply = false;    // X3: a request waits for a new sample of the receiver's clocks.
-  Epoch epoch = Epoch::None;      // The highest that the sender has seen in any shard.
+  bool requests_reply =
+      false;                  // X3, X7: a request waits for a new sample of the receiver's clocks.
+  Epoch epoch = Epoch::None;  // The highest that the sender has seen in any shard.
   std::int64_t send_time_us = 0;  // On the sender's monotonic clock.
   // The receiver's last send_time_us plus the time since it arrived. 0 unless hears_receiver.
   std::int64_t echo_time_us = 0;
@@ -40,8 +41,9 @@ struct Heartbeat {
   HealthReport health;
   DiskState disk;
   std::uint64_t write_rate_plus_one = 0;  // B8: of PeerState::write_rate, so 0 is unlimited.
-  // X7: the receiver's last send_time_us itself. Release 0.2 does not send it.
-  std::int64_t heard_send_time_us = INT64_MAX;
+  // X7: increases with each heartbeat. It is 0 from release 0.2.
+  std::int64_t sample_sequence = 0;
+  std::int64_t heard_sample_sequence = 0;  // The receiver's last sample_sequence.
   NodeLoad load;
 
   static void visit_fields(auto& self, auto& visit) {
@@ -49,7 +51,7 @@ struct Heartbeat {
           self.send_time_us, self.echo_time_us, self.wall_time_us, self.steady_time_us, self.health,
           self.disk);
     visit.visit_added(self.write_rate_plus_one);
-    visit.visit_added(self.heard_send_time_us);
+    visit.visit_added(self.sample_sequence, self.heard_sample_sequence);
     visit.visit_added(self.load);
   }
 };

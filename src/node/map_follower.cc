@@ -47,33 +47,43 @@ void MapFollower::update_clock_sources() {
       nodes.push_back(&node);
     }
   }
-  ClockSources sources;
   // On a single machine each node counts, so that a restarted node adopts the time of the others.
-  if (absl::c_any_of(nodes, [&](const MapNode* node) {
-        return normalize_host(node->host) != normalize_host(nodes[0]->host);
-      })) {
-    std::map<std::string, NodeId> clock_by_host;
-    for (const MapNode& node : map_.nodes) {
-      if (!node.host.empty()) {
-        sources.clock_by_node[node.id] =
-            clock_by_host.try_emplace(normalize_host(node.host), node.id).first->second;
-      }
+  const bool has_several_hosts = absl::c_any_of(nodes, [&](const MapNode* node) {
+    return normalize_host(node->host) != normalize_host(nodes[0]->host);
+  });
+  std::map<NodeId, NodeId> clock_by_node{{node_id_, node_id_}};
+  std::map<std::string, NodeId> clock_by_host;
+  for (const MapNode& node : map_.nodes) {
+    clock_by_node[node.id] =
+        has_several_hosts && !node.host.empty()
+            ? clock_by_host.try_emplace(normalize_host(node.host), node.id).first->second
+            : node.id;
+  }
+  std::set<NodeId> shard_peers;
+  for (const std::vector<NodeId>& members : map_.placement) {
+    if (absl::c_linear_search(members, node_id_)) {
+      shard_peers.insert(members.begin(), members.end());
     }
   }
-  sources.own_clock = sources.get_clock(node_id_);
   absl::c_rotate(nodes, absl::c_find_if(nodes, [&](auto* node) { return node->id > node_id_; }));
-  std::set<NodeId> clocks{sources.own_clock};
+  absl::c_stable_partition(nodes, [&](auto* node) { return shard_peers.contains(node->id); });
+  // The clocks of all shard peers count, and those of other nodes up to this total.
+  constexpr std::size_t min_clock_count = 15;
+  const NodeId own_clock = clock_by_node.at(node_id_);
+  std::set<NodeId> clocks{own_clock};
   clock_peers_.clear();
   for (const MapNode* node : nodes) {
-    if (clocks.insert(sources.get_clock(node->id)).second) {
+    const NodeId clock = clock_by_node.at(node->id);
+    const std::size_t count = clocks.contains(clock) ? clock_peers_.size() : clocks.size();
+    if (clock != own_clock && (shard_peers.contains(node->id) || count < min_clock_count)) {
+      clocks.insert(clock);
       clock_peers_.push_back(node->id);
     }
   }
-  constexpr std::size_t max_clock_peer_count = 4;
-  const bool needs_links = config_.replica_count == 1 || clocks.size() < config_.replica_count;
-  clock_peers_.resize(std::min(clock_peers_.size(), needs_links ? max_clock_peer_count : 0));
-  sources.clock_count = clocks.size();
-  cluster_clock_.set_sources(std::move(sources));
+  std::erase_if(clock_by_node, [&](const auto& item) {
+    return item.second == own_clock || !clocks.contains(item.second);
+  });
+  cluster_clock_.set_sources({std::move(clock_by_node), clocks.size()});
 }
 
 }  // namespace tandemkv

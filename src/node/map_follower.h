@@ -24,7 +24,7 @@ class MapFollower {
         replicas_(replicas) {}
 
   void follow_map(ClusterMap map);
-  // X2: without replication no shard needs a link, so a node opens some only to compare clocks.
+  // X2: the nodes to which this node keeps links in order to compare clocks.
   [[nodiscard]] const std::vector<NodeId>& get_clock_peers() const { return clock_peers_; }
 
  private:

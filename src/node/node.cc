@@ -18,7 +18,7 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
       random_(environment.random_seed),
       map_(make_initial_map(config_)),
       group_commit_(config_.settings, environment.clock, environment.wal, environment.transport),
-      cluster_clock_(environment.clock, config_.replica_count, config_.settings.failure_timeout),
+      cluster_clock_(environment.clock, config_.settings.failure_timeout),
       client_(config_, map_.placement, {.uses_reserved_connections = true}, environment.clock,
               environment.transport, random_.draw_bits()),
       links_(id, config_, map_, environment.clock, environment.transport, group_commit_, addresses_,
@@ -172,7 +172,7 @@ void Node::run_timers(Duration lateness) {
   }
   links_.run_timers(lateness);
   fitness_.run_timers(lateness);
-  cluster_clock_.run_timers();
+  cluster_clock_.update_bounds();
   const DiskCondition disk_condition = links_.get_own_state().disk.condition;
   const std::uint64_t write_rate = links_.get_own_state().write_rate;
   worker_.start_tick();

@@ -18,6 +18,8 @@ namespace {
 // A delay that is constant for this long is the latency of a new route. No congestion explains a
 // longer silence.
 constexpr Duration max_congestion_duration = std::chrono::seconds(30);
+// Limits the share of the event loop that requested heartbeats take.
+constexpr Duration request_interval_per_link = std::chrono::microseconds(50);
 
 using std::chrono::milliseconds;
 
@@ -117,8 +119,8 @@ void PeerLinks::send_heartbeat(NodeId node, Link& link, bool requests_reply) {
                 requests_reply, highest_epoch_, now.count(),
                 link.has_confirmed_hearing ? (now + link.clock_offset.value()).count() : 0,
                 clock_.get_wall_time().count(), cluster_clock_.get_steady_time().count(), health,
-                own_state_.disk, own_state_.write_rate + 1, link.heard_send_time_us,
-                own_state_.load});
+                own_state_.disk, own_state_.write_rate + 1, cluster_clock_.allocate_sequence(),
+                link.heard_sample_sequence, own_state_.load});
 }
 
 void PeerLinks::send_heartbeats() {
@@ -127,16 +129,24 @@ void PeerLinks::send_heartbeats() {
   }
 }
 
+// X7. Under load, one round is in flight at a time, and confirms all requests that preceded it.
 Instant PeerLinks::request_heartbeats() {
-  if (clock_.get_time() >= next_request_time_) {
-    next_request_time_ = clock_.get_time() + settings_.tick_interval / 8;
-    for (auto& [node, link] : links_) {
-      if (link.state.is_alive && !is_link_congested(link)) {
-        send_heartbeat(node, link, true);
-      }
+  const Duration max_interval = settings_.tick_interval / 8;
+  const Duration min_interval =
+      std::min<Duration>(max_interval, request_interval_per_link * std::ssize(links_));
+  const bool is_round_needed = cluster_clock_.needs_next_round();
+  const Instant due_time = request_time_ + (is_round_needed ? min_interval : max_interval);
+  if (clock_.get_time() < due_time && clock_.get_time() >= request_time_) {
+    return due_time;
+  }
+  request_time_ = clock_.get_time();
+  cluster_clock_.begin_round();
+  for (auto& [node, link] : links_) {
+    if (link.state.is_alive && !is_link_congested(link)) {
+      send_heartbeat(node, link, true);
     }
   }
-  return next_request_time_;
+  return request_time_ + max_interval;
 }
 
 void PeerLinks::update_liveness(NodeId node, Link& link) {
@@ -201,7 +211,7 @@ void PeerLinks::note_contact(NodeId node) { get_link(node).contact_time = clock_
 void PeerLinks::measure_round_trip(Link& link, const Heartbeat& heartbeat) {
   const Duration now = clock_.get_time().time_since_epoch();
   link.clock_offset = Duration(heartbeat.send_time_us) - now;
-  link.heard_send_time_us = heartbeat.send_time_us;
+  link.heard_sample_sequence = heartbeat.sample_sequence;
   if (!heartbeat.hears_receiver) {
     return;
   }
@@ -262,10 +272,14 @@ void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
   // previous boot, whose connection the peer still has.
   if (const Instant now = clock_.get_time(), echo_time{Duration(heartbeat.echo_time_us)};
       heartbeat.hears_receiver && echo_time <= now + settings_.failure_timeout) {
+    const Instant min_read_time = std::min(echo_time, now);
+    // Release 0.2 echoes only the monotonic time, which a sequence normally equals.
+    const std::int64_t sequence = heartbeat.sample_sequence != 0
+                                      ? heartbeat.heard_sample_sequence
+                                      : min_read_time.time_since_epoch().count();
     cluster_clock_.set_sample(
-        node, {Duration(heartbeat.wall_time_us), Duration(heartbeat.steady_time_us),
-               std::min(echo_time, now), now,
-               std::min(echo_time, Instant(Duration(heartbeat.heard_send_time_us)))});
+        node, {Duration(heartbeat.wall_time_us), Duration(heartbeat.steady_time_us), min_read_time,
+               now, sequence});
   }
   if (!link.has_confirmed_hearing || heartbeat.requests_reply) {
     send_heartbeat(node, link);

@@ -105,7 +105,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     bool has_confirmed_hearing = false;  // The last heartbeat said that this node hears the peer.
     // The send time minus the arrival time of the inbound connection's last heartbeat.
     std::optional<Duration> clock_offset;
-    std::int64_t heard_send_time_us = 0;        // Of that heartbeat.
+    std::int64_t heard_sample_sequence = 0;     // Of that heartbeat.
     Duration min_round_trip = Duration::max();  // Since the peer's boot.
     Duration queueing_delay{};                  // The last round trip minus that.
     Duration steady_round_trip{};  // All round trips since steady_time were close to it.
@@ -163,7 +163,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   std::uint64_t change_count_ = 0;
   std::uint64_t spread_settings_version_ = 0;
   Instant next_heartbeat_time_;
-  Instant next_request_time_;
+  Instant request_time_;  // Of the last round of request_heartbeats.
   Instant next_drain_time_;
 };
 

@@ -20,12 +20,6 @@ constexpr Duration sample_tolerance = 2ms;
 // Wall clocks agree if they differ by at most this, a message delay included.
 constexpr Duration agreement_tolerance = 250ms;
 constexpr Duration max_wall_clock_error = 1s;
-// A count and not a duration, since a jump of the monotonic clock makes every peer seem silent.
-constexpr std::size_t min_isolated_tick_count = 20;
-// X7: synchronized clocks differ by less, so their requests cost no heartbeat.
-constexpr std::int64_t client_tolerance_ms = 20;
-// Frees the entries of closed connections, and notices a clock that was corrected.
-constexpr Duration clock_error_lifetime = 1min;
 
 // The lowest value has rank 1.
 Duration select_lowest(Durations& values, std::size_t rank) {
@@ -52,33 +46,46 @@ std::int64_t to_milliseconds(Duration time) {
 
 }  // namespace
 
-NodeId ClockSources::get_clock(NodeId node) const {
-  const auto entry = clock_by_node.find(node);
-  return entry == clock_by_node.end() ? node : entry->second;
-}
-
-ClusterClock::ClusterClock(const Clock& clock, std::size_t replica_count, Duration failure_timeout)
+ClusterClock::ClusterClock(const Clock& clock, Duration failure_timeout)
     : clock_(clock),
-      replica_count_(replica_count),
-      steady_offset_(clock.get_wall_time() - get_monotonic_time()) {
+      steady_offset_(clock.get_wall_time() - get_monotonic_time()),
+      last_monotonic_time_(get_monotonic_time()),
+      last_wall_time_(clock.get_wall_time()) {
   set_failure_timeout(failure_timeout);
 }
 
 void ClusterClock::set_sample(NodeId peer, const ClockSample& sample) {
-  if (const NodeId clock = sources_.get_clock(peer); clock != sources_.own_clock) {
-    samples_[clock] = {sample, peer};
+  const auto source = sources_.clock_by_node.find(peer);
+  if (source == sources_.clock_by_node.end()) {
+    return;
+  }
+  // Another node of the machine may have answered a later heartbeat.
+  if (PeerSample& stored = samples_[source->second];
+      stored.peer == peer || stored.sequence <= sample.sequence) {
+    stored = {sample, peer};
+    // A sequence that was never allocated is of this node's previous boot.
+    if (sample.sequence > allocate_sequence()) {
+      stored.sequence = 0;
+    }
   }
 }
 
 void ClusterClock::erase_sample(NodeId peer) {
-  const auto entry = samples_.find(sources_.get_clock(peer));
-  if (entry != samples_.end() && entry->second.peer == peer) {
-    samples_.erase(entry);
+  if (const auto source = sources_.clock_by_node.find(peer);
+      source != sources_.clock_by_node.end()) {
+    const auto entry = samples_.find(source->second);
+    if (entry != samples_.end() && entry->second.peer == peer) {
+      samples_.erase(entry);
+    }
   }
 }
 
 void ClusterClock::set_sources(ClockSources sources) {
+  const bool had_only_own_clock = has_only_own_clock();
   sources_ = std::move(sources);
+  if (had_only_own_clock && !has_only_own_clock()) {
+    steady_range_.reset();  // No peer limits its lower bound.
+  }
   for (const auto& [clock, sample] : std::exchange(samples_, {})) {
     set_sample(sample.peer, sample);
   }
@@ -88,14 +95,19 @@ void ClusterClock::set_failure_timeout(Duration failure_timeout) {
   max_uncertainty_ = std::max<Duration>(1s, 2 * failure_timeout);
 }
 
-std::size_t ClusterClock::get_quorum_size() const {
-  // Without replication, a node serves its shards while all other nodes are down.
-  const bool can_be_alone = sources_.clock_count == 1 ||
-                            (is_confirmed_ && isolated_tick_count_ >= min_isolated_tick_count);
-  // A majority of a shard's replicas has at least this many clocks.
-  const std::size_t majority_clock_count = (std::min(replica_count_, sources_.clock_count) + 1) / 2;
-  return std::max<std::size_t>(
-      {(samples_.size() + 1) / 2 + 1, majority_clock_count, can_be_alone ? 1U : 2U});
+Duration ClusterClock::get_steady_time() const {
+  const Duration now = get_monotonic_time();
+  if (!has_only_own_clock()) {
+    return now + steady_offset_;
+  }
+  // X1: no peer outvotes a jump of the monotonic clock. A pause advances the wall clock too.
+  const Duration monotonic_advance = now - last_monotonic_time_;
+  const Duration wall_advance = clock_.get_wall_time() - last_wall_time_;
+  const bool has_jumped =
+      monotonic_advance < 0s ||
+      (wall_advance >= 0s && monotonic_advance - wall_advance > agreement_tolerance);
+  return last_monotonic_time_ + steady_offset_ +
+         (has_jumped ? std::max<Duration>(wall_advance, 0s) : monotonic_advance);
 }
 
 ClusterClock::OffsetRange ClusterClock::find_range(Duration ClockSample::*time, Duration own_offset,
@@ -127,6 +139,9 @@ void ClusterClock::adjust_steady_time(std::size_t quorum_size) {
 }
 
 void ClusterClock::update_bounds() {
+  steady_offset_ = get_steady_time() - get_monotonic_time();
+  last_monotonic_time_ = get_monotonic_time();
+  last_wall_time_ = clock_.get_wall_time();
   const std::size_t quorum_size = get_quorum_size();
   if (samples_.size() + 1 < quorum_size) {
     steady_range_.reset();
@@ -144,48 +159,31 @@ void ClusterClock::update_bounds() {
   min_earliest_time_ =
       quorum_size <= times.size() ? select_highest(times, quorum_size) : Duration::min();
   max_earliest_time_ = quorum_size > 1 ? select_highest(times, quorum_size - 1) : Duration::max();
-  times.clear();
+}
+
+std::int64_t ClusterClock::allocate_sequence() {
+  last_sequence_ = std::max(last_sequence_ + 1, get_monotonic_time().count());
+  return last_sequence_;
+}
+
+bool ClusterClock::is_time_confirmed(std::int64_t latest_ms, std::int64_t sequence) const {
+  const auto is_within_bound = [&](Duration time) {
+    return to_milliseconds(time - sample_tolerance) <= latest_ms;
+  };
+  std::size_t clock_count = is_within_bound(get_steady_time()) ? 1 : 0;
   for (const auto& [clock, sample] : samples_) {
-    times.push_back(sample.request_time.time_since_epoch());
+    clock_count += sample.sequence > sequence && is_within_bound(sample.steady_time) ? 1 : 0;
   }
-  confirmed_request_time_ =
-      quorum_size > 1 ? Instant(select_lowest(times, quorum_size - 1)) : Instant::max();
-}
-
-bool ClusterClock::needs_new_samples(const TimeBounds& bounds, ConnectionId connection,
-                                     std::uint64_t client_time_ms, Instant arrival_time) {
-  // An operating system that resumes sets its wall clock, but not its monotonic clock.
-  const std::int64_t time_ms =
-      std::max(static_cast<std::int64_t>(std::min<std::uint64_t>(client_time_ms, INT64_MAX / 2)) +
-                   to_milliseconds(clock_.get_time() - arrival_time),
-               clock_.get_wall_time_ms());
-  if (time_ms - client_tolerance_ms <= bounds.latest_ms) [[likely]] {
-    return false;
-  }
-  std::int64_t& error_ms = clock_errors_ms_[connection];
-  if (time_ms - client_tolerance_ms - error_ms <= bounds.latest_ms) {
-    return false;
-  }
-  if (confirmed_request_time_ <= arrival_time) {
-    COVER_BRANCH("X7_request_waits_for_samples");
-    return true;
-  }
-  error_ms = time_ms - bounds.latest_ms;
-  return false;
-}
-
-void ClusterClock::run_timers() {
-  isolated_tick_count_ = samples_.empty() ? isolated_tick_count_ + 1 : 0;
-  if (clock_.get_time() >= clock_error_expiry_time_) {
-    clock_error_expiry_time_ = clock_.get_time() + clock_error_lifetime;
-    clock_errors_ms_.clear();
-  }
-  update_bounds();
+  return clock_count >= get_quorum_size();
 }
 
 TimeBounds ClusterClock::get_bounds() const {
   if (!steady_range_) {
     return {};
+  }
+  if (has_only_own_clock()) {
+    const std::int64_t time_ms = to_milliseconds(get_steady_time());
+    return {time_ms, time_ms, true};
   }
   const Duration now = get_monotonic_time();
   const Duration earliest =
@@ -217,10 +215,10 @@ Duration ClusterClock::get_wall_clock_error() const {
 
 std::string ClusterClock::describe_problem() const {
   if (const Duration error = get_wall_clock_error(); abs(error) > max_wall_clock_error) {
-    return fmt::format(
-        "its clock is {:.1f} s {} the cluster time{}",
-        std::chrono::duration<double>(abs(error)).count(), error > 0s ? "ahead of" : "behind",
-        sources_.clock_count == 1 ? "; if the clock is correct, restart the node" : "");
+    return fmt::format("its clock is {:.1f} s {} the cluster time{}",
+                       std::chrono::duration<double>(abs(error)).count(),
+                       error > 0s ? "ahead of" : "behind",
+                       has_only_own_clock() ? "; if the clock is correct, restart the node" : "");
   }
   if (get_bounds().is_precise) {
     return {};

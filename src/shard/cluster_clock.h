@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -26,19 +24,16 @@ struct ClockSample {
   // The peer read them between these instants of this node's monotonic clock.
   Instant min_read_time;
   Instant max_read_time;
-  // The peer read them after it had received what this node sent at this instant. Unlike the range
-  // above, this holds even if a clock has stood still.
-  Instant request_time;
+  // X7: the peer read them after it had received this sample sequence. Unlike the range above, this
+  // holds even if a clock has stood still.
+  std::int64_t sequence = 0;
 };
 
-// The nodes of one machine read the same clock, which must count once. A clock is identified by
-// one of its nodes.
+// The clocks that count for a node, whether it hears them or not. The nodes of one machine read the
+// same clock, which must count once. A clock is identified by one of its nodes.
 struct ClockSources {
-  std::map<NodeId, NodeId> clock_by_node;  // A node that is absent has a clock of its own.
-  NodeId own_clock = NodeId::None;
-  std::size_t clock_count = SIZE_MAX;  // Of the whole cluster.
-
-  [[nodiscard]] NodeId get_clock(NodeId node) const;
+  std::map<NodeId, NodeId> clock_by_node;  // Of the other clocks. Other nodes' samples are ignored.
+  std::size_t clock_count = SIZE_MAX;      // The node's own included.
 };
 
 // X1, X2: the time by which records expire, which a minority of wrong clocks cannot move.
@@ -48,7 +43,7 @@ struct ClockSources {
 // even if too few nodes are up to outvote it, and a wrong monotonic clock is outvoted.
 class ClusterClock {
  public:
-  ClusterClock(const Clock& clock, std::size_t replica_count, Duration failure_timeout);
+  ClusterClock(const Clock& clock, Duration failure_timeout);
 
   // These take effect with the next update_bounds.
   void set_sample(NodeId peer, const ClockSample& sample);
@@ -56,12 +51,11 @@ class ClusterClock {
   void set_failure_timeout(Duration failure_timeout);
   void set_sources(ClockSources sources);
 
+  // Call at least once per tick.
   void update_bounds();
-  // Call once per tick. It includes update_bounds.
-  void run_timers();
 
   [[nodiscard]] TimeBounds get_bounds() const;
-  [[nodiscard]] Duration get_steady_time() const { return get_monotonic_time() + steady_offset_; }
+  [[nodiscard]] Duration get_steady_time() const;
   // Y4: the Unix time for the history of changes. It may be late, which hides no write from a
   // search.
   [[nodiscard]] std::int64_t get_history_time_ms() const;
@@ -72,14 +66,27 @@ class ClusterClock {
   // Returns what an operator must correct, or an empty string.
   [[nodiscard]] std::string describe_problem() const;
 
-  // X7: true if this node's clocks may have stood still before a request arrived. That is so if its
-  // client or the wall clock is further ahead of bounds than before, until the peers have answered
-  // a heartbeat from after arrival_time.
-  bool needs_new_samples(const TimeBounds& bounds, ConnectionId connection,
-                         std::uint64_t client_time_ms, Instant arrival_time);
+  // X7. Each call returns a higher value than all earlier ones, and at least the monotonic time in
+  // microseconds. A request takes one on its arrival, and a heartbeat when it is sent.
+  std::int64_t allocate_sequence();
+  // True if a quorum of clocks was read after the allocation of sequence, and was not beyond
+  // latest_ms. A node cannot notice in any other way that its clocks have stood still.
+  [[nodiscard]] bool is_time_confirmed(std::int64_t latest_ms, std::int64_t sequence) const;
+  [[nodiscard]] bool has_only_own_clock() const { return sources_.clock_count == 1; }
 
-  // A request waits for narrower bounds, so the node asks its peers for heartbeats.
+  // A request waits for narrower or confirmed bounds, so the node asks its peers for heartbeats.
   void request_samples() { has_sample_request_ = true; }
+  // As request_samples, for a request that waits until is_time_confirmed holds for sequence.
+  void request_confirmation(std::int64_t sequence) {
+    requested_sequence_ = std::max(requested_sequence_, sequence);
+    request_samples();
+  }
+  // Call before the node asks its peers for heartbeats.
+  void begin_round() { round_sequence_ = allocate_sequence(); }
+  // True if a quorum has answered the last round, and a request that arrived after it waits.
+  [[nodiscard]] bool needs_next_round() const {
+    return requested_sequence_ > round_sequence_ && is_time_confirmed(INT64_MAX, round_sequence_);
+  }
   void clear_sample_request() { has_sample_request_ = false; }
   [[nodiscard]] bool has_sample_request() const { return has_sample_request_; }
 
@@ -97,30 +104,30 @@ class ClusterClock {
   };
 
   [[nodiscard]] Duration get_monotonic_time() const { return clock_.get_time().time_since_epoch(); }
-  [[nodiscard]] std::size_t get_quorum_size() const;
+  [[nodiscard]] std::size_t get_quorum_size() const { return sources_.clock_count / 2 + 1; }
   [[nodiscard]] OffsetRange find_range(Duration ClockSample::*time, Duration own_offset,
                                        std::size_t quorum_size) const;
   void adjust_steady_time(std::size_t quorum_size);
 
   const Clock& clock_;
-  const std::size_t replica_count_;
   Duration max_uncertainty_{};
   ClockSources sources_;
   std::map<NodeId, PeerSample> samples_;  // The latest of each other clock.
   Duration steady_offset_;
   bool is_confirmed_ = false;  // A quorum of wall clocks has agreed since the start.
   std::int64_t stored_time_ms_ = 0;
-  std::size_t isolated_tick_count_ = 0;
+  // The readings of the clocks at the last update_bounds.
+  Duration last_monotonic_time_;
+  Duration last_wall_time_;
 
   std::optional<OffsetRange> steady_range_;  // Absent without a quorum.
   Duration latest_offset_{};
   // The lower bound is this node's steady time, limited to this range by the peers' samples.
   Duration min_earliest_time_{};
   Duration max_earliest_time_{};
-  Instant confirmed_request_time_;  // Each quorum has a sample with this request_time or a later.
-  // X7: by how many ms the clocks of a connection's requests are known to be ahead.
-  absl::flat_hash_map<ConnectionId, std::int64_t> clock_errors_ms_;
-  Instant clock_error_expiry_time_;
+  std::int64_t last_sequence_ = 0;
+  std::int64_t requested_sequence_ = 0;
+  std::int64_t round_sequence_ = 0;
   bool has_sample_request_ = false;
 };
 

@@ -204,19 +204,11 @@ void Executor::execute_decision(const ClientRequest& decision) {
   versions_.mark_records(operations, log_.get_last_index());
 }
 
-std::optional<std::int64_t> Executor::find_first_deadline(std::span<Record* const> records) const {
-  std::optional<std::int64_t> first_deadline;
-  for (const Record* record : records) {
-    if (const std::optional<std::int64_t> deadline = get_deadline(*record)) {
-      first_deadline = std::min(*deadline, first_deadline.value_or(INT64_MAX));
-    }
-  }
-  return first_deadline;
-}
-
 bool Executor::follows_deadline(std::span<Record* const> records, std::int64_t time_ms) const {
-  const std::optional<std::int64_t> deadline = find_first_deadline(records);
-  return deadline && *deadline <= time_ms;
+  return std::ranges::any_of(records, [&](const Record* record) {
+    const std::optional<std::int64_t> deadline = get_deadline(*record);
+    return deadline && *deadline <= time_ms;
+  });
 }
 
 const TransactionId* Executor::find_lock(const Record& record) const {

@@ -83,8 +83,6 @@ class Executor {
     const Cell* const cell = record.find_deadline();
     return cell == nullptr ? std::nullopt : parse_deadline(versions_.read_cell(*cell, point));
   }
-  [[nodiscard]] std::optional<std::int64_t> find_first_deadline(
-      std::span<Record* const> records) const;
   // True if one of records has a deadline at or before time_ms.
   [[nodiscard]] bool follows_deadline(std::span<Record* const> records, std::int64_t time_ms) const;
   // Returns a transaction that has locked any part of the record, or null.

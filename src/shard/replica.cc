@@ -261,8 +261,7 @@ void Replica::handle_request(ConnectionId connection, const ClientRequest& reque
   // R1: an attempt that was delayed beyond its term must not execute, since its client has retried.
   const bool is_own_term = request.term == get_term();
   if (request.kind == RequestKind::Witness) {
-    handle_witness_request(connection, request, encoded_request, operations,
-                           environment_.clock.get_time());
+    handle_witness_request(connection, request, operations);
   } else if (request.kind == RequestKind::Probe) {
     environment_.transport.send_message(connection, make_reply(ReplyKind::ProbeAnswer, request));
   } else if (leader_ && is_own_term) {
@@ -275,21 +274,8 @@ void Replica::handle_request(ConnectionId connection, const ClientRequest& reque
 }
 
 void Replica::handle_witness_request(ConnectionId connection, const ClientRequest& request,
-                                     std::string_view encoded_request, Operations operations,
-                                     Instant arrival_time) {
-  // The nth request in time_queue_ may have an nth of this size. Others take the slow path.
-  constexpr std::size_t time_queue_limit_bytes = 16 * kibibyte;
-  ClusterClock& cluster_clock = environment_.cluster_clock;
-  SlowReason reason = SlowReason::Time;
-  if (!cluster_clock.needs_new_samples(cluster_clock.get_bounds(), connection,
-                                       request.client_time_ms, arrival_time)) {
-    reason = record_request(request, operations);
-  } else if ((time_queue_.size() + 1) * encoded_request.size() <= time_queue_limit_bytes &&
-             environment_.clock.get_time() - arrival_time < environment_.settings.failure_timeout) {
-    time_queue_.push_back({connection, std::string(encoded_request), arrival_time});
-    cluster_clock.request_samples();
-    return;
-  }
+                                     Operations operations) {
+  const SlowReason reason = record_request(request, operations);
   ++environment_.counters.witness_verdicts[to_integer(reason)];
   if (reason != SlowReason::None) {
     environment_.transport.send_message(connection, make_reply(ReplyKind::Rejected, request));
@@ -303,12 +289,6 @@ void Replica::handle_witness_request(ConnectionId connection, const ClientReques
 void Replica::handle_time_change() {
   if (leader_) {
     leader_->handle_time_change();
-  }
-  std::vector<Operation> operations;
-  for (const auto& [connection, encoded_request, arrival_time] : std::exchange(time_queue_, {})) {
-    const auto request = decode_trusted<ClientRequest>(encoded_request);
-    decode_trusted_operations(request.operations, operations);
-    handle_witness_request(connection, request, encoded_request, operations, arrival_time);
   }
 }
 

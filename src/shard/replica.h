@@ -76,12 +76,6 @@ class Replica {
   [[nodiscard]] std::vector<std::uint32_t> list_live_generations() const;
 
  private:
-  struct WitnessRequest {
-    ConnectionId connection = ConnectionId::None;
-    std::string encoded_request;
-    Instant arrival_time;
-  };
-
   void handle_events(RaftEvents events);
   void announce_leader_change();
   [[nodiscard]] bool has_full_batch() const;
@@ -94,8 +88,7 @@ class Replica {
   void end_snapshot_reception();
   SlowReason record_request(const ClientRequest& request, Operations operations);
   void handle_witness_request(ConnectionId connection, const ClientRequest& request,
-                              std::string_view encoded_request, Operations operations,
-                              Instant arrival_time);
+                              Operations operations);
   [[nodiscard]] ClientReply make_reply(ReplyKind kind, const ClientRequest& request) const;
   void report_stale_records();
 
@@ -114,7 +107,6 @@ class Replica {
   LogIndex previous_tick_commit_index_ = 0;
   bool has_progress_ = false;  // Between the last two ticks.
   Instant next_report_time_;
-  std::vector<WitnessRequest> time_queue_;  // X7: they wait for new clock samples.
 };
 
 }  // namespace tandemkv

@@ -53,6 +53,7 @@ Waiter* RequestGate::suspend_attempt(Attempt& attempt, bool loads_records) {
     }
     attempt.waiter = &queues_.add_waiter(attempt.connection, attempt.request,
                                          attempt.encoded_request, attempt.operations.size());
+    attempt.waiter->sample_sequence = environment_.cluster_clock.allocate_sequence();
   }
   attempt.is_waiting = true;
   attempt.waiter->paid_cost = attempt.paid_cost;
@@ -104,6 +105,21 @@ void RequestGate::await_time(Attempt& attempt, std::int64_t deadline_ms) {
     queues_.time_queue.emplace(deadline_ms, waiter->id);
     environment_.cluster_clock.request_samples();
   }
+}
+
+bool RequestGate::confirm_time(Attempt& attempt) {
+  ClusterClock& cluster_clock = environment_.cluster_clock;
+  if (cluster_clock.has_only_own_clock() ||
+      (attempt.waiter != nullptr &&
+       cluster_clock.is_time_confirmed(attempt.time.latest_ms, attempt.waiter->sample_sequence))) {
+    return true;
+  }
+  COVER_BRANCH("X7_request_waits_for_samples");
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.confirmation_queue.emplace(waiter->sample_sequence, waiter->id);
+    cluster_clock.request_confirmation(waiter->sample_sequence);
+  }
+  return false;
 }
 
 void RequestGate::await_capacity(Attempt& attempt, FairQueue::Item item) {
@@ -297,12 +313,8 @@ bool RequestGate::enforce_deadlines(Attempt& attempt) {
     environment_.work_scheduler.charge_activity(Activity::Expiry, -2 * deadline_count);
   }
   attempt.time = environment_.cluster_clock.get_bounds();
-  const auto needs_new_samples = [&] {
-    return environment_.cluster_clock.needs_new_samples(
-        attempt.time, attempt.connection, attempt.request.client_time_ms,
-        attempt.waiter != nullptr ? attempt.waiter->arrival_time : environment_.clock.get_time());
-  };
-  if (deadline_count > 0 && (!attempt.time.is_precise || needs_new_samples())) {
+  attempt.depends_on_time = deadline_count > 0;
+  if (attempt.depends_on_time && !attempt.time.is_precise) {
     await_time(attempt, 0);
     return false;
   }
@@ -320,11 +332,8 @@ bool RequestGate::enforce_deadlines(Attempt& attempt) {
     if (!deadline) {
       continue;
     }
+    attempt.depends_on_time = true;
     if (*deadline > attempt.time.latest_ms) {
-      if (needs_new_samples()) {
-        await_time(attempt, 0);
-        return false;
-      }
       continue;
     }
     if (const TransactionId* transaction = executor_.find_lock(*record)) {
@@ -338,7 +347,7 @@ bool RequestGate::enforce_deadlines(Attempt& attempt) {
       return false;
     }
   }
-  return true;
+  return !attempt.depends_on_time || confirm_time(attempt);
 }
 
 }  // namespace tandemkv

@@ -15,9 +15,10 @@ struct Attempt {
   Operations operations;
   Waiter* waiter = nullptr;  // Null until the request first waits.
   bool is_waiting = false;
-  // These two are set by RequestGate::open_records.
+  // These three are set by RequestGate::open_records.
   std::span<Record* const> records;
   TimeBounds time;
+  bool depends_on_time = false;  // It uses a time to live, or one of its records has a deadline.
   RequestCost paid_cost = waiter != nullptr ? waiter->paid_cost : RequestCost();
 
   [[nodiscard]] ReplyAddress get_address() const { return {connection, request.tag}; }
@@ -57,6 +58,8 @@ class RequestGate {
   }
   bool open_records(Attempt& attempt);
   bool open_records_for_write(Attempt& attempt);
+  // X7: returns true if attempt.time.latest_ms is not before the request's submission.
+  bool confirm_time(Attempt& attempt);
   // Returns nothing if the attempt waits or was refused. Precondition: its records are open. The
   // views are valid until the attempt ends or the worker evaluates another.
   std::optional<Evaluation> evaluate_attempt(Attempt& attempt, ReadPoint point = {});

@@ -122,12 +122,15 @@ void RequestRules::run_causal_read(Attempt& attempt) {
     return;
   }
   for (const Record* record : attempt.records) {
+    const std::optional<std::int64_t> deadline = executor_.get_deadline(*record, point);
     // The latest state has no such deadline, so a pending entry has expired or renewed the record.
-    if (const std::optional<std::int64_t> deadline = executor_.get_deadline(*record, point);
-        deadline && *deadline <= attempt.time.latest_ms) {
+    if (deadline && *deadline <= attempt.time.latest_ms) {
       COVER_BRANCH("causal_read_waits_for_expiry");
       gate_.await_commit(attempt,
                          executor_.get_versions().get_last_write_index(*record->find_deadline()));
+      return;
+    }
+    if (deadline && !std::exchange(attempt.depends_on_time, true) && !gate_.confirm_time(attempt)) {
       return;
     }
   }
@@ -164,10 +167,6 @@ bool RequestRules::await_fast_entries(Attempt& attempt, ReadPoint& point) {
     return true;
   });
   const auto is_complete = [&](LogIndex index) {
-    // X5: a replay of the entry may write a slightly different deadline.
-    if (absl::c_any_of(attempt.operations, reads_deadline)) {
-      return false;
-    }
     return absl::c_linear_search(completed_indexes_, index);
   };
   if (absl::c_all_of(visible_indexes_, is_complete)) {
@@ -252,8 +251,6 @@ void RequestRules::run_write(Attempt& attempt) {
       return;
     }
   }
-  const std::int64_t first_deadline_ms =
-      request.view.is_set() ? executor_.find_first_deadline(attempt.records).value_or(0) : 0;
   std::optional<Evaluation> conflict = executor_.find_transaction_conflict(
       request, attempt.get_bound_operations(), attempt.time.latest_ms,
       /*has_queued=*/request.waits_for_lock && attempt.waiter != nullptr);
@@ -275,19 +272,18 @@ void RequestRules::run_write(Attempt& attempt) {
     replies_.send_reply(attempt.get_address(), make_reply(ReplyKind::Executed, evaluation, index));
     environment_.commit_notices.add_write(attempt.connection, request.shard, {request.term, index});
   } else {
-    answer_strong_write(attempt, evaluation, first_deadline_ms);
+    answer_strong_write(attempt, evaluation);
   }
 }
 
 // S2, S3. The leader's witness keeps only the records of fast entries: no other can complete.
-void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation& evaluation,
-                                       std::int64_t first_deadline_ms) {
+void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation& evaluation) {
   const ClientRequest& request = attempt.request;
   const LogIndex index = log_.get_last_index();
   const LogIndex commit_index = raft_.get_commit_index();
   SlowReason reason = find_slow_reason(
       {commit_index, request.dependency.index, evaluation.last_write_index, evaluation.outcome,
-       evaluation.has_reached_size_limit, evaluation.depends_on_time});
+       evaluation.has_reached_size_limit, evaluation.depends_on_time || attempt.depends_on_time});
   if (reason == SlowReason::None) {
     reason = witness_.record_request(request, attempt.operations, index, raft_, committed_);
   }
@@ -318,7 +314,6 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
   if (reason == SlowReason::None) {
     reply.kind = ReplyKind::Fast;
     reply.view = request.view;
-    reply.time_ms = first_deadline_ms;
     replies_.send_reply_after_sync(attempt.get_address(), reply);
   }
 }

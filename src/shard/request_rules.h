@@ -43,8 +43,7 @@ class RequestRules {
   bool await_fast_entries(Attempt& attempt, ReadPoint& point);
   void run_strong_read(Attempt& attempt);
   void run_write(Attempt& attempt);
-  void answer_strong_write(const Attempt& attempt, const Evaluation& evaluation,
-                           std::int64_t first_deadline_ms);
+  void answer_strong_write(const Attempt& attempt, const Evaluation& evaluation);
   // Without is_urgent, a reply that waits for a commit leaves that to the batch window.
   void answer_known_request(Attempt& attempt, const RequestLookup& lookup, bool is_urgent);
   void answer_from_result_record(Attempt& attempt, const Completion& completion);

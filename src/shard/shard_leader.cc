@@ -159,11 +159,15 @@ void ShardLeader::handle_commit() {
 }
 
 void ShardLeader::handle_time_change() {
-  if (!queues_.time_queue.empty()) {
+  const auto has_time_waiter = [&] {
+    return !queues_.time_queue.empty() || !queues_.confirmation_queue.empty();
+  };
+  if (has_time_waiter()) {
     queues_.wake_time_queue(environment_.cluster_clock.get_bounds());
+    queues_.wake_confirmation_queue(environment_.cluster_clock);
     run_ready_waiters();
   }
-  if (!queues_.time_queue.empty()) {
+  if (has_time_waiter()) {
     environment_.cluster_clock.request_samples();
   }
 }

@@ -93,6 +93,15 @@ void WaitQueues::wake_time_queue(const TimeBounds& time) {
   wake_range(time_queue.upper_bound(std::max<std::int64_t>(time.latest_ms, 0)), time_queue.end());
 }
 
+void WaitQueues::wake_confirmation_queue(const ClusterClock& cluster_clock) {
+  const std::int64_t latest_ms = cluster_clock.get_bounds().latest_ms;
+  while (!confirmation_queue.empty() &&
+         cluster_clock.is_time_confirmed(latest_ms, confirmation_queue.begin()->first)) {
+    ready_queue.push_back(confirmation_queue.begin()->second);
+    confirmation_queue.erase(confirmation_queue.begin());
+  }
+}
+
 Waiter* WaitQueues::pop_waiter(std::deque<WaiterId>& queue) {
   while (!queue.empty()) {
     const auto waiter = waiters_.find(queue.front());
@@ -114,14 +123,15 @@ void WaitQueues::expire_waiters(const std::function<void(const Waiter&)>& handle
       erase_waiter(waiter->first);
     }
   }
-  const std::size_t id_count =
-      admission_queue.size() + commit_queue.size() + lock_queue.size() + time_queue.size();
+  const std::size_t id_count = admission_queue.size() + commit_queue.size() + lock_queue.size() +
+                               time_queue.size() + confirmation_queue.size();
   if (id_count > 2 * waiters_.size()) {
     const auto is_gone = [&](WaiterId id) { return !waiters_.contains(id); };
     const auto is_item_gone = [&](const auto& item) { return is_gone(item.second); };
     std::erase_if(admission_queue, is_gone);
     absl::erase_if(commit_queue, is_item_gone);
     absl::erase_if(time_queue, is_item_gone);
+    absl::erase_if(confirmation_queue, is_item_gone);
     std::erase_if(lock_queue, is_item_gone);
   }
 }

@@ -32,6 +32,7 @@ struct Waiter {
   RequestId request_id;
   std::string encoded_request;
   Instant arrival_time;
+  std::int64_t sample_sequence = 0;       // X7: allocated on its arrival.
   bool has_awaited_fast_entries = false;  // C3: a causal read waits for them only once.
   bool has_failed_load = false;           // D1: the store could not read one of its records.
   RecordPins pins;
@@ -82,6 +83,7 @@ class WaitQueues {
   void wake_commit_queue(LogIndex commit_index);
   void wake_lock_queue(const TransactionId& transaction);
   void wake_time_queue(const TimeBounds& time);
+  void wake_confirmation_queue(const ClusterClock& cluster_clock);
 
   // Removes ids from queue until one names a waiter. Returns null if none does.
   Waiter* pop_waiter(std::deque<WaiterId>& queue);
@@ -95,6 +97,7 @@ class WaitQueues {
   std::multimap<TransactionId, WaiterId> lock_queue;  // T3: by the holder of the lock.
   // X3: by the deadline that is within the time bounds, or 0 to wait for precise bounds.
   absl::btree_multimap<std::int64_t, WaiterId> time_queue;
+  absl::btree_map<std::int64_t, WaiterId> confirmation_queue;  // X7: by sample_sequence.
 
  private:
   using Deadline = std::pair<Instant, WaiterId>;

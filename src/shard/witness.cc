@@ -82,6 +82,9 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   if (committed.find_request(request.id).state != RequestState::New) {
     return SlowReason::AlreadyResolved;
   }
+  if (has_time_to_live(operations)) {
+    return SlowReason::Time;
+  }
   const WitnessRecord* record = records_.find_item(request.id);
   if (record != nullptr && record->view == request.view && record->fast_index == fast_index) {
     return SlowReason::None;
@@ -89,15 +92,10 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   if (const SlowReason reason = check_footprint(request, operations); reason != SlowReason::None) {
     return reason;
   }
-  const TimeBounds time = environment_.cluster_clock.get_bounds();
-  if (!time.is_precise && has_time_to_live(operations)) {
-    return SlowReason::Time;
-  }
-  // X5: a replay runs at the time at which the witnesses received the request.
+  // X5: a witness cannot confirm its clock, so no replay of its record may depend on the time.
   ClientRequest timed_request = request;
-  timed_request.witness_time_ms = time.latest_ms;
-  // Release 0.2 cannot decode a record that has these fields.
-  timed_request.client_time_ms = 0;
+  timed_request.witness_time_ms = INT64_MAX;
+  // Release 0.2 cannot decode a record that has this field.
   timed_request.settings_version_bound = 0;
   ByteBuffer& encoded_request = environment_.scratch.encoded_record;
   encoded_request.clear_contents();

@@ -244,7 +244,6 @@ struct ClientRequest {
   Position dependency;       // The session's, if it is on this shard.
   Position fast_completion;  // C3: term and index of a Fast reply that the client has completed.
   std::string_view operations;
-  std::uint64_t client_time_ms = 0;  // X7: the Unix time by the client's clocks, or 0.
 
   // The remaining fields are not encoded for the two kinds of read.
   RequestId id;
@@ -252,7 +251,7 @@ struct ClientRequest {
   Position view;                // S1: the stamp. Unset if the client skips the witnesses.
   std::vector<ShardId> participants;
   std::vector<TransactionId> transactions;
-  // X5: in a witness record, the upper bound of the cluster time when the witness received it.
+  // X5: in a witness record, INT64_MAX. Release 0.2 stores its upper bound of the cluster time.
   std::int64_t witness_time_ms = 0;
   // For a prepare, or a decider's part without a stamp: wait for a conflicting lock instead of
   // failing with Conflict (T7).
@@ -281,9 +280,8 @@ struct ClientRequest {
     }
     // A vote carries witness records, in which release 0.2.0 accepts no added field.
     const bool has_outcomes = self.collects_outcomes || !self.part_outcomes.empty();
-    visit.visit_added_if(
-        self.client_time_ms != 0 || self.settings_version_bound != 0 || has_outcomes,
-        self.client_time_ms, self.settings_version_bound);
+    visit.visit_added_if(self.settings_version_bound != 0 || has_outcomes,
+                         self.settings_version_bound);
     visit.visit_added_if(has_outcomes, self.collects_outcomes, self.part_outcomes);
   }
 };
@@ -339,8 +337,8 @@ struct ClientReply {
   bool is_contended = false;  // S3: the request's cells are hot, or the shard is overloaded.
   ErrorCode outcome = ErrorCode::Ok;
   std::string_view result;  // See wire/results.h.
-  // X5. In Accepted, the witness_time_ms of the record. In Fast, the first deadline of the
-  // request's records, or 0 if they have none. Not encoded for other kinds.
+  // X5. In Accepted, the witness_time_ms of the record. In Fast, 0, or from release 0.2 the first
+  // deadline of the request's records. Not encoded for other kinds.
   std::int64_t time_ms = 0;
   RefusalReason refusal_reason = RefusalReason::Unknown;  // Encoded only for Overloaded.
   // As in ShardInfo, in Fast and Committed for a part of a transaction. Otherwise 0.

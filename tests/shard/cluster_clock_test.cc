@@ -10,6 +10,14 @@ using namespace std::chrono_literals;
 // One of five nodes. Its clocks are the true time plus an error.
 class ClusterClockTest : public testing::Test, public Clock {
  protected:
+  ClusterClockTest() {
+    ClockSources sources{.clock_count = 5};
+    for (const NodeId peer : {NodeId{2}, NodeId{3}, NodeId{4}, NodeId{5}}) {
+      sources.clock_by_node[peer] = peer;
+    }
+    clock_.set_sources(sources);
+  }
+
   [[nodiscard]] Instant get_time() const override { return Instant(true_time_ + monotonic_error_); }
   [[nodiscard]] Duration get_wall_time() const override { return true_time_ + wall_error_; }
 
@@ -18,7 +26,8 @@ class ClusterClockTest : public testing::Test, public Clock {
     for (const Duration error : peer_errors) {
       const Duration time = true_time_ - delay + error;
       peer = get_successor(peer);
-      clock_.set_sample(peer, {time, time, get_time() - delay, get_time()});
+      clock_.set_sample(peer,
+                        {time, time, get_time() - delay, get_time(), clock_.allocate_sequence()});
     }
     clock_.update_bounds();
   }
@@ -40,7 +49,7 @@ class ClusterClockTest : public testing::Test, public Clock {
   std::chrono::milliseconds true_time_ = 1'800'000'000s;
   Duration wall_error_{};
   Duration monotonic_error_{};
-  ClusterClock clock_{*this, 5, 450ms};
+  ClusterClock clock_{*this, 450ms};
 };
 
 TEST_F(ClusterClockTest, HasNoBoundsWithoutQuorum) {
@@ -82,6 +91,59 @@ TEST_F(ClusterClockTest, FollowsCorrectionOfAllWallClocks) {
   monotonic_error_ = 1h;
   receive_heartbeats({0s, 0s, 0s, 0s});
   expect_exact_bounds();
+}
+
+TEST_F(ClusterClockTest, DoesNotFollowMinorityWhenOtherClocksAreSilent) {
+  receive_heartbeats({25h, 25h, 0s, 0s});
+  clock_.erase_sample(NodeId{4});
+  clock_.erase_sample(NodeId{5});
+  receive_heartbeats({25h, 25h});
+  expect_imprecise_bounds();
+  EXPECT_EQ(clock_.get_steady_time(), true_time_);
+}
+
+TEST_F(ClusterClockTest, IgnoresClocksThatAreNoSources) {
+  receive_heartbeats({25h, 25h, 0s, 0s, 25h, 25h, 25h});
+  expect_exact_bounds();
+}
+
+TEST_F(ClusterClockTest, ConfirmsTimeOnlyByQuorumOfLaterSamples) {
+  receive_heartbeats({0s, 0s, 0s, 0s});
+  const std::int64_t sequence = clock_.allocate_sequence();
+  EXPECT_FALSE(clock_.is_time_confirmed(true_time_.count(), sequence));
+  receive_heartbeats({0s});
+  EXPECT_FALSE(clock_.is_time_confirmed(true_time_.count(), sequence));
+  receive_heartbeats({0s, 0s});
+  EXPECT_TRUE(clock_.is_time_confirmed(true_time_.count(), sequence));
+}
+
+// Node 2 was suspended too, and the samples of nodes 4 and 5 precede the suspension.
+TEST_F(ClusterClockTest, DoesNotConfirmTimeFromBeforeSuspension) {
+  receive_heartbeats({0s, 0s, 0s, 0s});
+  true_time_ += 500ms;
+  wall_error_ = monotonic_error_ = -500ms;
+  const std::int64_t sequence = clock_.allocate_sequence();
+  receive_heartbeats({-500ms, 0s});
+  EXPECT_FALSE(clock_.is_time_confirmed(clock_.get_bounds().latest_ms, sequence));
+  receive_heartbeats({-500ms, 0s, 0s, 0s});
+  EXPECT_EQ(clock_.get_bounds().latest_ms, true_time_.count());
+  EXPECT_TRUE(clock_.is_time_confirmed(true_time_.count(), sequence));
+}
+
+TEST_F(ClusterClockTest, OnlyNodeIgnoresJumpsOfEitherClockButNoPause) {
+  clock_.set_sources({.clock_count = 1});
+  clock_.update_bounds();
+  for (Duration* error : {&monotonic_error_, &wall_error_}) {
+    for (const Duration jump : {2h, -3h, 5h}) {
+      true_time_ += 20ms;
+      *error += jump;
+      expect_exact_bounds();
+      clock_.update_bounds();
+      true_time_ += 1h;
+      expect_exact_bounds();
+      clock_.update_bounds();
+    }
+  }
 }
 
 }  // namespace

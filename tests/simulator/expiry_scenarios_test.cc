@@ -1,4 +1,4 @@
-// Deadlines under wrong clocks, locks and failovers (X1 to X5).
+// Deadlines under wrong clocks, locks and failovers (X1 to X7).
 
 #include "tests/simulator/scenario_fixture.h"
 
@@ -119,42 +119,98 @@ TEST_F(ExpiryScenario, HidesExpiredRecordAtLeaderThatResumesFromSuspension) {
   EXPECT_EQ(wait_for_reply(reply).results.at(0).value, std::nullopt);
 }
 
-// A replay would take the witness's stale time for that of the request.
-TEST_F(ExpiryScenario, WitnessThatResumesFromSuspensionStampsNoStaleTime) {
+// As if the client ran on the leader's machine, so that no clock there shows the suspension.
+TEST_F(ExpiryScenario, HidesExpiredRecordWhenClientWasSuspendedWithLeader) {
   start_cluster();
   const TestSession session = open_session();
-  wait_for_reply(submit_request(session, Request().set_field("first", "owner", "a")));
+  write_offer(300ms);
   run_for(100ms);
-  SimulatedNode& witness = *get_followers().front();
-  std::int64_t start_time_ms = 0;
-  filter_messages<ClientRequest>(FilterAction::Drop, [&](const Envelope&, const auto& request) {
-    start_time_ms = std::max(start_time_ms, static_cast<std::int64_t>(request.client_time_ms));
-    return request.kind == RequestKind::StrongWrite;
-  });
-  std::optional<std::int64_t> witness_time_ms;
-  filter_messages<ClientReply>(
-      FilterAction::Drop, [&](const Envelope& envelope, const auto& reply) {
-        if (envelope.source == &witness.get_host() && reply.kind == ReplyKind::Accepted) {
-          witness_time_ms = reply.time_ms;
-        }
-        return false;
-      });
+  ASSERT_EQ(execute_request(session, make_get(Causal, "owner")).results.at(0).value, "seller");
+  SimulatedNode& leader = wait_for_leader();
   const FilterId filter =
       filter_messages<Heartbeat>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
-        return envelope.destination == &witness.get_host();
+        return envelope.destination == &leader.get_host();
       });
-  witness.get_process().suspend_machine();
-  run_for(60ms);
-  submit_request(session, Request().set_field("second", "owner", "b"));
-  run_for(5ms);
-  witness.get_process().set_paused(false);
-  run_for(5ms);
-  EXPECT_EQ(witness_time_ms, std::nullopt);
+  leader.get_process().suspend_machine();
+  session.client->get_process().suspend_machine();
+  run_for(250ms);
+  leader.get_process().set_paused(false);
+  session.client->get_process().set_paused(false);
+  const PendingReply reply = submit_request(session, make_get(Causal, "owner"));
+  run_for(20ms);
   get_network().remove_filter(filter);
-  wait_until("the witness accepts", [&] { return witness_time_ms.has_value(); });
-  get_network().end_faults();
 
-  EXPECT_GE(witness_time_ms, start_time_ms);
+  EXPECT_EQ(wait_for_reply(reply).results.at(0).value, std::nullopt);
+}
+
+TEST_F(ExpiryScenario, KeepsDeadlineWhenMinorityOfWrongClocksIsMajorityOfRunningNodes) {
+  options_.replica_count = 3;
+  options_.extra_founder_count = 2;
+  start_cluster();
+  write_offer(1h);
+  for (SimulatedNode* follower : get_followers()) {
+    follower->get_process().set_wall_clock_offset(25h);
+  }
+  run_for(1s);
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    if (&node != &wait_for_leader() && !node.get_process().has_had_clock_fault()) {
+      node.stop_process(Failure::ProcessCrash);
+    }
+  }
+  run_for(3s);
+  const PendingReply reply =
+      submit_request(open_session(), make_get(Strong, "owner").set_timeout(20s));
+  run_for(1s);
+  cluster_->end_faults();
+
+  EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "seller");
+}
+
+// With three replicas, the record of one witness suffices for a replay.
+TEST_F(ExpiryScenario, DoesNotReplayWriteAtTimeOfSuspendedWitness) {
+  options_.replica_count = 3;
+  start_cluster();
+  const TestSession session = open_session();
+  ASSERT_TRUE(execute_request(session, Request().set_field("first", "owner", "a")).is_ok());
+  write_offer(200ms);
+  run_for(100ms);
+  SimulatedNode& witness = *get_followers().front();
+  drop_appends();
+  filter_requests(FilterAction::Drop, RequestKind::StrongWrite);
+  filter_messages<Heartbeat>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
+    return envelope.destination == &witness.get_host();
+  });
+  witness.get_process().suspend_machine();
+  session.client->get_process().suspend_machine();
+  run_for(150ms);
+  witness.get_process().set_paused(false);
+  session.client->get_process().set_paused(false);
+  const PendingReply reply =
+      submit_request(session, Request().require_record(get_key()).clear_expiry(get_key()));
+  wait_for_witness_records(get_followers(), 1);
+  replace_leader();
+
+  EXPECT_EQ(wait_for_reply(reply).status.code, ErrorCode::ConditionFailed);
+}
+
+// The witnesses receive it before the record exists, and the leader never does.
+TEST_F(ExpiryScenario, ReadsTimeToLiveAtPresentTimeAfterFailover) {
+  start_cluster();
+  const TestSession session = open_session();
+  ASSERT_TRUE(execute_request(session, Request().set_field("first", "owner", "a")).is_ok());
+  filter_messages<ClientRequest>(
+      FilterAction::Drop, [&](const Envelope& envelope, const auto& request) {
+        return envelope.source == &session.get_host() && request.kind == RequestKind::StrongWrite;
+      });
+  const PendingReply reply = submit_request(
+      session, Request().get_time_to_live(get_key()).set_field(get_key(), "seen", "1"));
+  run_for(100ms);
+  write_offer(1h);
+  const std::int64_t time_to_live_ms = 3'600'000;
+  run_for(10ms);
+  replace_leader();
+
+  EXPECT_LE(wait_for_reply(reply).results.at(0).get_integer(), time_to_live_ms - 10);
 }
 
 // The heartbeats that wait in its sockets are from before the deadline, and later ones are lost.
@@ -206,6 +262,12 @@ TEST_F(PausedLeaderScenario, CountsTimeToLiveFromAfterSuspension) {
   expect_whole_time_to_live(open_session(false), &Process::suspend_machine);
 }
 
+TEST_F(PausedLeaderScenario, OnlyNodeCountsTimeToLiveFromAfterStall) {
+  options_.replica_count = 1;
+  start_cluster();
+  expect_whole_time_to_live(open_session(false), &Process::stall_loop);
+}
+
 TEST_F(PausedLeaderScenario, CountsTimeToLiveFromAfterStall) {
   start_cluster();
   const TestSession session = open_session(false);
@@ -213,20 +275,29 @@ TEST_F(PausedLeaderScenario, CountsTimeToLiveFromAfterStall) {
   expect_whole_time_to_live(session, &Process::stall_loop);
 }
 
-TEST_F(ExpiryScenario, AsksPeersOnceAboutClientWhoseClockIsAhead) {
+TEST_F(ExpiryScenario, AsksPeersOnlyForRequestsThatDependOnTime) {
+  options_.shard_count = 2;
   start_cluster();
   const TestSession session = open_session();
   write_offer(1h);
-  session.client->get_process().set_wall_clock_offset(25h);
-  ASSERT_EQ(execute_request(session, make_get(Causal, "owner")).results.at(0).value, "seller");
+  run_for(100ms);
   const auto request_count = count_messages<Heartbeat>(
       [](const Envelope&, const Heartbeat& heartbeat) { return heartbeat.requests_reply; });
-  for (int count = 0; count < 20; ++count) {
-    run_for(100ms);
-    EXPECT_EQ(execute_request(session, make_get(Causal, "owner")).results.at(0).value, "seller");
-  }
-
+  EXPECT_TRUE(execute_request(session, make_set(Strong, "name", "value", second_shard)).is_ok());
+  EXPECT_TRUE(execute_request(session, make_get(Causal, "name", second_shard)).is_ok());
   EXPECT_EQ(*request_count, 0);
+
+  std::vector<PendingReply> replies;
+  for (int count = 0; count < 100; ++count) {
+    replies.push_back(submit_request({session.client, session.client->open_session()},
+                                     make_get(Causal, "owner")));
+  }
+  for (const PendingReply& reply : replies) {
+    EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "seller");
+  }
+  // At most three rounds, each to four peers.
+  EXPECT_GE(*request_count, 4);
+  EXPECT_LE(*request_count, 12);
 }
 
 TEST_F(ExpiryScenario, KeepsDeadlineAtOnlyReplicaThatStartsWithWrongClock) {
@@ -241,20 +312,28 @@ TEST_F(ExpiryScenario, KeepsDeadlineAtOnlyReplicaThatStartsWithWrongClock) {
   expect_expiry_after(deadline - cluster_->get_scheduler().get_time());
 }
 
-TEST_F(ExpiryScenario, KeepsDeadlineAtOnlyReplicaWhileOtherNodesAreDown) {
+TEST_F(ExpiryScenario, OnlyReplicaDoesNotTrustItsClockWhileOtherNodesAreDown) {
   options_.replica_count = 1;
   options_.extra_founder_count = 2;
   start_cluster();
-  run_for(500ms);
+  const TestSession session = open_session();
+  write_offer(20s);
+  const Instant deadline = cluster_->get_scheduler().get_time() + 20s;
   for (SimulatedNode& node : cluster_->get_nodes()) {
     if (&node != &wait_for_leader()) {
       node.stop_process(Failure::ProcessCrash);
     }
   }
-  run_for(100ms);
-  write_offer(3s);
+  run_for(2s);
+  wait_for_leader().get_process().set_clock_rate(2000);
+  run_for(2s);
+  wait_for_leader().get_process().set_clock_rate(100);
+  EXPECT_EQ(execute_request(session, make_get(Causal, "owner").set_timeout(1s)).status.code,
+            ErrorCode::Unavailable);
+  EXPECT_TRUE(execute_request(session, Request().set_field("other", "owner", "a")).is_ok());
+  cluster_->end_faults();
 
-  expect_expiry_after(3s);
+  expect_expiry_after(deadline - cluster_->get_scheduler().get_time());
 }
 
 TEST_F(ExpiryScenario, TakesNoClockSampleFromEchoOfPreviousBoot) {
@@ -332,15 +411,10 @@ TEST_F(ExpiryScenario, CountsTimeToLiveWithoutClientsClock) {
     const TestSession session = open_session();
     session.client->get_process().set_wall_clock_offset(offset);
     run_for(10ms);
-    const auto expect_fast_path = [&](const Request& request) {
-      const FilterId filter = drop_appends();  // The commit could overtake a slow witness.
-      EXPECT_TRUE(execute_request(session, request).used_fast_path);
-      get_network().remove_filter(filter);
-    };
 
-    expect_fast_path(make_offer(60s));
+    EXPECT_TRUE(execute_request(session, make_offer(60s)).is_ok());
     run_for(1s);
-    expect_fast_path(make_set(Strong, "price", "5"));
+    EXPECT_TRUE(execute_request(session, make_set(Strong, "price", "5")).is_ok());
     expect_expiry_after(59s);
   }
 }
@@ -358,7 +432,12 @@ TEST_F(ExpiryScenario, HidesUncommittedFastWriteAfterItsDeadline) {
   start_cluster();
   const TestSession session = open_session();
   const FilterId filter = drop_appends();
-  ASSERT_TRUE(execute_request(session, make_offer(10ms)).used_fast_path);
+  const std::int64_t deadline_ms = wait_for_leader().get_process().get_wall_time_ms() + 10;
+  ASSERT_TRUE(
+      execute_request(session,
+                      make_set(Strong, "owner", "seller")
+                          .add_operation({OperationKind::ExpireAt, get_key(), {}, {}, deadline_ms}))
+          .used_fast_path);
   run_for(20ms);
   const PendingReply reply = submit_request(session, make_get(Causal, "owner"));
   run_for(20ms);
@@ -386,19 +465,16 @@ TEST_F(ExpiryScenario, HidesLockedRecordAfterItsDeadline) {
   EXPECT_EQ(wait_for_reply(read).results.at(0).value, std::nullopt);
 }
 
-TEST_F(ExpiryScenario, ReplaysTimeToLiveFromTimeOfRequest) {
+TEST_F(ExpiryScenario, KeepsDeadlineAcrossPowerLossOfAllNodes) {
   start_cluster();
-  ASSERT_TRUE(complete_unlogged_write(make_offer(20s)).is_ok());
+  ASSERT_TRUE(execute_request(open_session(), make_offer(20s)).is_ok());
   const Instant deadline = cluster_->get_scheduler().get_time() + 20s;
-  SimulatedNode& leader = wait_for_leader();
   for (SimulatedNode& node : cluster_->get_nodes()) {
     node.stop_process(Failure::PowerLoss);
   }
-  leader.get_storage().wipe_disk();  // Its WAL may have the entry, which would need no replay.
   run_for(10s);
   cluster_->end_faults();
 
-  ASSERT_EQ(wait_for_leader().get_counters().replayed_writes, 1);
   expect_expiry_after(deadline - cluster_->get_scheduler().get_time());
 }
 
@@ -419,21 +495,21 @@ TEST_F(ExpiryScenario, KeepsDeadlineOfWriteThatIsRetriedAtNextLeader) {
   expect_expiry_after(deadline - cluster_->get_scheduler().get_time());
 }
 
-TEST_F(ExpiryScenario, ReplaysCompleteWriteThatOneWitnessReceivedAfterDeadline) {
+// No replay would execute it.
+TEST_F(ExpiryScenario, CompletesNoWriteToRecordWithDeadlineBeforeItsCommit) {
   start_cluster();
   const TestSession session = open_session();
-  const std::vector<SimulatedNode*> followers = get_followers();
-  write_offer(100ms);
+  write_offer(300ms);
   run_for(10ms);
-  drop_appends();
-  get_network().delay_route(session.get_host(), followers[0]->get_host(), 150ms);
-  ASSERT_TRUE(execute_request(session, Request().clear_expiry(get_key())).used_fast_path);
-  wait_for_witness_records(followers, 1);
-  wait_for_leader().stop_process(Failure::ProcessCrash);
-  restrict_elections(nullptr);
-  run_for(1ms);
-  get_network().end_faults();
-  restrict_elections(followers[0]);
+  const FilterId filter = drop_appends();
+  const PendingReply reply = submit_request(session, Request().clear_expiry(get_key()));
+  wait_for_witness_records(get_followers(), 1);
+  run_for(50ms);
+  EXPECT_FALSE(reply->has_value());
+  get_network().remove_filter(filter);
+  ASSERT_TRUE(wait_for_reply(reply).is_ok());
+  replace_leader();
+  run_for(1s);
 
   EXPECT_EQ(read_value("owner"), "seller");
 }
@@ -470,21 +546,18 @@ TEST_F(ExpiryScenario, DoesNotReplayWriteOfSlowClientIntoExpiredRecord) {
   EXPECT_EQ(read_value("owner"), "buyer");
 }
 
-TEST_F(ExpiryScenario, ReturnsNoDeadlineThatReplayCouldChange) {
-  options_.shard_count = 2;
+TEST_F(ExpiryScenario, ReturnsNoDeadlineBeforeItsCommit) {
   start_cluster();
   const TestSession reader = open_session();
   const TestSession writer = open_session();
-  drop_appends(first_shard);
-  drop_appends(second_shard);
-  ASSERT_TRUE(execute_request(reader, make_offer(1h)).used_fast_path);
-  const PendingReply read = submit_request(reader, Request(Causal).get_expiry(get_key()));
-  const PendingReply write =
-      submit_request(writer, make_offer(1h, second_shard).get_expiry(get_key(second_shard)));
+  write_value("owner", "seller");
+  drop_appends();
+  const PendingReply write = submit_request(writer, make_offer(1h).get_expiry(get_key()));
   run_for(50ms);
 
-  EXPECT_FALSE(read->has_value());
   EXPECT_FALSE(write->has_value());
+  EXPECT_EQ(execute_request(reader, Request(Causal).get_expiry(get_key())).results.at(0).value,
+            std::nullopt);
 }
 
 TEST_F(ExpiryScenario, TakesClientIdsFromClusterTime) {

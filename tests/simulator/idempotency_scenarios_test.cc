@@ -55,8 +55,8 @@ class IdempotencyScenario : public ScenarioTest {
   }
 };
 
-// 3 parts with 4 witness copies each, and then 2 decisions and a third or a discard.
-constexpr int trade_request_count = 18;
+// 3 parts, 2 of them with 4 witness copies, and then 2 decisions and a third or a discard.
+constexpr int trade_request_count = 14;
 
 enum class Form : std::uint8_t { Parallel, NamedDecider, KeyAsDecider };
 
@@ -146,15 +146,13 @@ TEST_P(IdempotencyShardScenario, AppliesAgainAfterTimeToLive) {
 
 INSTANTIATE_TEST_SUITE_P(EachShard, IdempotencyShardScenario, testing::Range(0U, 3U));
 
-TEST_F(IdempotencyScenario, RecoversOutcomeFromWitnesses) {
+TEST_F(IdempotencyScenario, KeepsOutcomeAcrossPowerLossOfLeader) {
   const Request payment = Request()
                               .increment_field(get_key(), "coins", 5)
                               .set_idempotency_key(make_idempotency_key(first_shard));
   const TestSession session = open_unrecorded_session();
-  drop_appends();
-  ASSERT_TRUE(execute_request(session, payment).used_fast_path);
+  ASSERT_TRUE(execute_request(session, payment).is_ok());
   wait_for_leader().stop_process(Failure::PowerLoss);
-  get_network().end_faults();
 
   const Reply repeat = execute_from_new_client(payment);
   EXPECT_TRUE(repeat.is_repeat);
@@ -187,22 +185,22 @@ TEST_F(IdempotencyScenario, ReportsNoFalseConditionWhileKeyIsUnreachable) {
             ErrorCode::Unavailable);
 }
 
-TEST_F(IdempotencyScenario, AddsMessagesOnlyForKeyOnAnotherShard) {
+TEST_F(IdempotencyScenario, SendsKeyOnlyToLeader) {
   const auto count_client_requests = [&](const Request& request) {
     const TestSession session = open_unrecorded_session();
     const auto count = count_messages<ClientRequest>([=](const Envelope& envelope, const auto&) {
       return envelope.source == &session.get_host();
     });
-    EXPECT_TRUE(execute_request(session, request).used_fast_path);
+    EXPECT_TRUE(execute_request(session, request).is_ok());
     run_for(1s);
     return *count;
   };
   Request payment = Request().increment_field(get_key(), "coins", 1);
   EXPECT_EQ(count_client_requests(payment), 5);
   EXPECT_EQ(count_client_requests(payment.set_idempotency_key(make_idempotency_key(first_shard))),
-            5);
+            1);
   EXPECT_EQ(count_client_requests(payment.set_idempotency_key(make_idempotency_key(key_shard))),
-            14);
+            10);
 }
 
 TEST_F(IdempotencyScenario, CollectsResultOfAnySizeAfterClientCrash) {

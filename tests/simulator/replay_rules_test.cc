@@ -199,7 +199,7 @@ TEST_F(ReplayRuleScenario, KeepsWriteWhoseClientsClockIsPastDeadline) {
 }
 
 // The write is then ordered before the expiry, which is sound only if nobody has seen the expiry.
-TEST_F(ReplayRuleScenario, HidesLostExpiryThatEarlierWriteIsReplayedBefore) {
+TEST_F(ReplayRuleScenario, ShowsNoPendingExpiryAndReplaysNoWriteBeforeIt) {
   start_cluster();
   const TestSession reader = open_session(false);
   const TestSession session = open_session();
@@ -220,9 +220,9 @@ TEST_F(ReplayRuleScenario, HidesLostExpiryThatEarlierWriteIsReplayedBefore) {
   EXPECT_FALSE(reply->has_value() || causal_read->has_value() || strong_read->has_value());
   fail_over_to(*get_followers().front(), {});
 
-  EXPECT_EQ(wait_for_reply(reply).status.code, ErrorCode::ConditionFailed);
-  EXPECT_EQ(wait_for_leader().get_counters().replayed_writes, 1);
-  EXPECT_EQ(read_value("owner"), "absent");
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  EXPECT_EQ(wait_for_leader().get_counters().replayed_writes, 0);
+  EXPECT_EQ(read_value("owner"), "new");
 }
 
 TEST_F(ReplayRuleScenario, PassesEpochOfReplayedRequestToItsReaders) {

@@ -80,6 +80,7 @@ TEST_F(SessionScenario, AppliesNoRequestThatWasQueuedBehindLostWrite) {
   const PendingReply reward = submit_request(session, make_set(Strong, "reward", "sword"));
   ASSERT_TRUE(wait_for_reply(step).is_ok());
   wait_for_leader().stop_process(Failure::ProcessCrash);
+  run_for(1ms);  // The leader's last Appends are lost too.
   get_network().end_faults();
 
   EXPECT_EQ(wait_for_reply(zone).status.code, ErrorCode::RolledBack);
