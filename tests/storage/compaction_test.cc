@@ -138,7 +138,10 @@ TEST_F(CompactionTest, MergesBoundTableCountAndLeaveLargeTableInPlace) {
     }
     write_pairs(pairs);
     // A tier at full pressure, the large table, a merge's output, and the batch that waited for it.
-    EXPECT_LE(list_files(".table").size(), 2 * min_tier_run_count + 3);
+    constexpr std::size_t max_table_count = 2 * min_tier_run_count + 3;
+    EXPECT_LE(list_tables(*open_snapshot(get_range(0))).size(), max_table_count);
+    // The merge thread removes a merge's input files after the next batch may have started.
+    wait_until([&] { return list_files(".table").size() <= max_table_count; });
   }
   EXPECT_TRUE(exists(first_tables.at(0)));
   expect_model();
