@@ -8,4 +8,10 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/repeated
 
 **Cause.** Only the first waiter of a gateway subscribes to the list (src/gateway/blocking_commands.cc:78-99), and nothing wakes a later one when its idempotency key is used.
 
-Open.
+**Fix.** A blocked pop with an idempotency key reads its stored reply once a second.
+
+**Rejected.** A subscription to the key's record, since its prefix is reserved. Waking the waiters of the same gateway would miss a first send on another one.
+
+**Cost.** One strong read per second for each blocked pop with a key.
+
+**Test.** `test_blocked_repeat_gets_the_element_of_its_first_send`.

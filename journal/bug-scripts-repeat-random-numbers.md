@@ -8,4 +8,6 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/scripts_
 
 **Cause.** `math.random` uses `rand` of the C library, which `run_script_worker` (src/gateway/script_worker.cc:268) never seeds. Every worker process of every gateway has the same sequence.
 
-Open.
+**Fix.** Each worker process seeds `rand` from the kernel's entropy before it installs its seccomp filter. It costs nothing.
+
+**Test.** `test_script_workers_draw_different_random_numbers`.

@@ -8,4 +8,8 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/set_comb
 
 **Cause.** `combine_sets` (src/gateway/set_commands.cc:110-131) holds up to `max_reply_bytes` of members per connection while it awaits the next set, without a reservation.
 
-Open.
+**Fix.** The members are reserved in the pool of transactions, and a command that finds it full gets `OOM`. The reproduction's peak fell from about 1,100 to 120 MiB.
+
+**Cost.** Many concurrent combinations of large sets are refused.
+
+**Test.** `test_set_combinations_count_toward_the_memory_of_transactions`.

@@ -10,10 +10,13 @@
 #include "gateway/command_table.h"
 #include "gateway/database_prefix.h"
 #include "gateway/record_layout.h"
+#include "gateway/stored_reply.h"
 #include "gateway/transaction.h"
 
 namespace tandemkv::gateway {
 namespace {
+
+constexpr auto reply_poll_interval = std::chrono::seconds(1);
 
 // Ends an attempt without using its idempotency key.
 struct NoItem {};
@@ -76,6 +79,15 @@ Task<std::optional<std::string>> try_pop(ProcedureContext& context, const Plan& 
   co_return std::nullopt;
 }
 
+// Returns the reply of another send with the idempotency key of plan, if there is one.
+Task<std::optional<std::string>> poll_stored_reply(ProcedureContext& context, const Plan& plan) {
+  try {
+    co_return co_await find_stored_reply(context, plan);
+  } catch (const RequestFailure&) {  // The next poll repeats the read.
+  }
+  co_return std::nullopt;
+}
+
 // Of the connections that wait for the same keys, only the first subscribes to them.
 Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const Plan& plan,
                                                Instant deadline) {
@@ -101,7 +113,13 @@ Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const 
     if (std::exchange(has_changed, false)) {
       reply = co_await try_pop(context, plan);
     } else {
-      co_await context.wait_until(deadline);
+      // Another send can take an item or time out without a notification to this one.
+      const Instant poll_time =
+          plan.has_idempotency_key ? context.get_time() + reply_poll_interval : Instant::max();
+      co_await context.wait_until(std::min(deadline, poll_time));
+      if (context.get_time() >= poll_time) {
+        reply = co_await poll_stored_reply(context, plan);
+      }
     }
   }
   co_return reply;

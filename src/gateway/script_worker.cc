@@ -16,6 +16,7 @@
 #include "gateway/lua_values.h"
 #include "gateway/resp_parser.h"
 #include "gateway/script_cache.h"
+#include "runtime/random_seed.h"
 
 extern "C" {
 int luaopen_bit(lua_State* lua);
@@ -268,6 +269,7 @@ void restrict_system_calls() {
 void run_script_worker(std::size_t max_memory_bytes) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   compute_sha1("");  // OpenSSL reads its configuration at the first use.
+  std::srand(static_cast<unsigned>(make_random_seed()));  // For math.random.
   worker.max_memory_bytes = max_memory_bytes;
   limit_heap();
   restrict_system_calls();

@@ -272,6 +272,7 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
   KeyQueues::Entry entry(context, plan.procedure->keys);
   co_await entry.wait_for_turn();
   const Duration timeout = context.environment.script_timeout;
+  bool has_watched_key_changed = false;
   for (const Instant deadline = context.get_time() + timeout; context.get_time() < deadline;) {
     const Instant start_time = context.get_time();
     try {
@@ -285,6 +286,7 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
     } catch (const Transaction::VersionConflict& conflict) {
       if (plan.procedure->watched_keys &&
           plan.procedure->watched_keys->versions.contains(conflict.key)) {
+        has_watched_key_changed = true;
         break;
       }
     } catch (const RequestFailure& failure) {
@@ -298,7 +300,7 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
     const Duration duration = context.get_time() - start_time;
     co_await context.wait_until(context.get_time() + duration * (random() % 100) / 100);
   }
-  if (!plan.procedure->watched_keys) {
+  if (!has_watched_key_changed) {
     throw RequestFailure{{ErrorCode::Conflict,
                           "other writes changed the command's keys in every attempt until "
                           "--script-timeout-ms"}};

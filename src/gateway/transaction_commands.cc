@@ -53,6 +53,11 @@ void add_block_procedure(Command& command, std::vector<Plan> parts) {
       procedure.fingerprint += part.procedure->fingerprint;
       std::ranges::copy(part.procedure->keys, std::back_inserter(procedure.keys));
     }
+    for (const Operation& operation : part.request.get_operations()) {
+      if (operation.is_mutation()) {
+        procedure.keys.emplace_back(operation.key);
+      }
+    }
     const std::string_view operations = part.request.get_encoded_operations();
     procedure.fingerprint = hash_words({&operations, 1}, procedure.fingerprint);
   }

@@ -94,3 +94,15 @@ def test_resend_pops_nothing(default_connection, key):
             *[["APPLY", "ID", command, *command.split()]] * 2)
         assert first == second
     assert default_connection.run_command(f"LRANGE {key} 0 -1") == [b"d"]
+
+
+def test_blocked_repeat_gets_the_element_of_its_first_send(gateway, connection, key):
+    with contextlib.ExitStack() as stack:
+        workers = [stack.enter_context(RespConnection(gateway.port)) for _ in range(3)]
+        for worker, name in zip(workers, ("first", "other", "first")):
+            worker.send_commands(f"LLEN {key}", f"APPLY ID {key}:{name} BLPOP {key} 0")
+            assert worker.read_reply() == 0
+            # This pop follows the worker's first attempt, since pops of one list take turns.
+            assert connection.run_command(f"BLPOP {key} 0.01") == NULL_ARRAY
+        connection.run_command(f"RPUSH {key} job")
+        assert [worker.read_reply() for worker in workers[::2]] == [[key.encode(), b"job"]] * 2

@@ -108,3 +108,16 @@ def test_socket_buffers_stay_within_their_share(cluster, connection_count, close
         answered_count = sum(map(is_answered, stalled))
     assert answered_count >= 200
     assert (answered_count < connection_count) == closes_connections
+
+
+def test_set_combinations_count_toward_the_memory_of_transactions(cluster):
+    with (start_gateway(cluster) as gateway, contextlib.ExitStack() as stack,
+          RespConnection(gateway.port) as connection):
+        for first in range(0, 2000, 500):
+            connection.run_command(
+                ["SADD", "members", *(b"%02000d" % index for index in range(first, first + 500))])
+        for _ in range(100):
+            holder = stack.enter_context(RespConnection(gateway.port))
+            if holder.run_pipeline("MULTI", ["SET", "save", VALUE])[-1] != "QUEUED":
+                break
+        assert str(connection.run_command("SDIFF members members")).startswith("OOM")

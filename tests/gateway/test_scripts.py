@@ -179,3 +179,12 @@ def read_status(path):
         return path.read_text()
     except OSError:
         return ""
+
+
+def test_script_workers_draw_different_random_numbers(cluster):
+    def draw_numbers():
+        with start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection:
+            return connection.run_command(
+                ["EVAL", "return {math.random(2^30), math.random(2^30)}", 0])
+
+    assert draw_numbers() != draw_numbers()

@@ -1,6 +1,9 @@
+import select
+
 import pytest
 
-from resp_connection import NULL_ARRAY
+from gateway_process import start_gateway
+from resp_connection import NULL_ARRAY, RespConnection
 
 
 def run_block(connection, *commands):
@@ -74,3 +77,14 @@ def test_select_of_a_refused_block_has_no_effect(connection, default_connection,
                                               f"GET {key}")
     assert "needs an idempotency key" in replies[-2]
     assert replies[-1] == b"0"
+
+
+def test_conflicts_on_an_unwatched_key_do_not_reply_null(cluster, other_connection, key):
+    script = "while true do redis.call('GET', KEYS[1]) end"
+    with (start_gateway(cluster, "--script-timeout-ms", "500") as gateway,
+          RespConnection(gateway.port) as connection):
+        connection.run_pipeline(f"WATCH {key}:private", "MULTI", ["EVAL", script, 1, key])
+        connection.send_commands("EXEC")
+        while not select.select([connection.socket], [], [], 0)[0]:
+            other_connection.run_command(f"INCR {key}")
+        assert "--script-timeout-ms" in str(connection.read_reply())
