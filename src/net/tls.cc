@@ -1,5 +1,9 @@
 #include "net/tls.h"
 
+#include <openssl/x509v3.h>
+
+#include "net/certificate_proof.h"
+
 namespace tandemkv {
 
 // A BIO over wire_input_ and wire_output_. It saves the copy through a memory BIO in each
@@ -72,18 +76,32 @@ bool TlsSession::replace_context(const TlsContext& context) {
   if (SSL_get_SSL_CTX(handle_.get()) == context.get_handle()) {
     return false;
   }
+  const ASN1_OCTET_STRING* authority =
+      X509_get0_authority_key_id(SSL_get_certificate(handle_.get()));
+  const ASN1_OCTET_STRING* new_authority =
+      X509_get0_authority_key_id(SSL_CTX_get0_certificate(context.get_handle()));
+  has_unproved_certificate_ |=
+      SSL_is_server(handle_.get()) == 1 && (authority == nullptr || new_authority == nullptr ||
+                                            ASN1_OCTET_STRING_cmp(authority, new_authority) != 0);
   CHECK_INVARIANT(SSL_set_SSL_CTX(handle_.get(), context.get_handle()) != nullptr,
                   "cannot allocate the certificate of a TLS session");
   return true;
 }
 
 bool TlsSession::is_trusted_by(const TlsContext& context) const {
+  if (STACK_OF(X509)* chain = get_proved_chain(handle_.get())) {
+    X509* const certificate = sk_X509_value(chain, 0);
+    if (get_certificate_rights(certificate) == rights_ && context.is_trusted(certificate, chain)) {
+      return true;
+    }
+  }
   return can_encrypt() && context.is_trusted(SSL_get0_peer_certificate(handle_.get()),
                                              SSL_get_peer_cert_chain(handle_.get()));
 }
 
 bool TlsSession::request_certificate(ByteBuffer& wire_output) {
   wire_output_ = &wire_output;
+  has_unproved_certificate_ = false;
   ERR_clear_error();
   if (SSL_verify_client_post_handshake(handle_.get()) == 1) {
     return SSL_do_handshake(handle_.get()) == 1;

@@ -27,6 +27,9 @@ class TlsSession {
   bool replace_context(const TlsContext& context);
   // False while the other side has not proved that it holds a certificate which context trusts.
   [[nodiscard]] bool is_trusted_by(const TlsContext& context) const;
+  // True for an inbound session whose own certificate has another authority than the client knows.
+  [[nodiscard]] bool has_unproved_certificate() const { return has_unproved_certificate_; }
+  // Proves the server's current certificate; see certificate_proof.h.
   // Asks the client for its current certificate, while data continues to flow (RFC 8446, 4.6.2).
   // Returns false if the client does not support that. Precondition: the session is inbound.
   bool request_certificate(ByteBuffer& wire_output);
@@ -53,6 +56,7 @@ class TlsSession {
   ByteBuffer* wire_output_ = nullptr;  // Set during a call.
   Rights rights_ = no_rights;
   bool is_established_ = false;
+  bool has_unproved_certificate_ = false;
 };
 
 }  // namespace tandemkv

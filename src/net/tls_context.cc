@@ -1,5 +1,6 @@
 #include "net/tls_context.h"
 
+#include <openssl/x509v3.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include "common/config.h"
 #include "common/files.h"
 #include "common/keys.h"
+#include "net/certificate_proof.h"
 #include "net/role.h"
 
 namespace tandemkv {
@@ -32,6 +34,27 @@ std::int64_t get_end_time(const X509* certificate) {
   std::tm time{};
   ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
   return ::timegm(&time);
+}
+
+// Whether certificate has every alternative name of previous_certificate.
+bool has_all_names(const X509* certificate, const X509* previous_certificate) {
+  const auto get_names = [](const X509* source) {
+    return OpensslPointer<GENERAL_NAMES, GENERAL_NAMES_free>(static_cast<GENERAL_NAMES*>(
+        X509_get_ext_d2i(source, NID_subject_alt_name, nullptr, nullptr)));
+  };
+  const auto names = get_names(certificate);
+  const auto previous_names = get_names(previous_certificate);
+  for (int previous = 0; previous < sk_GENERAL_NAME_num(previous_names.get()); ++previous) {
+    bool has_name = false;
+    for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+      has_name |= GENERAL_NAME_cmp(sk_GENERAL_NAME_value(names.get(), index),
+                                   sk_GENERAL_NAME_value(previous_names.get(), previous)) == 0;
+    }
+    if (!has_name) {
+      return false;
+    }
+  }
+  return true;
 }
 
 int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*user_data*/) {
@@ -104,6 +127,7 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::load_directory(
   SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_num_tickets(handle, 0);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
+  enable_certificate_proofs(handle);
   context->inspect_certificate();
   return std::shared_ptr<const TlsContext>(std::move(context));
 }
@@ -152,6 +176,12 @@ Status TlsContext::check_replacement(const TlsContext& previous) const {
   if (get_certificate_rights(certificate) !=
       get_certificate_rights(SSL_CTX_get0_certificate(previous.get_handle()))) {
     return {ErrorCode::Unauthorized, "tls.crt has another role than the certificate in use"};
+  }
+  if (get_subject_entry(certificate, NID_organizationalUnitName) == get_role_name(Role::Gateway) &&
+      !has_all_names(certificate, SSL_CTX_get0_certificate(previous.get_handle()))) {
+    return {ErrorCode::Unauthorized,
+            "tls.crt lacks a host name of the certificate in use; issue it with --gateway-host, or "
+            "restart the process to drop that name"};
   }
   return {};
 }

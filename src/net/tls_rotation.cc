@@ -12,14 +12,17 @@ namespace {
 constexpr Duration check_interval = std::chrono::milliseconds(5);
 constexpr Duration answer_timeout = std::chrono::seconds(10);
 
-Status make_distrust_error() {
-  return {ErrorCode::Unauthorized, "the authority of its certificate has been removed from ca.crt"};
+// The server of an outbound connection may only be of a release that cannot prove its certificate.
+// A new connection then succeeds.
+Status make_distrust_error(const TcpConnection& connection) {
+  return {connection.is_inbound ? ErrorCode::Unauthorized : ErrorCode::Unavailable,
+          "the authority of its certificate has been removed from ca.crt"};
 }
 
 }  // namespace
 
 void TlsRotation::update_connection(TcpConnection& connection) {
-  if (connection.tls->replace_context(*context_) && connection.is_inbound) {
+  if (connection.tls->replace_context(*context_)) {
     unchecked_connections_.push_back(connection.id);
   }
 }
@@ -74,10 +77,13 @@ TcpConnection* TlsRotation::find_open_connection(ConnectionId id) const {
 
 TlsRotation::Action TlsRotation::check_connection(TcpConnection& connection, Instant now) {
   if (connection.tls->is_trusted_by(*context_)) {
-    return {};
+    return connection.tls->has_unproved_certificate() &&
+                   connection.tls->request_certificate(connection.wire_output)
+               ? Action{&connection}
+               : Action{};
   }
-  if (!connection.tls->request_certificate(connection.wire_output)) {
-    return {&connection, make_distrust_error()};
+  if (connection.is_inbound && !connection.tls->request_certificate(connection.wire_output)) {
+    return {&connection, make_distrust_error(connection)};
   }
   answer_deadlines_.emplace_back(connection.id, now + answer_timeout);
   return {&connection};
@@ -85,8 +91,9 @@ TlsRotation::Action TlsRotation::check_connection(TcpConnection& connection, Ins
 
 // An unacceptable answer has already ended the session. This ends one that gave none.
 TlsRotation::Action TlsRotation::check_answer(TcpConnection& connection) {
-  return connection.tls->is_trusted_by(*context_) ? Action{}
-                                                  : Action{&connection, make_distrust_error()};
+  return connection.tls->is_trusted_by(*context_)
+             ? Action{}
+             : Action{&connection, make_distrust_error(connection)};
 }
 
 }  // namespace tandemkv

@@ -146,6 +146,42 @@ TEST_F(CredentialReloadTest, ClosesConnectionThatDoesNotAnswerTheCertificateRequ
   EXPECT_THAT(warnings, HasSubstr("has been removed from ca.crt"));
 }
 
+TEST_F(CredentialReloadTest, KeepsOnlyTheOutboundConnectionWhoseServerProvesANewCertificate) {
+  fs::copy(old_root / "peer", old_root / "leaked");
+  trust_authorities("leaked", {old_root, new_root});
+  DiscardingHandler leaked_handler;
+  TcpStreams leaked_server(pair.loop, *load_security({.credentials_directory = old_root},
+                                                     Role::Peer, old_root / "leaked"));
+  const ConnectionId connection = replace_server_authority(new_root / "client");
+  const ConnectionId leaked_connection = pair.client.open_connection(
+      fmt::format("127.0.0.1:{}", *leaked_server.start_listening("127.0.0.1:0", leaked_handler)),
+      pair.client_handler);
+  ASSERT_TRUE(
+      run_until(pair.loop, [&] { return leaked_handler.connection != ConnectionId::None; }));
+
+  trust_authorities("client", {new_root});
+  ASSERT_TRUE(run_until(pair.loop, [&] { return !pair.client_handler.close_reasons.empty(); }));
+  EXPECT_THAT(pair.client_handler.close_reasons[0].message, HasSubstr("has been removed"));
+  EXPECT_EQ(pair.client.get_output(leaked_connection), nullptr);
+  send_payload(pair.client, connection, "request");
+  EXPECT_TRUE(run_until(pair.loop, [&] { return !pair.client_handler.frames.empty(); }));
+}
+
+TEST_F(CredentialReloadTest, GatewayKeepsItsCertificateIfTheRenewalLacksAHostName) {
+  const auto renew_certificate = [&](const char* name, std::vector<std::string> hosts) {
+    ASSERT_TRUE(issue_credential(old_root, Role::Gateway, old_root / name, {.gateway_hosts = hosts})
+                    .is_ok());
+    install_certificate(old_root / name, old_root / "gateway");
+  };
+  const Security gateway = load_role(Role::Gateway);
+  renew_certificate("first", {"redis.example", "10.0.0.1"});
+  gateway.credentials->reload_files();
+  EXPECT_EQ(gateway.credentials->get_status().warning, "");
+  renew_certificate("second", {"10.0.0.1"});
+  gateway.credentials->reload_files();
+  EXPECT_THAT(gateway.credentials->get_status().warning, HasSubstr("lacks a host name"));
+}
+
 TEST_F(CredentialReloadTest, KeepsServingWhileTheChangedFilesAreUnusable) {
   const fs::path peer = old_root / "peer";
   fs::copy_file(new_root / "peer/tls.key", peer / "tls.key", fs::copy_options::overwrite_existing);
