@@ -64,7 +64,47 @@ void SimulatedCluster::run_operator() {
       replace_foreign_disk(node);
     }
   }
+  for (SimulatedNode& node : nodes_) {
+    if (vouches_for_disks_ && node.is_running()) {
+      node.get_process().post_event([this, &node] { vouch_for_current_disks(node); });
+    }
+  }
   scheduler_.schedule_action(exists ? 500ms : 10ms, [this] { run_operator(); });
+}
+
+void SimulatedCluster::vouch_for_current_disks(SimulatedNode& node) {
+  for (Replica* replica : node.get_node().get_replicas()) {
+    const RaftState& state = replica->get_raft_state();
+    if (state.get_trust() != Trust::Unverified ||
+        verified_loss_counts_[{node.get_id(), state.get_shard()}] !=
+            node.get_storage().get_state_loss_count()) {
+      continue;
+    }
+    const View* view = &state.get_last_view();
+    for (const SimulatedNode& other : nodes_) {
+      if (const Replica* peer = other.find_replica(state.get_shard());
+          peer != nullptr && !has_foreign_disk(other) &&
+          peer->get_raft_state().get_last_view().position > view->position) {
+        view = &peer->get_raft_state().get_last_view();
+      }
+    }
+    QuorumCounter quorum;
+    bool has_excluded_voter = false;
+    for (const NodeId id : view->get_voters()) {
+      if (const SimulatedNode& voter = get_node(id); voter.is_running()) {
+        const Replica* const peer = voter.find_replica(state.get_shard());
+        const Trust trust = peer != nullptr ? peer->get_raft_state().get_trust() : Trust::Excluded;
+        quorum.add_voter(trust);
+        has_excluded_voter |= trust == Trust::Excluded;
+      }
+    }
+    if (has_excluded_voter && view->has_voter(node.get_id()) &&
+        !quorum.has_quorum(view->get_voter_count())) {
+      scheduler_.write_trace("fault: the operator vouches for {} in shard={}", node.get_name(),
+                             state.get_shard());
+      replica->get_raft().vouch_for_disk();
+    }
+  }
 }
 
 void SimulatedCluster::create_cluster() {
@@ -150,10 +190,12 @@ bool SimulatedCluster::is_verified_everywhere(const SimulatedNode& node) {
 void SimulatedCluster::set_placement(ShardId shard, std::vector<NodeId> placement) {
   scheduler_.write_trace("fault: shard={} is placed on {}", shard, fmt::join(placement, ","));
   ++map_.version;
-  map_.placement[to_integer(shard)] = std::move(placement);
-  if (map_.find_move(shard) == nullptr) {
-    map_.moves.push_back({shard});
+  for (const NodeId node : map_.placement[to_integer(shard)]) {
+    if (!absl::c_linear_search(placement, node) && !map_.is_move_source(shard, node)) {
+      map_.moves.push_back({shard, node});
+    }
   }
+  map_.placement[to_integer(shard)] = std::move(placement);
 }
 
 void SimulatedCluster::complete_moves() {
@@ -166,6 +208,7 @@ void SimulatedCluster::complete_moves() {
 
 void SimulatedCluster::end_faults() {
   replaces_foreign_disks_ = true;
+  start_vouching();
   network_.end_faults();
   const auto restore_process = [](Process& process) {
     process.set_paused(false);
@@ -345,6 +388,15 @@ void SimulatedCluster::observe_node(SimulatedNode& node) {
         (map.cluster_id == map_.cluster_id || map_.cluster_id == ClusterId::Legacy)) {
       map_ = map;
     }
+    report_violation(find_unlisted_voter(node));
+    if (const std::uint64_t loss_count = node.get_storage().get_state_loss_count();
+        loss_count > 0 && !has_foreign_disk(node)) {
+      for (const Replica* replica : node.get_node().get_replicas()) {
+        if (replica->get_raft_state().get_durable_trust() == Trust::Verified) {
+          verified_loss_counts_[{node.get_id(), replica->get_shard()}] = loss_count;
+        }
+      }
+    }
     // V9. Without a metadata shard, a strong read of the map is a moment at which it is the latest.
     if (!has_admin_service_ && node.get_node().get_cluster_map().version == map_.version) {
       for (const Replica* replica : node.get_node().get_replicas()) {
@@ -366,6 +418,28 @@ void SimulatedCluster::observe_node(SimulatedNode& node) {
   if (observer_) {
     observer_(node);
   }
+}
+
+// V13. Only the leader with the highest commit index is known to have the current view.
+std::string SimulatedCluster::find_unlisted_voter(const SimulatedNode& node) {
+  if (!has_admin_service_ || has_foreign_disk(node)) {
+    return {};
+  }
+  for (const Replica* replica : node.get_node().get_replicas()) {
+    const RaftState& state = replica->get_raft_state();
+    const ShardId shard = state.get_shard();
+    if (!node.is_serving(shard) || state.get_commit_index() < invariants_.get_commit_index(shard)) {
+      continue;
+    }
+    for (const Member& member : state.get_committed_view().members) {
+      if (member.is_voter && !map_.is_move_source(shard, member.node) &&
+          !absl::c_linear_search(map_.placement[to_integer(shard)], member.node)) {
+        return fmt::format("map version={} omits node {}, which is a voter of shard={}",
+                           map_.version, member.node, shard);
+      }
+    }
+  }
+  return {};
 }
 
 // Each start ends an interval, since replicas that run at different times can form a quorum.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -60,6 +61,9 @@ class SimulatedCluster {
   [[nodiscard]] bool has_foreign_disk(const SimulatedNode& node) const;
   // Restarts such a node on an empty disk, as an operator does.
   void replace_foreign_disk(SimulatedNode& node) const;
+  // From now on, the operator vouches for the current disks of each shard that has no quorum
+  // because a voter is excluded (V2).
+  void start_vouching() { vouches_for_disks_ = true; }
   // True if node runs, and is verified in every shard whose view may list it.
   bool is_verified_everywhere(const SimulatedNode& node);
   [[nodiscard]] bool has_admin_service() const { return has_admin_service_; }
@@ -74,7 +78,7 @@ class SimulatedCluster {
   // Gives the nodes a map without moves. Precondition: every view has reached its placement.
   void complete_moves();
   // Restores the network, the clocks and the disks, and starts every node with the latest map.
-  // From then on, foreign disks are replaced.
+  // From then on, foreign disks are replaced, and the operator vouches.
   void end_faults();
 
   // Requires that every shard reaches its placement with verified replicas that have equal state
@@ -93,7 +97,10 @@ class SimulatedCluster {
 
  private:
   void run_operator();
+  void vouch_for_current_disks(SimulatedNode& node);
   void observe_node(SimulatedNode& node);
+  // Returns a violation, or "".
+  std::string find_unlisted_voter(const SimulatedNode& node);
   void record_majority_loss();
   [[nodiscard]] std::optional<checker::Timestamp> get_max_expiry_error() const;
   // Returns what keeps the shard from being converged, or "".
@@ -106,6 +113,9 @@ class SimulatedCluster {
   const bool has_admin_service_;
   const ClusterId initial_cluster_id_;
   bool replaces_foreign_disks_ = false;
+  bool vouches_for_disks_ = false;
+  // The state loss count of each replica's disk when the replica was last verified.
+  std::map<std::pair<NodeId, ShardId>, std::uint64_t> verified_loss_counts_;
   ClusterMap map_;
   checker::HistoryRecorder recorder_;
   ReplicaInvariants invariants_;

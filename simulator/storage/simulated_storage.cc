@@ -85,6 +85,7 @@ std::shared_ptr<const DiskImage> SimulatedStorage::copy_disk() const {
 }
 
 void SimulatedStorage::restore_disk(const DiskImage& image) {
+  ++state_loss_count_;
   machine_->durable = image;
   machine_->unsynced_changes.clear();
 }
@@ -92,6 +93,7 @@ void SimulatedStorage::restore_disk(const DiskImage& image) {
 void SimulatedStorage::wipe_disk() { restore_disk({}); }
 
 void SimulatedStorage::corrupt_wal() {
+  ++state_loss_count_;
   const auto [segment, end_offset] = machine_->last_write_end;
   const auto entry = machine_->durable.segments.find(segment);
   if (entry == machine_->durable.segments.end() || end_offset == 0 ||
@@ -104,6 +106,7 @@ void SimulatedStorage::corrupt_wal() {
 }
 
 void SimulatedStorage::corrupt_store() {
+  ++state_loss_count_;
   machine_->durable.store.clear();
   machine_->durable.table_files = {};
   machine_->durable.interrupted_batch = nullptr;

@@ -60,6 +60,8 @@ class SimulatedStorage {
   void corrupt_wal();
   // The next open_store returns an empty store whose has_lost_contents() is true.
   void corrupt_store();
+  // The number of calls of these four.
+  [[nodiscard]] std::uint64_t get_state_loss_count() const { return state_loss_count_; }
 
   // At any time. Returns the store's keys that start with prefix.
   [[nodiscard]] std::vector<std::string> list_keys(std::string_view prefix) const;
@@ -83,9 +85,11 @@ class SimulatedStorage {
   // Later operations of this kind take extra_latency longer, or until it is set to 0 again.
   void set_extra_latency(DiskOperation operation, Duration extra_latency);
   void clear_extra_latencies();
+  SimulatedMachine& get_machine() { return *machine_; }
 
  private:
   std::shared_ptr<SimulatedMachine> machine_;
+  std::uint64_t state_loss_count_ = 0;
 };
 
 }  // namespace tandemkv

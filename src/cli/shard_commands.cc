@@ -60,6 +60,19 @@ Status refuse_old_disk(const NodeStatus& node) {
                     node.old_disk_evidence);
 }
 
+// The boot id keeps a late request from verifying a disk that the node has got since.
+AdminCall make_vouch_call(const ClusterStatus& status, NodeId node, std::optional<ShardId> shard) {
+  AdminCall call{node, "vouch", nlohmann::json::object()};
+  if (const auto item = std::ranges::find(status.nodes, node, &NodeStatus::id);
+      item != status.nodes.end()) {
+    call.arguments["boot_id"] = item->boot_id;
+  }
+  if (shard) {
+    call.arguments["shard"] = *shard;
+  }
+  return call;
+}
+
 Status vouch_for_waiting_shards(AdminClient& admin, const ClusterStatus& status) {
   std::vector<AdminCall> calls;
   std::size_t released_count = 0;
@@ -70,7 +83,7 @@ Status vouch_for_waiting_shards(AdminClient& admin, const ClusterStatus& status)
       ++(item.vouchable_nodes.empty() ? remaining_count : released_count);
     }
     for (const NodeId node : item.vouchable_nodes) {
-      calls.push_back({node, "vouch", {{"shard", shard}}});
+      calls.push_back(make_vouch_call(status, node, shard));
     }
   }
   for (const NodeStatus& node : status.nodes) {
@@ -108,11 +121,9 @@ Status run_vouch(AdminClient& admin, const ShardOptions& options, const ClusterS
       return refuse_old_disk(node);
     }
   }
-  nlohmann::json arguments = nlohmann::json::object();
-  if (!options.shards.empty()) {
-    arguments["shard"] = options.shards.front();
-  }
-  const Result<nlohmann::json> reply = admin.execute_call({options.node, "vouch", arguments});
+  const Result<nlohmann::json> reply = admin.execute_call(make_vouch_call(
+      status, options.node,
+      options.shards.empty() ? std::nullopt : std::optional(options.shards.front())));
   if (reply.is_ok()) {
     fmt::print("Vouched for {} replicas of node {}. Skipped {} that are empty or damaged.\n",
                reply->at("vouched_count").get<int>(), options.node,
@@ -121,14 +132,34 @@ Status run_vouch(AdminClient& admin, const ShardOptions& options, const ClusterS
   return reply.get_status();
 }
 
-Status run_rebuild(AdminClient& admin, const ShardOptions& options, const ClusterStatus&) {
-  const Result<nlohmann::json> reply =
-      admin.execute_call({options.node, "rebuild", {{"shard", options.shard}}});
-  if (reply.is_ok()) {
-    fmt::print("Node {} gets a new copy of shard {}. `status` shows the progress.\n", options.node,
-               options.shard);
+// Returns Conflict if another attempt may succeed.
+Status request_rebuild(AdminClient& admin, NodeId node, const ShardStatus& shard) {
+  if (admin.get_config().replica_count == 1 || shard.has_undamaged_leader) {
+    return admin.execute_call({node, "rebuild", {{"shard", shard.shard}, {"term", shard.term}}})
+        .get_status();
   }
-  return reply.get_status();
+  return make_error(ErrorCode::Conflict,
+                    "node {} may have the last undamaged copy of shard {}, since no undamaged "
+                    "replica leads it; see `tandemkv status`",
+                    node, shard.shard);
+}
+
+Status run_rebuild(AdminClient& admin, const ShardOptions& options, const ClusterStatus& initial) {
+  const auto deadline = std::chrono::steady_clock::now() + 10s;
+  for (Result<ClusterStatus> status = initial;; status = fetch_cluster_status(admin)) {
+    if (!status.is_ok()) {
+      return status.get_status();
+    }
+    const Status result = request_rebuild(admin, options.node, status->get_shard(options.shard));
+    if (result.is_ok()) {
+      fmt::print("Node {} gets a new copy of shard {}. `status` shows the progress.\n",
+                 options.node, options.shard);
+    }
+    if (result.code != ErrorCode::Conflict || std::chrono::steady_clock::now() > deadline) {
+      return result;
+    }
+    std::this_thread::sleep_for(20ms);
+  }
 }
 
 Status run_compare(AdminClient& admin, const ShardOptions& options, const ClusterStatus& status) {
@@ -210,7 +241,7 @@ void add_shard_commands(CLI::App& program) {
   }
   vouch
       .add_flag("--all", options->is_for_all_shards,
-                "Instead of NODE: release every shard that waits for a voter that is down")
+                "Instead of NODE: release every shard that waits for a voter's disk")
       ->excludes("--shard");
 }
 

@@ -22,7 +22,13 @@ const Evacuation* ClusterMap::find_evacuation(NodeId id) const {
 }
 
 const ReplicaMove* ClusterMap::find_move(ShardId shard) const {
-  return find_item(moves, &ReplicaMove::shard, shard);
+  const auto move = std::ranges::find(moves.rbegin(), moves.rend(), shard, &ReplicaMove::shard);
+  return move == moves.rend() ? nullptr : &*move;
+}
+
+bool ClusterMap::is_move_source(ShardId shard, NodeId node) const {
+  return std::ranges::any_of(
+      moves, [&](const ReplicaMove& move) { return move.shard == shard && move.source == node; });
 }
 
 bool ClusterMap::is_legacy_node(NodeId node) const {

@@ -58,7 +58,8 @@ struct ClusterMap {
   Placement placement;
   std::vector<Evacuation> evacuations;
   // Moves that placement includes, and whose completion the shard's leader has not yet reported.
-  // At most one per shard.
+  // V13: a shard has several if one was redirected. The last names the placed target, and every
+  // source may still be a voter.
   std::vector<ReplicaMove> moves;
   ClusterId cluster_id = ClusterId::None;
   // N1: the disks on which the cluster was created. Never changes.
@@ -73,8 +74,9 @@ struct ClusterMap {
   // These return null if there is no such item.
   [[nodiscard]] const MapNode* find_node(NodeId id) const;
   [[nodiscard]] const Evacuation* find_evacuation(NodeId id) const;
-  [[nodiscard]] const ReplicaMove* find_move(ShardId shard) const;
+  [[nodiscard]] const ReplicaMove* find_move(ShardId shard) const;  // Its last one.
 
+  [[nodiscard]] bool is_move_source(ShardId shard, NodeId node) const;
   [[nodiscard]] bool is_legacy_node(NodeId node) const;
   // True if a disk of node that has node_cluster_id is a disk of this cluster.
   [[nodiscard]] bool accepts_node(NodeId node, ClusterId node_cluster_id) const;

@@ -143,7 +143,7 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
       std::erase(map.full_nodes, change.node);
       break;
     case MapChangeKind::CompleteMove:
-      if (map.find_move(change.shard) != nullptr &&
+      if (map.version == change.map_version && map.find_move(change.shard) != nullptr &&
           has_same_members(map.placement[to_integer(change.shard)], change.members)) {
         std::erase_if(map.moves,
                       [&](const ReplicaMove& move) { return move.shard == change.shard; });
@@ -204,6 +204,12 @@ Status apply_map_changes(ClusterMap& map, const std::vector<MapChange>& changes,
   if (Status status = keeps_tolerance ? check_remaining_tolerance(previous_map, map) : Status();
       !status.is_ok()) {
     return status;
+  }
+  for (const ReplicaMove& move : std::vector(map.moves)) {
+    if (move == *map.find_move(move.shard) && map.find_evacuation(move.target) != nullptr &&
+        previous_map.find_evacuation(move.target) == nullptr) {
+      cancel_move(map, move);
+    }
   }
   start_moves(map, settings.max_moves_per_node);
   if (!previous_map.moves.empty() && map.moves.empty()) {

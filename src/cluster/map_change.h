@@ -38,6 +38,7 @@ struct MapChange {
   bool allows_reduced_tolerance = false;  // Of DrainNode. See check_remaining_tolerance.
   ClusterId cluster_id = ClusterId::None;
   std::vector<std::string> assignments;
+  std::uint64_t map_version = 0;  // Of CompleteMove, which any other version ignores (V13).
 };
 
 // Applies changes and starts the moves that the limits allow; does not advance map.version. Every

@@ -31,6 +31,18 @@ class MovePlanner {
     return std::move(moves_);
   }
 
+  // Returns the node that should take the replica of shard from the evacuated target of its move: a
+  // source, which may still have the data, or else any other. Returns None if there is none.
+  [[nodiscard]] NodeId choose_new_target(ShardId shard, const Evacuation& evacuation) const {
+    for (const ReplicaMove& move : map_.moves) {
+      if (move.shard == shard && model_.accepts_replicas(model_.get_node_index(move.source))) {
+        return move.source;
+      }
+    }
+    const NodeIndex target = choose_evacuation_target(to_integer(shard), evacuation);
+    return target == no_node_index ? NodeId::None : model_.get_node_id(target);
+  }
+
  private:
   [[nodiscard]] bool is_full() const { return moves_.size() >= max_move_count_; }
 
@@ -55,27 +67,35 @@ class MovePlanner {
                        [&](NodeIndex member) { return model_.is_active(member); });
   }
 
+  [[nodiscard]] NodeIndex choose_evacuation_target(std::size_t shard,
+                                                   const Evacuation& evacuation) const {
+    const NodeIndex source = model_.get_node_index(evacuation.node);
+    Candidate target = model_.choose_target(shard, source);
+    if (target.node == no_node_index || !has_majority(shard)) {
+      return no_node_index;
+    }
+    if (map_.find_node(evacuation.successor) != nullptr) {
+      const NodeIndex successor = model_.get_node_index(evacuation.successor);
+      if (model_.accepts_replicas(successor) && !model_.is_member(shard, successor) &&
+          model_.get_excess(shard, source, successor) <= target.excess) {
+        target.node = successor;
+      }
+    }
+    const bool is_allowed = evacuation.reason == EvacuationReason::Drained ||
+                            model_.count_neighbors(shard, source, target.node).host <=
+                                model_.count_neighbors(shard, source, source).host;
+    return is_allowed ? target.node : no_node_index;
+  }
+
   void plan_evacuation(const Evacuation& evacuation) {
     const NodeIndex source = model_.get_node_index(evacuation.node);
     for (const std::size_t shard : std::vector(model_.get_shards(source))) {
       if (is_full()) {
         return;
       }
-      Candidate target = model_.choose_target(shard, source);
-      if (target.node == no_node_index || !has_majority(shard)) {
-        continue;
-      }
-      if (map_.find_node(evacuation.successor) != nullptr) {
-        const NodeIndex successor = model_.get_node_index(evacuation.successor);
-        if (model_.accepts_replicas(successor) && !model_.is_member(shard, successor) &&
-            model_.get_excess(shard, source, successor) <= target.excess) {
-          target.node = successor;
-        }
-      }
-      if (evacuation.reason == EvacuationReason::Drained ||
-          model_.count_neighbors(shard, source, target.node).host <=
-              model_.count_neighbors(shard, source, source).host) {
-        add_move(shard, source, target.node);
+      if (const NodeIndex target = choose_evacuation_target(shard, evacuation);
+          target != no_node_index) {
+        add_move(shard, source, target);
       }
     }
   }
@@ -152,9 +172,27 @@ class MovePlanner {
   std::vector<ReplicaMove> moves_;
 };
 
-void replace_member(ClusterMap& map, ShardId shard, NodeId member, NodeId replacement) {
-  std::vector<NodeId>& members = map.placement[to_integer(shard)];
-  std::replace(members.begin(), members.end(), member, replacement);
+// V13. The map cannot tell how far an earlier move of the shard has got, so its nodes stay listed.
+void start_move(ClusterMap& map, const ReplicaMove& move) {
+  std::erase_if(map.moves, [&](const ReplicaMove& earlier) {
+    return earlier.shard == move.shard && earlier.source == move.target;
+  });
+  map.moves.push_back(move);
+  std::ranges::replace(map.placement[to_integer(move.shard)], move.source, move.target);
+}
+
+// A move back can have an evacuated target. This ignores the limits of moves, since these shards
+// already count toward them.
+void redirect_moves(ClusterMap& map) {
+  for (const ReplicaMove& move : std::vector(map.moves)) {
+    if (const Evacuation* evacuation = map.find_evacuation(move.target);
+        evacuation != nullptr && move == *map.find_move(move.shard)) {
+      if (const NodeId target = MovePlanner(map, 0).choose_new_target(move.shard, *evacuation);
+          target != NodeId::None) {
+        start_move(map, {move.shard, move.target, target});
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -164,17 +202,11 @@ std::vector<ReplicaMove> plan_moves(const ClusterMap& map, std::size_t max_move_
 }
 
 void cancel_move(ClusterMap& map, ReplicaMove move) {
-  replace_member(map, move.shard, move.target, move.source);
-  std::erase(map.moves, move);
+  start_move(map, {move.shard, move.target, move.source});
 }
 
 void start_moves(ClusterMap& map, std::size_t max_moves_per_node) {
-  for (const ReplicaMove& move : std::vector(map.moves)) {
-    if (map.find_evacuation(move.target) != nullptr) {
-      cancel_move(map, move);
-    }
-  }
-
+  redirect_moves(map);
   std::map<NodeId, std::size_t> sent_counts;
   std::map<NodeId, std::size_t> received_counts;
   const auto get_sender = [&](const ReplicaMove& move) {
@@ -182,8 +214,10 @@ void start_moves(ClusterMap& map, std::size_t max_moves_per_node) {
     return leader == move.target ? move.source : leader;
   };
   for (const ReplicaMove& move : map.moves) {
-    ++sent_counts[get_sender(move)];
-    ++received_counts[move.target];
+    if (&move == map.find_move(move.shard)) {
+      ++sent_counts[get_sender(move)];
+      ++received_counts[move.target];
+    }
   }
   std::vector<bool> is_shard_planned(map.placement.size());
   for (const ReplicaMove& move : plan_moves(map, 2 * max_concurrent_moves)) {
@@ -195,8 +229,7 @@ void start_moves(ClusterMap& map, std::size_t max_moves_per_node) {
         received_counts[move.target] < max_moves_per_node) {
       ++sent_counts[get_sender(move)];
       ++received_counts[move.target];
-      map.moves.push_back(move);
-      replace_member(map, move.shard, move.source, move.target);
+      start_move(map, move);
     }
   }
 }

@@ -13,11 +13,11 @@ namespace tandemkv {
 // drain may put more replicas of a shard on one host than there were.
 std::vector<ReplicaMove> plan_moves(const ClusterMap& map, std::size_t max_move_count);
 
-// Returns the shard of move, which is in map.moves, to its source.
+// Replaces move, which is the last of its shard, by a move back to its source.
 void cancel_move(ClusterMap& map, ReplicaMove move);
 
-// Cancels moves to evacuated nodes, then adds planned moves to map.placement and map.moves while no
-// node sends or receives more than max_moves_per_node.
+// Redirects moves to evacuated nodes, then adds planned moves to map.placement and map.moves while
+// no node sends or receives more than max_moves_per_node.
 void start_moves(ClusterMap& map, std::size_t max_moves_per_node);
 
 // Chooses preferred leaders so that nodes lead equally many shards, with few transfers.

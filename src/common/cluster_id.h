@@ -9,6 +9,9 @@
 
 namespace tandemkv {
 
+inline constexpr std::string_view empty_node_message =
+    "belongs to no cluster yet; it joins a running one, or `tandemkv cluster create` creates one";
+
 // Returns neither None nor Legacy.
 constexpr ClusterId make_cluster_id(std::uint64_t random_bits) {
   return ClusterId{random_bits | 2};

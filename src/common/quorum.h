@@ -23,7 +23,6 @@ constexpr std::size_t get_replay_threshold(std::size_t replica_count) {
 class QuorumCounter {
  public:
   void add_voter(Trust trust) {
-    ++total_count_;
     intact_count_ += trust != Trust::Excluded ? 1 : 0;
     verified_count_ += trust == Trust::Verified ? 1 : 0;
   }
@@ -31,13 +30,12 @@ class QuorumCounter {
   [[nodiscard]] bool has_quorum(std::size_t voter_count) const {
     const std::size_t majority = voter_count / 2 + 1;
     // Any minority of the unverified disks may be old. With one voter missing, they and that voter
-    // could be all of an earlier quorum.
-    return verified_count_ >= majority ||
-           (total_count_ == voter_count && intact_count_ >= majority);
+    // could be all of an earlier quorum. An excluded voter is missing too: it may have been the
+    // only one to know that the others are no longer the voters.
+    return verified_count_ >= majority || intact_count_ == voter_count;
   }
 
  private:
-  std::size_t total_count_ = 0;
   std::size_t intact_count_ = 0;
   std::size_t verified_count_ = 0;
 };

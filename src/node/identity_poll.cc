@@ -119,7 +119,12 @@ void IdentityPoll::finish_round() {
   maps_.clear();
   is_round_open_ = false;
   has_finished_round_ = true;
-  replicas_.confirm_map();
+  // N5. These disks may be copies from before the upgrade, which would assign a second id.
+  const auto upgraded_contact = absl::c_find_if(
+      contacts_, [](const auto& item) { return item.second.cluster_id > ClusterId::Legacy; });
+  if (identity_.get_cluster_id() != ClusterId::Legacy || upgraded_contact == contacts_.end()) {
+    replicas_.confirm_map();
+  }
 }
 
 // Returns the latest map of the cluster to join, or null if there is none or the unanswered lookups
@@ -158,8 +163,13 @@ void IdentityPoll::handle_frame(ConnectionId connection, std::string_view payloa
     if (!identity_.has_chosen_cluster() && reply.map.cluster_id != ClusterId::None &&
         reply.map.placement.size() == config_.shard_count + 1) {
       maps_[node] = std::move(reply.map);
-    } else if (reply.map.cluster_id == identity_.get_cluster_id()) {
+    } else if (reply.map.accepts_node(node_id_, identity_.get_cluster_id())) {
       identity_.update_map(std::move(reply.map));
+    } else if (identity_.get_cluster_id() == ClusterId::Legacy &&
+               reply.map.cluster_id > ClusterId::Legacy) {
+      report_error(node,
+                   "its cluster has an id, and expects no data of version 0.1.0 on this node, "
+                   "whose data directory may be a copy from before the upgrade");
     }
   }
   transport_.close_connection(connection);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster/cluster_creation.h"
+#include "common/cluster_id.h"
 #include "node/map_follower.h"
 #include "store/record_store.h"
 #include "wal/group_commit.h"
@@ -13,9 +14,6 @@
 namespace tandemkv {
 
 // Why an empty node refuses requests and commands.
-inline constexpr std::string_view empty_node_message =
-    "belongs to no cluster yet; it joins a running one, or `tandemkv cluster create` creates one";
-
 // The cluster to which a node's disk belongs (N1 to N5). Its id is that of the stored cluster map.
 // A node without one is empty: it has a disk id instead, and its replicas do not run.
 class NodeIdentity {

@@ -56,12 +56,12 @@ void Election::set_map_verdict(MapVerdict verdict) {
 // Old disks of all voters of an earlier view would otherwise be a quorum (V2).
 bool Election::is_suspended_for(const std::vector<NodeId>& voters) const {
   // A quorum of all voters of such a view includes the present replicas, which refuse an old log.
-  // The view may really be the last one, if its move was cancelled.
+  // The view may really be the last one, if a node of version 0.2.0 cancelled its move.
   const auto is_voter = [&](NodeId node) { return absl::c_linear_search(voters, node); };
-  const bool is_removed =
-      map_verdict_ == MapVerdict::Removed && !absl::c_all_of(state_.get_placement(), is_voter);
-  return (is_removed || map_verdict_ == MapVerdict::Unconfirmed) &&
-         state_.get_trust() != Trust::Verified;
+  const bool is_exempt =
+      map_verdict_ == MapVerdict::Member ||
+      (map_verdict_ == MapVerdict::Removed && absl::c_all_of(state_.get_placement(), is_voter));
+  return !is_exempt && state_.get_trust() != Trust::Verified;
 }
 
 std::vector<NodeId> Election::list_voters() const {
@@ -164,11 +164,12 @@ void Election::run_timers() {
   }
 }
 
-void Election::broadcast_request(const VoteRequest& request) {
+void Election::broadcast_request(VoteRequest request) {
   for (const Member& member : state_.get_last_view().members) {
     if (member.node == environment_.node_id || !member.is_voter) {
       continue;
     }
+    request.voter_boot_id = member.boot_id;
     if (request.is_pre_vote) {
       environment_.peers.send_message(member.node, request);
     } else {
@@ -238,11 +239,17 @@ void Election::send_vote(NodeId candidate, Position view) {
 }
 
 void Election::handle_request(NodeId sender, const VoteRequest& request) {
-  // V5. To a candidate that has missed its removal, an erased replica would be one more lost disk.
-  const Position removal_view = state_.get_hard_state().removal_view;
+  // V3. An excluded replica only supports a candidate as a placed node that is no voter (V8), and
+  // none that has missed its removal (V5).
+  const bool is_excluded = state_.get_trust() == Trust::Excluded;
   const Position required_entry =
-      state_.get_trust() == Trust::Excluded ? removal_view : state_.get_log().get_last_position();
-  const bool is_log_current = request.last_entry >= required_entry;
+      is_excluded ? state_.get_hard_state().removal_view : state_.get_log().get_last_position();
+  const bool is_log_current =
+      request.last_entry >= required_entry &&
+      !(is_excluded && absl::c_linear_search(request.voters, environment_.node_id));
+  if (is_log_current) {
+    state_.check_boot_id(request.voter_boot_id);
+  }
   if (request.is_pre_vote) {
     handle_pre_vote(sender, request, is_log_current);
     return;

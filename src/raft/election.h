@@ -20,9 +20,10 @@ class CandidateState {
 
 // V8: what the node's cluster map says about a replica.
 enum class MapVerdict : std::uint8_t {
-  Member,       // Or the shard has a move.
+  Member,       // Or the source of a move.
   Unconfirmed,  // The map may be as old as the disk.
   Removed,
+  RemovedDuringMove,  // The placement does not include all possible voters.
 };
 
 // F1: supplies the opaque records that a vote carries to the candidate.
@@ -90,7 +91,7 @@ class Election {
   // F4. Returns true if the candidate will have this replica's whole log.
   bool send_missing_entries(NodeId candidate, const VoteRequest& request);
   void grant_pre_vote(NodeId candidate, Term term);
-  void broadcast_request(const VoteRequest& request);
+  void broadcast_request(VoteRequest request);
   void send_vote(NodeId candidate, Position view);
   [[nodiscard]] Duration draw_backoff(Duration base) const;
 

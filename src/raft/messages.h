@@ -93,11 +93,13 @@ struct VoteRequest {
   bool is_eligible = true;  // False if the sender only looks for a leader.
   Position last_entry;
   Position view;
-  std::vector<NodeId> voters;  // V8: those of the sender's last view.
+  std::vector<NodeId> voters;           // V8: those of the sender's last view.
+  BootId voter_boot_id = BootId::None;  // V10: the receiver's, according to that view.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.is_pre_vote, self.is_eligible, self.last_entry, self.view,
           self.voters);
+    visit.visit_added(self.voter_boot_id);
   }
 };
 

@@ -23,6 +23,15 @@ void ProgressTracker::follow_view() {
   follow_disks();
 }
 
+void ProgressTracker::record_tick() {
+  previous_tick_commit_index_ = state_.get_commit_index();
+  if (const Instant now = environment_.clock.get_time();
+      now - sample_time_ >= environment_.settings.failure_timeout) {
+    sample_time_ = now;
+    earlier_commit_index_ = std::exchange(sampled_commit_index_, state_.get_commit_index());
+  }
+}
+
 // W3: a replica on a full disk is suspended while the others can commit. If they cannot, the shard
 // refuses additions, and full voters take its deletions.
 void ProgressTracker::follow_disks() {
@@ -89,7 +98,8 @@ Trust ProgressTracker::get_trust(const FollowerLink& link) const {
   }
   const View& view = state_.get_last_view();
   const auto has_answered = [&](const FollowerLink& other) {
-    return !other.is_voter || other.view_index == view.position.index;
+    return !other.is_voter ||
+           (other.view_index == view.position.index && other.trust != Trust::Excluded);
   };
   const bool is_current = link.match_index >= view.position.index &&
                           view.find_member(link.node)->boot_id == link.boot_id &&

@@ -20,7 +20,7 @@ class ProgressTracker {
   // W3. Call once per tick.
   void follow_disks();
   // Call at the end of each tick.
-  void record_tick() { previous_tick_commit_index_ = state_.get_commit_index(); }
+  void record_tick();
 
   [[nodiscard]] std::span<FollowerLink> get_links() { return links_; }
   [[nodiscard]] std::span<const FollowerLink> get_links() const { return links_; }
@@ -50,6 +50,10 @@ class ProgressTracker {
   [[nodiscard]] bool is_available(const FollowerLink& link) const;
   // The member is available, and at most one tick behind the commit index.
   [[nodiscard]] bool is_ready(const FollowerLink& link) const;
+  // The member lacks an entry that was committed one to two failure_timeout ago, or earlier.
+  [[nodiscard]] bool is_lagging(const FollowerLink& link) const {
+    return link.match_index < earlier_commit_index_ || link.needs_wal_entries();
+  }
   // Another voter is able to take over.
   [[nodiscard]] bool has_successor() const;
   [[nodiscard]] bool has_progressing_rebuild() const;
@@ -76,6 +80,10 @@ class ProgressTracker {
   bool is_out_of_space_ = false;
   std::uint64_t max_pending_bytes_ = 0;
   LogIndex previous_tick_commit_index_ = 0;
+  // The last two samples of the commit index.
+  LogIndex sampled_commit_index_ = state_.get_commit_index();
+  LogIndex earlier_commit_index_ = sampled_commit_index_;
+  Instant sample_time_ = environment_.clock.get_time();
 };
 
 }  // namespace tandemkv

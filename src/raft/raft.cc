@@ -8,7 +8,7 @@
 namespace tandemkv {
 
 void Raft::vouch_for_disk() {
-  state_.set_trust(Trust::Verified);
+  state_.vouch_for_disk();
   election_.restart_timer();
 }
 
@@ -61,6 +61,17 @@ void Raft::forget_leader() {
   election_.run_timers();
 }
 
+// Only a fault beyond V2's limit causes this, such as a false vouch. The log may hold the last copy
+// of acknowledged writes, and the node's other shards are not affected.
+bool Raft::reject_leader(NodeId leader, Term term) {
+  spdlog::error(
+      "node {} leads shard {} in term {} with a log that contradicts that of node {}, which has "
+      "commit_index={}; this replica keeps its log and does not follow; see `tandemkv status`",
+      leader, state_.get_shard(), term, environment_.node_id, state_.get_commit_index());
+  state_.record_log_conflict(leader, term);
+  return step_down();
+}
+
 RaftEvents Raft::handle_leader_contact(NodeId sender, Term term) {
   if (term < state_.get_term()) {
     environment_.peers.send_message(
@@ -68,8 +79,12 @@ RaftEvents Raft::handle_leader_contact(NodeId sender, Term term) {
     return {};
   }
   const RaftEvents events = observe_term(term);
-  CHECK_INVARIANT(!leader_, "nodes {} and {} both lead term={} of shard={}", sender,
-                  environment_.node_id, term, state_.get_shard());
+  if (state_.has_log_conflict(term)) [[unlikely]] {
+    return events;
+  }
+  if (leader_) [[unlikely]] {
+    return {.has_lost_leadership = reject_leader(sender, term)};
+  }
   if (state_.get_leader_node() != sender) {
     state_.set_leader_node(sender);
     election_.stop_campaign();
@@ -107,9 +122,10 @@ RaftEvents Raft::handle_message(NodeId sender, const Append& message, bool has_c
     reply.index = *last_index;
   } else {
     reply.mismatch_index = message.run.previous.index;
-    CHECK_INVARIANT(reply.mismatch_index > state_.get_commit_index(),
-                    "the log of node {} differs from commit_index={} of shard={} after index={}",
-                    sender, state_.get_commit_index(), message.shard, reply.mismatch_index);
+    if (reply.mismatch_index <= state_.get_commit_index()) {
+      reject_leader(sender, message.term);
+      return events;
+    }
     reply.index = find_retry_index(reply.mismatch_index);
   }
   reply.trust = state_.get_trust();
@@ -141,10 +157,15 @@ RaftEvents Raft::handle_message(NodeId sender, const VoteRequest& message) {
   if (leader_ && message.is_pre_vote) {
     leader_->contact_node(sender);
   }
-  if (state_.is_frozen() || election_.is_suspended_for(message.voters)) {
+  if (state_.is_frozen() || election_.is_suspended_for(message.voters) ||
+      state_.get_log_conflicts().contains(sender)) {
     return {};
   }
-  const RaftEvents events = message.is_pre_vote ? RaftEvents{} : observe_term(message.term);
+  // An entry of a later term shows that the known leader is deposed. If that leader's followers are
+  // old disks, nothing else tells it, and they would ignore every pre-vote.
+  const Term proven_term =
+      state_.get_leader_node() != NodeId::None ? message.last_entry.term : Term::None;
+  const RaftEvents events = observe_term(message.is_pre_vote ? proven_term : message.term);
   election_.handle_request(sender, message);
   return events;
 }
@@ -204,23 +225,31 @@ RaftEvents Raft::handle_message(NodeId sender, const ShardSignal& message) {
 }
 
 // The exclusion is durable before the data goes, so the empty replica never counts as intact.
+void Raft::start_erasure(HardState hard_state, Position removal_view) {
+  hard_state.is_excluded = true;
+  hard_state.verified_boot_id = BootId::None;
+  state_.set_hard_state(hard_state);
+  election_.stop_campaign();
+  environment_.peers.send_after_sync(
+      environment_.node_id,
+      ShardSignal{state_.get_shard(), removal_view.term, SignalKind::Erase, removal_view.index});
+}
+
+void Raft::discard_conflicting_log() { start_erasure(state_.get_hard_state(), {}); }
+
 RaftEvents Raft::handle_removal(const ShardSignal& message) {
   const Position removal_view{message.term, message.index};
-  if (state_.is_placed(environment_.node_id) || state_.is_inactive() || state_.is_frozen() ||
-      leader_ || state_.get_last_view().position > removal_view) {
+  const bool is_due = removal_view.is_set() ? !state_.is_placed(environment_.node_id) &&
+                                                  state_.get_last_view().position <= removal_view
+                                            : !state_.get_log_conflicts().empty();
+  if (!is_due || state_.is_inactive() || state_.is_frozen() || leader_) {
     return {};
   }
   RaftEvents events = observe_term(message.term);
   HardState hard_state = state_.get_hard_state();
   if (message.kind == SignalKind::Retire) {
-    hard_state.is_excluded = true;
-    hard_state.verified_boot_id = BootId::None;
     hard_state.removal_view = std::max(hard_state.removal_view, removal_view);
-    state_.set_hard_state(hard_state);
-    election_.stop_campaign();
-    environment_.peers.send_after_sync(
-        environment_.node_id,
-        ShardSignal{message.shard, message.term, SignalKind::Erase, message.index});
+    start_erasure(hard_state, removal_view);
   } else if (hard_state.is_excluded) {
     state_.set_leader_node(NodeId::None);
     events.has_retired = true;

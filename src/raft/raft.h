@@ -44,6 +44,8 @@ class Raft {
   void finish_recovery();
   // V3: call after a recovery that has found the disk corrupt or old.
   void exclude_damaged_disk();
+  // V12: excludes and erases the replica. Precondition: it has a log conflict, and does not lead.
+  void discard_conflicting_log();
   // V8: a replica that is not verified may then neither vote nor stand for election.
   void set_map_verdict(MapVerdict verdict) { election_.set_map_verdict(verdict); }
   [[nodiscard]] bool is_suspended() const { return election_.is_suspended(); }
@@ -54,7 +56,7 @@ class Raft {
   [[nodiscard]] RaftLeader* get_leader() const { return leader_.get(); }
   // True if the replica may take entries or a snapshot from the leader of term.
   [[nodiscard]] bool is_following(Term term) const {
-    return term == state_.get_term() && !state_.is_frozen();
+    return term == state_.get_term() && !state_.is_frozen() && !state_.has_log_conflict(term);
   }
   // Every member holds the log up to this index, which may exceed this replica's commit index.
   [[nodiscard]] LogIndex get_replicated_index() const {
@@ -69,6 +71,9 @@ class Raft {
   void forget_leader();
   [[nodiscard]] LogIndex find_retry_index(LogIndex mismatch_index) const;
   RaftEvents handle_removal(const ShardSignal& message);
+  void start_erasure(HardState hard_state, Position removal_view);
+  // V12. Returns true if the replica was the leader.
+  bool reject_leader(NodeId leader, Term term);
 
   const RaftEnvironment& environment_;
   Instant leader_contact_time_;

@@ -74,6 +74,10 @@ class RaftLeader {
   void confirm_placement() { is_placement_current_ = true; }
   [[nodiscard]] bool is_placement_current() const { return is_placement_current_; }
 
+  // V13: appends a view with the same members, whose commit proves that no later leader preceded
+  // this call. Precondition: is_serving(), !is_paused(), and no view is pending.
+  void repeat_view() { append_view(state_.get_last_view().members); }
+
   // The leader serves, and target is a live, verified voter without damage.
   [[nodiscard]] bool can_transfer_to(NodeId target) const;
   // Drains the log and hands over. Returns can_transfer_to(target).

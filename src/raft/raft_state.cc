@@ -47,6 +47,34 @@ void RaftState::set_trust(Trust trust) {
   set_hard_state(hard_state);
 }
 
+void RaftState::vouch_for_disk() {
+  is_vouched_ = true;
+  set_trust(Trust::Verified);
+}
+
+// The node has run on another disk or machine since it was verified, and this disk lacks the votes
+// and acknowledgements of that boot. The own boot id is unset during recovery.
+void RaftState::check_boot_id(BootId boot_id) {
+  const BootId own_boot_id = environment_.peers.get_own_state().boot_id;
+  if (boot_id != own_boot_id && boot_id != BootId::None && own_boot_id != BootId::None &&
+      get_trust() == Trust::Verified && !is_vouched_) {
+    COVER_BRANCH("V10_verification_revoked");
+    set_trust(Trust::Unverified);
+  }
+}
+
+void RaftState::check_view(const View& view) {
+  if (const Member* member = view.find_member(environment_.node_id)) {
+    check_boot_id(member->boot_id);
+  }
+}
+
+void RaftState::set_store_generation(std::uint32_t generation) {
+  if (std::exchange(hard_state_.store_generation, generation) != generation) {
+    environment_.group_commit.append_record(hard_state_);
+  }
+}
+
 void RaftState::raise_epoch(Epoch epoch) {
   if (epoch > hard_state_.epoch) {
     HardState hard_state = hard_state_;
@@ -89,7 +117,7 @@ std::string_view RaftState::append_entry(Term term, std::string_view entry) {
                   "an entry of {} bytes follows index={} of shard={}; is_frozen={}", entry.size(),
                   log_.get_last_index(), get_shard(), is_frozen_);
   if (entry.front() == view_entry_kind) {
-    pending_views_.push_back(decode_view_entry(entry));
+    check_view(pending_views_.emplace_back(decode_view_entry(entry)));
   }
   return log_.append_entry(term, entry);
 }
@@ -144,6 +172,9 @@ bool RaftState::commit_entries(LogIndex index) {
                   "commit index={} of shard={} exceeds last_index={}", index, get_shard(),
                   log_.get_last_index());
   commit_index_ = index;
+  if (!log_conflicts_.empty()) [[unlikely]] {
+    log_conflicts_.clear();
+  }
   while (has_pending_view() && pending_views_.front().position.index <= index) {
     committed_view_ = std::move(pending_views_.front());
     pending_views_.erase(pending_views_.begin());
@@ -189,6 +220,8 @@ void RaftState::reset_log(LogIndex index, std::vector<Position> term_starts, Vie
   pending_views_.clear();
   committed_view_ = std::move(view);
   is_frozen_ = false;
+  log_conflicts_.clear();
+  check_view(committed_view_);
 }
 
 void RaftState::recover_record(const WalEntries& record) {

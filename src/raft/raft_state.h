@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <map>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -26,6 +28,11 @@ class RaftState {
   // These append the new hard state to the WAL.
   void set_hard_state(const HardState& hard_state);
   void set_trust(Trust trust);
+  void vouch_for_disk();
+  // V10: call with the boot id that a view, which is not older than this replica's last, has for
+  // it.
+  void check_boot_id(BootId boot_id);
+  void set_store_generation(std::uint32_t generation);
   void raise_epoch(Epoch epoch);
   // V7. Keeps the highest index of each of members, and none of other nodes. Returns true if that
   // has changed the hard state.
@@ -106,8 +113,18 @@ class RaftState {
   // Lasts until reset_log.
   void freeze_log() { is_frozen_ = true; }
 
+  // V12: the leaders whose logs contradict this replica's, each with its term. A commit or a reset
+  // of the log clears them.
+  [[nodiscard]] const std::map<NodeId, Term>& get_log_conflicts() const { return log_conflicts_; }
+  [[nodiscard]] bool has_log_conflict(Term term) const {
+    return !log_conflicts_.empty() &&
+           std::ranges::any_of(log_conflicts_, [&](auto item) { return item.second == term; });
+  }
+  void record_log_conflict(NodeId leader, Term term) { log_conflicts_[leader] = term; }
+
  private:
   void truncate_after(LogIndex index);
+  void check_view(const View& view);
 
   const RaftEnvironment& environment_;
   HardState hard_state_;
@@ -115,6 +132,8 @@ class RaftState {
   NodeId leader_node_ = NodeId::None;
   CellCondition condition_ = CellCondition::Intact;
   bool is_frozen_ = false;
+  bool is_vouched_ = false;  // In this process.
+  std::map<NodeId, Term> log_conflicts_;
   Log log_;
   std::vector<View> pending_views_;  // Those after commit_index_, in log order.
   View committed_view_;

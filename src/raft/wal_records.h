@@ -22,11 +22,13 @@ struct HardState {
   bool is_damaged = false;  // V3: the exclusion is due to a corrupt or old disk, not an empty one.
   Position removal_view;    // V5: the latest committed view for which the replica was retired.
   std::vector<StoredIndex> stored_indexes;
+  std::uint32_t store_generation = 0;  // V11: the store has durably reached this generation.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.voted_node, self.voted_boot_id, self.epoch, self.is_excluded,
           self.verified_boot_id, self.is_damaged, self.removal_view);
     visit.visit_added(self.stored_indexes);
+    visit.visit_added(self.store_generation);
   }
 };
 

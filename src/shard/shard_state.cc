@@ -199,6 +199,7 @@ void ShardState::replace_state(StoreBatch batch, ShardMetadata metadata,
   environment_.store.write_batch(std::move(batch), [this, metadata = std::move(metadata)] {
     COVER_BRANCH("snapshot_installed");
     install_metadata(metadata);
+    raft_.set_store_generation(generation_);
     raft_.set_condition(CellCondition::Unconfirmed);
     // A checkpoint in progress may add cells to the old generation, so its end deletes them again.
     environment_.store.write_batch({.deleted_ranges = {get_stale_range()}}, [] {});

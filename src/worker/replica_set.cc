@@ -65,15 +65,19 @@ void ReplicaSet::apply_placement(Replica& replica) {
   Raft& raft = replica.get_raft();
   replica.set_placement(
       order_successors(map_.placement[to_integer(shard)], shard_numbers_[to_integer(shard)]));
-  bool is_removed =
-      !raft.get_state().is_placed(environment_.node_id) && map_.find_move(shard) == nullptr;
+  bool is_removed = !raft.get_state().is_placed(environment_.node_id) &&
+                    !map_.is_move_source(shard, environment_.node_id);
   // After a power loss, the map that added a replica of the metadata shard may exist only in that
   // shard's log, which then needs this replica's vote.
   if (to_integer(shard) == by_shard_.size() - 1) {
     was_metadata_member_ |= !is_removed;
     is_removed &= was_metadata_member_;
   }
-  const MapVerdict verdict = is_removed ? MapVerdict::Removed : MapVerdict::Member;
+  MapVerdict verdict = MapVerdict::Member;
+  if (is_removed) {
+    verdict =
+        map_.find_move(shard) == nullptr ? MapVerdict::Removed : MapVerdict::RemovedDuringMove;
+  }
   raft.set_map_verdict(is_map_confirmed_ ? verdict : MapVerdict::Unconfirmed);
 }
 

@@ -20,13 +20,21 @@ class MapChangeTest : public ::testing::Test {
   void create_map(const Topology& topology) { map = make_initial_map(make_config(topology)); }
 
   void apply_change(const MapChange& change) {
+    for (const ReplicaMove& move : map.moves) {
+      if (move.target == change.node) {
+        redirected_shards.insert(move.shard);
+      }
+    }
     const Status status = apply_map_changes(map, {change}, settings);
     ASSERT_TRUE(status.is_ok()) << status.message;
     std::map<NodeId, std::size_t> received_counts;
     std::set<ShardId> shards;
     for (const ReplicaMove& move : map.moves) {
-      EXPECT_LE(++received_counts[move.target], settings.max_moves_per_node);
-      EXPECT_TRUE(shards.insert(move.shard).second);
+      EXPECT_EQ(std::ranges::count(map.placement[to_integer(move.shard)], move.source), 0);
+      if (!redirected_shards.contains(move.shard)) {
+        EXPECT_LE(++received_counts[move.target], settings.max_moves_per_node);
+        EXPECT_TRUE(shards.insert(move.shard).second);
+      }
     }
   }
 
@@ -60,6 +68,7 @@ class MapChangeTest : public ::testing::Test {
 
   Settings settings;
   ClusterMap map;
+  std::set<ShardId> redirected_shards;  // Their moves are exempt from the limits.
 };
 
 TEST_F(MapChangeTest, PlansNothingForInitialMap) {
@@ -116,7 +125,10 @@ TEST_F(MapChangeTest, DoesNotRepairOntoHostThatHasReplica) {
   create_map({5, 2, 1, 20});
   apply_change({MapChangeKind::ReportLost, NodeId{1}});
   apply_change({MapChangeKind::ReportLost, NodeId{2}});
-  EXPECT_TRUE(map.moves.empty());
+  // Only the moves back from node 2 remain, and none follows them.
+  EXPECT_THAT(map.moves, testing::Each(testing::Field(&ReplicaMove::target, NodeId{1})));
+  const std::size_t move_count = map.moves.size();
+  EXPECT_EQ(complete_all_moves(), move_count);
   apply_change({.kind = MapChangeKind::AddNode, .new_node = make_node(11)});
   EXPECT_EQ(complete_all_moves(), 21);
   EXPECT_EQ(summarize_placement(map).max_per_host, 1);
@@ -139,6 +151,40 @@ TEST_F(MapChangeTest, RedirectsMoveWhoseTargetIsLost) {
   apply_change({.kind = MapChangeKind::CompleteMove, .members = stale_members});
   EXPECT_EQ(complete_all_moves(), 4);
   EXPECT_EQ(count_replicas(map, NodeId{7}), 4);
+}
+
+TEST_F(MapChangeTest, KeepsTargetOfCancelledMoveUntilMoveBackIsComplete) {
+  create_map({.host_count = 5, .shard_count = 8});
+  apply_change({.kind = MapChangeKind::AddNode, .new_node = make_node(6)});
+  const ReplicaMove move = map.moves.at(0);
+  apply_change({MapChangeKind::DrainNode, NodeId{6}});
+
+  ASSERT_NE(map.find_move(move.shard), nullptr);
+  EXPECT_EQ(*map.find_move(move.shard), (ReplicaMove{move.shard, move.target, move.source}));
+  EXPECT_THAT(get_error({MapChangeKind::RemoveNode, NodeId{6}}), HasSubstr("still has"));
+  complete_all_moves();
+  EXPECT_EQ(get_error({MapChangeKind::RemoveNode, NodeId{6}}), "");
+}
+
+TEST_F(MapChangeTest, KeepsSourceAndTargetOfRedirectedMove) {
+  create_map({.host_count = 5, .shard_count = 1});
+  apply_change({.kind = MapChangeKind::DrainNode, .node = NodeId{1}, .new_node = make_node(6)});
+  apply_change({.kind = MapChangeKind::DrainNode, .node = NodeId{6}, .new_node = make_node(7)});
+
+  for (const NodeId node : {NodeId{1}, NodeId{6}, NodeId{7}}) {
+    EXPECT_EQ(count_replicas(map, node), 2);
+  }
+  EXPECT_EQ(complete_all_moves(), 2);
+}
+
+TEST_F(MapChangeTest, IgnoresCompletionThatWasConfirmedUnderAnotherMap) {
+  create_map({.host_count = 5, .shard_count = 1});
+  apply_change({.kind = MapChangeKind::DrainNode, .node = NodeId{1}, .new_node = make_node(6)});
+  map.version = 3;
+  apply_change(
+      {.kind = MapChangeKind::CompleteMove, .members = map.placement[0], .map_version = 2});
+
+  EXPECT_NE(map.find_move(ShardId{0}), nullptr);
 }
 
 TEST_F(MapChangeTest, RefusesADrainThatGivesOneMachineAMajority) {

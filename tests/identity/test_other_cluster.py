@@ -43,6 +43,7 @@ def test_old_volume_of_a_recreated_cluster_is_refused():
         assert "unavailable" in cluster.get_error("get", KEYS[0], "state", "--timeout-ms=2000")
         cluster.wipe_nodes(1)
         new_volume.rename(cluster.get_data_directory(1))
+        cluster.clear_markers()
         cluster.spawn_nodes(1)
         with Client(cluster.config_path, default_timeout=30) as client:
             for key in KEYS:

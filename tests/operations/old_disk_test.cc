@@ -118,6 +118,76 @@ TEST_F(OldDiskTest, ReleasesNoShardWhoseMajorityWouldNeedOldDisk) {
   EXPECT_THAT(read_coins(), fails_with("unavailable"));
 }
 
+TEST_F(OldDiskTest, WaitsForOperatorAfterPowerLossThatEmptiesOneDisk) {
+  ASSERT_TRUE(wait_for_status(cluster_, "healthy"));
+  lose_power();
+  remove_all(cluster_.get_node_directory(NodeId{1}) / "data");
+  start_nodes({1, 2, 3, 4, 5});
+  ASSERT_TRUE(wait_for_status(cluster_,
+                              "`tandemkv shard vouch --all --disk-is-current` (empty or damaged "
+                              "disk: node 1; unverified disk: node 2, 3, 4, 5)"));
+  EXPECT_THAT(read_coins(), fails_with("unavailable"));
+
+  EXPECT_THAT(release_shards(), succeeds_with("Released 2 shards"));
+  ASSERT_TRUE(wait_for_status(cluster_, "Cluster  healthy"));
+  EXPECT_THAT(read_coins(), succeeds_with("100"));
+}
+
+TEST_F(OldDiskTest, ReportsLostDataIfMostNodesAreEmpty) {
+  cluster_.kill_all_nodes();
+  for (const std::uint32_t node : {1, 2, 3}) {
+    remove_all(cluster_.get_node_directory(NodeId{node}) / "data");
+  }
+  start_nodes({1, 2, 3, 4, 5});
+
+  EXPECT_TRUE(wait_for_status(cluster_, "most voters have lost their data"));
+}
+
+TEST_F(OldDiskTest, RefusesVouchThatNamesEarlierBoot) {
+  const auto admin = AdminClient::open_cluster(cluster_.get_config());
+  const auto execute_call = [&](const std::string& command, const nlohmann::json& arguments) {
+    return (*admin)->execute_call({NodeId{1}, command, arguments}, std::chrono::seconds(20));
+  };
+  const NodeReport report = *execute_call("status", nlohmann::json::object());
+  lose_power();
+  start_nodes({1});
+
+  EXPECT_TRUE(wait_until([&] {
+    return execute_call("vouch", {{"boot_id", report.boot_id}}).get_status().code ==
+           ErrorCode::Conflict;
+  }));
+}
+
+TEST_F(OldDiskTest, KeepsRunningWithLogThatFalseVouchContradicts) {
+  copy_disks({1});
+  start_nodes({1, 2, 3});
+  ASSERT_TRUE(wait_for_status(cluster_, "1 of 1 available"));
+  add_coins_with_evidence(NodeId{2});
+  const Term last_term = get_status(cluster_).shards.at(0).term;
+  lose_power();
+  restore_disks({1});
+  start_nodes({1, 4, 5});
+  ASSERT_TRUE(wait_until([&] { return testing::Value(release_shards(), succeeds_with("")); }));
+  // With an earlier term, the false majority could elect node 2.
+  ASSERT_TRUE(wait_until([&] {
+    const ShardStatus shard = get_status(cluster_).shards.at(0);
+    const bool is_later = shard.is_available && shard.term > get_successor(last_term);
+    if (!is_later) {
+      std::ignore =
+          cluster_.run_command({"shard", "transfer", "0", shard.leader == NodeId{4} ? "5" : "4"});
+    }
+    return is_later;
+  }));
+  start_nodes({2});
+  ASSERT_TRUE(
+      wait_for_status(cluster_, "writes that the leader lacks, see `shard rebuild`: node 2"));
+
+  EXPECT_THAT(cluster_.run_command({"shard", "rebuild", "0", "2"}), succeeds_with("new copy"));
+  EXPECT_TRUE(
+      wait_until([&] { return get_status(cluster_).shards[0].problem == "silent: node 3"; }));
+  EXPECT_THAT(read_coins(), succeeds_with("100"));
+}
+
 TEST(VouchableNodesTest, IncludesLatestLogInBareMajority) {
   const ReplicaReport outdated{.trust = Trust::Unverified, .last_index = 9, .last_term = Term{1}};
   const ReplicaReport latest{.trust = Trust::Unverified, .last_index = 5, .last_term = Term{2}};

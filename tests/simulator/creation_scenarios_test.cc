@@ -164,6 +164,10 @@ TEST_F(CreationScenario, DoesNotCreateShardOnDamagedMajority) {
   nodes[1]->stop_process(Failure::PowerLoss);
   nodes[1]->get_storage().restore_disk(*image);
   nodes[1]->start_process();
+  // With a rebooted disk and an excluded voter, the shard waits for an operator (V2).
+  for (Replica* replica : nodes[1]->get_node().get_replicas()) {
+    replica->get_raft().vouch_for_disk();
+  }
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 

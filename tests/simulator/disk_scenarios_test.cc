@@ -293,11 +293,17 @@ TEST_F(DiskScenario, KeepsWipedReplicasExcludedAcrossReboots) {
       node->stop_process(Failure::PowerLoss);
     }
   }
-  // With the other three unverified, only V2's quorum of all voters remains.
+  // With the other three unverified, the shard waits for an operator (V2).
   for (SimulatedNode& node : cluster_->get_nodes()) {
     node.stop_process(Failure::PowerLoss);
   }
-  cluster_->end_faults();
+  get_network().end_faults();
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.start_process();
+  }
+  run_for(5s);
+  EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
+  cluster_->start_vouching();
 
   EXPECT_EQ(read_value("owner"), "player:42");
 }

@@ -168,9 +168,41 @@ TEST_F(IdentityScenario, UpgradesAfterPowerLossOfAllNodesWithOneEmptyDisk) {
   for (SimulatedNode& node : cluster_->get_nodes()) {
     node.start_process();
   }
+  cluster_->start_vouching();
 
   wait_for_legacy_nodes({});
   write_value("owner", "player:42");
+}
+
+TEST_F(IdentityScenario, RemovedNodesOnCopiesFromBeforeUpgradeElectNoLeader) {
+  options_.spare_node_count = 3;
+  start_legacy_cluster();
+  DiskImages images;
+  for (const std::uint32_t id : {1, 2, 3}) {
+    images[NodeId{id}] = get_node(id).get_storage().copy_disk();
+  }
+  wait_until("the upgrade is complete", [&] {
+    return cluster_->get_map().cluster_id > ClusterId::Legacy &&
+           cluster_->get_map().legacy_nodes.empty();
+  });
+  run_for(5s);
+  for (const std::uint32_t id : {1, 2, 3}) {
+    get_node(id).submit_map_change(
+        {.kind = MapChangeKind::DrainNode,
+         .node = NodeId{id},
+         .new_node = make_map_node(cluster_->get_config().nodes.at(id + 2))});
+    wait_until("the moves are complete",
+               [&] { return count_replicas(cluster_->get_map(), NodeId{id}) == 0; });
+  }
+  for (const auto& [id, image] : images) {
+    swap_disk(cluster_->get_node(id), *image);
+  }
+  run_for(10s);
+
+  for (const std::uint32_t id : {1, 2, 3}) {
+    EXPECT_EQ(get_node(id).get_counters().won_elections, 0);
+    EXPECT_EQ(get_cluster_id(get_node(id)), ClusterId::Legacy);
+  }
 }
 
 TEST_F(IdentityScenario, RefusesLegacyDiskOfUpgradedNode) {

@@ -30,8 +30,9 @@ Status make_replacement_error(const NodesByCluster& groups) {
         fmt::format("node {}: {}", fmt::join(nodes, ", "), describe_cluster(cluster_id)));
   }
   return make_error(ErrorCode::InvalidArgument,
-                    "refusing to replace a cluster ({}); start its other nodes, or give every "
-                    "node an empty data directory",
+                    "refusing to replace a cluster ({}); start its other nodes on their own disks. "
+                    "These data directories may have the last copies of its data; to discard that "
+                    "for good, give every node an empty data directory",
                     fmt::join(descriptions, "; "));
 }
 

@@ -9,6 +9,7 @@
 #include "cluster/failure_domains.h"
 #include "cluster/move_planner.h"
 #include "common/check.h"
+#include "common/cluster_id.h"
 #include "common/fitness.h"
 
 namespace tandemkv {
@@ -53,6 +54,10 @@ std::string explain_outage(const ReplicaReport& newest, const ShardStatus& statu
     }
     ++up_count;
     excluded_count += replica->second->trust == Trust::Excluded ? 1 : 0;
+    if (replica->second->is_suspended && replica->second->trust != Trust::Excluded) {
+      problems.add_node("not confirmed by the cluster map", voter);
+      continue;
+    }
     quorum.add_voter(replica->second->trust);
     if (replica->second->trust != Trust::Verified) {
       problems.add_node(
@@ -60,17 +65,20 @@ std::string explain_outage(const ReplicaReport& newest, const ShardStatus& statu
     }
   }
   std::string reason = "electing a leader, or the voters cannot reach each other";
-  if (up_count <= voters.size() / 2) {
-    reason = fmt::format("no majority, with {} of {} voters up", up_count, voters.size());
-  } else if (excluded_count > voters.size() / 2) {
+  if (voters.size() - excluded_count <= voters.size() / 2) {
     reason =
         "most voters have lost their data; start them on their own disks, or restore a backup into "
-        "a new cluster";
+        "a new cluster, and keep the remaining disks";
+  } else if (up_count <= voters.size() / 2) {
+    reason = fmt::format("no majority, with {} of {} voters up", up_count, voters.size());
   } else if (!quorum.has_quorum(voters.size())) {
-    reason = "too few disks are known to be current; start the other voters";
+    reason = fmt::format("too few disks are known to be current; start the other voters{}",
+                         excluded_count > 0 ? " on their own disks" : "");
     if (!status.vouchable_nodes.empty()) {
       reason += ", or run `tandemkv shard vouch --all --disk-is-current`";
     }
+  } else if (!newest.hash_conflict.empty()) {
+    reason = fmt::format("replicas differ, see `shard rebuild` ({})", newest.hash_conflict);
   } else if (newest.leader != NodeId::None) {
     reason = fmt::format(replicas.contains(newest.leader)
                              ? fmt::runtime("leader {} cannot commit yet")
@@ -83,6 +91,7 @@ std::string explain_outage(const ReplicaReport& newest, const ShardStatus& statu
 
 void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
   status.leader = leader.leader;
+  status.has_undamaged_leader = !is_damaged(leader.condition);
   status.pending_entry_count = leader.last_index - leader.commit_index;
   status.waiting_request_count = leader.waiting_request_count;
   ProblemList problems;
@@ -107,16 +116,14 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
     }
     if (follower.needs_snapshot) {
       problems.add_node("rebuilding", follower.node);
-    } else if (follower.trust != Trust::Verified) {
+    } else if (follower.trust != Trust::Verified || follower.is_lagging) {
       problems.add_node("catching up", follower.node);
     }
   }
-  status.is_available = leader.is_serving && quorum.has_quorum(leader.voters.size());
+  // D4: a leader with a hash conflict refuses every request for records.
+  status.is_available =
+      leader.is_serving && quorum.has_quorum(leader.voters.size()) && leader.hash_conflict.empty();
   status.problem = problems.format_problems();
-  if (!leader.hash_conflict.empty()) {
-    status.problem += fmt::format("{}replicas differ, see `shard rebuild` ({})",
-                                  status.problem.empty() ? "" : "; ", leader.hash_conflict);
-  }
 }
 
 ShardStatus merge_replicas(ShardId shard, const std::vector<NodeId>& placement,
@@ -142,6 +149,15 @@ ShardStatus merge_replicas(ShardId shard, const std::vector<NodeId>& placement,
   if (!status.is_available) {
     status.vouchable_nodes = select_vouchable_nodes(status.voters, replicas, old_disks);
     status.problem = explain_outage(*newest, status, replicas, old_disks);
+  }
+  ProblemList conflicts;
+  for (const auto& [node, replica] : replicas) {
+    if (replica->has_log_conflict) {
+      conflicts.add_node("committed writes that the leader lacks, see `shard rebuild`", node);
+    }
+  }
+  if (const std::string text = conflicts.format_problems(); !text.empty()) {
+    status.problem += (status.problem.empty() ? "" : "; ") + text;
   }
   return status;
 }
@@ -178,18 +194,26 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
       .moves = map.moves,
       .waiting_move_count = plan_moves(map, std::numeric_limits<std::size_t>::max()).size()};
   std::vector<ReplicaReports> replicas(map.placement.size());
+  const ReplicaReport empty_replica;
   for (const MapNode& node : map.nodes) {
     const Result<NodeReport>& report = reports.at(node.id);
     NodeStatus& item = status.nodes.emplace_back(
         NodeStatus{node.id, node.address, node.zone, report.is_ok(), report.get_status().message});
     if (!report.is_ok()) {
       status.is_healthy &= map.find_evacuation(node.id) != nullptr;
+      // Such a node runs, but joins only once enough others have their data (N2).
+      if (item.error.ends_with(empty_node_message)) {
+        for (ReplicaReports& shard_replicas : replicas) {
+          shard_replicas[node.id] = &empty_replica;
+        }
+      }
       if (is_reported_unreachable(node.id, reports)) {
         item.fitness = fitness_names[to_integer(Fitness::Unreachable)];
         item.fitness_problem = unreachable_node_message;
       }
       continue;
     }
+    item.boot_id = report->boot_id;
     item.version = report->process.version;
     item.certificate_expiry_time = report->process.certificate_expiry_time;
     item.feature_level = report->process.feature_level;

@@ -31,14 +31,16 @@ struct NodeStatus {
   std::string disk_problem;   // Empty while space is ample.
   std::string clock_problem;  // Empty if its clock agrees with the cluster time.
   std::string fitness;
-  std::string fitness_problem;  // Why it avoids leaderships, or empty.
-  std::string load_problem;     // Empty unless its event loop is saturated.
+  std::string fitness_problem;    // Why it avoids leaderships, or empty.
+  std::string load_problem;       // Empty unless its event loop is saturated.
+  BootId boot_id = BootId::None;  // Not in the JSON form.
 };
 
 struct ShardStatus {
   ShardId shard{};
   bool is_available = false;
-  NodeId leader = NodeId::None;  // None unless the leader has answered.
+  NodeId leader = NodeId::None;       // None unless the leader has answered.
+  bool has_undamaged_leader = false;  // Not in the JSON form.
   Term term = Term::None;
   std::vector<NodeId> voters;
   LogIndex commit_index = 0;
@@ -48,8 +50,9 @@ struct ShardStatus {
   std::int64_t scrub_time_ms = 0;  // The Unix time of its last scrub, or 0.
   // Why the shard is unavailable or lacks a replica. Empty if it is healthy.
   std::string problem;
-  // If the shard waits for a voter that is down: the unverified replicas with the latest logs that
-  // would complete a verified majority. Empty if too few of them are not known to be old.
+  // If the shard waits for a voter that is down or excluded: the unverified replicas with the
+  // latest logs that would complete a verified majority. Empty if too few of them are not known to
+  // be old.
   std::vector<NodeId> vouchable_nodes;
 };
 

@@ -24,6 +24,7 @@ struct FollowerReport {
   bool is_responsive = false;
   bool needs_snapshot = false;
   CellCondition condition = CellCondition::Intact;
+  bool is_lagging = false;  // It lacks entries that were committed a while ago.
 };
 
 struct ReplicaReport {
@@ -40,6 +41,8 @@ struct ReplicaReport {
   std::map<NodeId, LogIndex> stored_indexes;  // V7: what each member is known to have stored.
   CellCondition condition = CellCondition::Intact;
   std::int64_t scrub_time_ms = 0;
+  bool is_suspended = false;      // V8
+  bool has_log_conflict = false;  // V12
   // Of a leader only.
   std::vector<FollowerReport> followers;
   std::uint64_t waiting_request_count = 0;
@@ -72,6 +75,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessReport, version, feature_level, certif
 
 // The counts leave out the metadata shard.
 struct NodeReport {
+  BootId boot_id = BootId::None;
   std::uint64_t map_version = 0;
   std::vector<NodeId> legacy_nodes;  // Of that map.
   std::uint64_t replica_count = 0;
@@ -100,18 +104,20 @@ NLOHMANN_JSON_SERIALIZE_ENUM(CellCondition, {{CellCondition::Intact, "intact"},
                                              {CellCondition::Unconfirmed, "unconfirmed"},
                                              {CellCondition::Unreadable, "unreadable"},
                                              {CellCondition::Diverged, "diverged"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FollowerReport, node, trust, match_index, is_responsive,
-                                   needs_snapshot, condition)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaReport, shard, term, leader, is_serving, trust,
-                                   commit_index, last_index, last_term, view_index, voters,
-                                   stored_indexes, followers, waiting_request_count, condition,
-                                   scrub_time_ms, hash_conflict)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FollowerReport, node, trust, match_index,
+                                                is_responsive, needs_snapshot, condition,
+                                                is_lagging)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicaReport, shard, term, leader, is_serving,
+                                                trust, commit_index, last_index, last_term,
+                                                view_index, voters, stored_indexes, followers,
+                                                waiting_request_count, condition, scrub_time_ms,
+                                                hash_conflict, is_suspended, has_log_conflict)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second, busy_us_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, legacy_nodes, process, map_version,
                                                 replica_count, leader_count, leaderless_count,
                                                 pending_entry_count, request_count, clock_problem,
                                                 is_disk_full, disk_problem, fitness,
                                                 fitness_problem, is_faulty, load_problem,
-                                                unreachable_peers, hot_keys, replicas)
+                                                unreachable_peers, hot_keys, replicas, boot_id)
 
 }  // namespace tandemkv

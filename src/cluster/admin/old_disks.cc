@@ -33,7 +33,7 @@ std::vector<NodeId> select_vouchable_nodes(const std::vector<NodeId>& voters,
   std::size_t verified_count = 0;
   std::vector<NodeId> nodes;
   for (const auto& [node, replica] : replicas) {
-    if (absl::c_linear_search(voters, node)) {
+    if (absl::c_linear_search(voters, node) && !replica->is_suspended) {
       quorum.add_voter(replica->trust);
       verified_count += replica->trust == Trust::Verified ? 1 : 0;
       if (replica->trust == Trust::Unverified && !old_disks.contains(node)) {

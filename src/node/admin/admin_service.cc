@@ -56,6 +56,10 @@ void transfer_leadership(Node& node, const Json& arguments, const AdminResponder
 
 // An excluded replica is known to have lost state, so no declaration can make it current (V3).
 void vouch_for_disk(Node& node, const Json& arguments, const AdminResponder& responder) {
+  if (arguments.value("boot_id", node.get_boot_id()) != node.get_boot_id()) {
+    responder.send_error({ErrorCode::Conflict, "has restarted since the command checked its disk"});
+    return;
+  }
   std::size_t vouched_count = 0;
   std::size_t excluded_count = 0;
   for (Replica* replica : node.get_replicas()) {
@@ -96,8 +100,11 @@ void create_cluster(Node& node, const Json& arguments, const AdminResponder& res
   }
 }
 
+// D2. The caller has seen an undamaged leader in term. That leader only hands over, so concurrent
+// and late requests cannot discard every copy.
 void rebuild_replica(Node& node, const Json& arguments, const AdminResponder& responder) {
   const ShardId shard = arguments.at("shard");
+  const Term term = arguments.at("term");
   Replica* const replica = node.find_replica(shard);
   if (replica == nullptr || replica->get_raft_state().is_inactive()) {
     responder.send_error(
@@ -105,6 +112,22 @@ void rebuild_replica(Node& node, const Json& arguments, const AdminResponder& re
   } else if (node.get_config().replica_count == 1) {
     responder.send_error(
         make_error(ErrorCode::InvalidArgument, "has the only replica of shard {}", shard));
+  } else if (replica->get_term() != term) {
+    responder.send_error(
+        make_error(ErrorCode::Conflict, "its replica of shard {} is not in term={}", shard, term));
+  } else if (RaftLeader* leader = replica->get_raft_leader()) {
+    if (!leader->is_paused()) {
+      leader->transfer_leadership(leader->get_progress().choose_successor());
+    }
+    responder.send_error(make_error(
+        ErrorCode::Conflict,
+        "may have the last undamaged copy of shard {}, since no other replica has taken over",
+        shard));
+  } else if (replica->get_raft_state().has_log_conflict(term)) {
+    replica->get_raft().discard_conflicting_log();
+    responder.send_json();
+  } else if (replica->get_raft_state().get_leader_node() == NodeId::None) {
+    responder.send_error(make_error(ErrorCode::Conflict, "follows no leader of shard {}", shard));
   } else {
     node.get_worker().get_damage_handler().mark_replica(*replica, CellCondition::Diverged,
                                                         "an operator has declared that");

@@ -19,9 +19,12 @@ constexpr Duration poll_interval_per_node = 2ms;
 
 Instant MapController::run_pending_work() {
   const Instant now = node_.get_time();
-  if (now < next_check_time_) {
+  // Any other change of the map voids the confirmations, so their report follows at once.
+  if (now < next_check_time_ &&
+      !(awaits_confirmations_ && find_completed_moves().size() == confirmations_.size())) {
     return next_check_time_;
   }
+  awaits_confirmations_ = false;
   next_check_time_ = now + node_.get_random().add_jitter(min_check_interval);
   std::vector<MapChange> reports = find_completed_moves();
   find_lost_nodes(reports);
@@ -33,7 +36,7 @@ Instant MapController::run_pending_work() {
   if (std::map<ShardId, Term> terms = find_unconfirmed_leaders(); !terms.empty()) {
     has_request_ = true;
     store_.refresh_map(Consistency::Strong, [this, terms = std::move(terms)](const Status& status) {
-      has_request_ = false;
+      finish_request();
       for (const auto& [shard, term] : terms) {
         if (RaftLeader* leader = node_.find_replica(shard)->get_raft_leader();
             status.is_ok() && leader != nullptr && leader->get_term() == term) {
@@ -43,11 +46,11 @@ Instant MapController::run_pending_work() {
     });
   } else if (!reports.empty()) {
     has_request_ = true;
-    store_.change_map(std::move(reports), 1, [this](const Status&) { has_request_ = false; });
-  } else if (now >= poll_time_ + get_poll_interval()) {
+    store_.change_map(std::move(reports), 1, [this](const Status&) { finish_request(); });
+  } else if (now >= poll_time_ + get_poll_interval() || !find_settled_replicas().empty()) {
     has_request_ = true;
     poll_time_ = now;
-    store_.refresh_map(Consistency::Causal, [this](const Status&) { has_request_ = false; });
+    store_.refresh_map(Consistency::Causal, [this](const Status&) { finish_request(); });
   }
   return next_check_time_;
 }
@@ -71,15 +74,50 @@ std::map<ShardId, Term> MapController::find_unconfirmed_leaders() const {
   return terms;
 }
 
+bool MapController::is_current(ShardId shard, const ViewConfirmation& confirmation) const {
+  const RaftLeader* const leader = node_.find_replica(shard)->get_raft_leader();
+  return confirmation.map_version == node_.get_cluster_map().version && leader != nullptr &&
+         leader->get_term() == confirmation.view.term;
+}
+
+std::vector<Replica*> MapController::find_settled_replicas() const {
+  const ClusterMap& map = node_.get_cluster_map();
+  std::vector<Replica*> replicas;
+  for (const ReplicaMove& move : map.moves) {
+    Replica* const replica = node_.find_replica(move.shard);
+    const RaftLeader* const leader = replica != nullptr ? replica->get_raft_leader() : nullptr;
+    const auto confirmation = confirmations_.find(move.shard);
+    if (leader != nullptr && leader->is_serving() && !leader->is_paused() &&
+        replica->get_raft_state().is_view_settled() && &move == map.find_move(move.shard) &&
+        (confirmation == confirmations_.end() || !is_current(move.shard, confirmation->second))) {
+      replicas.push_back(replica);
+    }
+  }
+  return replicas;
+}
+
+// The view of a deposed leader can look settled, although its successor has changed the voters.
+void MapController::finish_request() {
+  has_request_ = false;
+  std::erase_if(confirmations_,
+                [&](const auto& item) { return !is_current(item.first, item.second); });
+  for (const Replica* replica : find_settled_replicas()) {
+    replica->get_raft_leader()->repeat_view();
+    confirmations_[replica->get_shard()] = {node_.get_cluster_map().version,
+                                            replica->get_raft_state().get_last_view().position};
+    awaits_confirmations_ = true;
+  }
+}
+
 std::vector<MapChange> MapController::find_completed_moves() const {
   std::vector<MapChange> reports;
-  for (const ReplicaMove& move : node_.get_cluster_map().moves) {
-    const Replica* replica = node_.find_replica(move.shard);
-    if (replica != nullptr && replica->get_leader() != nullptr &&
-        replica->get_raft_state().is_view_settled()) {
+  for (const auto& [shard, confirmation] : confirmations_) {
+    const RaftState& state = node_.find_replica(shard)->get_raft_state();
+    if (is_current(shard, confirmation) && state.get_commit_index() >= confirmation.view.index) {
       reports.push_back({.kind = MapChangeKind::CompleteMove,
-                         .shard = move.shard,
-                         .members = replica->get_raft_state().get_placement()});
+                         .shard = shard,
+                         .members = state.get_placement(),
+                         .map_version = confirmation.map_version});
     }
   }
   return reports;

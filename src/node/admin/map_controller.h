@@ -19,9 +19,20 @@ class MapController {
   [[nodiscard]] MapStore& get_store() { return store_; }
 
  private:
+  // V13: a view entry that a leader appended while it had the map with map_version.
+  struct ViewConfirmation {
+    std::uint64_t map_version = 0;
+    Position view;
+  };
+
   [[nodiscard]] Duration get_poll_interval() const;
   // V9: returns the terms of the leaders that need a current map to change their members.
   [[nodiscard]] std::map<ShardId, Term> find_unconfirmed_leaders() const;
+  // The replicas of moving shards that this node leads, and that have no current confirmation.
+  [[nodiscard]] std::vector<Replica*> find_settled_replicas() const;
+  // Drops the confirmations of an earlier map or term, and starts those that are missing.
+  void finish_request();
+  [[nodiscard]] bool is_current(ShardId shard, const ViewConfirmation& confirmation) const;
   [[nodiscard]] std::vector<MapChange> find_completed_moves() const;
   void report_space(std::vector<MapChange>& reports) const;
   void report_upgrade(std::vector<MapChange>& reports) const;
@@ -33,6 +44,8 @@ class MapController {
   Instant next_check_time_;
   Instant poll_time_ = Instant::min();
   std::map<NodeId, Instant> silence_start_times_;
+  std::map<ShardId, ViewConfirmation> confirmations_;
+  bool awaits_confirmations_ = false;  // Their commit need not wait for next_check_time_.
 };
 
 }  // namespace tandemkv

@@ -64,7 +64,7 @@ std::vector<HotKey> find_hot_keys(const Node& node) {
   return keys;
 }
 
-ReplicaReport build_replica_report(const Node& node, const Replica& replica) {
+ReplicaReport build_replica_report(const Node& node, Replica& replica) {
   const RaftState& state = replica.get_raft_state();
   ReplicaReport report{.shard = replica.get_shard(),
                        .term = replica.get_term(),
@@ -80,14 +80,18 @@ ReplicaReport build_replica_report(const Node& node, const Replica& replica) {
   }
   report.condition = replica.get_integrity().get_condition();
   report.scrub_time_ms = replica.get_integrity().get_scrub_time_ms();
+  report.is_suspended = replica.get_raft().is_suspended();
+  report.has_log_conflict = !state.get_log_conflicts().empty();
   if (const ShardLeader* leader = replica.get_leader()) {
     report.hash_conflict = leader->get_hash_conflict();
     report.is_serving = replica.get_raft_leader()->is_serving();
     report.waiting_request_count = leader->get_waiting_count();
-    for (const FollowerLink& link : replica.get_raft_leader()->get_progress().get_links()) {
+    const ProgressTracker& progress = replica.get_raft_leader()->get_progress();
+    for (const FollowerLink& link : progress.get_links()) {
       if (link.node != node.get_id()) {
         report.followers.push_back({link.node, link.trust, link.match_index, link.is_responsive(),
-                                    link.needs_snapshot(), link.condition});
+                                    link.needs_snapshot(), link.condition,
+                                    progress.is_lagging(link)});
       }
     }
   }
@@ -97,10 +101,11 @@ ReplicaReport build_replica_report(const Node& node, const Replica& replica) {
 }  // namespace
 
 NodeReport build_node_report(const Node& node, bool is_summary) {
-  NodeReport report{.map_version = node.get_cluster_map().version,
+  NodeReport report{.boot_id = node.get_boot_id(),
+                    .map_version = node.get_cluster_map().version,
                     .legacy_nodes = node.get_cluster_map().legacy_nodes,
                     .request_count = node.get_counters().keyed_requests};
-  for (const Replica* replica : node.get_replicas()) {
+  for (Replica* replica : node.get_replicas()) {
     if (replica->get_raft_state().is_inactive()) {
       continue;
     }
