@@ -57,6 +57,8 @@ class SimulatedClient {
   Process& get_process() { return process_; }
   [[nodiscard]] const Process& get_process() const { return process_; }
   [[nodiscard]] const Host& get_host() const { return host_; }
+  // Its requests are not in the history.
+  [[nodiscard]] ClientCore& get_core() { return *core_; }
 
  private:
   struct SessionState {

@@ -232,6 +232,10 @@ void RequestRules::run_write(Attempt& attempt) {
     replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::TimedOut});
     return;
   }
+  // The settings were tested on arrival, and may have changed during a wait.
+  if (attempt.waiter != nullptr && refuse_outdated_write(attempt)) {
+    return;
+  }
   const bool is_causal = request.kind == RequestKind::CausalWrite;
   if (!gate_.reserve_capacity(
           attempt, {.entry = is_causal ? AdmissionClass::Causal : AdmissionClass::Strong}) ||
@@ -274,6 +278,29 @@ void RequestRules::run_write(Attempt& attempt) {
   } else {
     answer_strong_write(attempt, evaluation);
   }
+}
+
+bool RequestRules::refuse_outdated_write(const Attempt& attempt) {
+  const ClientRequest& request = attempt.request;
+  const bool is_causal = request.kind == RequestKind::CausalWrite;
+  if (!is_causal && request.settings_version_bound == 0) {
+    return false;
+  }
+  const StrongOnlyFields fields = environment_.info_sender.get_strong_only_fields();
+  if (request.settings_version_bound != 0 &&
+      fields.settings_version >= request.settings_version_bound) {
+    replies_.send_reply(attempt.get_address(),
+                        {.kind = ReplyKind::OutdatedSettings, .result = encode_to_string(fields)});
+    return true;
+  }
+  const Status status =
+      is_causal ? check_strong_only_fields(attempt.operations, fields.patterns) : Status();
+  if (!status.is_ok()) {
+    replies_.send_reply(
+        attempt.get_address(),
+        {.kind = ReplyKind::Invalid, .outcome = status.code, .result = status.message});
+  }
+  return !status.is_ok();
 }
 
 // S2, S3. The leader's witness keeps only the records of fast entries: no other can complete.

@@ -43,6 +43,8 @@ class RequestRules {
   bool await_fast_entries(Attempt& attempt, ReadPoint& point);
   void run_strong_read(Attempt& attempt);
   void run_write(Attempt& attempt);
+  // Returns true if it has refused a write that the present strong_only_fields do not permit.
+  bool refuse_outdated_write(const Attempt& attempt);
   void answer_strong_write(const Attempt& attempt, const Evaluation& evaluation);
   // Without is_urgent, a reply that waits for a commit leaves that to the batch window.
   void answer_known_request(Attempt& attempt, const RequestLookup& lookup, bool is_urgent);

@@ -5,6 +5,7 @@
 #include "net/transport.h"
 #include "raft/raft_state.h"
 #include "shard/cluster_clock.h"
+#include "wire/messages.h"
 
 namespace tandemkv {
 
@@ -24,6 +25,9 @@ class ShardInfoSender {
   void send_placement(ConnectionId connection, ShardId shard) const;
   void send_replica_info(ConnectionId connection, const RaftState& replica,
                          ClientId client_floor) const;
+  [[nodiscard]] StrongOnlyFields get_strong_only_fields() const {
+    return {map_.settings.version, config_.strong_only_fields};
+  }
 
  private:
   void send_info(ConnectionId connection, ShardInfo info, const std::vector<NodeId>& voters) const;

@@ -39,6 +39,30 @@ TEST_F(SettingsScenario, LeaderThatMissedChangeLearnsItFromItsVoters) {
       ErrorCode::InvalidArgument);
 }
 
+TEST_F(SettingsScenario, WriteThatWaitsDuringChangeMeetsNewStrongOnlyFields) {
+  start_cluster();
+  const TestSession session = open_session();
+  ShardLeader& leader = *wait_for_leader().get_node().find_replica(first_shard)->get_leader();
+  leader.pause_writes(5s);
+  const PendingReply causal_reply =
+      submit_request(session, make_set(Consistency::Causal, "coins", "1").set_timeout(5s));
+  // As a gateway submits a write without an idempotency key.
+  ClientCore& core = open_session().client->get_core();
+  const auto bounded_reply = std::make_shared<std::optional<Reply>>();
+  core.submit_bounded_request(
+      /*session=*/1000, 1, make_set(Consistency::Strong, "coins", "2").set_timeout(5s),
+      wait_for_leader().get_node().get_cluster_map().settings.version + 1,
+      [bounded_reply](Reply reply) { *bounded_reply = std::move(reply); });
+  wait_until("both writes wait", [&] { return leader.get_waiting_count() == 2; });
+  change_setting("strong_only_fields=['coins']");
+  leader.pause_writes(Duration::zero());
+
+  EXPECT_EQ(wait_for_reply(causal_reply).status.code, ErrorCode::InvalidArgument);
+  EXPECT_FALSE(wait_for_reply(bounded_reply).is_ok());
+  EXPECT_EQ(core.get_strong_only_fields().patterns, std::vector<std::string>{"coins"});
+  EXPECT_EQ(read_value("coins"), "absent");
+}
+
 TEST_F(SettingsScenario, ChangesFailureTimeoutOfIdleClusterWithoutElection) {
   start_cluster();
   run_for(2s);
