@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <tuple>
 #include <utility>
 
 #include "common/config.h"
@@ -53,6 +54,18 @@ bool lacks_inodes(const fs::path& directory) {
          file_system.f_favail < std::min<fsfilcnt_t>(file_system.f_files / 16, 1024);
 }
 
+// Empties a file with holes, as a sparse copy leaves it, whose truncation would free no space.
+std::uint64_t measure_reserve(const FileDescriptor& file) {
+  constexpr off_t stat_block_bytes = 512;
+  struct stat attributes = {};
+  if (::fstat(file.get_number(), &attributes) == 0 &&
+      attributes.st_blocks * stat_block_bytes >= attributes.st_size) {
+    return attributes.st_size;
+  }
+  std::ignore = ::ftruncate(file.get_number(), 0);
+  return 0;
+}
+
 // A directory that does not exist yet will be on the device of its parent.
 dev_t get_device(const fs::path& directory) {
   struct stat attributes = {};
@@ -84,7 +97,7 @@ DiskSpace::DiskSpace(const fs::path& directory, fs::path wal_directory, fs::path
       store_directory_(std::move(store_directory)),
       reserve_file_(
           ::open((directory / reserve_file_name).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)),
-      reserve_bytes_(std::max<off_t>(::lseek(reserve_file_.get_number(), 0, SEEK_END), 0)) {
+      reserve_bytes_(measure_reserve(reserve_file_)) {
   measure_budget();
   thread_ = std::jthread([this](const std::stop_token& stop) { run_measurements(stop); });
 }

@@ -210,5 +210,25 @@ TEST_F(StoreDamageTest, MergeDoesNotHideDamageOfLargeValue) {
   EXPECT_THAT(find_damaged_shards(), ElementsAre(0));
 }
 
+TEST_F(StoreDamageTest, MergeFreesSpaceAfterTransientReadError) {
+  const fs::path table = list_files(".table").at(0);
+  flip_bit(table, 500);
+  reopen_store();
+  bool is_reported = false;
+  store->damage_handler = [&](std::string_view, const Status&) { is_reported = true; };
+  Pairs deletions(model_.begin(), model_.lower_bound(get_range(0).end));
+  deletions.erase(deletions.begin());
+  for (auto& [key, value] : deletions) {
+    model_.erase(key);
+    value.clear();
+  }
+  write_pairs(deletions);
+  wait_until([&] { return is_reported; });
+
+  flip_bit(table, 500);
+  wait_until([&] { return !exists(table); });
+  EXPECT_THAT(find_damaged_shards(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tandemkv

@@ -32,6 +32,7 @@ constexpr auto min_sleep_time = 1ms;  // Each wake-up costs as much CPU time as 
 // Spare files serve only a store that is being written.
 constexpr auto spare_file_lifetime = 3s;
 constexpr std::uint64_t min_spare_limit_bytes = 64 * mebibyte;
+constexpr std::chrono::seconds max_damage_retry_delay = 10min;
 
 }  // namespace
 
@@ -223,6 +224,12 @@ void WriteThreads::run_merges() {
         min_merge_bytes_per_second, min_store_share_per_second * static_cast<double>(store_bytes));
     const bool has_more_files = delete_unused_files(store_bytes);
     const bool has_more_indexes = preloader.preload_tables();
+    if (steady_clock::now() >= damage_retry_time_) {
+      damage_retry_time_ = Time::max();
+      damage_retry_delay_ = std::min(2 * damage_retry_delay_, max_damage_retry_delay);
+      const auto lock = store_.catalog.lock_changes();
+      store_.planner.retry_damaged_runs();
+    }
     if (std::optional<MergePlan> plan = store_.plan_merge(); plan && should_merge(*plan)) {
       run_merge_step(std::move(*plan));
     } else if (!has_more_files && !has_more_indexes) {
@@ -281,7 +288,10 @@ void WriteThreads::run_merge_step(MergePlan plan) {
   const MergeStep step = merger_.write_step(std::move(plan));
   merger_.commit_step(step);
   if (!step.read_error.is_ok()) {
-    handle_damage_(step.plan.region.group, step.read_error);
+    damage_retry_time_ = std::min(damage_retry_time_, steady_clock::now() + damage_retry_delay_);
+    if (reported_errors_.insert(step.read_error.message).second) {
+      handle_damage_(step.plan.region.group, step.read_error);
+    }
   }
   {
     const std::lock_guard lock(mutex_);

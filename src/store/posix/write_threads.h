@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <set>
 #include <string>
 #include <thread>
 
@@ -77,6 +78,10 @@ class WriteThreads {
   double relaxed_bytes_per_second_ = 0;  // Without pressure.
   std::uint64_t step_bytes_ = 0;         // What the current step has transferred.
   Time merge_due_time_;                  // Of its next transfer.
+  // When merges try unreadable runs again. The delay doubles with each try.
+  Time damage_retry_time_ = Time::max();
+  std::chrono::seconds damage_retry_delay_{1};
+  std::set<std::string> reported_errors_;
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable condition_;

@@ -95,8 +95,9 @@ void BatchWriter::write_tables(std::span<const StorePair> pairs, RunNumber run,
   for (std::size_t index = 0; index < pairs.size() && !file_.has_failed();) {
     // A small remainder is not worth a file of its own.
     const bool is_last = remaining_bytes < table_bytes / 2 * 3;
-    table_writer_.start_table(
-        {.full_bytes = is_last ? 2 * table_bytes : table_bytes, .expected_bytes = remaining_bytes});
+    table_writer_.start_table({.full_bytes = is_last ? 2 * table_bytes : table_bytes,
+                               .expected_bytes = remaining_bytes,
+                               .is_compressed = is_compressed_});
     for (; index < pairs.size() && !table_writer_.is_full(pairs[index].key); ++index) {
       const StorePair& later = pairs[std::min(index + prefetch_distance, pairs.size() - 1)];
       prefetch_bytes(later.key.data(),

@@ -17,8 +17,9 @@ namespace tandemkv {
 // It blocks.
 class BatchWriter {
  public:
-  BatchWriter(OpenedStore& store, TransferHandler handle_transfer)
+  BatchWriter(OpenedStore& store, TransferHandler handle_transfer, bool is_compressed = false)
       : store_(store),
+        is_compressed_(is_compressed),
         file_(store.files, SpacePriority::Batch, std::move(handle_transfer)),
         table_writer_(store.files, file_) {}
 
@@ -40,6 +41,7 @@ class BatchWriter {
   static void update_samples(const KeyGroup& group, const GroupSamples& samples, CatalogEdit& edit);
 
   OpenedStore& store_;
+  const bool is_compressed_;
   FileWriter file_;
   TableWriter table_writer_;
   BatchSorter sorter_;

@@ -416,7 +416,18 @@ void MergePlanner::record_step(const MergePlan& plan, const std::string& end_key
 }
 
 void MergePlanner::record_damage(const MergePlan& plan) {
-  progress_[plan.region.group] = {.first_mergeable_run = plan.region.last_run + 1};
+  GroupProgress& progress = progress_[plan.region.group];
+  // A failed retry excludes no further run, or their number would grow with every retry.
+  const RunNumber run = plan.region.first_run < progress.first_run_after_damage
+                            ? progress.first_run_after_damage
+                            : plan.region.last_run + 1;
+  progress = {.first_mergeable_run = run, .first_run_after_damage = run};
+}
+
+void MergePlanner::retry_damaged_runs() {
+  for (auto& [prefix, progress] : progress_) {
+    progress.first_mergeable_run = 0;
+  }
 }
 
 }  // namespace tandemkv

@@ -54,6 +54,7 @@ struct GroupProgress {
   std::string sweep_key;               // Where the last step of a sweep has ended.
   std::string cleanup_key;
   RunNumber first_mergeable_run = 0;
+  RunNumber first_run_after_damage = 0;  // Also while merges try the earlier runs again.
 };
 
 // Its state is not stored: after a restart, it plans unfinished merges anew.
@@ -69,6 +70,8 @@ class MergePlanner {
   void record_step(const MergePlan& plan, const std::string& end_key);
   // Excludes the runs up to the last of plan, one of which is unreadable, from all merges.
   void record_damage(const MergePlan& plan);
+  // Ends those exclusions, since the errors may have been transient.
+  void retry_damaged_runs();
   void forget_group(const std::string& prefix) { progress_.erase(prefix); }
 
  private:
