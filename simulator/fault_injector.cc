@@ -412,6 +412,10 @@ void FaultInjector::damage_disk(SimulatedNode& node) {
     }
   }
   cluster_.get_scheduler().write_trace("fault: {} gets {}", node.get_name(), damage);
+  // A corrupt WAL can look like the wrong one. The operator then follows the error message.
+  if (damage == "a corrupt WAL" && !node.try_start_process().is_ok()) {
+    storage.wipe_disk();
+  }
 }
 
 }  // namespace tandemkv::simulator

@@ -27,8 +27,13 @@ SimulatedNode::SimulatedNode(Scheduler& scheduler, Network& network, const Clust
 }
 
 void SimulatedNode::start_process() {
+  const Status status = try_start_process();
+  CHECK_INVARIANT(status.is_ok(), "{} cannot start: {}", get_name(), status.message);
+}
+
+Status SimulatedNode::try_start_process() {
   if (is_running()) {
-    return;
+    return {};
   }
   scheduler_.write_trace("fault: {} starts", get_name());
   wal_ = storage_.open_wal();
@@ -36,7 +41,11 @@ void SimulatedNode::start_process() {
   auto node = Node::open_node(
       config_, id_,
       {process_, host_, *wal_, *store_, memory_budget_, scheduler_.get_random().draw_bits()});
-  CHECK_INVARIANT(node.is_ok(), "{} cannot start: {}", get_name(), node.get_status().message);
+  if (!node.is_ok()) {
+    scheduler_.write_trace("fault: {} refuses to start: {}", get_name(), node.get_status().message);
+    stop_process(Failure::ProcessCrash);
+    return node.get_status();
+  }
   node_ = std::move(*node);
   node_->get_worker().get_disk_limiter().set_budget_source([this] {
     DiskBudget budget = disk_budget_;
@@ -67,6 +76,7 @@ void SimulatedNode::start_process() {
   process_.start_loop([this] { return run_loop_body(); });
   set_cluster_map(map_);
   observer_(*this);
+  return {};
 }
 
 void SimulatedNode::stop_process(Failure failure) {

@@ -31,6 +31,8 @@ class SimulatedNode {
   // whose process has stopped.
   void start_process();
   void stop_process(Failure failure);
+  // Like start_process, but the node may refuse its files, and then stays down.
+  [[nodiscard]] Status try_start_process();
   // The process exits when it has handed over its leaderships.
   void begin_shutdown();
   // The node gets map in its next iteration, and again at each start.

@@ -10,6 +10,7 @@
 #include "common/keys.h"
 #include "net/openssl_support.h"
 #include "net/socket.h"
+#include "runtime/file_operations.h"
 
 namespace tandemkv {
 namespace {
@@ -91,6 +92,9 @@ Status write_identity(const std::filesystem::path& directory, const std::string&
   if (error || !std::filesystem::is_empty(directory, error)) {
     return make_error(ErrorCode::InvalidArgument, "cannot write credentials to {}: {}",
                       directory.native(), error ? error.message() : "the directory is not empty");
+  }
+  if (Status status = sync_ancestors(directory); !status.is_ok()) {
+    return status;
   }
   const Status status = write_pem(directory / (name + ".key"), 0600, [&](BIO* bio) {
     return PEM_write_bio_PrivateKey(bio, identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);

@@ -87,7 +87,8 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
     identity_.upgrade_directory(startup_batch);
     worker_.request_checkpoint();  // Obsolete records are found only in the store.
   }
-  identity_.recover_disk_id(DiskId{random_.draw_bits() | 1}, needs_first_checkpoint_,
+  identity_.recover_disk_id(DiskId{random_.draw_bits() | 1},
+                            needs_first_checkpoint_ || *condition == WalCondition::Old,
                             startup_batch);
   identity_poll_.emplace(config_, get_id(), environment_.clock, environment_.transport, identity_,
                          worker_.get_replica_set(), random_.draw_bits());

@@ -35,7 +35,8 @@ class Node {
   // Starts a planned stop: transfers every leadership after draining its log.
   void begin_shutdown();
   [[nodiscard]] bool is_stopping() const { return links_.get_own_state().is_stopping; }
-  [[nodiscard]] bool is_shutdown_complete() const { return worker_.is_drained(); }
+  // Call after each iteration that follows begin_shutdown. It starts the last write of the store.
+  bool is_shutdown_complete() { return worker_.is_drained() && worker_.finish_shutdown(); }
   // False until a node with an empty or damaged disk has persisted its exclusion (V3).
   [[nodiscard]] bool is_ready() const {
     return !is_writing_startup_batch_ &&

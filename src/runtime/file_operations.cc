@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdlib>
+#include <set>
 
 #include "common/check.h"
 #include "common/files.h"
@@ -35,19 +36,40 @@ Status sync_directory_entries(const std::filesystem::path& directory) {
              : make_file_error("cannot sync", directory);
 }
 
+Status sync_ancestors(const std::filesystem::path& directory) {
+  // The given path has the symbolic links, and the canonical one their targets.
+  std::set<std::filesystem::path> ancestors;
+  std::error_code error;
+  for (std::filesystem::path path : {absolute(directory, error), canonical(directory, error)}) {
+    while (path.has_relative_path()) {
+      ancestors.insert(path = path.parent_path());
+    }
+  }
+  if (error) {
+    return make_error(ErrorCode::IoError, "cannot resolve {}: {}", directory.native(),
+                      error.message());
+  }
+  for (const std::filesystem::path& ancestor : ancestors) {
+    if (faccessat(AT_FDCWD, ancestor.c_str(), R_OK | W_OK, AT_EACCESS) != 0) {
+      continue;
+    }
+    if (Status status = sync_directory_entries(ancestor); !status.is_ok()) {
+      return status;
+    }
+  }
+  return {};
+}
+
 Status create_private_directory(const std::filesystem::path& directory) {
-  if (access(directory.c_str(), F_OK) == 0) {
-    return {};
+  std::filesystem::path prefix;
+  for (const std::filesystem::path& name : directory) {
+    prefix /= name;
+    if (access(prefix.c_str(), F_OK) != 0 && mkdir(prefix.c_str(), S_IRWXU) != 0 &&
+        errno != EEXIST) {
+      return make_file_error("cannot create", prefix);
+    }
   }
-  const std::filesystem::path parent = directory.parent_path();
-  if (Status status = parent.empty() ? Status{} : create_private_directory(parent);
-      !status.is_ok()) {
-    return status;
-  }
-  if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-    return make_file_error("cannot create", directory);
-  }
-  return sync_directory_entries(parent.empty() ? "." : parent);
+  return sync_ancestors(directory);
 }
 
 Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {

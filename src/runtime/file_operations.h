@@ -21,10 +21,15 @@ bool has_file_with_extension(const std::filesystem::path& directory, std::string
 // Makes the entries of directory durable.
 Status sync_directory_entries(const std::filesystem::path& directory);
 
-// Creates directory and its parents durably if they are missing. Only the owner can enter them.
+// Makes the entries durable that lead to the existing directory, whoever has created them. Skips
+// the ancestors that this process may not read and write, since it has not changed those.
+Status sync_ancestors(const std::filesystem::path& directory);
+
+// Creates directory and its parents if they are missing, and makes them durable. Only the owner can
+// enter them.
 Status create_private_directory(const std::filesystem::path& directory);
 
-// Creates directory durably if it is missing, and locks it until the result is closed.
+// Calls create_private_directory, and locks it until the result is closed.
 Result<FileDescriptor> lock_directory(const std::filesystem::path& directory);
 
 }  // namespace tandemkv

@@ -52,7 +52,7 @@ std::optional<pid_t> find_lock_holder(const std::filesystem::path& data_director
 }
 
 // The first start creates the store, then a WAL segment, and then a table file.
-Status check_data_directory(const std::filesystem::path& data_directory) {
+Status check_data_directory(const std::filesystem::path& data_directory, bool has_other_replicas) {
   const std::filesystem::path wal = data_directory / "wal";
   const std::filesystem::path store = data_directory / "store";
   const bool has_wal = has_file_with_extension(wal, ".wal");
@@ -60,15 +60,19 @@ Status check_data_directory(const std::filesystem::path& data_directory) {
     return {};
   }
   return make_error(ErrorCode::IoError,
-                    "the {} {} is missing, and replica_count=1 leaves no replica to rebuild it "
-                    "from; put it back, or empty {} and restore a backup",
+                    "the {} {} is missing; mount its volume or put it back, or empty both {} and "
+                    "{} {}",
                     has_wal ? "record store" : "WAL", (has_wal ? store : wal).native(),
-                    data_directory.native());
+                    wal.native(), store.native(),
+                    has_other_replicas
+                        ? "so that the other replicas rebuild the node"
+                        : "and restore a backup, since replica_count=1 leaves no other replica");
 }
 
 Result<std::filesystem::path> prepare_marker_path(std::filesystem::path runtime_directory,
                                                   const std::filesystem::path& data_directory,
-                                                  std::string_view identity) {
+                                                  std::string_view identity,
+                                                  std::string_view address) {
   if (runtime_directory.empty()) {
     runtime_directory = fmt::format("/dev/shm/tandemkv-{}", ::geteuid());
   }
@@ -93,9 +97,21 @@ Result<std::filesystem::path> prepare_marker_path(std::filesystem::path runtime_
         "--runtime-directory in /run or /dev/shm",
         runtime_directory.native());
   }
-  const std::string key =
-      fmt::format("{}\n{}", std::filesystem::canonical(data_directory).native(), identity);
-  return runtime_directory / fmt::format("{:016x}.marker", hash_bytes(key));
+  const auto get_path = [&](std::string_view first_line, std::string_view second_line) {
+    return runtime_directory /
+           fmt::format("{:016x}.marker",
+                       hash_bytes(fmt::format("{}\n{}", first_line, second_line)));
+  };
+  // The name has no path, so that a marker is current whichever copy of the data the node runs on.
+  // The address separates clusters with one name on one machine.
+  const std::filesystem::path path = get_path(identity, address);
+  const std::filesystem::path old_path = get_path(canonical(data_directory).native(), identity);
+  if (exists(path)) {
+    remove(old_path);
+  } else if (exists(old_path)) {
+    rename(old_path, path);
+  }
+  return path;
 }
 
 }  // namespace tandemkv

@@ -40,25 +40,38 @@ struct Storage {
 };
 
 Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& options,
-                             EventLoop& loop) {
+                             const NodeConfig& self, EventLoop& loop) {
   Result<FileDescriptor> lock = lock_data_directory(options.data_directory);
   if (!lock.is_ok()) {
     return lock.get_status();
   }
-  if (Status status =
-          config.replica_count == 1 ? check_data_directory(options.data_directory) : Status();
+  if (Status status = check_data_directory(options.data_directory, config.replica_count > 1);
       !status.is_ok()) {
     return status;
   }
   const Result<std::filesystem::path> marker_path =
       prepare_marker_path(options.runtime_directory, options.data_directory,
-                          fmt::format("{} {}", options.node_id, config.name));
+                          fmt::format("{} {}", options.node_id, config.name), self.address);
   if (!marker_path.is_ok()) {
     return marker_path.get_status();
   }
   spdlog::info("data directory {}, runtime marker {}", options.data_directory.native(),
                marker_path->native());
   FileSystems file_systems = open_file_systems(options.data_directory);
+  const MemoryPlan plan(config.settings);
+  auto store = open_table_store({.directory = options.data_directory / "store",
+                                 .can_set_aside_corrupt_store = config.replica_count > 1,
+                                 .last_shard = config.get_metadata_shard(),
+                                 .index_cache_bytes = plan.index_cache_bytes,
+                                 .max_loaded_bytes = plan.max_loaded_bytes,
+                                 .disk_space = file_systems.store.get(),
+                                 .defers_writing = true,
+                                 .wal_directory = options.data_directory / "wal"},
+                                loop);
+  if (!store.is_ok()) {
+    return store.get_status();
+  }
+  // After the store, which may set the segments aside.
   auto wal = open_posix_wal({.directory = options.data_directory / "wal",
                              .marker_file = *marker_path,
                              .segment_bytes = config.settings.wal_segment_bytes,
@@ -67,17 +80,6 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
                             loop);
   if (!wal.is_ok()) {
     return wal.get_status();
-  }
-  const MemoryPlan plan(config.settings);
-  auto store = open_table_store({.directory = options.data_directory / "store",
-                                 .can_set_aside_corrupt_store = config.replica_count > 1,
-                                 .last_shard = config.get_metadata_shard(),
-                                 .index_cache_bytes = plan.index_cache_bytes,
-                                 .max_loaded_bytes = plan.max_loaded_bytes,
-                                 .disk_space = file_systems.store.get()},
-                                loop);
-  if (!store.is_ok()) {
-    return store.get_status();
   }
   return Storage{std::move(*lock), std::move(file_systems), std::move(*wal), std::move(*store)};
 }
@@ -168,7 +170,7 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   memory_budget.set_socket_limit(std::max(find_memory_limit(), memory_bytes / 10 * 11) -
                                  memory_bytes);
   TcpTransport transport(loop, *security, &memory_budget);
-  Result<Storage> storage = open_storage(config, options, loop);
+  Result<Storage> storage = open_storage(config, options, *self, loop);
   if (!storage.is_ok()) {
     return storage.get_status();
   }

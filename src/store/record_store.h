@@ -79,6 +79,9 @@ class RecordStore {
 
   // True if a corrupt store was set aside, and nothing has been written to this empty one.
   [[nodiscard]] virtual bool has_lost_contents() const = 0;
+  // Blocks. Call once recovery has accepted the store, before any batch or snapshot. A store may
+  // keep its files unchanged until then.
+  virtual Status start_writing() { return {}; }
   // Blocks; for start-up. The metadata keys are readable in every store that has just opened.
   virtual std::optional<std::string> read_value(std::string_view key) = 0;
   // Returns an empty string if key is absent. Damage to its older values has no effect.

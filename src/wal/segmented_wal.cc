@@ -27,12 +27,12 @@ SegmentedWal::SegmentedWal(std::unique_ptr<WalDisk> disk, std::size_t max_segmen
       owned_disk_(std::move(disk)) {}
 
 Result<WalRecovery> SegmentedWal::recover_frames(
-    std::string_view cursor, BootId fresh_boot_id,
+    std::string_view cursor, WalPosition min_end, BootId fresh_boot_id,
     const std::function<void(std::string_view)>& handle_frame) {
   end_ = {.log_id = to_integer(fresh_boot_id)};
   Result<WalRecovery> recovery = cursor.empty()
                                      ? WalRecovery{WalCondition::Empty, fresh_boot_id}
-                                     : replay_batches(cursor, fresh_boot_id, handle_frame);
+                                     : replay_batches(cursor, min_end, fresh_boot_id, handle_frame);
   if (!recovery.is_ok()) {
     return recovery;
   }
@@ -53,50 +53,109 @@ Result<WalRecovery> SegmentedWal::recover_frames(
   }
   boot_id_ = recovery->boot_id;
   durable_end_ = end_;
-  disk_.write_marker({end_, boot_id_});
+  // The marker is the only evidence against an old WAL until the caller's exclusions are durable.
+  if (recovery->condition != WalCondition::Old) {
+    disk_.write_marker({end_, boot_id_});
+  }
   start_pending_jobs();
   return recovery;
 }
 
 Result<WalRecovery> SegmentedWal::replay_batches(
-    std::string_view cursor, BootId fresh_boot_id,
+    std::string_view cursor, WalPosition min_end, BootId fresh_boot_id,
     const std::function<void(std::string_view)>& handle_frame) {
   if (Status status = check_wal_version(cursor.front()); !status.is_ok()) {
     return status;
   }
-  end_ = durable_end_ = decode_cursor(cursor);
+  const WalBoundary start = decode_cursor(cursor);
+  end_ = durable_end_ = start;
   const std::optional<WalMarker> marker = disk_.read_marker();
   WalReader reader(disk_, pool_.get_segments(), end_, recovery_readahead_bytes);
   reader.enable_prefetching();
   bool has_cursor_batch = false;
   bool contains_marker = false;
+  WalPosition last_batch_start;
   while (std::optional<std::string_view> batch = reader.read_batch()) {
     while (const std::optional<std::string_view> payload = take_frame(*batch)) {
       handle_frame(*payload);
     }
     CHECK_INVARIANT(batch->empty(), "a WAL batch ends with {} bytes of an incomplete frame",
                     batch->size());
+    last_batch_start = end_.position;
     end_ = durable_end_ = reader.get_end();
     has_cursor_batch = true;
     contains_marker |= marker && marker->durable_end == end_;
   }
-  const bool is_damaged = !has_cursor_batch || (marker && !contains_marker) ||
-                          reader.has_truncated_segment() || reader.has_later_batch();
+  const bool has_later_batch = reader.has_later_batch();
   if (!reader.get_status().is_ok()) {
     return reader.get_status();
   }
-  if (is_damaged && !accepts_damage_) {
+  const std::string_view remedy =
+      accepts_damage_ ? "put the right files back, or empty both wal/ and store/ so that the other "
+                        "replicas rebuild the node"
+                      : "put the right files back, or restore a backup, since no other replica "
+                        "can rebuild the node";
+  if (!has_cursor_batch &&
+      (!has_later_batch || !pool_.get_segments().contains(start.position.segment))) {
+    return make_error(ErrorCode::IoError,
+                      "the WAL has no batch at offset {} of segment {}, where the record store "
+                      "continues, so one of them is incomplete, old or of another node; {}",
+                      start.position.offset, start.position.segment, remedy);
+  }
+  if (reader.has_truncated_segment() || end_.position < min_end ||
+      (has_later_batch && (reader.has_gap() || !accepts_damage_))) {
     return make_error(ErrorCode::IoError,
                       "the WAL is corrupt, incomplete or an old copy from offset {} of segment {} "
-                      "on, and no other replica can rebuild it; put the right files back, or "
-                      "restore a backup",
-                      end_.position.offset, end_.position.segment);
+                      "on; {}",
+                      end_.position.offset, end_.position.segment, remedy);
   }
-  if (is_damaged) {
+  if (has_later_batch) {
     return WalRecovery{WalCondition::Damaged, fresh_boot_id};
   }
-  return marker ? WalRecovery{WalCondition::Current, marker->boot_id}
-                : WalRecovery{WalCondition::Unknown, fresh_boot_id};
+  if (contains_marker) {
+    // The sync of an unacknowledged batch may have failed, which leaves it only in a cache.
+    if (end_ != marker->durable_end && !rewrite_blocks(last_batch_start, end_.position)) {
+      return make_error(ErrorCode::IoError,
+                        "cannot read the WAL batch at offset {} of segment {} again",
+                        last_batch_start.offset, last_batch_start.segment);
+    }
+    return WalRecovery{WalCondition::Current, marker->boot_id};
+  }
+  // A marker of another log, or one that this WAL has passed, was left by a start on other files,
+  // and does not tell which files are newer. Only a sole replica cannot leave that to a leader.
+  const WalPosition max_ignored_marker = accepts_damage_ ? end_.position : start.position;
+  if (!marker || marker->durable_end.log_id != start.log_id ||
+      marker->durable_end.position <= max_ignored_marker) {
+    return WalRecovery{WalCondition::Unknown, fresh_boot_id};
+  }
+  if (accepts_damage_) {
+    return WalRecovery{WalCondition::Old, fresh_boot_id};
+  }
+  return make_error(ErrorCode::IoError,
+                    "the WAL is corrupt, incomplete or an old copy: it lacks the write at offset "
+                    "{} of segment {} that the runtime marker notes; {}. To accept these files, "
+                    "delete the marker",
+                    marker->durable_end.position.offset, marker->durable_end.position.segment,
+                    remedy);
+}
+
+bool SegmentedWal::rewrite_blocks(WalPosition start, WalPosition end) {
+  const SegmentMap& segments = pool_.get_segments();
+  for (auto segment = segments.find(start.segment); segment != segments.upper_bound(end.segment);
+       ++segment) {
+    const std::uint32_t end_offset = segment->first == end.segment ? end.offset : segment->second;
+    for (WalPosition position = std::max(start, {segment->first, 0}); position.offset < end_offset;
+         position.offset += max_write_bytes) {
+      const std::span<char> blocks = reserve_blocks(
+          staging_buffer_, std::min<std::size_t>(end_offset - position.offset, max_write_bytes),
+          block_bytes_);
+      if (!disk_.read_blocks(position, blocks)) {
+        return false;
+      }
+      disk_.write_blocks(position, {blocks.data(), blocks.size()});
+    }
+  }
+  return true;
 }
 
 void SegmentedWal::write_empty_batch() {

@@ -15,12 +15,12 @@ namespace tandemkv {
 // The WAL of the server and of the simulator. See docs/disk-format.md.
 class SegmentedWal final : public Wal {
  public:
-  // Without accepts_damage, recovery fails and writes nothing instead of returning Damaged.
+  // Without accepts_damage, recovery fails and writes nothing instead of returning Old or Damaged.
   SegmentedWal(std::unique_ptr<WalDisk> disk, std::size_t max_segment_bytes,
                bool accepts_damage = true);
 
   Result<WalRecovery> recover_frames(
-      std::string_view cursor, BootId fresh_boot_id,
+      std::string_view cursor, WalPosition min_end, BootId fresh_boot_id,
       const std::function<void(std::string_view)>& handle_frame) override;
   ByteBuffer& get_open_buffer() override { return open_buffer_; }
   [[nodiscard]] BatchNumber get_open_batch() const override { return open_batch_; }
@@ -46,8 +46,11 @@ class SegmentedWal final : public Wal {
   };
 
   // Sets end_ to the end of the readable batches that follow cursor.
-  Result<WalRecovery> replay_batches(std::string_view cursor, BootId fresh_boot_id,
+  Result<WalRecovery> replay_batches(std::string_view cursor, WalPosition min_end,
+                                     BootId fresh_boot_id,
                                      const std::function<void(std::string_view)>& handle_frame);
+  // Blocks. Returns false if a read fails.
+  [[nodiscard]] bool rewrite_blocks(WalPosition start, WalPosition end);
   // Blocks.
   void write_empty_batch();
   // Submits the closed batch if it waits for space and now fits, and maintains the spare space.

@@ -19,8 +19,9 @@ using BatchNumber = std::uint64_t;
 enum class WalCondition : std::uint8_t {
   Empty,    // There was no cursor.
   Current,  // V4: the WAL contains the position in the runtime marker.
-  Unknown,  // V1: the WAL is intact up to at most a torn tail, and there is no marker.
-  Damaged,  // V3: the WAL is corrupt, or older than the marker.
+  Unknown,  // V1: the WAL is intact up to at most a torn tail, and no marker applies to it.
+  Old,      // V4: the WAL is intact, but ends before the marker of its log.
+  Damaged,  // V3: the WAL is corrupt.
 };
 
 struct WalRecovery {
@@ -46,10 +47,12 @@ class Wal {
   // end or the first damage, and makes those frames durable. cursor is empty, from
   // start_checkpoint, or a durable end that a batch follows. After Empty or Damaged, new batches
   // are reachable only from a new cursor, and recovery from the given cursor keeps giving the same
-  // condition until release_segments. Fails, and writes nothing, if cursor or a fragment has
-  // another format version.
+  // condition until release_segments. After Old, the marker stays unchanged until the first batch
+  // is durable. Fails, and writes nothing, if cursor or a fragment has another format version, if
+  // a read fails, if the files are incomplete or not those of cursor, or if the batches end before
+  // min_end.
   virtual Result<WalRecovery> recover_frames(
-      std::string_view cursor, BootId fresh_boot_id,
+      std::string_view cursor, WalPosition min_end, BootId fresh_boot_id,
       const std::function<void(std::string_view)>& handle_frame) = 0;
 
   // The contents of the open batch, to which the caller appends whole frames.

@@ -9,11 +9,13 @@ namespace tandemkv {
 
 std::optional<std::string_view> WalReader::read_batch() {
   batch_.clear_contents();
+  has_gap_ = false;
   WalBoundary next = end_;
   auto segment = segments_.find(next.position.segment);
   while (segment != segments_.end()) {
     if (next.position.offset >= segment->second) {
       has_truncated_segment_ |= segment->second == 0;
+      has_gap_ |= !segments_.contains(segment->first + 1);
       ++segment;
       next.position.offset = 0;
       continue;
@@ -23,6 +25,8 @@ std::optional<std::string_view> WalReader::read_batch() {
         read_bytes(*segment, next.position.offset, sizeof(FragmentHeader), readahead_bytes_);
     const auto header = decode_header(input, next.position);
     if (!header || header->batch_start != end_.position) {
+      // A batch that names its own position starts a new chain, and has no predecessor.
+      has_gap_ |= header && header->batch_start != next.position;
       break;
     }
     const std::string_view fragment = read_bytes(

@@ -30,6 +30,9 @@ class WalReader {
   bool has_later_batch();
   // Segments have their full size before any write, so no torn write can cause this.
   [[nodiscard]] bool has_truncated_segment() const { return has_truncated_segment_; }
+  // Call after read_batch returned nothing. True if a missing segment or a missing end of a segment
+  // could have caused that.
+  [[nodiscard]] bool has_gap() const { return has_gap_; }
   // An error once a read has failed, or has met an intact header of another format version.
   [[nodiscard]] const Status& get_status() const { return status_; }
 
@@ -54,6 +57,7 @@ class WalReader {
   ByteBuffer batch_;
   Status status_;
   bool has_truncated_segment_ = false;
+  bool has_gap_ = false;
   bool is_prefetching_ = false;
   ByteBuffer prefetch_buffer_;
   std::span<char> prefetched_blocks_;  // In prefetch_buffer_, after room for one fragment.

@@ -164,11 +164,15 @@ bool CheckpointPacer::is_checkpoint_due(BatchNumber last_wal_batch) const {
   const auto has_stale_generation = [](const Replica* replica) {
     return replica->get_state().has_stale_generation();
   };
+  // Before that, the WAL may be an old copy, and a new cursor would tie the store to it.
+  const auto is_verified = [](const Replica* replica) {
+    return replica->get_raft_state().get_trust() == Trust::Verified;
+  };
   return (get_cycle_share(wal_.get_live_bytes(), cycle_wal_bytes_) >= 1 &&
           wal_.get_durable_batch() > last_wal_batch) ||
          needs_memory() ||
          (idle_time >= interval_ &&
-          (cache_.dirty_bytes > 0 ||
+          ((cache_.dirty_bytes > 0 && absl::c_any_of(replicas_.get_replicas(), is_verified)) ||
            absl::c_any_of(replicas_.get_replicas(), has_stale_generation)));
 }
 

@@ -221,7 +221,42 @@ std::function<void()> Checkpointer::commit_captures(ByteBuffer& pairs) {
 void Checkpointer::add_node_metadata(ByteBuffer& pairs, std::string wal_cursor) {
   metadata_.wal_index = history_.get_index();
   metadata_.wal_cursor = std::move(wal_cursor);
+  if (has_unstored_wal_end()) {
+    wal_end_time_ = environment_.clock.get_time();
+    metadata_.min_wal_end = wal_.get_durable_end().position;
+  }
   encode_fields(pairs, StorePair{node_metadata_key, encode_to_string(metadata_)});
+}
+
+bool Checkpointer::has_unstored_wal_end() const {
+  return environment_.replica_count == 1 && !metadata_.wal_cursor.empty() &&
+         metadata_.min_wal_end < wal_.get_durable_end().position;
+}
+
+// The store keeps the order of batches, so the cursor in metadata_ is valid when this is written.
+void Checkpointer::store_wal_end() {
+  wal_end_time_ = environment_.clock.get_time();
+  metadata_.min_wal_end = wal_.get_durable_end().position;
+  StoreBatch batch;
+  encode_fields(batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata_)});
+  ++pending_wal_end_count_;
+  environment_.store.write_batch(std::move(batch), [this] { --pending_wal_end_count_; });
+}
+
+// During a checkpoint, the batch would end the pacing of the earlier ones.
+void Checkpointer::run_timers() {
+  constexpr Duration wal_end_interval = std::chrono::seconds(5);
+  if (phase_ == Phase::Idle && pending_wal_end_count_ == 0 && has_unstored_wal_end() &&
+      environment_.clock.get_time() >= wal_end_time_ + wal_end_interval) {
+    store_wal_end();
+  }
+}
+
+bool Checkpointer::store_final_wal_end() {
+  if (!std::exchange(has_final_wal_end_, true) && has_unstored_wal_end()) {
+    store_wal_end();
+  }
+  return pending_wal_end_count_ == 0;
 }
 
 void Checkpointer::freeze_replica(Replica& replica, std::function<void()> callback) {

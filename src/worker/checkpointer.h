@@ -41,6 +41,10 @@ class Checkpointer {
   void freeze_replica(Replica& replica, std::function<void()> callback);
   // Requests a checkpoint that also stores the metadata that has not changed.
   void request_all_metadata() { is_all_metadata_requested_ = true; }
+  // These two store NodeMetadata::min_wal_end, the first at intervals. The second does so at its
+  // first call, and returns true once that is durable.
+  void run_timers();
+  bool store_final_wal_end();
 
  private:
   enum class Phase : std::uint8_t { Idle, WritingCells, AwaitingWal, Committing };
@@ -74,6 +78,8 @@ class Checkpointer {
   std::function<void()> commit_captures(ByteBuffer& pairs);
   void add_node_metadata(ByteBuffer& pairs, std::string wal_cursor);
   void commit_checkpoint();
+  [[nodiscard]] bool has_unstored_wal_end() const;
+  void store_wal_end();
 
   const ShardEnvironment& environment_;
   Wal& wal_;
@@ -99,6 +105,9 @@ class Checkpointer {
   std::vector<WalBoundary> wal_starts_;
   std::vector<WalBoundary> previous_wal_starts_;
   BatchNumber last_wal_batch_ = 0;  // Holds the last record that the checkpoint repeated.
+  Instant wal_end_time_;            // When min_wal_end was last submitted.
+  std::size_t pending_wal_end_count_ = 0;
+  bool has_final_wal_end_ = false;
   BatchBuilder batch_;
 };
 

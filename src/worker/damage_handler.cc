@@ -37,12 +37,30 @@ void DamageHandler::handle_failed_read(std::string_view key, const Status& error
   COVER_BRANCH("D1_metadata_unreadable");
   spdlog::error("node {} replaces damaged metadata from its memory: {}", environment_.node_id,
                 error.message);
+  rewrite_metadata();
+}
+
+// The damaged table stays, so the lookup of every key must end in a newer one. That includes the
+// absent keys, which a start reads too.
+void DamageHandler::rewrite_metadata() {
   checkpointer_.request_all_metadata();
-  if (replica != nullptr) {
-    replica->get_integrity().write_to_store();
-  } else {
-    has_node_key_damage_ = true;
+  has_node_key_damage_ = true;
+  if (std::exchange(is_rewriting_metadata_, true)) {
+    return;
   }
+  StoreBatch deletions;
+  for (ShardId shard{}; shard <= environment_.metadata_shard; shard = get_successor(shard)) {
+    if (Replica* const replica = replicas_.find_replica(shard)) {
+      replica->get_integrity().write_to_store();
+    } else {
+      encode_fields(deletions.pairs, StorePair{get_shard_metadata_key(shard), {}},
+                    StorePair{get_integrity_key(shard), {}});
+    }
+  }
+  if (replicas_.get_map().cluster_id != ClusterId::None) {
+    encode_fields(deletions.pairs, StorePair{disk_id_store_key, {}});
+  }
+  environment_.store.write_batch(std::move(deletions), [this] { is_rewriting_metadata_ = false; });
 }
 
 }  // namespace tandemkv

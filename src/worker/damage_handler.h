@@ -17,16 +17,18 @@ class DamageHandler {
 
   // The replica's leader then rebuilds it (D2). Precondition: is_damaged(condition).
   void mark_replica(Replica& replica, CellCondition condition, std::string_view cause);
-  // Returns true once after a key of the node was unreadable. The caller then stores its map again.
+  // Returns true once after metadata was unreadable. The caller then stores its map again.
   bool take_node_key_damage() { return std::exchange(has_node_key_damage_, false); }
 
  private:
   void handle_failed_read(std::string_view key, const Status& error);
+  void rewrite_metadata();
 
   const ShardEnvironment& environment_;
   ReplicaSet& replicas_;
   Checkpointer& checkpointer_;
   bool has_node_key_damage_ = false;
+  bool is_rewriting_metadata_ = false;
 };
 
 }  // namespace tandemkv

@@ -41,6 +41,8 @@ struct NodeMetadata {
   std::uint64_t placement_hash = 0;
   std::string wal_cursor;
   std::vector<WalIndexEntry> wal_index;  // It may start before wal_cursor.
+  // With replica_count = 1: the WAL was durable up to here. No leader would notice a shorter one.
+  WalPosition min_wal_end;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.cluster_name, self.node, self.shard_count, self.placement_hash,
@@ -49,11 +51,13 @@ struct NodeMetadata {
     for (auto& entry : self.wal_index) {
       visit.visit_added(entry.time_ms);
     }
+    visit.visit_added(self.min_wal_end.segment);
+    visit.visit_added(self.min_wal_end.offset);
   }
 };
 
 // Fails unless bytes are the metadata of the node in expected, in a format that this program reads.
-// Gives expected the stored version, WAL cursor and WAL index.
+// Gives expected the stored version, WAL cursor, WAL index and min_wal_end.
 Status check_metadata(std::string_view bytes, NodeMetadata& expected);
 
 }  // namespace tandemkv

@@ -92,8 +92,9 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata,
       }
     }
   };
-  const Result<WalRecovery> recovery = wal_.recover_frames(
-      metadata.wal_cursor, BootId{environment_.random.draw_bits() | 1}, recover_record);
+  const Result<WalRecovery> recovery =
+      wal_.recover_frames(metadata.wal_cursor, metadata.min_wal_end,
+                          BootId{environment_.random.draw_bits() | 1}, recover_record);
   if (!recovery.is_ok()) {
     return recovery.get_status();
   }
@@ -109,11 +110,25 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata,
     replica->get_integrity().read_from_store();
     replica->get_raft().finish_recovery();
   }
+  // A start that is refused must return before this, which deletes the store's unused files.
+  if (Status status = store.start_writing(); !status.is_ok()) {
+    return status;
+  }
   replicas_.delete_partial_snapshots();
   if (recovery->condition == WalCondition::Damaged || store.has_lost_contents()) {
     COVER_BRANCH("V3_damaged_disk");
     spdlog::warn("node {} has a corrupt or old disk; its replicas catch up before they count",
                  environment_.node_id);
+    for (Replica* replica : replicas_.get_replicas()) {
+      replica->get_raft().exclude_damaged_disk();
+    }
+  } else if (recovery->condition == WalCondition::Old) {
+    COVER_BRANCH("V4_old_disk");
+    spdlog::warn(
+        "node {0} has a corrupt or old disk, whose WAL ends before the runtime marker; its "
+        "replicas catch up before they count. If no shard serves, start the node on its current "
+        "disk. If this is that disk, run `tandemkv shard vouch {0} --disk-is-current`",
+        environment_.node_id);
     for (Replica* replica : replicas_.get_replicas()) {
       replica->get_raft().exclude_damaged_disk();
     }
@@ -254,6 +269,7 @@ void Worker::start_tick() {
   replicas_.trim_logs();
   disk_limiter_.run_timers();
   checkpoint_pacer_.run_timers();
+  checkpointer_.run_timers();
   distribute_write_rate(checkpoint_pacer_, replicas_, environment_.peers, checkpoint_signals_);
   fair_queue_.run_timers(
       environment_.clock.get_time(), counters_.keyed_requests, checkpoint_signals_.get_write_rate(),

@@ -78,6 +78,9 @@ class Worker {
   // True if no leadership remains that could be handed over.
   [[nodiscard]] bool is_drained() const;
 
+  // Call once is_drained. Returns true when the process may exit.
+  bool finish_shutdown() { return checkpointer_.store_final_wal_end(); }
+
   void request_checkpoint() { checkpoint_signals_.request_checkpoint(); }
   [[nodiscard]] ReplicaSet& get_replica_set() { return replicas_; }
   [[nodiscard]] const ReplicaSet& get_replica_set() const { return replicas_; }

@@ -20,8 +20,7 @@ std::uint32_t take_block_offset(FuzzInput& input, const std::string& contents) {
   return input.take_below(contents.size() / simulated_block_bytes + 1) * simulated_block_bytes;
 }
 
-// Returns true if it wrote an intact header of another format version.
-bool damage_image(FuzzInput& input, DiskImage& image, std::uint64_t log_id) {
+void damage_image(FuzzInput& input, DiskImage& image, std::uint64_t log_id) {
   const auto segment = take_segment(input, image);
   std::string& contents = segment->second;
   const std::uint32_t offset = take_block_offset(input, contents);
@@ -59,10 +58,9 @@ bool damage_image(FuzzInput& input, DiskImage& image, std::uint64_t log_id) {
       header.batch_start.offset = take_block_offset(input, contents);
       header.version += input.take_below(8) == 7 ? input.take_below(256) : 0;
       encode_fragment_header(header, log_id, {segment->first, offset}, &contents[offset]);
-      return header.version != wal_format_version;
+      break;
     }
   }
-  return false;
 }
 
 }  // namespace
@@ -93,10 +91,11 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   const bool has_marker = input.take_below(2) == 0;
   has_marker ? storage.crash_process() : storage.lose_power();
   DiskImage image = *storage.copy_disk();
-  bool has_other_version = false;
+  const auto intact_segments = image.segments;
   while (!input.is_exhausted() && !image.segments.empty()) {
-    has_other_version |= damage_image(input, image, decode_cursor(cursor).log_id);
+    damage_image(input, image, decode_cursor(cursor).log_id);
   }
+  const bool is_changed = image.segments != intact_segments;
   storage.restore_disk(image);
   wal = storage.open_wal();
   const RecoveredWal recovered = recover_payloads(*wal, cursor, BootId{2});
@@ -106,13 +105,14 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
           std::equal(recovered.payloads.begin(), recovered.payloads.end(), payloads.begin()),
       "the {} recovered batches are not a prefix of the written ones", count);
   if (!recovered.status.is_ok()) {
-    CHECK_INVARIANT(has_other_version && storage.copy_disk()->segments == image.segments,
-                    "recovery failed with has_other_version={}, or wrote to the disk: {}",
-                    has_other_version, recovered.status.message);
+    CHECK_INVARIANT(is_changed && storage.copy_disk()->segments == image.segments,
+                    "recovery failed with is_changed={}, or wrote to the disk: {}", is_changed,
+                    recovered.status.message);
     return 0;
   }
   CHECK_INVARIANT(
-      !has_marker || count == payloads.size() || recovered.condition == WalCondition::Damaged,
+      !has_marker || count == payloads.size() || recovered.condition == WalCondition::Damaged ||
+          recovered.condition == WalCondition::Old,
       "condition={} with {} of {} batches", recovered.condition, count, payloads.size());
 
   // Whatever the damage, the WAL works from a new cursor.

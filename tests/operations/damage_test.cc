@@ -229,7 +229,7 @@ TEST_F(DamageTest, SnapshotOfReplicaThatSilentlyLacksDataDoesNotBecomeMajority) 
   cluster_->start_all_nodes();
   ASSERT_TRUE(wait_until([&] { return get_status(*cluster_).shards[0].leader == nodes[0]; }));
   cluster_->kill_node(nodes[1]);
-  remove_all(get_store(nodes[1]));
+  remove_all(get_store(nodes[1]).parent_path());
   cluster_->start_node(nodes[1]);
 
   ASSERT_TRUE(wait_for_status(*cluster_, fmt::format("1920 cells on node {}", nodes[2])));
@@ -282,10 +282,13 @@ TEST_F(DamageTest, OnlyReplicaRefusesToStartWithoutStoreOrWal) {
   expect_complete_cluster();
 }
 
-TEST_F(DamageTest, NodeWithoutStoreOrWalIsRebuilt) {
+TEST_F(DamageTest, NodeWithoutStoreOrWalIsRebuiltOnceBothAreEmpty) {
   create_cluster({});
   for (const char* name : {"store", "wal"}) {
     remove_all(get_store(NodeId{1}).replace_filename(name));
+    EXPECT_THROW(cluster_->start_node(NodeId{1}), std::runtime_error);
+    remove_all(get_store(NodeId{1}));
+    remove_all(get_store(NodeId{1}).replace_filename("wal"));
     cluster_->start_all_nodes();
     expect_complete_cluster();
     cluster_->kill_node(NodeId{1});

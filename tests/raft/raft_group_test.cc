@@ -23,7 +23,7 @@ struct ManualClock final : Clock {
 
 // Discards its records, since no member restarts.
 struct ManualWal final : Wal {
-  Result<WalRecovery> recover_frames(std::string_view, BootId,
+  Result<WalRecovery> recover_frames(std::string_view, WalPosition, BootId,
                                      const std::function<void(std::string_view)>&) override {
     return WalRecovery{};
   }

@@ -11,9 +11,12 @@
 #include <sys/wait.h>
 
 #include <atomic>
+#include <fstream>
+#include <iostream>
 #include <thread>
 
 #include "runtime/event_loop.h"
+#include "runtime/file_operations.h"
 #include "tests/storage/exit_support.h"
 #include "tests/storage/storage_support.h"
 #include "tests/support/temporary_directory.h"
@@ -72,12 +75,12 @@ TEST_F(PosixWalTest, RecoversBatchesWhoseFragmentsShareWrites) {
   EXPECT_TRUE(recovered.payloads == expected_payloads);
 }
 
-// Makes fallocate fail in this process, as it does on a file system without it.
-void disable_fallocate() {
+// Makes a system call fail in this process.
+void disable_system_call(std::uint32_t call_number, std::uint32_t error_number) {
   std::array<sock_filter, 4> filter = {
       {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fallocate, 0, 1),
-       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EOPNOTSUPP),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call_number, 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error_number),
        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
   const sock_fprog program{filter.size(), filter.data()};
   CHECK_INVARIANT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
@@ -91,7 +94,7 @@ TEST(PosixWalWithoutFallocateTest, CreatesSegmentsAndKeepsCommits) {
                                    64 * kibibyte};
   const std::vector<std::string> payloads(20, std::string(20 * kibibyte, 'p'));
   const auto commit_and_recover = [&] {
-    disable_fallocate();
+    disable_system_call(SYS_fallocate, EOPNOTSUPP);
     EventLoop loop;
     std::unique_ptr<Wal> wal = std::move(*open_posix_wal(options, loop));
     recover_payloads(*wal, "", BootId{1});
@@ -109,6 +112,22 @@ TEST(PosixWalWithoutFallocateTest, CreatesSegmentsAndKeepsCommits) {
   EXPECT_EXIT(commit_and_recover(), testing::ExitedWithCode(0), "");
 }
 
+TEST(PosixWalStartDeathTest, NeedsDurableAncestorsAndUncachedSegments) {
+  const TemporaryDirectory directory;
+  const PosixWalOptions options = {directory.get_path() / "wal", directory.get_path() / "marker"};
+  create_directory(options.directory);
+  std::ofstream(options.directory / "0000000001.wal") << "segment";
+  const auto open_without_call = [&](std::uint32_t call_number) {
+    log_to_standard_error();
+    disable_system_call(call_number, EIO);
+    std::cerr << create_private_directory(options.directory).message;
+    EventLoop loop;
+    std::_Exit(open_posix_wal(options, loop).is_ok() ? 0 : 2);
+  };
+  EXPECT_EXIT(open_without_call(SYS_fsync), testing::ExitedWithCode(2), "cannot sync");
+  EXPECT_EXIT(open_without_call(SYS_fadvise64), testing::ExitedWithCode(1), "cached pages");
+}
+
 TEST_F(PosixWalTest, MarkerDecidesWhetherBootIdIsKept) {
   RecoveredWal recovered = restart_process();
   EXPECT_EQ(recovered.condition, WalCondition::Current);
@@ -120,7 +139,7 @@ TEST_F(PosixWalTest, MarkerDecidesWhetherBootIdIsKept) {
   EXPECT_THAT(recovered.payloads, ElementsAre("first"));
 }
 
-TEST_F(PosixWalTest, RestoredCopyIsDamagedAndWipedDirectoryIsEmpty) {
+TEST_F(PosixWalTest, RestoredCopyIsOldAndWipedDirectoryIsEmpty) {
   const fs::path backup = directory_.get_path() / "backup";
   wal_.reset();
   copy(options_.directory, backup);
@@ -129,12 +148,32 @@ TEST_F(PosixWalTest, RestoredCopyIsDamagedAndWipedDirectoryIsEmpty) {
   wal_.reset();
   remove_all(options_.directory);
   rename(backup, options_.directory);
-  EXPECT_EQ(restart_process().condition, WalCondition::Damaged);
+  EXPECT_EQ(restart_process().condition, WalCondition::Old);
 
   wal_.reset();
   remove_all(options_.directory);
   cursor_.clear();
   EXPECT_EQ(restart_process().condition, WalCondition::Empty);
+}
+
+TEST_F(PosixWalTest, KeepsLiveSegmentWhoseRenameHasLeftItsOldName) {
+  for (const char* old_name : {"segment.tmp", "0000000001.wal"}) {
+    SCOPED_TRACE(old_name);
+    commit_payload(std::string(mebibyte, 'x'));
+    cursor_ = wal_->start_checkpoint();
+    commit_payload("kept");
+    wal_.reset();
+    remove(options_.directory / old_name);
+    create_hard_link(
+        options_.directory / fmt::format("{:010}.wal", decode_cursor(cursor_).position.segment),
+        options_.directory / old_name);
+    restart_process();
+    wal_->release_segments(cursor_);
+    const std::string payload(10 * mebibyte, 'y');
+    commit_payload(payload);
+
+    EXPECT_TRUE((restart_process().payloads == std::vector<std::string>{"kept", payload}));
+  }
 }
 
 TEST_F(PosixWalTest, RecoversLargeBatchFromRecycledSegments) {

@@ -156,6 +156,20 @@ TEST_F(RocksdbImportTest, AppliesRangeDeletionOfFullyCompactedDatabase) {
   EXPECT_EQ(scan_pairs(get_range(2), mebibyte).size(), 0U);
 }
 
+TEST_F(RocksdbImportTest, CopyOfCompressibleValuesIsCompressed) {
+  {
+    rocksdb::DB* handle = nullptr;
+    ASSERT_TRUE(rocksdb::DB::Open(get_old_options(), options.directory, &handle).ok());
+    const std::unique_ptr<rocksdb::DB> database(handle);
+    for (const auto& [key, value] : pairs_) {
+      ASSERT_TRUE(database->Put({}, key, std::string(2500, 'v')).ok());
+    }
+    ASSERT_TRUE(database->Flush({}).ok());
+  }
+  ASSERT_TRUE(open_store_files(options).is_ok());
+  EXPECT_LT(count_store_bytes(), pairs_.size() * 2500 / 4);
+}
+
 // A default iterator of RocksDB 7.8 skips the rest of the run here, without an error.
 TEST_F(RocksdbImportTest, DamageInSecondFileOfSortedRunCostsOnlyItsShard) {
   flip_bit(sorted_run_.at(1), 500);

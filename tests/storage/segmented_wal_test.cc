@@ -1,9 +1,12 @@
+#include "wal/segmented_wal.h"
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
 
 #include "simulator/storage/simulated_machine.h"
+#include "simulator/storage/simulated_wal_disk.h"
 #include "tests/storage/storage_support.h"
 #include "wal/wal_format.h"
 
@@ -55,6 +58,11 @@ class SegmentedWalTest : public testing::Test {
     tasks_.run_all_tasks();
   }
 
+  void expect_refusal(const DiskImage& image, const std::string& message) {
+    EXPECT_THAT(reboot_with_disk(image).status.message, HasSubstr(message));
+    EXPECT_TRUE(storage_.copy_disk()->segments == image.segments);
+  }
+
   [[nodiscard]] DiskImage copy_with_changed_byte(WalPosition position) const {
     DiskImage image = *storage_.copy_disk();
     image.segments.at(position.segment).at(position.offset) ^= 1;
@@ -81,7 +89,7 @@ class SegmentedWalTest : public testing::Test {
 TEST_F(SegmentedWalTest, DamageToLastBatchIsDetectedOnlyByMarker) {
   const DiskImage image = copy_with_changed_byte(commit_payload("second"));
   storage_.restore_disk(image);
-  EXPECT_EQ(restart_process().condition, WalCondition::Damaged);
+  EXPECT_EQ(restart_process().condition, WalCondition::Old);
   const RecoveredWal recovered = reboot_with_disk(image);
   EXPECT_EQ(recovered.condition, WalCondition::Unknown);
   EXPECT_THAT(recovered.payloads, ElementsAre("first"));
@@ -106,20 +114,31 @@ TEST_F(SegmentedWalTest, DetectsDamageToEveryBlockOfBatchThatSpansSegments) {
   EXPECT_GT(block_count, 5 * segment_bytes / simulated_block_bytes);
 }
 
-TEST_F(SegmentedWalTest, DetectsMissingOrTruncatedSegment) {
+TEST_F(SegmentedWalTest, RefusesMissingOrTruncatedSegmentWithoutWriting) {
   commit_payload(std::string(3 * segment_bytes, 'x'));
   const WalPosition end = commit_payload("later");
   const DiskImage intact_image = *storage_.copy_disk();
   for (SegmentNumber segment = 1; segment < end.segment; ++segment) {
+    SCOPED_TRACE(segment);
     DiskImage image = intact_image;
     image.segments.at(segment).resize(100);
-    EXPECT_EQ(reboot_with_disk(image).condition, WalCondition::Damaged) << "segment=" << segment;
+    expect_refusal(image, "put the right files back");
     image.segments.erase(segment);
-    EXPECT_EQ(reboot_with_disk(image).condition, WalCondition::Damaged) << "segment=" << segment;
+    expect_refusal(image, "put the right files back");
   }
-  const RecoveredWal recovered = reboot_with_disk({});
-  EXPECT_EQ(recovered.condition, WalCondition::Damaged);
-  EXPECT_THAT(recovered.payloads, IsEmpty());
+  expect_refusal({}, "the WAL has no batch at");
+}
+
+TEST_F(SegmentedWalTest, RefusesOtherLogAndCopyThatEndsBeforeCursorWithoutWriting) {
+  const DiskImage old_image = *storage_.copy_disk();
+  cursor_ = wal_->start_checkpoint();
+  commit_payload("second");
+  const DiskImage image = *storage_.copy_disk();
+  expect_refusal(old_image, "the WAL has no batch at");
+  WalBoundary other_cursor = decode_cursor(cursor_);
+  ++other_cursor.log_id;
+  cursor_ = encode_cursor(other_cursor);
+  expect_refusal(image, "the WAL has no batch at");
 }
 
 TEST_F(SegmentedWalTest, TornTailIsNotCompletedByLaterWrite) {
@@ -130,13 +149,46 @@ TEST_F(SegmentedWalTest, TornTailIsNotCompletedByLaterWrite) {
   EXPECT_THAT(reboot_with_disk(copy_with_changed_byte(last_block)).payloads, ElementsAre("first"));
 }
 
-TEST_F(SegmentedWalTest, OldDiskStaysDamagedAfterReboot) {
+TEST_F(SegmentedWalTest, OldDiskStaysOldUntilItsFirstBatchIsDurable) {
   const auto old_image = storage_.copy_disk();
-  commit_payload("second");
+  commit_payload(std::string(8 * simulated_block_bytes, 'x'));
   storage_.restore_disk(*old_image);
-  EXPECT_EQ(restart_process().condition, WalCondition::Damaged);
+  EXPECT_EQ(restart_process().condition, WalCondition::Old);
+  EXPECT_EQ(restart_process().condition, WalCondition::Old);
+  commit_payload("exclusions");
   storage_.lose_power();
-  EXPECT_EQ(restart_process().condition, WalCondition::Damaged);
+  EXPECT_THAT(restart_process().payloads, ElementsAre("first", "exclusions"));
+}
+
+// Reads come from cache, as after a failed sync, while writes go to the disk.
+class CachedWalDisk final : public SimulatedWalDisk {
+ public:
+  CachedWalDisk(std::shared_ptr<SimulatedMachine> machine, DiskImage cache)
+      : SimulatedWalDisk(std::move(machine)), cache_(std::move(cache)) {}
+
+  bool read_blocks(WalPosition position, std::span<char> blocks) override {
+    cache_.segments.at(position.segment).copy(blocks.data(), blocks.size(), position.offset);
+    return true;
+  }
+
+ private:
+  DiskImage cache_;
+};
+
+TEST_F(SegmentedWalTest, RecoveryWritesUnacknowledgedBatchAgain) {
+  const auto machine = std::make_shared<SimulatedMachine>(
+      SimulatedStorageOptions{.schedule = tasks_.get_schedule_function()});
+  machine->marker = WalMarker{wal_->get_durable_end(), BootId{1}};
+  const std::string payload(2 * segment_bytes, 'x');
+  const WalPosition start = commit_payload(payload);
+  const DiskImage cache = machine->durable = *storage_.copy_disk();
+  for (auto& [segment, contents] : machine->durable.segments) {
+    std::fill(contents.begin() + (segment == start.segment ? start.offset : 0), contents.end(), 0);
+  }
+  SegmentedWal wal(std::make_unique<CachedWalDisk>(machine, cache), segment_bytes);
+  ASSERT_THAT(recover_payloads(wal, cursor_, BootId{2}).payloads, ElementsAre("first", payload));
+
+  EXPECT_THAT(reboot_with_disk(machine->durable).payloads, ElementsAre("first", payload));
 }
 
 TEST_F(SegmentedWalTest, DiskUsageFollowsCheckpointCycle) {

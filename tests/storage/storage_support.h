@@ -66,10 +66,12 @@ struct RecoveredWal : WalRecovery {
   Status status;
 };
 
-inline RecoveredWal recover_payloads(Wal& wal, std::string_view cursor, BootId fresh_boot_id) {
+inline RecoveredWal recover_payloads(Wal& wal, std::string_view cursor, BootId fresh_boot_id,
+                                     WalPosition min_end = {}) {
   std::vector<std::string> payloads;
-  const Result<WalRecovery> recovery = wal.recover_frames(
-      cursor, fresh_boot_id, [&](std::string_view payload) { payloads.emplace_back(payload); });
+  const Result<WalRecovery> recovery =
+      wal.recover_frames(cursor, min_end, fresh_boot_id,
+                         [&](std::string_view payload) { payloads.emplace_back(payload); });
   return {recovery.is_ok() ? *recovery : WalRecovery(), std::move(payloads), recovery.get_status()};
 }
 

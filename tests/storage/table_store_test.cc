@@ -78,16 +78,36 @@ TEST_F(TableStoreTest, SetsAsideStoreWhoseCatalogsAreBothDamaged) {
   expect_store_is_set_aside();
 }
 
-TEST_F(TableStoreTest, SetsAsideStoreWithoutCatalog) {
-  remove(find_file("catalog.0"));
-  remove(find_file("catalog.1"));
+TEST_F(TableStoreTest, SetsAsideStoreWhoseCopiesOfMetadataAreBothDamaged) {
+  flip_bit(find_file(".copy"), 0);
+  flip_bit(list_files(".table").back(), 0);
   expect_store_is_set_aside();
 }
 
-TEST_F(TableStoreTest, SetsAsideStoreWithoutBothCopiesOfMetadata) {
-  remove(find_file(".copy"));
-  resize_file(list_files(".table").back(), 10);
-  expect_store_is_set_aside();
+TEST_F(TableStoreTest, RefusesStoreUntilItsCatalogOrMetadataIsReadable) {
+  const std::vector<std::vector<fs::path>> file_pairs = {
+      {find_file("catalog.0"), find_file("catalog.1")},
+      {find_file(".copy"), list_files(".table").back()}};
+  for (const std::vector<fs::path>& paths : file_pairs) {
+    for (const bool is_missing : {true, false}) {
+      for (const fs::path& path : paths) {
+        rename(path, directory.get_path() / path.filename());
+        if (!is_missing) {
+          create_directories(path / "entry");  // It opens, and every read fails.
+        }
+      }
+      EXPECT_THAT(open_store().get_status().message, HasSubstr("cannot open the record store"));
+      ASSERT_FALSE(exists(get_set_aside_path()));
+
+      for (const fs::path& path : paths) {
+        remove_all(path);
+        rename(directory.get_path() / path.filename(), path);
+      }
+      reopen_store();
+      EXPECT_EQ(store->read_value(node_metadata_key), "metadata");
+      store.reset();
+    }
+  }
 }
 
 TEST_F(TableStoreTest, DamageOrTruncationOfOneCatalogLosesNothing) {

@@ -52,7 +52,8 @@ class WalCrashRun {
         wal_->release_segments(model_.cursor);
       }
       if (random_() % 20 == 0) {
-        backup_ = {storage_.copy_disk(), model_, wal_->get_durable_batch(), boot_count_};
+        backup_ = {storage_.copy_disk(), model_, wal_->get_durable_batch(), boot_count_,
+                   wal_->get_durable_end().position};
       }
     }
     inject_fault();
@@ -64,30 +65,44 @@ class WalCrashRun {
     WalModel model;
     BatchNumber durable_batch = 0;
     int boot_count = 0;
+    WalPosition end;
   };
 
   void check_recovery() {
     const BootId fresh_boot_id{random_()};
     const RecoveredWal recovered = recover_payloads(*wal_, model_.cursor, fresh_boot_id);
+    if (!recovered.status.is_ok()) {
+      ASSERT_TRUE(is_corrupted_ || model_.is_damaged) << recovered.status.message;
+      storage_.crash_process();
+      storage_.wipe_disk();
+      model_ = {};
+      wal_ = storage_.open_wal();
+      return check_recovery();
+    }
     ++condition_counts_[recovered.condition];
     ++boot_count_;
     ASSERT_LE(recovered.payloads.size(), model_.payloads.size());
     ASSERT_TRUE(
         std::equal(recovered.payloads.begin(), recovered.payloads.end(), model_.payloads.begin()));
 
-    const WalCondition undamaged = has_marker_ ? WalCondition::Current : WalCondition::Unknown;
+    const WalCondition undamaged = marker_ ? WalCondition::Current : WalCondition::Unknown;
     if (model_.cursor.empty()) {
       ASSERT_EQ(recovered.condition, WalCondition::Empty);
-    } else if (model_.is_damaged || (is_disk_old_ && has_marker_)) {
+    } else if (model_.is_damaged) {
       ASSERT_EQ(recovered.condition, WalCondition::Damaged);
+    } else if (is_disk_old_ && marker_) {
+      const bool is_marker_later =
+          marker_->log_id == decode_cursor(model_.cursor).log_id && marker_->position > disk_end_;
+      ASSERT_EQ(recovered.condition, is_marker_later ? WalCondition::Old : WalCondition::Unknown);
     } else if (!is_corrupted_) {
       ASSERT_EQ(recovered.condition, undamaged);
     }
     if (!is_corrupted_) {
       ASSERT_GE(recovered.payloads.size(), model_.durable_count);
-    } else if (recovered.condition != WalCondition::Damaged) {
+    } else if (recovered.condition != WalCondition::Damaged &&
+               recovered.condition != WalCondition::Old) {
       // Only the last batch can be lost unnoticed, and only without a marker.
-      ASSERT_GE(recovered.payloads.size() + (has_marker_ ? 0 : 1), model_.durable_count);
+      ASSERT_GE(recovered.payloads.size() + (marker_ ? 0 : 1), model_.durable_count);
     }
     ASSERT_EQ(recovered.boot_id,
               recovered.condition == WalCondition::Current ? boot_id_ : fresh_boot_id);
@@ -96,9 +111,11 @@ class WalCrashRun {
     model_.durable_count = model_.payloads.size();
     model_.is_damaged = recovered.condition == WalCondition::Damaged;
     boot_id_ = recovered.boot_id;
-    has_marker_ = true;
     is_disk_old_ = false;
     is_corrupted_ = false;
+    if (recovered.condition == WalCondition::Old) {
+      write_batch({&model_}, false);  // A node's exclusions.
+    }
   }
 
   // Returns false if it leaves the batch unfinished.
@@ -130,11 +147,12 @@ class WalCrashRun {
 
   void inject_fault() {
     const BatchNumber durable_batch = wal_->get_durable_batch();
+    marker_ = wal_->get_durable_end();
     storage_.crash_process();
     wal_.reset();
     if (random_() % 2 == 0) {
       storage_.lose_power();
-      has_marker_ = false;
+      marker_.reset();
     }
     const std::uint64_t fault = random_() % 16;
     if (fault == 0) {
@@ -143,6 +161,7 @@ class WalCrashRun {
     } else if (fault == 1 && backup_.image) {
       storage_.restore_disk(*backup_.image);
       model_ = backup_.model;
+      disk_end_ = backup_.end;
       is_disk_old_ = backup_.boot_count != boot_count_ || backup_.durable_batch != durable_batch;
     } else if (fault <= 3) {
       storage_.corrupt_wal();
@@ -159,7 +178,8 @@ class WalCrashRun {
   Backup backup_;
   BootId boot_id_ = BootId::None;
   int boot_count_ = 0;
-  bool has_marker_ = false;
+  std::optional<WalBoundary> marker_;
+  WalPosition disk_end_;  // If is_disk_old_.
   bool is_disk_old_ = false;
   bool is_corrupted_ = false;
 };
@@ -172,7 +192,7 @@ TEST(WalCrashTest, RecoveryMatchesReferenceModel) {
       ASSERT_NO_FATAL_FAILURE(run.run_process()) << "seed=" << seed << " process=" << process;
     }
   }
-  EXPECT_EQ(condition_counts.size(), 4);
+  EXPECT_EQ(condition_counts.size(), 5);
 }
 
 }  // namespace

@@ -16,13 +16,12 @@ namespace {
 
 constexpr std::size_t batch_bytes = 8 * mebibyte;
 
-// RocksDB reports a missing file as either kind of error, and wraps other I/O errors in Corruption.
-// Of those only a failed read is damage, unlike a lack of permissions, descriptors or space.
+// RocksDB wraps missing files and I/O errors in Corruption. Those are not damage, since the next
+// start may succeed.
 OpenFailure make_failure(const rocksdb::Status& status) {
   const std::string text = status.ToString();
   const auto has_text = [&](const char* part) { return text.find(part) != std::string::npos; };
-  return {text, status.IsPathNotFound() || has_text("No such file") || has_text("While pread") ||
-                    has_text("While reading") || (status.IsCorruption() && !has_text("IO error"))};
+  return {text, status.IsCorruption() && !has_text("IO error") && !has_text("No such file")};
 }
 
 // Before version 8.7, an iterator that applies range deletions can drop a read error and skip keys
@@ -51,9 +50,10 @@ rocksdb::Status visit_pairs(rocksdb::DB& database, const KeyRange& range, const 
   return all_keys->status();
 }
 
+// RocksDB compresses too, so the copy could otherwise need several times its space.
 // Also runs the merges that are due, which join the runs of a large shard.
 bool write_batch(OpenedStore& store, StoreBatch& batch) {
-  if (!BatchWriter(store, ignore_transfer).write_batch(batch)) {
+  if (!BatchWriter(store, ignore_transfer, /*is_compressed=*/true).write_batch(batch)) {
     return false;
   }
   batch.pairs.clear_contents();

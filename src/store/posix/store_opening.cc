@@ -12,6 +12,7 @@
 #include "runtime/file_operations.h"
 #include "store/posix/posix_directory.h"
 #include "store/posix/rocksdb_import.h"
+#include "store/posix/set_aside.h"
 #include "store/tables/store_reads.h"
 
 namespace tandemkv {
@@ -24,18 +25,6 @@ namespace fs = std::filesystem;
 constexpr const char* current_name = "CURRENT";
 // An empty directory. While it exists, the tables and catalogs hold only copies from that database.
 constexpr const char* conversion_marker_name = "CONVERTING";
-
-fs::path get_set_aside_path(const fs::path& directory, int number) {
-  return fmt::format("{}.corrupt-{}", canonical(directory).native(), number);
-}
-
-fs::path find_free_set_aside_path(const fs::path& directory) {
-  int number = 1;
-  while (exists(get_set_aside_path(directory, number))) {
-    ++number;
-  }
-  return get_set_aside_path(directory, number);
-}
 
 bool has_catalog(const fs::path& directory) {
   return absl::c_any_of(catalog_names, [&](const char* name) {
@@ -52,7 +41,8 @@ void remove_files(const fs::path& directory, const auto& should_remove) {
   }
 }
 
-// A missing or unreadable file is damage, which a read reports. A lack of permissions is not.
+// A missing or unreadable file of cells is damage, which a read reports. A lack of permissions is
+// not. Of the metadata, only a wrong checksum is, since a file may be back at the next start.
 std::optional<OpenFailure> check_files(OpenedStore& store, ShardId last_shard) {
   for (const std::string& name : store.files.directory->list_files()) {
     if (const fs::path path = store.files.directory->get_path() / name;
@@ -63,10 +53,12 @@ std::optional<OpenFailure> check_files(OpenedStore& store, ShardId last_shard) {
     }
   }
   for (const std::string& key : list_metadata_keys(last_shard)) {
+    const std::uint64_t failed_read_count = store.files.directory->get_failed_read_count();
     if (const Result<std::string> value =
             read_newest_value(store.files, *store.catalog.get_groups(), key);
         !value.is_ok()) {
-      return OpenFailure{"unreadable metadata: " + value.get_status().message, true};
+      return OpenFailure{"unreadable metadata: " + value.get_status().message,
+                         store.files.directory->get_failed_read_count() == failed_read_count};
     }
   }
   return std::nullopt;
@@ -107,26 +99,36 @@ std::optional<OpenFailure> begin_conversion(StoreDirectory& directory) {
 }
 
 // The import takes effect when CURRENT is removed. Until then, each start repeats it.
-std::optional<OpenFailure> upgrade_store(const TableStoreOptions& options, OpenedStore& store) {
-  spdlog::info("converting the record store of release 0.1 once");
-  bool has_damage = false;
-  if (auto failure = import_rocksdb(store, options.can_set_aside_corrupt_store, has_damage)) {
-    return failure;
+void commit_conversion(OpenedStore& store) {
+  const fs::path& directory = store.files.directory->get_path();
+  if (store.has_unconverted_groups) {
+    const fs::path path = set_aside_files(directory, SetAsideMode::Link, [](const fs::path& file) {
+      return is_rocksdb_file(file) || file.filename() == current_name;
+    });
+    spdlog::error("keeping the files of the damaged store in {}", path.native());
   }
-  if (has_damage) {
-    const fs::path backup_directory = find_free_set_aside_path(options.directory);
-    spdlog::error("keeping the files of the damaged store in {}", backup_directory.native());
-    create_directory(backup_directory, options.directory);
-    for (const fs::directory_entry& entry : fs::directory_iterator(options.directory)) {
-      if (is_rocksdb_file(entry.path()) || entry.path().filename() == current_name) {
-        create_hard_link(entry.path(), backup_directory / entry.path().filename());
-      }
-    }
-  }
-  remove(options.directory / current_name);
-  create_directory(options.directory / current_name);
+  remove(directory / current_name);
+  create_directory(directory / current_name);
   sync_entries(*store.files.directory);
-  return std::nullopt;
+}
+
+void remove_conversion(StoreDirectory& directory) {
+  remove_converted_files(directory);
+  remove_conversion_marker(directory);
+}
+
+void prepare_writing(OpenedStore& store) {
+  const fs::path& directory = store.files.directory->get_path();
+  const OpeningPhase phase = std::exchange(store.phase, OpeningPhase::Writing);
+  if (phase == OpeningPhase::Converted) {
+    commit_conversion(store);
+  }
+  create_directory(directory / current_name);
+  remove_files(directory, is_rocksdb_file);
+  if (phase == OpeningPhase::Reading) {
+    store.start_writing();
+  }
+  remove_conversion_marker(*store.files.directory);
 }
 
 std::optional<OpenFailure> open_locked_store(const TableStoreOptions& options, FileDescriptor lock,
@@ -141,7 +143,7 @@ std::optional<OpenFailure> open_locked_store(const TableStoreOptions& options, F
       return failure;
     }
   } else if (!has_catalog(options.directory) && has_stored_keys(options.directory)) {
-    return OpenFailure{"it has tables, but no catalog", true};
+    return OpenFailure{"it has tables, but no catalog"};
   } else if (auto failure = read_catalog(directory, contents)) {
     return failure;
   }
@@ -151,23 +153,28 @@ std::optional<OpenFailure> open_locked_store(const TableStoreOptions& options, F
   if (auto failure = check_files(*store, options.last_shard)) {
     return failure;
   }
-  if (!needs_upgrade) {
-    create_directory(options.directory / current_name);
-    remove_files(options.directory, is_rocksdb_file);
-  }
-  store->start_writing();
   if (needs_upgrade) {
-    if (auto failure = upgrade_store(options, *store)) {
-      remove_converted_files(directory);
-      remove_conversion_marker(directory);
+    spdlog::info("converting the record store of release 0.1 once");
+    store->start_writing();
+    if (auto failure = import_rocksdb(*store, options.can_set_aside_corrupt_store,
+                                      store->has_unconverted_groups)) {
+      remove_conversion(directory);
       return failure;
     }
-    remove_files(options.directory, is_rocksdb_file);
+    store->phase = OpeningPhase::Converted;
   }
-  remove_conversion_marker(directory);
+  // A new store has nothing to lose, and must exist before the first WAL segment.
+  if (!options.defers_writing || !has_store(options.directory)) {
+    prepare_writing(*store);
+  }
   store->has_lost_contents =
       store->catalog.get_groups()->empty() && exists(get_set_aside_path(options.directory, 1));
   return std::nullopt;
+}
+
+bool is_store_file(const fs::path& path) {
+  return is_data_file(path.native()) || path.stem() == "catalog" || is_rocksdb_file(path) ||
+         path.filename() == current_name || path.filename() == conversion_marker_name;
 }
 
 Result<std::unique_ptr<OpenedStore>> open_or_set_aside(const TableStoreOptions& options) {
@@ -177,43 +184,75 @@ Result<std::unique_ptr<OpenedStore>> open_or_set_aside(const TableStoreOptions& 
     return lock.get_status();
   }
   std::unique_ptr<OpenedStore> store;
-  const std::optional<OpenFailure> failure = open_locked_store(
-      options, FileDescriptor(fcntl(lock->get_number(), F_DUPFD_CLOEXEC, 0)), store);
+  const auto open_store = [&] {
+    return open_locked_store(options, FileDescriptor(fcntl(lock->get_number(), F_DUPFD_CLOEXEC, 0)),
+                             store);
+  };
+  std::optional<OpenFailure> failure = open_store();
+  if (failure && failure->is_corrupt && options.can_set_aside_corrupt_store) {
+    spdlog::error("the record store {} is corrupt ({})", directory.native(), failure->message);
+    // The WAL goes first, since a store without it is refused, while a new store would recycle it.
+    if (has_file_with_extension(options.wal_directory, ".wal")) {
+      const Result<FileDescriptor> wal_lock = lock_directory(options.wal_directory);
+      if (!wal_lock.is_ok()) {
+        return wal_lock.get_status();
+      }
+      const auto is_segment = [](const fs::path& path) { return path.extension() == ".wal"; };
+      spdlog::error(
+          "moved its WAL to {}",
+          set_aside_files(options.wal_directory, SetAsideMode::Move, is_segment).native());
+    }
+    spdlog::error("moved the corrupt record store to {}",
+                  set_aside_files(directory, SetAsideMode::Move, is_store_file).native());
+    failure = open_store();
+  }
   if (!failure) {
     return store;
   }
-  if (!failure->is_corrupt) {
-    return make_error(ErrorCode::IoError, "cannot open the record store {}: {}", directory.native(),
-                      failure->message);
-  }
-  if (!options.can_set_aside_corrupt_store) {
+  if (failure->is_corrupt) {
     return make_error(ErrorCode::IoError,
                       "the record store {} is corrupt and no other replica can rebuild it; repair "
                       "it or restore a backup ({})",
                       directory.native(), failure->message);
   }
-  const fs::path new_path = find_free_set_aside_path(directory);
-  spdlog::error("moving the corrupt record store {} to {} ({})", directory.native(),
-                new_path.native(), failure->message);
-  const fs::path old_path = canonical(directory);  // directory may be a symbolic link.
-  rename(old_path, new_path);
-  create_directory(old_path, new_path);
-  if (Status status = sync_directory_entries(old_path.parent_path()); !status.is_ok()) {
-    return status;
+  return make_error(ErrorCode::IoError, "cannot open the record store {}: {}{}", directory.native(),
+                    failure->message,
+                    options.can_set_aside_corrupt_store
+                        ? "; if that cannot be corrected, empty both wal/ and store/ so that the "
+                          "other replicas rebuild the node"
+                        : "");
+}
+
+// Returns the result of function, or its exception as an error.
+template <typename Function>
+std::invoke_result_t<Function> catch_file_errors(const Function& function) {
+  try {
+    return function();
+  } catch (const fs::filesystem_error& error) {
+    return make_error(ErrorCode::IoError, "cannot open the record store: {}", error.what());
   }
-  TableStoreOptions retry_options = options;
-  retry_options.can_set_aside_corrupt_store = false;
-  return open_or_set_aside(retry_options);
 }
 
 }  // namespace
 
 Result<std::unique_ptr<OpenedStore>> open_store_files(const TableStoreOptions& options) {
-  try {
-    return open_or_set_aside(options);
-  } catch (const fs::filesystem_error& error) {
-    return make_error(ErrorCode::IoError, "cannot open the record store: {}", error.what());
-  }
+  return catch_file_errors([&] { return open_or_set_aside(options); });
+}
+
+Status finish_opening(OpenedStore& store) {
+  return catch_file_errors([&] {
+    prepare_writing(store);
+    return Status();
+  });
+}
+
+Status cancel_opening(OpenedStore& store) {
+  return catch_file_errors([&] {
+    if (store.phase == OpeningPhase::Converted) {
+      remove_conversion(*store.files.directory);
+    }
+    return Status();
+  });
 }
 
 bool has_store(const fs::path& directory) {

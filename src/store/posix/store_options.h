@@ -10,8 +10,7 @@ namespace tandemkv {
 class DiskSpace;
 
 struct TableStoreOptions {
-  // Created if it is missing. A store that is too corrupt to open is renamed to a sibling,
-  // "<directory>.corrupt-<n>".
+  // Created if it is missing. A store that is too corrupt to open is set aside (set_aside.h).
   std::filesystem::path directory;
   // False if no other replica exists. Opening a corrupt store then fails and leaves it in place.
   bool can_set_aside_corrupt_store = false;
@@ -22,6 +21,11 @@ struct TableStoreOptions {
   std::size_t max_loaded_bytes = 16 * mebibyte;
   // If set, it must outlive the store.
   DiskSpace* disk_space = nullptr;
+  // If true, opening removes and replaces no file of an intact store, and no batch or snapshot may
+  // precede RecordStore::start_writing.
+  bool defers_writing = false;
+  // If set, its segments are set aside with a corrupt store, whose latest writes they hold.
+  std::filesystem::path wal_directory;
 };
 
 }  // namespace tandemkv

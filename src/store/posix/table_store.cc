@@ -1,7 +1,10 @@
 #include "store/posix/table_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "runtime/file_operations.h"
@@ -25,11 +28,26 @@ class TableStore final : public RecordStore {
         loop_(loop),
         store_(std::move(store)),
         load_workers_(loop, "store-load", load_concurrency, 0, options.max_loaded_bytes),
-        scan_worker_(loop, "store-scan", 1, background_nice_value),
-        write_threads_(*store_, [this](const std::string& group, const Status& error) {
-          post_callback([this, group, error] { report_read(group, error); });
-        }) {}
-  ~TableStore() override { *is_alive_ = false; }
+        scan_worker_(loop, "store-scan", 1, background_nice_value) {
+    if (!options.defers_writing) {
+      start_write_threads();
+    }
+  }
+  ~TableStore() override {
+    *is_alive_ = false;
+    if (const Status status = cancel_opening(*store_); !status.is_ok()) {
+      spdlog::warn("{}", status.message);
+    }
+  }
+
+  Status start_writing() override {
+    Status status = finish_opening(*store_);
+    if (status.is_ok()) {
+      start_write_threads();
+      report_missing_tables();
+    }
+    return status;
+  }
 
   [[nodiscard]] bool has_lost_contents() const override { return store_->has_lost_contents; }
 
@@ -78,17 +96,17 @@ class TableStore final : public RecordStore {
     submit_read(scan_worker_, std::move(range), read_pairs, std::move(callback));
   }
 
-  void set_urgent(bool is_urgent) override { write_threads_.set_urgent(is_urgent); }
+  void set_urgent(bool is_urgent) override { write_threads_->set_urgent(is_urgent); }
 
   void write_batch(StoreBatch batch, std::function<void()> callback) override {
     store_->has_lost_contents &= batch.pairs.is_empty();
-    write_threads_.submit_batch(std::move(batch), [this, callback = std::move(callback)]() mutable {
-      post_callback(std::move(callback));
-    });
+    write_threads_->submit_batch(
+        std::move(batch),
+        [this, callback = std::move(callback)]() mutable { post_callback(std::move(callback)); });
   }
 
   void open_snapshot(KeyRange range, SnapshotCallback callback) override {
-    write_threads_.submit_batch({}, [this, range, callback = std::move(callback)]() mutable {
+    write_threads_->submit_batch({}, [this, range, callback = std::move(callback)]() mutable {
       const auto snapshot =
           std::make_shared<TableSnapshot>(store_->files, *store_->catalog.get_groups(), range);
       post_callback([callback = std::move(callback), snapshot] { callback(snapshot); });
@@ -102,6 +120,33 @@ class TableStore final : public RecordStore {
   }
 
  private:
+  void start_write_threads() {
+    write_threads_ = std::make_unique<WriteThreads>(
+        *store_, [this](const std::string& group, const Status& error) {
+          post_callback([this, group, error] { report_read(group, error); });
+        });
+  }
+
+  // No read might reach them for a long time, during which their replicas would count as intact.
+  void report_missing_tables() {
+    StoreDirectory& directory = *store_->files.directory;
+    const std::shared_ptr<const GroupList> groups = store_->catalog.get_groups();
+    const std::vector<std::string> file_list = directory.list_files();
+    const std::set<std::string> names(file_list.begin(), file_list.end());
+    for (const auto& group : *groups) {
+      for (const auto& run : group->runs) {
+        for (const Slice& slice : run->slices) {
+          if (const std::string name = get_file_name(slice.file, table_extension);
+              !slice.table->is_metadata && !names.contains(name)) {
+            report_read(group->prefix,
+                        directory.make_status(make_error_code(std::errc::no_such_file_or_directory),
+                                              "cannot open", name));
+          }
+        }
+      }
+    }
+  }
+
   Result<std::string> read_current_value(std::string_view key, const TableAccess& access) {
     return read_newest_value(store_->files, *store_->catalog.get_groups(), key, access);
   }
@@ -144,7 +189,7 @@ class TableStore final : public RecordStore {
   // Last, so that the jobs end before the other members are destroyed.
   WorkerPool load_workers_;
   WorkerPool scan_worker_;
-  WriteThreads write_threads_;
+  std::unique_ptr<WriteThreads> write_threads_;
 };
 
 }  // namespace

@@ -212,9 +212,11 @@ Result<std::string_view> FileReader::read_from_current_file(const BlockHandle& b
     if (Status status =
             fill_buffer(block.offset, std::max(block.offset + block.byte_count, readahead_end));
         !status.is_ok()) {
+      directory_->record_failed_read();
       return status;
     }
     if (!is_buffered(block)) {
+      directory_->record_failed_read();
       return make_block_error(fmt::format("cannot read {} bytes", block.byte_count), block);
     }
   }

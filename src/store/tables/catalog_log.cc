@@ -18,6 +18,7 @@ constexpr const char* temporary_name = "catalog.tmp";
 struct CatalogCopy {
   std::vector<CatalogEdit> edits;
   bool is_whole = false;  // Every byte belongs to a valid record.
+  Status read_status;
 
   [[nodiscard]] std::uint64_t get_sequence() const {
     return edits.empty() ? 0 : edits.back().sequence;
@@ -71,12 +72,18 @@ std::optional<OpenFailure> read_copy(StoreDirectory& directory, const char* name
   if (const std::error_code error = directory.open_file(name, FileMode::Read, file); !error) {
     std::string records(file->get_size(), '\0');
     std::span<char> buffer = records;
-    records.resize(file->read_bytes(0, buffer) ? 0 : buffer.size());
+    if (const std::error_code read_error = file->read_bytes(0, buffer)) {
+      copy.read_status = directory.make_status(read_error, "cannot read", name);
+    }
+    records.resize(copy.read_status.is_ok() ? buffer.size() : 0);
     if (auto failure = decode_records(records, name, copy)) {
       return failure;
     }
-  } else if (error != std::errc::no_such_file_or_directory && error != std::errc::io_error) {
-    return OpenFailure{directory.make_status(error, "cannot open", name).message};
+  } else {
+    copy.read_status = directory.make_status(error, "cannot open", name);
+    if (error != std::errc::no_such_file_or_directory && error != std::errc::io_error) {
+      return OpenFailure{copy.read_status.message};
+    }
   }
   if (!copy.is_whole) {
     spdlog::warn("{} is missing, torn or damaged after edit {}",
@@ -107,7 +114,10 @@ std::optional<OpenFailure> read_catalog(StoreDirectory& directory, CatalogConten
   auto& [first, second] = copies;
   // No crash leaves both so, and the edits that follow the damage may have been acknowledged.
   if (!first.is_whole && !second.is_whole) {
-    return OpenFailure{"both copies of the catalog are missing or damaged", true};
+    // A copy that is missing or unreadable may be intact at the next start.
+    const Status& read_status = first.read_status.is_ok() ? second.read_status : first.read_status;
+    return read_status.is_ok() ? OpenFailure{"both copies of the catalog are damaged", true}
+                               : OpenFailure{read_status.message};
   }
   // The second copy is written only after the first is durable. A sync here would prove less, since
   // it also succeeds after a failed one of the previous process.

@@ -10,6 +10,9 @@
 
 namespace tandemkv {
 
+// Converted: the store holds a copy of a database of release 0.1, which is still the valid one.
+enum class OpeningPhase : std::uint8_t { Reading, Converted, Writing };
+
 // What the readers and writers of a table store share. It has no thread and no clock. Its functions
 // block.
 struct OpenedStore {
@@ -29,7 +32,9 @@ struct OpenedStore {
   StoreCatalog catalog;
   MergePlanner planner;  // It needs StoreCatalog::lock_changes.
   const bool was_catalog_durable;
+  OpeningPhase phase = OpeningPhase::Reading;
   bool has_lost_contents = false;
+  bool has_unconverted_groups = false;
 };
 
 }  // namespace tandemkv

@@ -74,6 +74,10 @@ class StoreDirectory {
   [[nodiscard]] std::uint64_t get_failed_sync_count() const { return failed_sync_count_; }
   std::error_code sync_entries() { return sync_entries_since(failed_sync_count_); }
 
+  // Counts the reads of blocks that got no bytes to compare with their checksums.
+  void record_failed_read() { ++failed_read_count_; }
+  [[nodiscard]] std::uint64_t get_failed_read_count() const { return failed_read_count_; }
+
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] Status make_status(std::error_code error, std::string_view action,
                                    std::string_view name) const;
@@ -89,6 +93,7 @@ class StoreDirectory {
   const std::filesystem::path path_;
   std::mutex sync_mutex_;
   std::atomic<std::uint64_t> failed_sync_count_ = 0;
+  std::atomic<std::uint64_t> failed_read_count_ = 0;
 };
 
 bool is_out_of_space(std::error_code error);

@@ -12,6 +12,7 @@
 #include <charconv>
 #include <future>
 #include <limits>
+#include <map>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -51,7 +52,12 @@ bool check_space(bool is_ok, std::string_view operation, const std::filesystem::
   return is_ok;
 }
 
-// A file system without direct I/O, such as tmpfs, refuses this; durability is unaffected.
+// Leaves the contents to any other name of the file. A missing name is no error.
+void remove_name(const std::filesystem::path& path) {
+  check_call(unlink(path.c_str()) == 0 || errno == ENOENT, "cannot remove", path);
+}
+
+// A file system without direct I/O refuses this, and then uses the page cache.
 void enable_direct_io(const FileDescriptor& file) { fcntl(file.get_number(), F_SETFL, O_DIRECT); }
 
 // A function that returns false has found the disk full. Any other failure exits the process.
@@ -120,6 +126,18 @@ class SegmentFile {
     return check_space(fdatasync(file_.get_number()) == 0, "cannot sync", path_);
   }
 
+  // After a failed sync, the page cache holds clean pages that are not on the disk.
+  void drop_cached_pages() const {
+    errno = posix_fadvise(file_.get_number(), 0, 0, POSIX_FADV_DONTNEED);
+    check_call(errno == 0, "cannot drop the cached pages of", path_);
+  }
+
+  [[nodiscard]] ino_t get_inode() const {
+    struct stat attributes = {};
+    check_call(fstat(file_.get_number(), &attributes) == 0, "cannot examine", path_);
+    return attributes.st_ino;
+  }
+
  private:
   std::filesystem::path path_;
   FileDescriptor file_;
@@ -141,7 +159,6 @@ class PosixWalDisk final : public WalDisk {
   [[nodiscard]] std::uint32_t get_block_bytes() const override { return block_bytes; }
 
   SegmentMap list_segments() override {
-    sync_directory();
     SegmentMap segments;
     try {
       for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
@@ -149,9 +166,6 @@ class PosixWalDisk final : public WalDisk {
         SegmentNumber segment = 0;
         std::from_chars(name.data(), name.data() + name.size(), segment);
         if (name == get_segment_name(segment)) {
-          // Every acknowledged block was written with O_DSYNC, so a failed sync loses none.
-          while (!SegmentFile(entry.path(), O_RDONLY).sync_contents() && wait_for_space()) {
-          }
           segments[segment] =
               std::min<std::uintmax_t>(entry.file_size(), std::numeric_limits<std::int32_t>::max());
         }
@@ -159,6 +173,22 @@ class PosixWalDisk final : public WalDisk {
     } catch (const std::filesystem::filesystem_error& error) {
       exit_on_storage_error(error.what());
     }
+    std::map<ino_t, SegmentNumber> segments_by_inode;
+    for (const auto& [segment, byte_count] : segments) {
+      const SegmentFile file(get_path(segment), O_RDONLY);
+      // Every acknowledged block was written with O_DSYNC, so a failed sync loses none.
+      while (!file.sync_contents() && wait_for_space()) {
+      }
+      file.drop_cached_pages();
+      // A power loss can keep both names of a recycled segment. The lower one was released.
+      if (const SegmentNumber old_number =
+              std::exchange(segments_by_inode[file.get_inode()], segment);
+          old_number != 0) {
+        remove_name(get_path(old_number));
+        segments.erase(old_number);
+      }
+    }
+    sync_directory();
     return segments;
   }
 
@@ -195,8 +225,7 @@ class PosixWalDisk final : public WalDisk {
   }
 
   std::uint32_t create_segment(SegmentNumber segment, std::uint32_t byte_count) override {
-    while (!SegmentFile(get_temporary_path(), O_WRONLY | O_CREAT | O_TRUNC)
-                .allocate_space(byte_count, is_creation_urgent_)) {
+    while (!create_temporary_file().allocate_space(byte_count, is_creation_urgent_)) {
       if (byte_count > fill_chunk_bytes) {
         byte_count = byte_count / 2 / block_bytes * block_bytes;
       } else if (!wait_for_space()) {
@@ -260,6 +289,12 @@ class PosixWalDisk final : public WalDisk {
 
   [[nodiscard]] std::filesystem::path get_temporary_path() const {
     return directory_ / "segment.tmp";
+  }
+
+  // After a power loss, a remaining file of this name can also be a live segment.
+  [[nodiscard]] SegmentFile create_temporary_file() const {
+    remove_name(get_temporary_path());
+    return {get_temporary_path(), O_WRONLY | O_CREAT | O_EXCL};
   }
 
   void rename_file(const std::filesystem::path& old_path, const std::filesystem::path& new_path) {
