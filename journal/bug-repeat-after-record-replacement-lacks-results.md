@@ -6,6 +6,10 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/repeat_a
 
 **How it showed.** A keyed transaction deletes a record of more than 4,096 cells on the shard of its idempotency key, and writes that record again. Its repeat reports success, but every operation on another shard has an empty result: `LPOP` gives nil and `HINCRBY` 0.
 
-**Cause.** `add_part_outcomes` (src/data/stored_outcome.h:19-26) extends the stored outcome only if that is the last effect of the prepare, and otherwise does nothing. `Workspace::end_request` (src/data/workspace.cc:25) appends the replacement cell of X4 after it. `decode_stored_outcome` (src/client/request_plan.cc) accepts an outcome that lacks parts.
+**Cause.** `add_part_outcomes` extended the stored outcome only if that was the last effect of the prepare. `Workspace::end_request` appends the replacement cell of X4 after it.
 
-Open.
+**Fix.** `add_part_outcomes` extends the last write to a field of an idempotency record, wherever it is among the effects. Backups resolve locks with the same function.
+
+**Cost.** None.
+
+**Test.** `test_repeat_has_all_results_after_replacement_of_large_record` in `tests/client/bindings/test_idempotency_keys.py`.

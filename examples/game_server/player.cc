@@ -13,7 +13,9 @@ using tandemkv::Reply;
 using tandemkv::Request;
 using tandemkv::Status;
 
-constexpr auto login_lifetime = 60s;
+constexpr auto renewal_interval = 20s;
+// The last command may come just before a renewal is due, and 60 idle seconds follow it.
+constexpr auto login_lifetime = renewal_interval + 60s;
 constexpr std::int64_t initial_coins = 100;
 constexpr std::int64_t channel_capacity = 100;
 
@@ -65,7 +67,7 @@ Status Player::log_in() {
 
 Status Player::renew_login() {
   const auto time = std::chrono::steady_clock::now();
-  if (time - renewal_time_ < login_lifetime / 3) {
+  if (time - renewal_time_ < renewal_interval) {
     return {};
   }
   const Reply reply =

@@ -18,7 +18,7 @@ using tandemkv::Status;
 // A time and not a count, since attempts fail at once while a shard is known to be unavailable.
 constexpr auto retry_timeout = 20s;
 constexpr auto retry_delay = 100ms;
-constexpr auto idempotency_key_lifetime = 1h;
+constexpr auto idempotency_key_lifetime = 1h;  // Of the keys for this process's own retries.
 constexpr std::size_t max_uncommitted_write_count = 256;
 
 std::string make_token() {
@@ -54,13 +54,16 @@ Reply PlayerSession::run_causal_write(const Request& request) {
 }
 
 Status PlayerSession::run_once(Request request) {
-  return run_once(std::move(request), token_ + ":" + std::to_string(++write_count_)).status;
+  return run_once(std::move(request), make_write_id(), idempotency_key_lifetime).status;
 }
 
-Reply PlayerSession::run_once(Request request, const std::string& id) {
+std::string PlayerSession::make_write_id() { return token_ + ":" + std::to_string(++write_count_); }
+
+Reply PlayerSession::run_once(Request request, const std::string& id,
+                              std::chrono::milliseconds id_lifetime) {
   // The key's shard is the decider. The braces select one that the request uses in any case.
   const std::string& tag = request.get_decider().empty() ? player_key_ : request.get_decider();
-  request.set_idempotency_key("{" + tag + "}:" + id, idempotency_key_lifetime);
+  request.set_idempotency_key("{" + tag + "}:" + id, id_lifetime);
   Reply reply = run_repeatable(request);
   // A transient error covers only the last attempt.
   if (is_transient(reply.status.code)) {
@@ -100,7 +103,11 @@ void PlayerSession::queue_lost_writes(const Reply& reply) {
   std::cerr << "rolled_back: restoring " << reply.lost_writes.size() << " causal writes\n";
   for (auto number = reply.lost_writes.rbegin(); number != reply.lost_writes.rend(); ++number) {
     if (auto write = uncommitted_writes_.extract(*number)) {
-      lost_writes_.push_front(std::move(write.mapped()));
+      // As a strong write with a key, it can be repeated after a timeout and is not lost again.
+      lost_writes_.push_front(Request()
+                                  .add_operations(write.mapped())
+                                  .set_idempotency_key("{" + player_key_ + "}:" + make_write_id(),
+                                                       idempotency_key_lifetime));
     }
   }
 }
@@ -109,12 +116,13 @@ void PlayerSession::queue_lost_writes(const Reply& reply) {
 Reply PlayerSession::restore_lost_writes() {
   for (; !lost_writes_.empty(); lost_writes_.pop_front()) {
     Reply reply = session_.execute_request(lost_writes_.front());
+    if (reply.status.code == ErrorCode::Indeterminate) {
+      reply.status.code = ErrorCode::Unavailable;  // The caller's own request was not sent.
+    }
     if (is_transient(reply.status.code)) {
       return reply;
     }
-    if (reply.is_ok()) {
-      uncommitted_writes_.emplace(reply.request_number, lost_writes_.front());
-    } else {
+    if (!reply.is_ok()) {
       std::cerr << "cannot restore a causal write: " << reply.status.message << '\n';
     }
   }

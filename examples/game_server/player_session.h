@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -23,7 +24,10 @@ class PlayerSession {
   // For a strong write that must not be applied twice. It is retried with an idempotency key.
   tandemkv::Status run_once(tandemkv::Request request);
   // The same with an id that outlives this process, so that any game server can repeat request.
-  tandemkv::Reply run_once(tandemkv::Request request, const std::string& id);
+  // By default, the id never expires.
+  tandemkv::Reply run_once(
+      tandemkv::Request request, const std::string& id,
+      std::chrono::milliseconds id_lifetime = std::chrono::milliseconds::max());
   // Returns when the causal writes are committed.
   tandemkv::Status flush_writes();
 
@@ -31,6 +35,8 @@ class PlayerSession {
   [[nodiscard]] const std::string& get_token() const { return token_; }
 
  private:
+  // Returns an id that is unique among all game servers.
+  std::string make_write_id();
   // Calls execute until it returns a reply that is not worth another attempt.
   tandemkv::Reply retry_call(bool is_repeatable, const std::function<tandemkv::Reply()>& execute);
   void queue_lost_writes(const tandemkv::Reply& reply);

@@ -1,5 +1,7 @@
 #include "client/idempotency.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "common/check.h"
@@ -42,9 +44,15 @@ Status IdempotencyPlanner::insert_operations(const Request& request,
   record_keys_.clear();
   std::vector<Operation> checks;
   std::vector<Operation> claims;
+  absl::flat_hash_set<std::string_view> keys;
   for (const IdempotencyKey& key : request.get_idempotency_keys()) {
     if (Status status = validate_idempotency_key(key); !status.is_ok()) {
       return status;
+    }
+    // All checks precede all claims, so the operations of both uses would apply.
+    if (!keys.insert(key.key).second) {
+      return make_error(invalid, "the request has the idempotency key {} twice",
+                        quote_bytes(key.key));
     }
     const std::string& record = record_keys_.emplace_back(make_idempotency_record_key(key.key));
     const std::string_view first_key = key.first_key.empty() ? operations[0].key : key.first_key;

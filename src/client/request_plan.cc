@@ -32,6 +32,10 @@ std::pair<int, std::size_t> rank_outcome(const RequestPlan& plan, ErrorCode code
       return {0, 0};
     case ErrorCode::ConditionFailed:
     case ErrorCode::InvalidArgument:
+      // A part of a causal read that was not evaluated may have an earlier failure.
+      if (plan.kind == RequestKind::CausalRead) {
+        return {4, failed_operation_index};
+      }
       return {plan.has_idempotency_key ? 4 : 1, failed_operation_index};
     case ErrorCode::Conflict:
       return {3, 0};

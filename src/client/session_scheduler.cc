@@ -421,6 +421,10 @@ void SessionScheduler::finish_task(Task& task) {
       release_if_idle(session);
     }
     reply.request_number = task.number;
+    if (reply.status.code == ErrorCode::Overloaded ||
+        reply.status.code == ErrorCode::Unauthorized) {
+      reply.status.code = ErrorCode::Unavailable;  // The cause stays in the message.
+    }
     if (context_.options.on_resolved) {
       context_.options.on_resolved(id, reply);
     }

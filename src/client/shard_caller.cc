@@ -303,8 +303,9 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
       finish_call(call, {{ErrorCode::RolledBack, {}}, reply});
       break;
     case ReplyKind::Invalid:
-      // R5: the settings or the credentials may have permitted an earlier attempt.
-      if (is_decisive(call.request) && call.has_uncertain_attempt) {
+      // R5: the settings or the credentials may have permitted an earlier attempt. A refused
+      // cancellation says nothing about that attempt either.
+      if (call.has_uncertain_attempt && (call.is_cancelling || is_decisive(call.request))) {
         handle_refusal(call, reply);
       } else {
         finish_call(call, {{reply.outcome, std::string(reply.result)}, reply});
@@ -402,7 +403,7 @@ void ShardCaller::handle_unusable_id(Call& call, const ClientReply& reply) {
                 {make_error(ErrorCode::Indeterminate,
                             "shard {} no longer holds the outcome of the request", request.shard)});
   } else if (call.is_cancelling) {
-    finish_call(call, {make_refusal_error(call.refusal_reason, request.shard)});
+    finish_call(call, {std::move(call.refusal_error)});
   } else if (call.has_caller_id) {
     finish_call(call, {{ErrorCode::Conflict, "a lock of the transaction timed out"}, reply});
   } else {
@@ -423,7 +424,9 @@ void ShardCaller::handle_refusal(Call& call, const ClientReply& reply) {
     retry_later(call);
   } else if (is_decisive(call.request) && call.has_uncertain_attempt) {
     COVER_BRANCH("client_cancels_refused_write");
-    call.refusal_reason = reason;
+    call.refusal_error = reply.kind == ReplyKind::Invalid
+                             ? Status{reply.outcome, std::string(reply.result)}
+                             : make_refusal_error(reason, call.request.shard);
     start_cancellation(call);
   } else if (call.request.waits_for_lock && reply.kind == ReplyKind::TimedOut) {
     finish_call(call, {{ErrorCode::Conflict, "another transaction holds a lock"}});
@@ -468,6 +471,7 @@ void ShardCaller::abandon_call(Call& call, const Status& reason) {
   }
   COVER_BRANCH("client_write_is_indeterminate");
   call.deadline = Instant::max();
+  call.refusal_error = make_refusal_error(std::nullopt, call.request.shard);
   start_cancellation(call);
   call.callback({.status = {ErrorCode::Indeterminate, reason.message}, .is_final = false});
 }

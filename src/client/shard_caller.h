@@ -78,7 +78,7 @@ class ShardCaller {
     bool has_witness_records = false;  // The current attempt went to the witnesses.
     bool has_leader_reply = false;     // leader_reply is of the current attempt.
     bool has_requested_flush = false;
-    std::optional<RefusalReason> refusal_reason;  // If Overloaded caused the cancellation.
+    Status refusal_error;  // The result if the cancellation bars the id.
     std::uint32_t retry_count = 0;
     InputQueueGauge::Stamp stamp;  // Of the last attempt, if there was one.
   };

@@ -20,17 +20,20 @@ TransactionCoordinator::TransactionCoordinator(ClientContext& context, const Sha
   discard_timer_.callback = [this] { send_discards(); };
 }
 
-// The plan and the ids need the route of each shard, and no lock should be held during an election.
 void TransactionCoordinator::start_transaction(const TransactionAttempt& attempt,
                                                CallCallback callback) {
-  const auto transaction = std::make_shared<Transaction>(Transaction{attempt, std::move(callback)});
-  transaction->parts.resize(attempt.plan.parts.size());
-  for (const RequestPart& part : attempt.plan.parts) {
+  await_leaders(std::make_shared<Transaction>(Transaction{attempt, std::move(callback)}));
+}
+
+// The plan and the ids need the route of each shard, and no lock should be held during an election.
+void TransactionCoordinator::await_leaders(const TransactionPointer& transaction) {
+  transaction->parts.resize(transaction->plan.parts.size());
+  for (const RequestPart& part : transaction->plan.parts) {
     if (router_.get_route(part.shard).has_ready_leader()) {
       continue;
     }
     ++transaction->unanswered_count;
-    caller_.await_leader(part.shard, attempt.deadline,
+    caller_.await_leader(part.shard, transaction->deadline,
                          [this, transaction](const CallResult& result) {
                            if (!result.status.is_ok()) {
                              transaction->reply.status = result.status;
@@ -199,6 +202,11 @@ void TransactionCoordinator::merge_vote(Transaction& transaction, std::size_t pa
     return;
   }
   merge_part_result(plan, result, operation_indexes, transaction.reply);
+  if (std::optional<OperationFailure> failure = find_failure(plan.parts[part_index], result);
+      failure &&
+      (!transaction.failure || failure->operation_index < transaction.failure->operation_index)) {
+    transaction.failure = std::move(failure);
+  }
   // The key's shard stores its own success.
   if (plan.has_idempotency_key && (part_index != 0 || transaction.parts[0].vote != Vote::Yes)) {
     transaction.votes.add_vote(result, operation_indexes);
@@ -252,9 +260,92 @@ void TransactionCoordinator::abort_attempt(const TransactionPointer& transaction
   if (reply.status.code == ErrorCode::Indeterminate) {
     reply.status.code = ErrorCode::Unavailable;
   }
+  if (transaction->confirmation) {
+    transaction->confirmation->failure = std::move(transaction->failure);
+    transaction->callback({});
+  } else if (has_unconfirmed_dependency) {
+    transaction->callback(transaction->result);
+  } else if (needs_confirmation(*transaction)) {
+    confirm_failure(transaction);
+  } else {
+    finish_abort(transaction);
+  }
+}
+
+// T8. A decider fails while the other parts are locked. Another error than the failure, such as a
+// stored outcome or a conflict beside an idempotency key, is reported in its place.
+bool TransactionCoordinator::needs_confirmation(const Transaction& transaction) {
+  const std::optional<OperationFailure>& failure = transaction.failure;
+  return failure && transaction.reply.status.code == failure->outcome &&
+         transaction.reply.failed_operation_index == failure->operation_index &&
+         !(transaction.order.has_decider &&
+           transaction.plan.parts[transaction.order.part_indexes.back()].shard == failure->shard);
+}
+
+void TransactionCoordinator::confirm_failure(const TransactionPointer& transaction) {
+  std::optional<RequestPlan> plan = plan_confirmation(transaction->plan, *transaction->failure);
+  if (!plan) {
+    finish_abort(transaction);
+    return;
+  }
+  if (context_.is_closed || context_.get_time() >= transaction->deadline) {
+    replace_failure(transaction, {{ErrorCode::Unavailable,
+                                   "the transaction was aborted, and no time was left to find its "
+                                   "first failed operation"}});
+    finish_abort(transaction);
+    return;
+  }
+  COVER_BRANCH("T8_failure_confirmed");
+  transaction->has_released_keys = true;
+  const auto confirmation = std::make_shared<Confirmation>(
+      Confirmation{.plan = std::move(*plan),
+                   .history = {.conflict_count = transaction->history.conflict_count}});
+  confirmation->reply.results.resize(confirmation->plan.operation_count);
+  const auto attempt = std::make_shared<Transaction>(Transaction{
+      {confirmation->plan, confirmation->reply, confirmation->history, transaction->deadline},
+      [this, transaction, confirmation](const CallResult& /*result*/) {
+        handle_confirmation(transaction, *confirmation);
+      }});
+  attempt->confirmation = confirmation;
+  await_leaders(attempt);
+}
+
+void TransactionCoordinator::handle_confirmation(const TransactionPointer& transaction,
+                                                 Confirmation& confirmation) {
+  if (!confirmation.failure) {
+    CHECK_INVARIANT(!confirmation.reply.is_ok(), "the confirmation of a failure has no error");
+    replace_failure(transaction, {confirmation.reply.status});
+  } else if (confirmation.failure->operation_index > transaction->failure->operation_index) {
+    COVER_BRANCH("T8_failure_not_repeated");
+    replace_failure(transaction, {{ErrorCode::Conflict, "its records changed during its votes"}});
+  } else {
+    transaction->failure = std::move(confirmation.failure);
+    replace_failure(transaction, transaction->failure->get_vote());
+    if (transaction->failure->shard != confirmation.plan.named_decider) {
+      confirm_failure(transaction);
+      return;
+    }
+  }
+  finish_abort(transaction);
+}
+
+// result is the vote of the transaction's failure, or an error.
+void TransactionCoordinator::replace_failure(const TransactionPointer& transaction,
+                                             const CallResult& result) {
+  const std::vector<std::uint32_t>& operation_indexes = transaction->failure->operation_indexes;
+  transaction->reply = {};
+  transaction->reply.results.resize(transaction->plan.operation_count);
+  merge_part_result(transaction->plan, result, operation_indexes, transaction->reply);
+  transaction->votes = {};
+  transaction->votes.add_vote(result, operation_indexes);
+}
+
+void TransactionCoordinator::finish_abort(const TransactionPointer& transaction) {
+  const RequestPlan& plan = transaction->plan;
+  Reply& reply = transaction->reply;
   const bool has_key_decided =
       transaction->is_decider(0) && transaction->parts[0].vote != Vote::Unsent;
-  if (plan.has_idempotency_key && !has_unconfirmed_dependency) {
+  if (plan.has_idempotency_key) {
     if (transaction->stored_outcome) {
       merge_part_result(
           plan,
@@ -282,7 +373,8 @@ void TransactionCoordinator::test_unsent_keys(const TransactionPointer& transact
   for (std::size_t index = first_part_index; index < transaction->parts.size(); ++index) {
     const RequestPart& part = transaction->plan.parts[index];
     transaction->key_operations = VoteCollector::encode_lookup_operations(part);
-    if (transaction->parts[index].vote != Vote::Unsent || transaction->key_operations.empty()) {
+    if ((transaction->parts[index].vote != Vote::Unsent && !transaction->has_released_keys) ||
+        transaction->key_operations.empty()) {
       continue;
     }
     caller_.start_call({.kind = RequestKind::StrongRead,

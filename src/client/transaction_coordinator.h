@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/failure_confirmation.h"
 #include "client/shard_caller.h"
 #include "client/transaction_planner.h"
 #include "client/vote_collector.h"
@@ -23,8 +24,8 @@ struct TransactionAttempt {
   Position dependency;  // Unset, unless TransactionCoordinator::can_carry_dependency holds.
 };
 
-// Runs single attempts of cross-shard transactions (T1, T2, T6, I1 to I5), and releases their locks
-// and results.
+// Runs single attempts of cross-shard transactions (T1, T2, T6, T8, I1 to I5), and releases their
+// locks and results.
 class TransactionCoordinator {
  public:
   TransactionCoordinator(ClientContext& context, const ShardRouter& router, ShardCaller& caller,
@@ -57,6 +58,14 @@ class TransactionCoordinator {
     std::string part_outcomes;  // Of its request.
   };
 
+  // T8: what the attempt that confirms a failure refers to.
+  struct Confirmation {
+    RequestPlan plan;
+    Reply reply;
+    AttemptHistory history;
+    std::optional<OperationFailure> failure;  // That of the attempt, at its end.
+  };
+
   struct Transaction : TransactionAttempt {
     CallCallback callback;
     AttemptPlan order;
@@ -68,9 +77,12 @@ class TransactionCoordinator {
     std::size_t unanswered_count = 0;  // Of the waits for leaders, and later of decisions.
     std::size_t fast_count = 0;
     bool is_decided = false;
-    bool is_indeterminate = false;  // callback has been told so.
-    Status timeout_status;          // Of a part that is Cancelling.
-    CallResult result;              // For callback, without the reply's result.
+    bool is_indeterminate = false;               // callback has been told so.
+    Status timeout_status;                       // Of a part that is Cancelling.
+    CallResult result;                           // For callback, without the reply's result.
+    std::optional<OperationFailure> failure;     // Of the earliest failed operation.
+    std::shared_ptr<Confirmation> confirmation;  // Set if this attempt is one.
+    bool has_released_keys = false;  // Its failure is from after the abort of its key's locks.
     // These three are used only with an idempotency key.
     VoteCollector votes;
     std::string key_operations;                 // Of the latest call that tests or stores a key.
@@ -84,12 +96,13 @@ class TransactionCoordinator {
     }
     // T2, T6: the outcome of the part can commit the transaction.
     [[nodiscard]] bool is_decisive(std::size_t part_index) const {
-      return is_decider(part_index) || !order.has_decider;
+      return (is_decider(part_index) && !confirmation) || !order.has_decider;
     }
     [[nodiscard]] bool prepares_key() const { return plan.has_idempotency_key && !is_decider(0); }
   };
   using TransactionPointer = std::shared_ptr<Transaction>;
 
+  void await_leaders(const TransactionPointer& transaction);
   void begin_attempt(const TransactionPointer& transaction);
   void advance_attempt(const TransactionPointer& transaction);
   void send_part(const TransactionPointer& transaction, std::size_t position);
@@ -101,6 +114,12 @@ class TransactionCoordinator {
                          const CallResult& result);
   void decide_attempt(const TransactionPointer& transaction);
   void abort_attempt(const TransactionPointer& transaction);
+  void finish_abort(const TransactionPointer& transaction);
+
+  [[nodiscard]] static bool needs_confirmation(const Transaction& transaction);
+  void confirm_failure(const TransactionPointer& transaction);
+  void handle_confirmation(const TransactionPointer& transaction, Confirmation& confirmation);
+  static void replace_failure(const TransactionPointer& transaction, const CallResult& result);
 
   void test_unsent_keys(const TransactionPointer& transaction, std::size_t first_part_index);
   void store_failure(const TransactionPointer& transaction);

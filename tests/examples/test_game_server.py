@@ -4,6 +4,7 @@ import subprocess
 import time
 
 from cluster_fixtures import BIN_DIRECTORY
+from tandemkv import Client, Request
 
 
 class GameServer:
@@ -30,9 +31,9 @@ class GameServer:
 
 
 @contextlib.contextmanager
-def start_game_server(cluster, expected_status=0):
+def start_game_server(cluster, expected_status=0, stderr=None):
     with subprocess.Popen([BIN_DIRECTORY / "game-server", cluster.config_path], text=True,
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr) as process:
         yield GameServer(process)
     assert process.returncode == expected_status
 
@@ -71,6 +72,35 @@ def test_lost_causal_writes_are_restored(lossy_cluster, capfd):
         assert server.run_line("ada show") == "ok coins=100 position=3,4"
         assert server.run_line("ada read town") == "ok messages=[ada: hello]"
     assert "rolled_back: restoring 2 causal writes" in capfd.readouterr().err
+
+
+def test_restored_write_is_repeated_after_its_timeout(lossy_cluster):
+    with start_game_server(lossy_cluster, stderr=subprocess.PIPE) as server:
+        server.require_ok("ada login", "ada move 3,4")
+        lossy_cluster.restart_node(1)
+        server.send_line("ada show")
+        assert any(line.startswith("rolled_back") for line in server.process.stderr)
+        lossy_cluster.signal_nodes(signal.SIGSTOP)  # Usually before the write is restored.
+        time.sleep(2.5)  # Beyond the client's default timeout.
+        lossy_cluster.restart_node(1)
+        assert server.read_reply() == "ok coins=100 position=3,4"
+
+
+def test_login_lock_and_order_key_last_as_documented(lossy_cluster):
+    def read_deadline_ms(key):
+        return session.execute_request(Request().get_expiry(key)).results[0].get_integer()
+
+    with start_game_server(lossy_cluster) as server, \
+            Client(lossy_cluster.config_path, default_timeout=20) as client:
+        session = client.open_session()
+        start_time_ms = time.time() * 1000
+        server.require_ok("ada login")
+        # A command in the next 20 s renews nothing, and 60 idle seconds may follow it.
+        assert read_deadline_ms("{player:ada}:login") > start_time_ms + 75_000
+        assert server.run_line("ada order 77 sword").startswith("ok")
+        keys = session.execute_request(Request().scan_keys("idempotency:v2:")).results[0].elements
+        (order_key,) = [key for key in keys if b"order:77" in key]
+        assert read_deadline_ms(order_key) > start_time_ms + 100 * 365 * 86_400_000
 
 
 def test_indeterminate_purchase_is_applied_once(lossy_cluster):

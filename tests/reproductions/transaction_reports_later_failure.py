@@ -26,7 +26,7 @@ with FaultCluster(shard_count=SHARD_COUNT) as cluster:
             Request().set_field(PLAYER_KEY, "coins", 100).set_field(PLAYER_KEY, "rank", "gold")
         )
         purchase = (
-            Request()
+            Request(decider=ORDER_KEY)
             .require_absent(ORDER_KEY, "done")
             .require_at_least(PLAYER_KEY, "coins", 100)
             .increment_field(PLAYER_KEY, "coins", -100)
@@ -34,7 +34,9 @@ with FaultCluster(shard_count=SHARD_COUNT) as cluster:
         )
         session.execute_request(purchase)
         guarded_increment = (
-            Request().require_equal(ORDER_KEY, "schema", "2").increment_field(PLAYER_KEY, "rank", 1)
+            Request(decider=ORDER_KEY)
+            .require_equal(ORDER_KEY, "schema", "2")
+            .increment_field(PLAYER_KEY, "rank", 1)
         )
         outcomes = [execute_request(session, request) for request in (purchase, guarded_increment)]
         report_result(

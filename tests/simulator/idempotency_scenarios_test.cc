@@ -173,10 +173,14 @@ TEST_F(IdempotencyScenario, AnswersRepeatDespiteLocksOfFirstRequest) {
 
 TEST_F(IdempotencyScenario, ReportsNoFalseConditionWhileKeyIsUnreachable) {
   ASSERT_TRUE(execute_from_new_client(make_trade()).is_ok());
+  const Request repeat = make_trade().set_timeout(100ms).set_conflict_retry(false);
+  filter_messages<ClientRequest>(FilterAction::Drop, [](const Envelope&, const auto& request) {
+    return request.kind == RequestKind::StrongWrite && request.shard == key_shard;
+  });
+  EXPECT_EQ(execute_from_new_client(repeat).status.code, ErrorCode::Indeterminate);
+  // The failure is then not confirmed (T8), so no write tries to store it.
   filter_requests(FilterAction::Drop, RequestKind::StrongWrite);
-  EXPECT_EQ(execute_from_new_client(make_trade().set_timeout(100ms).set_conflict_retry(false))
-                .status.code,
-            ErrorCode::Indeterminate);
+  EXPECT_EQ(execute_from_new_client(repeat).status.code, ErrorCode::Unavailable);
   const TestSession session = open_unrecorded_session();
   filter_messages<ClientRequest>(FilterAction::Drop, [](const Envelope&, const auto& request) {
     return request.shard == key_shard;

@@ -64,3 +64,32 @@ def test_large_results_are_stored_or_refused_without_effect(session, tag):
 def test_refuses_invalid_request(session, invalid_request, expected_message):
     with pytest.raises(tandemkv.InvalidArgumentError, match=expected_message):
         session.execute_request(invalid_request.set_field("unused", "field", 1))
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+@pytest.mark.parametrize("decider", ["", "first", "second"])
+def test_transaction_reports_its_first_failed_operation(session, has_key, decider):
+    # Some of these keys are on other shards than the first two.
+    for index in range(8):
+        request = (Request(decider=decider).get_record("first").require_record("second")
+                   .require_record(f"absent:{index}"))
+        if has_key:
+            request.set_idempotency_key(f"first-failure:{decider}:{index}")
+        for is_repeat in (False, has_key):
+            with pytest.raises(tandemkv.ConditionFailedError) as error:
+                session.execute_request(request)
+            assert (error.value.failed_operation_index, error.value.is_repeat) == (1, is_repeat)
+
+
+def test_repeat_has_all_results_after_replacement_of_large_record(session):
+    for first_index in (0, 2500):
+        request = Request()
+        for index in range(first_index, first_index + 2500):
+            request.set_field("{season}:board", f"player:{index}", 1)
+        session.execute_request(request)
+    request = Request().delete_record("{season}:board").set_field("{season}:board", "season", 2)
+    for index in range(4):
+        request.increment_field(f"winner:{index}", "coins", 100)
+    request.set_idempotency_key("{season}:reset")
+    first, repeat = [session.execute_request(request) for _ in range(2)]
+    assert (repeat.is_repeat, repeat.results) == (True, first.results)

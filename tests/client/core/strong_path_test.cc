@@ -1,4 +1,6 @@
 #include "scripted_cluster.h"
+#include "wire/operations.h"
+#include "wire/results.h"
 
 namespace tandemkv {
 namespace {
@@ -73,6 +75,56 @@ TEST_F(StrongPathTest, CancelsUncertainWriteWhoseRetryIsInvalid) {
   ASSERT_EQ(get_code(reply), std::nullopt);
   send_reply(take_request(RequestKind::Cancel), {.kind = ReplyKind::Committed});
   EXPECT_EQ(get_code(reply), ErrorCode::Ok);
+}
+
+TEST_F(StrongPathTest, ReportsInvalidRetryOnceItsIdIsCancelled) {
+  const PendingReply reply = submit_request(make_write(Causal, 0));
+  send_reply(take_request(RequestKind::CausalWrite), {.kind = ReplyKind::Interrupted});
+  advance_time(100ms);
+  send_reply(
+      take_request(RequestKind::CausalWrite),
+      {.kind = ReplyKind::Invalid, .outcome = ErrorCode::InvalidArgument, .result = "cause"});
+  send_reply(take_request(RequestKind::Cancel), {.kind = ReplyKind::Cancelled});
+  ASSERT_EQ(get_code(reply), ErrorCode::InvalidArgument);
+  EXPECT_EQ((*reply)->status.message, "cause");
+}
+
+TEST_F(StrongPathTest, CausalReadReportsNoFailureBehindUnansweredPart) {
+  const PendingReply reply =
+      submit_request(Request(Causal).require_record(make_key(0)).require_record(make_key(1)));
+  send_reply(take_requests(RequestKind::CausalRead).at(1),
+             {.kind = ReplyKind::Executed,
+              .outcome = ErrorCode::ConditionFailed,
+              .result = encode_to_string(ResultItem{ResultItemKind::Failure})});
+  advance_time(3s);
+  EXPECT_EQ(get_code(reply), ErrorCode::Unavailable);
+}
+
+TEST_F(StrongPathTest, RefusesOneIdempotencyKeyTwice) {
+  const PendingReply reply = submit_request(
+      make_write(Strong, 0).set_idempotency_key("order").add_idempotency_key({"order", 1h}));
+  ASSERT_EQ(get_code(reply), ErrorCode::InvalidArgument);
+  EXPECT_THAT((*reply)->status.message, testing::HasSubstr("\"order\" twice"));
+}
+
+TEST_F(StrongPathTest, ResolvesCancelledWriteAsUnavailableAfterOverload) {
+  const PendingReply reply = submit_request(make_write(Strong, 0));
+  send_reply(take_request(RequestKind::StrongWrite), {.kind = ReplyKind::Overloaded});
+  advance_time(2s);
+  ASSERT_EQ(get_code(reply), ErrorCode::Indeterminate);
+  advance_time(1s);
+  send_reply(take_requests(RequestKind::Cancel).back(), {.kind = ReplyKind::Cancelled});
+  EXPECT_EQ(resolutions.at(0).status.code, ErrorCode::Unavailable);
+}
+
+TEST_F(StrongPathTest, WriteWhoseCancellationIsRefusedIsIndeterminate) {
+  const PendingReply reply = submit_request(make_write(Strong, 0));
+  send_reply(take_request(RequestKind::StrongWrite), {.kind = ReplyKind::Overloaded});
+  send_reply(take_request(RequestKind::Cancel),
+             {.kind = ReplyKind::Invalid, .outcome = ErrorCode::Unauthorized});
+  advance_time(2s);
+  EXPECT_EQ(get_code(reply), ErrorCode::Indeterminate);
+  EXPECT_THAT(resolutions, IsEmpty());
 }
 
 TEST_F(StrongPathTest, FastRepliesEmptyTheInputQueueAfterAnOverload) {
@@ -193,6 +245,87 @@ TEST_F(TransactionTest, AbortsAndRetriesConflictUnderNewId) {
   advance_time(5ms);
   EXPECT_THAT(take_requests(RequestKind::StrongWrite), IsEmpty());
   EXPECT_NE(take_requests(RequestKind::Prepare).at(0).transactions, prepares[0].transactions);
+}
+
+// The operation on shard 2 has failed, and those on shards 0 and 1 precede it.
+class FailureConfirmationTest : public ScriptedClusterTest {
+ protected:
+  void start_transaction(Request request = Request()) {
+    info.feature_level = parallel_commit_feature_level;
+    reply = submit_request(request.require_exists(make_key(0), "field")
+                               .require_exists(make_key(1), "field")
+                               .require_exists(make_key(2), "field")
+                               .delete_record(make_key(0)));
+    for (const ReceivedRequest& prepare : take_requests(RequestKind::Prepare)) {
+      send_vote(prepare, prepare.shard == ShardId{2} ? std::optional(0) : std::nullopt);
+    }
+    EXPECT_EQ(take_requests(RequestKind::AbortTransaction).size(), 2);
+    EXPECT_EQ(get_code(reply), std::nullopt);
+  }
+
+  // Returns the decider's part.
+  ReceivedRequest prepare_confirmation() {
+    for (const ReceivedRequest& prepare : take_requests(RequestKind::Prepare)) {
+      EXPECT_EQ(decode_unchecked_operations(prepare.operations).size(), 1);
+      send_vote(prepare, std::nullopt);
+    }
+    return take_request(RequestKind::StrongWrite);
+  }
+
+  // failed_index is that of the false condition in the part.
+  void send_vote(const ReceivedRequest& part, std::optional<std::uint32_t> failed_index) {
+    const std::string result =
+        failed_index ? encode_to_string(ResultItem{ResultItemKind::Failure, *failed_index}) : "";
+    send_reply(part, {.kind = ReplyKind::Committed,
+                      .outcome = failed_index ? ErrorCode::ConditionFailed : ErrorCode::Ok,
+                      .result = result});
+  }
+
+  PendingReply reply;
+};
+
+TEST_F(FailureConfirmationTest, ReportsFailureThatRepeatsUnderLocks) {
+  start_transaction();
+  const ReceivedRequest decider_part = prepare_confirmation();
+  EXPECT_EQ(decider_part.shard, ShardId{2});
+  send_vote(decider_part, 0);
+  ASSERT_EQ(get_code(reply), ErrorCode::ConditionFailed);
+  EXPECT_EQ((*reply)->failed_operation_index, 2);
+  EXPECT_EQ(take_requests(RequestKind::AbortTransaction).size(), 2);
+}
+
+TEST_F(FailureConfirmationTest, RetriesIfOnlyTheAddedConditionFails) {
+  start_transaction();
+  send_vote(prepare_confirmation(), 1);
+  advance_time(5ms);
+  EXPECT_EQ(get_code(reply), std::nullopt);
+  EXPECT_THAT(take_requests(RequestKind::Prepare), testing::SizeIs(2));
+}
+
+TEST_F(FailureConfirmationTest, ConfirmsEarlierFailure) {
+  start_transaction();
+  for (const ReceivedRequest& prepare : take_requests(RequestKind::Prepare)) {
+    send_vote(prepare, prepare.shard == ShardId{1} ? std::optional(0) : std::nullopt);
+  }
+  const ReceivedRequest decider_part = prepare_confirmation();
+  EXPECT_EQ(decider_part.shard, ShardId{1});
+  send_vote(decider_part, 0);
+  ASSERT_EQ(get_code(reply), ErrorCode::ConditionFailed);
+  EXPECT_EQ((*reply)->failed_operation_index, 1);
+}
+
+TEST_F(FailureConfirmationTest, TimeoutIsUnavailable) {
+  start_transaction();
+  prepare_confirmation();
+  advance_time(3s);
+  EXPECT_EQ(get_code(reply), ErrorCode::Unavailable);
+}
+
+TEST_F(FailureConfirmationTest, StoresNoUnconfirmedFailure) {
+  start_transaction(Request().set_idempotency_key("{" + make_key(0) + "}:order"));
+  send_vote(prepare_confirmation(), 1);
+  EXPECT_THAT(take_requests(RequestKind::StrongWrite), IsEmpty());
+  EXPECT_EQ(get_code(reply), std::nullopt);
 }
 
 TEST_F(TransactionTest, QueuesForContendedPartsInShardOrder) {
