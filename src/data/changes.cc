@@ -57,6 +57,11 @@ class EffectDescriber {
   explicit EffectDescriber(std::vector<ChangeView>& changes) : changes_(changes) {}
 
   void add_effect(const Effect& effect) {
+    // The cells that the request itself wrote before a deletion are deleted after its marker.
+    if (is_record_deleted() && item_effects_.empty() && effect.value.empty() &&
+        effect.cell_name != replacement_cell_name && !awaits_deletion_deadline_) {
+      return;
+    }
     if (effect.cell_name.starts_with(field_cell_tag)) {
       add_field(effect.cell_name.substr(1), effect.value);
       item_effects_.clear();
@@ -94,14 +99,13 @@ class EffectDescriber {
         changes_.push_back({ChangeKind::TrimList, field});  // A list was created empty.
       }
       for (const Effect& effect : item_effects_) {
-        if (const std::optional<ChangeView> change = describe_item(effect, field, value);
-            change && !(effect.value.empty() && is_record_deleted())) {
+        if (const std::optional<ChangeView> change = describe_item(effect, field, value)) {
           changes_.push_back(*change);
         }
       }
     } else if (!value.empty()) {
       changes_.push_back({ChangeKind::Set, field, value.substr(1)});
-    } else if (!is_record_deleted()) {
+    } else {
       changes_.push_back({ChangeKind::DeleteField, field});
     }
   }

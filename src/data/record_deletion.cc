@@ -75,6 +75,9 @@ void delete_record(OperationContext& context, std::size_t max_field_count, bool 
     } else {
       workspace.add_effect(record, deadline_cell_name, {});
     }
+  } else {  // Only the request's own cells are left.
+    workspace.add_effect(record, replacement_cell_name, {});
+    workspace.add_effect(record, deadline_cell_name, {});
   }
   context.nodes.discard_nodes(record);
   workspace.clear_record(record, context.cursor.has_undeleted_field);

@@ -46,6 +46,12 @@ def test_describes_changes_of_collections(client):
           Change(ChangeKind.SET_ELEMENT, b"log", b"d", 3),
           Change(ChangeKind.SET_ELEMENT, b"log", b"", 2)]),
         (Request().add_member("guild", "new", "x").delete_record("guild")
+         .set_next_sequence_number("guild", "mail", 100),
+         [Change(ChangeKind.DELETE_RECORD), Change(ChangeKind.TRIM_LIST, b"mail")]),
+        (Request().delete_record("guild").add_member("guild", "new", "x").set_expiry("guild", 60)
+         .delete_record("guild").add_member("guild", "new", "y"),
+         [Change(ChangeKind.DELETE_RECORD), Change(ChangeKind.ADD_MEMBER, b"new", b"y")]),
+        (Request().add_member("guild", "new", "x").delete_record("guild")
          .push_back("guild", "new", "y"),
          [Change(ChangeKind.DELETE_RECORD), Change(ChangeKind.SET_ELEMENT, b"new", b"y", 1)]),
     ]:
