@@ -6,10 +6,20 @@
 namespace tandemkv {
 
 Status run_admin_action(const ConnectionOptions& options, const AdminAction& action) {
-  Result<LocatedCluster> cluster =
-      locate_cluster(options.config_path, {.role = Role::Operator,
-                                           .credentials_directory = options.credentials_directory,
-                                           .load_file = load_config});
+  const auto locate_as = [&](Role role) {
+    return locate_cluster(options.config_path,
+                          {.role = role,
+                           .credentials_directory = options.credentials_directory,
+                           .load_file = load_config});
+  };
+  Result<LocatedCluster> cluster = locate_as(Role::Operator);
+  // A support machine has only a reader's credentials. The nodes refuse what those do not permit.
+  if (cluster.get_status().code == ErrorCode::Unauthorized &&
+      options.credentials_directory.empty()) {
+    if (Result<LocatedCluster> reader = locate_as(Role::Reader); reader.is_ok()) {
+      cluster = std::move(reader);
+    }
+  }
   if (!cluster.is_ok()) {
     return cluster.get_status();
   }

@@ -19,6 +19,7 @@
 namespace tandemkv {
 namespace {
 
+// Without progress. A running request ends by its own timeout.
 constexpr Duration shutdown_timeout = std::chrono::seconds(5);
 
 struct GatewayArguments {
@@ -94,9 +95,10 @@ Status run_gateway(const GatewayArguments& arguments) {
   }
   gateway.begin_shutdown();
   loop.wake_up();
-  const Instant deadline = loop.get_time() + shutdown_timeout;
-  while (!gateway.is_drained() && loop.get_time() < deadline) {
-    loop.run_iteration(deadline - loop.get_time());
+  for (Instant deadline = loop.get_time() + shutdown_timeout;
+       !gateway.is_drained() && loop.get_time() < deadline;) {
+    loop.run_iteration(std::min(deadline - loop.get_time(), shutdown_timeout / 10));
+    deadline = gateway.poll_progress() ? loop.get_time() + shutdown_timeout : deadline;
   }
   return gateway.is_drained()
              ? Status()

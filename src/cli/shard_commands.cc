@@ -40,7 +40,9 @@ Status run_transfer(AdminClient& admin, const ShardOptions& options, const Clust
       return {};
     }
     const Result<nlohmann::json> reply = admin.execute_call(
-        {leader, "transfer_leadership", {{"shard", options.shard}, {"target", options.node}}});
+        {leader,
+         "transfer_leadership",
+         {{"shard", options.shard}, {"target", options.node}, {"map_version", map->version}}});
     if (std::chrono::steady_clock::now() > deadline) {
       return make_error(ErrorCode::Unavailable,
                         "node {} is now the preferred leader of shard {}, but does not lead it. {}",
@@ -88,7 +90,7 @@ Status vouch_for_waiting_shards(AdminClient& admin, const ClusterStatus& status)
   }
   for (const NodeStatus& node : status.nodes) {
     if (!node.old_disk_evidence.empty()) {
-      fmt::print(stderr, "Refused: {}.\n", refuse_old_disk(node).message);
+      print_diagnostic("Refused: {}.\n", refuse_old_disk(node).message);
     }
   }
   for (const Result<std::string>& reply : admin.execute_calls(calls)) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/client_core.h"
+#include "common/keys.h"
 #include "gateway/blocking_commands.h"
 #include "gateway/channel_hub.h"
 #include "gateway/command_table.h"
@@ -31,6 +32,14 @@ constexpr std::string_view interrupted_error =
 constexpr std::string_view earlier_send_error =
     "INDETERMINATE not executed, but an earlier send may have been applied; repeat it with its "
     "idempotency key";
+
+std::set<ShardId> list_shards(const Request& request, std::uint32_t shard_count) {
+  std::set<ShardId> shards;
+  for (const Operation& operation : request.get_operations()) {
+    shards.insert(get_key_shard(operation.key, shard_count));
+  }
+  return shards;
+}
 
 Request make_key_lookup(const IdempotencyKey& key) {
   Request request;
@@ -164,7 +173,10 @@ bool Connection::must_wait_for_output() const {
   // Large commands run regardless if their memory is needed, since the client may never read.
   const bool is_memory_needed = queued_bytes_ > plans_.size() * unreserved_plan_bytes &&
                                 budget.is_full(MemoryPool::WaitingRequests);
-  return !is_memory_needed && services_.streams.is_output_full(id_);
+  // A client that is still sending may read no reply before its whole pipeline has been read.
+  return !is_memory_needed &&
+         (services_.streams.is_output_full(id_) ||
+          (services_.streams.has_spilled_output(id_) && !has_untranslated_input_));
 }
 
 void Connection::update_reservation() {
@@ -325,8 +337,8 @@ bool Connection::start_first_plan() {
     run_procedure();
   } else if (first.is_causal() && first.spans_shards && !first.has_mutation) {
     running_count_ = 1;
-    read_shards(services_.environment, state_.id, ++last_request_number_, first.request,
-                [this](const Reply& reply) { handle_reply(reply); });
+    read_shards(services_.environment, select_session(first.request), ++last_request_number_,
+                first.request, [this](const Reply& reply) { handle_reply(reply); });
   } else {
     submit_plans();
   }
@@ -376,13 +388,26 @@ DetachedTask Connection::run_procedure() {
   }
 }
 
+// R5 holds a session's requests behind its indeterminate write, for as long as that write's shard
+// is down. A read of other shards commutes with it, so it uses a second session, which never
+// writes.
+SessionId Connection::select_session(const Request& request) const {
+  constexpr SessionId second_session_flag = SessionId{1} << 63;
+  const bool is_independent =
+      !indeterminate_shards_.empty() &&
+      std::ranges::none_of(list_shards(request, services_.environment.config.shard_count),
+                           [&](ShardId shard) { return indeterminate_shards_.contains(shard); });
+  return is_independent ? state_.id | second_session_flag : state_.id;
+}
+
 void Connection::submit_plans() {
   running_count_ = unmerged_count_ > 0 ? 1 : select_merge(plans_);
   Request request(Consistency::Strong);
   for (std::size_t index = 0; index < running_count_; ++index) {
     append_operations(request, plans_[index].request);
   }
-  submit_guarded_request(client_, state_.id, ++last_request_number_, std::move(request),
+  const SessionId session = select_session(request);
+  submit_guarded_request(client_, session, ++last_request_number_, std::move(request),
                          plans_.front().is_plain_write(),
                          [this](const std::optional<Reply>& reply) {
                            if (!reply) {
@@ -399,6 +424,10 @@ void Connection::submit_plans() {
 
 void Connection::handle_reply(const Reply& reply, bool has_write_failed) {
   const bool is_indeterminate = reply.status.code == ErrorCode::Indeterminate;
+  if (is_indeterminate && plans_.front().action == Plan::Action::SubmitRequest) {
+    indeterminate_shards_ =
+        list_shards(plans_.front().request, services_.environment.config.shard_count);
+  }
   if (reply.is_interruption() || has_write_failed || is_indeterminate) {
     for (; running_count_ > 0; --running_count_) {
       Plan& plan = plans_[running_count_ - 1];

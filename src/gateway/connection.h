@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -54,6 +55,7 @@ class Connection {
   void handle_close();
   // Closes the connection once the client has the reply to the running request.
   void begin_shutdown();
+  [[nodiscard]] bool has_running_request() const { return running_count_ > 0; }
   void resume_after_stall();
   // Closes the connection if a write has failed and its pipeline has been answered.
   void check_interruption();
@@ -78,6 +80,7 @@ class Connection {
   // These two return false if they must be called again soon.
   bool start_first_plan();
   bool close_if_finished();
+  [[nodiscard]] SessionId select_session(const Request& request) const;
   void submit_plans();
   DetachedTask run_procedure();
   void abandon_procedure();
@@ -93,6 +96,7 @@ class Connection {
   ConnectionState state_;
   PipelineInterruption interruption_;
   RequestNumber last_request_number_ = 0;
+  std::set<ShardId> indeterminate_shards_;  // Of the failed write. Empty if they are unknown.
   ProcedureContext* procedure_context_ = nullptr;  // While the first plan's procedure runs.
 
   std::deque<Plan> plans_;

@@ -63,6 +63,16 @@ void Gateway::begin_shutdown() {
   }
 }
 
+bool Gateway::poll_progress() {
+  bool has_running_request = false;
+  std::size_t output_bytes = 0;
+  for (const auto& [id, connection] : connections_) {
+    has_running_request |= connection.has_running_request();
+    output_bytes += streams_.get_queued_bytes(id);
+  }
+  return std::exchange(polled_output_bytes_, output_bytes) != output_bytes || has_running_request;
+}
+
 void Gateway::add_metrics(MetricList& list) const {
   environment_.memory_budget.add_metrics(list);
   list.add_histogram("gateway_command_seconds", "Time from reading a command to its reply",

@@ -35,6 +35,8 @@ class Gateway final : private StreamHandler {
   // Answers the running requests and closes all connections.
   void begin_shutdown();
   [[nodiscard]] bool is_drained() const { return connections_.empty(); }
+  // True if a request is running, or replies have been sent since the last call.
+  bool poll_progress();
   void add_metrics(MetricList& list) const;
 
  private:
@@ -58,6 +60,7 @@ class Gateway final : private StreamHandler {
   // Includes closed connections until their requests have finished.
   absl::node_hash_map<ConnectionId, Connection> connections_;
   Instant interruption_check_time_;
+  std::size_t polled_output_bytes_ = 0;
   SessionId last_session_id_ = 0;
   std::uint64_t refused_connection_count_ = 0;
   bool is_shutting_down_ = false;

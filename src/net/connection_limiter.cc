@@ -137,9 +137,7 @@ void ConnectionLimiter::record_output(TcpConnection& connection) {
   if (ConnectionAccount* account = connection.account.get()) {
     const bool is_sent = connection.get_queued_bytes() == 0;
     account->output.set_byte_count(is_sent ? 0 : connection.count_output_capacity());
-    account->is_output_blocked =
-        !is_sent && (spills_output_ ? connection.spill_file.get_unsent_bytes() > 0
-                                    : budget_.is_full(MemoryPool::Output));
+    account->is_output_blocked = !is_sent && !spills_output_ && budget_.is_full(MemoryPool::Output);
     if (is_sent) {
       account->output_progress = {};
     }

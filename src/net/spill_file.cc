@@ -26,6 +26,9 @@ Status SpillFile::append_bytes(std::string_view bytes) {
     }
     ::unlink(path.c_str());
   }
+  // A file that is appended to as fast as it is sent would otherwise grow without limit.
+  ::fallocate(file_.get_number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0,
+              static_cast<off_t>(sent_bytes_));
   for (std::size_t offset = 0; offset < bytes.size();) {
     const ssize_t byte_count = ::pwrite(file_.get_number(), bytes.data() + offset,
                                         bytes.size() - offset, static_cast<off_t>(size_ + offset));

@@ -129,6 +129,11 @@ bool TcpStreams::is_output_full(ConnectionId id) const {
   return connection != nullptr && connection->is_output_full();
 }
 
+bool TcpStreams::has_spilled_output(ConnectionId id) const {
+  const TcpConnection* connection = connections_.find_connection(id);
+  return connection != nullptr && connection->spill_file.get_unsent_bytes() > 0;
+}
+
 bool TcpStreams::is_output_delivered(ConnectionId id) const {
   const TcpConnection* connection = connections_.find_connection(id);
   return connection != nullptr && connection->is_output_delivered();

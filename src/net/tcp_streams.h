@@ -61,6 +61,7 @@ class TcpStreams final : EventLoop::DescriptorHandler, EventLoop::IoHook {
   [[nodiscard]] bool is_readable(ConnectionId id) const;
   // True if the output exceeds its limit, or the budget has no memory for more of it.
   [[nodiscard]] bool is_output_full(ConnectionId id) const;
+  [[nodiscard]] bool has_spilled_output(ConnectionId id) const;
   // Whether the other side's kernel has acknowledged all output, and has sent no reset.
   [[nodiscard]] bool is_output_delivered(ConnectionId id) const;
 

@@ -89,3 +89,15 @@ def test_writes_behind_an_indeterminate_write_have_no_effect(lossy_cluster):
         # The close follows the resolution of the first write.
         assert writer.reader.read() == b""
         assert reader.run_command("HMGET player b c") == [None, None]
+
+
+def test_indeterminate_write_delays_only_the_reads_of_its_shard(make_cluster):
+    cluster = make_cluster("--nodes", "2", "--shards", "2", "--set", "replica_count=1")
+    with (start_gateway(cluster, "--timeout-ms", "1000") as gateway,
+          RespConnection(gateway.port) as writer):
+        wait_until(lambda: writer.run_pipeline("GET {0}", "GET {2}") == [None, None])
+        cluster.signal_nodes(signal.SIGSTOP, 2)
+        assert writer.run_command("INCR {2}").startswith("INDETERMINATE")
+        wait_until(lambda: writer.run_command("GET {0}") is None)
+        assert writer.run_command("GET {2}").startswith("TRYAGAIN")
+        assert writer.run_command("SESSION FLUSH").startswith("TRYAGAIN")

@@ -61,6 +61,20 @@ def test_concurrent_commands_of_unannounced_size_all_finish(gateway):
             assert "wrong number of arguments" in reply
 
 
+def test_clients_that_send_a_whole_pipeline_before_reading_all_finish(gateway, connection):
+    assert connection.run_command(["SET", "save", VALUE]) == "OK"
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(RespConnection(gateway.port)) for _ in range(4)]
+        for client in clients:
+            client.send_commands(*["GET save"] * 4)
+        wait_until(lambda: count_spill_files(gateway) > 0)
+        for client in clients:
+            for _ in range(24):
+                client.send_commands(["SET", "copy", VALUE[:MEBIBYTE]])
+        for client in clients:
+            assert [client.read_reply() for _ in range(28)] == [VALUE] * 4 + ["OK"] * 24
+
+
 def test_open_transactions_share_a_limit_that_spares_small_ones(gateway, connection):
     large_write = ["SET", "save", VALUE]
     with contextlib.ExitStack() as stack:

@@ -71,6 +71,20 @@ def test_shutdown_finishes_while_a_client_keeps_sending(cluster, gateway, connec
     assert gateway.process.wait() == 0
 
 
+def test_shutdown_answers_a_request_that_runs_for_long(cluster):
+    with (start_gateway(cluster, "--timeout-ms", "120000") as gateway,
+          RespConnection(gateway.port) as connection):
+        connection.run_command("INCR counter")
+        cluster.signal_nodes(signal.SIGSTOP)
+        connection.send_commands("PING", "INCR counter")
+        assert connection.read_reply() == "PONG"
+        gateway.process.terminate()
+        time.sleep(6)  # Longer than the gateway waits for an idle client.
+        cluster.signal_nodes(signal.SIGCONT)
+        assert connection.read_reply() == 2
+        gateway.process.wait()
+
+
 def test_pool_reads_its_own_causal_writes(cluster, gateway):
     def write_and_read(field):
         for value in range(100):

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "cluster/admin/admin_client.h"
 #include "common/config_file.h"
 #include "tests/operations/operations_support.h"
 
@@ -59,6 +60,21 @@ TEST_F(StoredSettingsTest, ChangeWithoutRestartAndSurviveOne) {
   transfer_leadership("3");
   EXPECT_THAT(write_causally("gems"), fails_with("strong-only"));
   EXPECT_EQ(cluster_.run_command({"config", "get", "settings.failure_timeout"}).output, "\"1s\"\n");
+}
+
+TEST_F(StoredSettingsTest, LateTransferDoesNotUndoALaterOne) {
+  transfer_leadership("2");
+  transfer_leadership("3");
+  AdminClient admin(cluster_.get_config(), Security{});
+  // Node 3 refuses it as outdated only while it leads and has the later map.
+  EXPECT_TRUE(wait_until([&] {
+    return admin
+               .execute_call({NodeId{3},
+                              "transfer_leadership",
+                              {{"shard", 0}, {"target", 2}, {"map_version", 0}}})
+               .get_status()
+               .code == ErrorCode::Conflict;
+  }));
 }
 
 TEST_F(StoredSettingsTest, RefuseAnInvalidChangeAsAWhole) {

@@ -4,6 +4,7 @@ import contextlib
 import json
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -47,6 +48,24 @@ def delay_request(cluster, trigger, *arguments, is_killed=True):
                 assert node_socket.recv(1), "the node has not answered the request"
             else:
                 assert command.wait() == 0
+
+
+@pytest.mark.parametrize("later_value", ['["coins"]', '["coins", "gems"]'])
+def test_config_set_does_not_revert_a_later_one(cluster, later_value):
+    cluster.run_client_command("config", "set", 'strong_only_fields=["coins"]')
+    with delay_request(cluster, b"change_map", "config", "set", "strong_only_fields=[]"):
+        cluster.run_client_command("config", "set", f"strong_only_fields={later_value}")
+    value = cluster.run_client_command("config", "get", "strong_only_fields")
+    assert json.loads(value) == json.loads(later_value)
+
+
+def test_concurrent_config_sets_all_complete(cluster):
+    assignments = ['strong_only_fields=["coins"]', "failure_timeout=3s", "lock_timeout=3s"]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda text: cluster.run_client_command("config", "set", text), assignments))
+    assert "coins" in cluster.run_client_command("config", "get", "strong_only_fields")
+    for name in ("failure_timeout", "lock_timeout"):
+        assert "3s" in cluster.run_client_command("config", "get", name)
 
 
 def make_commands(cluster, owner):

@@ -1,5 +1,7 @@
 """The reader role, the log of operators' commands, and the log of slow requests."""
 
+import re
+import shutil
 import subprocess
 import time
 
@@ -54,6 +56,15 @@ def test_reader_reads_across_shards_and_changes_nothing(cluster):
     cluster.run_client_command("top", "--count=1", "--interval=0.1", "--credentials", reader)
     for command in (["node", "rebalance"], ["shard", "throttle", "0", "1"], ["export"]):
         assert "needs operator credentials" in get_error(cluster, *command, "--credentials", reader)
+
+
+def test_machine_with_only_reader_credentials_shows_the_status(cluster, tmp_path):
+    shutil.copytree(cluster.directory / "credentials" / "reader", tmp_path / "reader")
+    config_path = tmp_path / "cluster.toml"
+    config_path.write_text(re.sub("(?m)^credentials_directory.*",
+                                  f'credentials_directory = "{tmp_path}"',
+                                  cluster.config_path.read_text()))
+    assert "of 4 available" in cluster.run_tandemkv("status", "--config", config_path)
 
 
 def test_reader_cannot_write_through_a_gateway(cluster):

@@ -105,7 +105,7 @@ AdminClient::Replies AdminClient::send_calls(const std::vector<AdminCall>& calls
                                              std::function<bool(std::string_view)> handle_reply) {
   reply_handler_ = std::move(handle_reply);
   loop_.run_iteration(Duration::zero());  // Detects connections that closed since the last call.
-  const Instant deadline = loop_.get_time() + timeout;
+  Instant deadline = loop_.get_time() + timeout;
   std::vector<Result<std::string>> results;
   results.reserve(calls.size());  // pending_calls_ points into it.
   for (const AdminCall& call : calls) {
@@ -119,8 +119,16 @@ AdminClient::Replies AdminClient::send_calls(const std::vector<AdminCall>& calls
     }
   }
   loop_.wake_up();
-  while (!pending_calls_.empty() && loop_.get_time() < deadline) {
+  for (std::size_t received_bytes = 0; !pending_calls_.empty() && loop_.get_time() < deadline;) {
     loop_.run_iteration(deadline - loop_.get_time());
+    // A large reply on a slow link may take any time, as long as its bytes arrive.
+    std::size_t byte_count = 0;
+    for (const auto& [connection, state] : connections_) {
+      byte_count += transport_.get_partial_frame_bytes(connection);
+    }
+    if (std::exchange(received_bytes, byte_count) < byte_count) {
+      deadline = loop_.get_time() + timeout;
+    }
   }
   while (!pending_calls_.empty()) {
     drop_connection(pending_calls_.begin()->second.connection, ErrorCode::Indeterminate,

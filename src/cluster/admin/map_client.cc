@@ -8,6 +8,7 @@ namespace tandemkv {
 namespace {
 
 constexpr std::size_t max_contact_count = 3;
+constexpr int max_attempt_count = 20;  // While other commands change the map.
 
 }  // namespace
 
@@ -17,14 +18,21 @@ Result<ClusterMap> MapClient::fetch_map(NodeId node) {
 }
 
 Result<ClusterMap> MapClient::change_map(const std::vector<MapChange>& changes) {
-  return request_map({.command = "change_map", .arguments = {{"changes", changes}}},
-                     std::chrono::seconds(15));
+  Result<ClusterMap> map = Status{ErrorCode::Conflict};
+  for (int count = 0; count < max_attempt_count && map.get_status().code == ErrorCode::Conflict;
+       ++count) {
+    map = request_map({.command = "change_map", .arguments = {{"changes", changes}}},
+                      std::chrono::seconds(15));
+  }
+  return map;
 }
 
-// Trying another node is safe, since every change is idempotent.
+// Trying another node is safe, since every change is idempotent, and a success fences all earlier
+// attempts. See MapStore::change_map.
 Result<ClusterMap> MapClient::request_map(AdminCall call, Duration timeout) {
   if (contact_ != NodeId::None) {
-    if (Result<ClusterMap> map = request_from_contact(call, timeout); map.is_ok()) {
+    if (Result<ClusterMap> map = request_from_contact(call, timeout);
+        map.is_ok() || map.get_status().code == ErrorCode::Conflict) {
       return map;
     }
   }
@@ -42,7 +50,8 @@ Result<ClusterMap> MapClient::request_map(AdminCall call, Duration timeout) {
   for (const auto& [version, node] : contacts) {
     contact_ = node;
     map = request_from_contact(call, timeout);
-    if (map.is_ok() || map.get_status().code == ErrorCode::InvalidArgument) {
+    if (map.is_ok() || map.get_status().code == ErrorCode::InvalidArgument ||
+        map.get_status().code == ErrorCode::Conflict) {
       break;
     }
   }
@@ -51,6 +60,16 @@ Result<ClusterMap> MapClient::request_map(AdminCall call, Duration timeout) {
 
 Result<ClusterMap> MapClient::request_from_contact(AdminCall& call, Duration timeout) {
   call.node = contact_;
+  if (call.command == "change_map") {
+    const Result<nlohmann::json> count =
+        admin_.execute_call({contact_, "get_command_count"}, timeout);
+    if (count.is_ok()) {
+      call.arguments["command_count"] = count->at("command_count");
+    } else if (count.get_status().code !=
+               ErrorCode::InvalidArgument) {  // Release 0.2 has no count.
+      return count.get_status();
+    }
+  }
   const Result<nlohmann::json> reply = admin_.execute_call(call, timeout);
   if (!reply.is_ok()) {
     return reply.get_status();

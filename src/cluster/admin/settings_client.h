@@ -8,9 +8,9 @@
 
 namespace tandemkv {
 
-// Commits KEY=VALUE changes of the stored settings, and waits until every node that answers uses
-// them. Returns the nodes that do not answer. They get the settings from the first peer that they
-// meet.
+// Commits KEY=VALUE changes of the stored settings, and waits until every node that answers has
+// stored them. Returns the other nodes, which get the settings from the first peer that they meet.
+// Fails if a shard could commit a write without them.
 Result<std::vector<NodeId>> set_stored_settings(AdminClient& admin,
                                                 const std::vector<std::string>& changes);
 

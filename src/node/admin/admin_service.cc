@@ -43,7 +43,12 @@ void throttle_replication(Node& node, const Json& arguments, const AdminResponde
 void transfer_leadership(Node& node, const Json& arguments, const AdminResponder& responder) {
   const NodeId target = arguments.at("target");
   if (RaftLeader* leader = find_leader(node, arguments, responder)) {
-    if (leader->can_transfer_to(target)) {
+    const ClusterMap& map = node.get_cluster_map();
+    if (map.version > arguments.value("map_version", map.version) &&
+        map.placement[arguments.at("shard").get<std::uint32_t>()].front() != target) {
+      responder.send_error(
+          make_error(ErrorCode::Conflict, "target={} is no longer the preferred leader", target));
+    } else if (leader->can_transfer_to(target)) {
       node.get_worker().get_balancer().request_transfer(*node.find_replica(arguments.at("shard")),
                                                         target);
       responder.send_json();
@@ -180,15 +185,33 @@ AdminService::AdminService(Node& node)
   add_command("get_map", [&node](const Json&, const AdminResponder& responder) {
     responder.send_json(node.get_cluster_map());
   });
+  add_command("get_command_count", [this](const Json&, const AdminResponder& responder) {
+    get_map_store().read_command_count([responder](const Result<std::int64_t>& count) {
+      if (count.is_ok()) {
+        responder.send_json({{"command_count", *count}});
+      } else {
+        responder.send_error(count.get_status());
+      }
+    });
+  });
   add_command("change_map", [this](const Json& arguments, const AdminResponder& responder) {
+    const auto send_reply = [this, responder](const Status& status) {
+      if (status.is_ok()) {
+        responder.send_json(node_.get_cluster_map());
+      } else {
+        responder.send_error(status);
+      }
+    };
+    // A command of release 0.2 sends no count.
     get_map_store().change_map(arguments.at("changes").get<std::vector<MapChange>>(),
-                               max_change_attempt_count, [this, responder](const Status& status) {
-                                 if (status.is_ok()) {
-                                   responder.send_json(node_.get_cluster_map());
-                                 } else {
-                                   responder.send_error(status);
-                                 }
-                               });
+                               max_change_attempt_count, send_reply,
+                               arguments.contains("command_count")
+                                   ? std::optional(arguments["command_count"].get<std::int64_t>())
+                                   : std::nullopt);
+  });
+  // The node has queued the write of its present map, and batches become durable in order.
+  add_command("sync_map", [&node](const Json&, const AdminResponder& responder) {
+    node.get_store().write_batch({}, [responder] { responder.send_json(); });
   });
 }
 

@@ -10,6 +10,7 @@ namespace {
 
 // The suffix is the version of the encoding.
 constexpr std::string_view map_key = "cluster_map/1";
+constexpr std::string_view command_count_field = "command_count";
 
 // Each part has a field with the map version that last changed it.
 struct MapPart {
@@ -61,50 +62,72 @@ void MapStore::refresh_map(Consistency consistency, Callback callback) {
   });
 }
 
-void MapStore::change_map(std::vector<MapChange> changes, int attempt_count, Callback callback) {
+void MapStore::change_map(std::vector<MapChange> changes, int attempt_count, Callback callback,
+                          std::optional<std::int64_t> command_count) {
   const Callback retry_conflict = [=, this](const Status& status) {
     if (status.code != ErrorCode::ConditionFailed) {
       callback(status);
     } else if (attempt_count > 1) {
-      change_map(changes, attempt_count - 1, callback);
+      change_map(changes, attempt_count - 1, callback, command_count);
     } else {
       callback({ErrorCode::Conflict, "the cluster map changed concurrently"});
     }
   };
-  refresh_map(Consistency::Strong,
-              [this, changes = std::move(changes), retry_conflict](const Status& status) {
-                if (status.is_ok()) {
-                  write_changes(changes, retry_conflict);
-                } else {
-                  retry_conflict(status);
-                }
-              });
+  refresh_map(Consistency::Strong, [this, changes = std::move(changes), retry_conflict,
+                                    command_count](const Status& status) {
+    if (status.is_ok()) {
+      write_changes(changes, retry_conflict, command_count);
+    } else {
+      retry_conflict(status);
+    }
+  });
 }
 
-void MapStore::write_changes(const std::vector<MapChange>& changes, const Callback& callback) {
+void MapStore::read_command_count(std::function<void(const Result<std::int64_t>&)> callback) {
+  submit_request(
+      Request().get_field(map_key, command_count_field),
+      [callback = std::move(callback)](const Reply& reply) {
+        callback(reply.is_ok() ? Result(reply.results[0].get_integer().value_or(0)) : reply.status);
+      });
+}
+
+void MapStore::write_changes(const std::vector<MapChange>& changes, const Callback& callback,
+                             std::optional<std::int64_t> command_count) {
   ClusterMap map = node_.get_cluster_map();
   Status status = apply_map_changes(map, changes, node_.get_config().settings);
-  if (!status.is_ok() || map == node_.get_cluster_map()) {
+  const bool has_changed = status.is_ok() && map != node_.get_cluster_map();
+  if (!status.is_ok() || (!has_changed && !command_count)) {
     callback(status);
     return;
   }
-  const auto version = static_cast<std::int64_t>(++map.version);
   Request request(Consistency::Strong);
+  if (command_count) {
+    request.require_at_most(map_key, command_count_field, *command_count);
+    request.increment_field(map_key, command_count_field, 1);
+  }
+  request.require_at_most(map_key, layout_part.version_field,
+                          static_cast<std::int64_t>(map.version));
+  map.version += has_changed ? 1 : 0;
+  const auto version = static_cast<std::int64_t>(map.version);
   const auto write_part = [&](const MapPart& part, const auto&... fields) {
     request.set_field(map_key, part.contents_field, encode_to_string(fields...));
     request.set_integer(map_key, part.version_field, version);
   };
-  request.require_at_most(map_key, layout_part.version_field, version - 1);
-  write_part(layout_part, MapLayout{map});
-  write_part(full_nodes_part, map.full_nodes);
-  if (version == 1 || map.nodes != node_.get_cluster_map().nodes) {
-    write_part(nodes_part, map.nodes);
+  if (has_changed) {
+    write_part(layout_part, MapLayout{map});
+    write_part(full_nodes_part, map.full_nodes);
+    if (version == 1 || map.nodes != node_.get_cluster_map().nodes) {
+      write_part(nodes_part, map.nodes);
+    }
   }
-  submit_request(std::move(request), [this, map = std::move(map), callback](const Reply& reply) {
-    if (reply.is_ok()) {
+  submit_request(std::move(request), [=, this, map = std::move(map)](const Reply& reply) {
+    if (reply.is_ok() && has_changed) {
       node_.set_cluster_map(map);
     }
-    callback(reply.status);
+    const bool is_fenced = command_count && reply.status.code == ErrorCode::ConditionFailed &&
+                           reply.failed_operation_index == 0;
+    callback(is_fenced ? Status{ErrorCode::Conflict, "another command has changed the cluster map"}
+                       : reply.status);
   });
 }
 
