@@ -8,4 +8,11 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/replay_r
 
 **Cause.** Witnesses accept the small request without evaluating it, and `Collection::remove_items` (src/data/collection.cc:131) skips the limit if `is_replay`. The entry is then as large as the collection. By reading, an entry above `max_node_frame_bytes` (1 GiB) could never be replicated, and each later leader would replay it again. `remove_elements` and prefix operations have the same exemption.
 
-Open.
+**Fix.** The limits of `remove_items` hold in a replay too. The exemption was meant for a write that had completed, but every change of a collection writes its header (Q1).
+A fast reply therefore depends on no pending change, and its replay finds the same items.
+
+**Left.** The limits of prefix operations are still skipped in a replay, since one of them counts deleted fields in the cache, which differ between replicas.
+
+**Cost.** None.
+
+**Test.** `CollectionTest.LimitsRemovalInReplay`.

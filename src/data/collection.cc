@@ -128,7 +128,8 @@ bool Collection::read_items(RankRange ranks, Direction direction, std::uint64_t&
 bool Collection::remove_items(RankRange ranks, Direction direction, bool returns_items) {
   Workspace& workspace = context_.workspace;
   std::size_t& total_count = context_.totals.removed_item_count;
-  if (total_count + ranks.get_size() > max_removed_item_count && !context_.is_replay) {
+  // Q1: a write that has completed finds the same items in a replay, so the limits hold there too.
+  if (total_count + ranks.get_size() > max_removed_item_count) {
     context_.fail_at_size_limit(fmt::format(
         "removing {} items from field {} of key {} exceeds the limit of {} per request; remove "
         "them in several requests, or delete the record",
@@ -154,8 +155,17 @@ bool Collection::remove_items(RankRange ranks, Direction direction, bool returns
       if (!is_running) {
         break;
       }
+      const std::string_view cell_name = make_cell_name(get_item_id(key));
+      // Each name is a part of the entry.
+      if ((context_.totals.removed_item_bytes += cell_name.size()) > max_request_bytes) {
+        context_.fail_at_size_limit(fmt::format(
+            "the items that the request removes from field {} of key {} exceed {} bytes of members "
+            "and field names; remove them in several requests, or delete the record",
+            quote_bytes(field_), quote_bytes(context_.record->get_key()), max_request_bytes));
+        return false;
+      }
       workspace.record_work(cell_write_work);
-      workspace.delete_cell(*context_.record, make_cell_name(get_item_id(key)));
+      workspace.delete_cell(*context_.record, cell_name);
     }
     if (count > 0) {
       tree_.erase_keys(is_ascending ? start_index : start_index + 1 - count, count);

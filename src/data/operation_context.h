@@ -18,6 +18,7 @@ struct RequestTotals {
   std::size_t deleted_field_count = 0;  // By effects of this request's entry.
   std::size_t replaced_cell_count = 0;  // Of deleted records that the request uses again.
   std::size_t removed_item_count = 0;
+  std::size_t removed_item_bytes = 0;  // Of their cell names.
   bool has_set_time_to_live = false;
   bool has_descending_scan = false;
   // See Evaluation.

@@ -170,6 +170,30 @@ TEST_F(CollectionTest, DeletesASetBeyondTheRemovalLimitOnlyWithItsRecord) {
   EXPECT_EQ(count_stored_cells(), 3);
 }
 
+TEST_F(CollectionTest, LimitsRemovalInReplay) {
+  add_scores(max_removed_item_count + 1);
+  is_replay_ = true;
+  EXPECT_THAT(run_request(Request().delete_field("key", "scores")).status.message,
+              HasSubstr("exceeds the limit of 65536"));
+}
+
+TEST_F(CollectionTest, LimitsBytesOfRemovedMembers) {
+  constexpr std::int64_t member_count = 4500;
+  for (int index = 0; index < member_count;) {
+    Request request;
+    do {
+      request.add_member("key", "posts", fmt::format("{:04000}", index));
+    } while (++index % 500 != 0);
+    ASSERT_TRUE(run_request(request).is_ok());
+  }
+  EXPECT_THAT(run_request(Request().delete_field("key", "posts")).status.message,
+              HasSubstr("exceed 16777216 bytes"));
+  EXPECT_EQ(run_request(Request().get_size("key", "posts")).results[0].get_integer(), member_count);
+  EXPECT_TRUE(
+      run_request(Request().remove_range("key", "posts", Range::select_first(4000))).is_ok());
+  EXPECT_TRUE(run_request(Request().delete_field("key", "posts")).is_ok());
+}
+
 TEST_F(CollectionTest, LoadsFewFieldsForTheLastPageOfALargeRecord) {
   for (int index = 0; index < 40'000;) {
     Request request;

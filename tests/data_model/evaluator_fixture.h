@@ -25,8 +25,12 @@ class EvaluatorTest : public testing::Test {
       }
       remove_record(*records.back());
     }
-    evaluator_.begin_request({operations, records, point, /*time_ms=*/1000}, versions_,
-                             step_cell_count_);
+    evaluator_.begin_request({.operations = operations,
+                              .records = records,
+                              .point = point,
+                              .time_ms = 1000,
+                              .is_replay = is_replay_},
+                             versions_, step_cell_count_);
     for (SliceEnd end{}; (end = evaluator_.run_slice({max_slice_work_})) != SliceEnd::Complete;) {
       if (end == SliceEnd::MissingCells) {
         load_cells(evaluator_.list_missing_cells());
@@ -129,6 +133,7 @@ class EvaluatorTest : public testing::Test {
   Evaluator evaluator_;
   std::size_t max_slice_work_ = 2048;
   std::size_t step_cell_count_ = 4096;
+  bool is_replay_ = false;
   std::deque<std::string> log_;
   LogIndex commit_index_ = 0;
   LogIndex last_write_index_ = 0;
