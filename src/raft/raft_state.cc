@@ -42,6 +42,7 @@ void RaftState::set_trust(Trust trust) {
   HardState hard_state = hard_state_;
   hard_state.is_excluded = trust == Trust::Excluded;
   hard_state.is_damaged &= hard_state.is_excluded;
+  hard_state.is_exclusion_revocable = false;
   hard_state.verified_boot_id =
       trust == Trust::Verified ? environment_.peers.get_own_state().boot_id : BootId::None;
   set_hard_state(hard_state);
@@ -232,7 +233,18 @@ void RaftState::recover_record(const WalEntries& record) {
   }
 }
 
+NodeId RaftState::find_view_leader() const {
+  const auto leader = term_leaders_.find(get_last_view().position.term);
+  return leader != term_leaders_.end() ? leader->second : NodeId::None;
+}
+
 void RaftState::set_leader_node(NodeId node) {
+  if (node != NodeId::None) {
+    std::erase_if(term_leaders_, [&](const auto& leader) {
+      return leader.first != get_last_view().position.term;
+    });
+    term_leaders_[get_term()] = node;
+  }
   if (std::exchange(leader_node_, node) != NodeId::None && node == NodeId::None) {
     leader_loss_time_ = environment_.clock.get_time();
   }

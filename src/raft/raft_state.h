@@ -75,6 +75,8 @@ class RaftState {
   // The live leader of the current term, or None.
   [[nodiscard]] NodeId get_leader_node() const { return leader_node_; }
   void set_leader_node(NodeId node);
+  // The node that appended the last view entry, or None if this process has not followed it.
+  [[nodiscard]] NodeId find_view_leader() const;
   // Since the replica last knew a leader, or else since it was created.
   [[nodiscard]] Duration get_leaderless_time() const {
     return leader_node_ == NodeId::None ? environment_.clock.get_time() - leader_loss_time_
@@ -143,6 +145,7 @@ class RaftState {
   BatchNumber trust_batch_ = 0;
   Trust previous_trust_ = Trust::Excluded;
   Instant leader_loss_time_;
+  std::map<Term, NodeId> term_leaders_;  // Of the last view's term, and the latest one.
 };
 
 }  // namespace tandemkv

@@ -23,12 +23,15 @@ struct HardState {
   Position removal_view;    // V5: the latest committed view for which the replica was retired.
   std::vector<StoredIndex> stored_indexes;
   std::uint32_t store_generation = 0;  // V11: the store has durably reached this generation.
+  // V4: only the runtime marker has caused the exclusion, so an operator can vouch for the replica.
+  bool is_exclusion_revocable = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.voted_node, self.voted_boot_id, self.epoch, self.is_excluded,
           self.verified_boot_id, self.is_damaged, self.removal_view);
     visit.visit_added(self.stored_indexes);
     visit.visit_added(self.store_generation);
+    visit.visit_added(self.is_exclusion_revocable);
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "common/instrumentation.h"
@@ -21,11 +22,24 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
       copies_by_id[request.id].emplace_back(request.witness_time_ms, encoded_request);
     }
   }
+  // S2, S3: a request completes early only after the view's leader has recorded it durably.
+  const auto leader_vote = std::ranges::find_if(votes, [&](const Vote& vote) {
+    return vote.node == raft.find_view_leader() && vote.trust == Trust::Verified;
+  });
+  std::set<RequestId> leader_ids;
+  if (leader_vote != votes.end()) {
+    for (const std::string& encoded_request : leader_vote->witness_records) {
+      leader_ids.insert(decode_trusted<ClientRequest>(encoded_request).id);
+    }
+  }
   // X5: if the request is complete, threshold of these copies precede its records' deadlines.
   for (auto& [id, copies] : copies_by_id) {
     if (copies.size() >= threshold) {
       std::sort(copies.begin(), copies.end());
       requests_.emplace_back(copies[threshold - 1].second);
+      if (leader_vote != votes.end() && !leader_ids.contains(id)) {
+        incomplete_ids_.insert(id);
+      }
       epoch_ = std::max(epoch_, decode_trusted<ClientRequest>(requests_.back()).epoch);
     }
   }
@@ -56,12 +70,31 @@ void Replay::replay_requests(std::function<void()> callback) {
   executor_.load_records(records, {}, pins_, std::bind_front(&Replay::handle_load, this));
 }
 
-// After a failed load the leader never serves, and resigns (D2).
+// After a failed load the leader goes on without the requests that it may omit. If there is none, it
+// never serves, and resigns (D2).
 void Replay::handle_load(bool is_loaded) {
   if (is_loaded) {
     is_loading_ = false;
     run_slice(environment_.work_scheduler.get_slice_work());
+    return;
   }
+  const auto is_optional = [this](const std::string& encoded_request) {
+    const auto request = decode_trusted<ClientRequest>(encoded_request);
+    return is_logged(request) || incomplete_ids_.contains(request.id);
+  };
+  if (std::ranges::none_of(requests_, is_optional)) {
+    return;
+  }
+  COVER_BRANCH("D2_replay_omits_requests");
+  evaluator_.reset();
+  pins_.release_records();
+  std::erase_if(requests_, is_optional);
+  replay_requests(std::exchange(callback_, nullptr));
+}
+
+bool Replay::is_logged(const ClientRequest& request) const {
+  const ControlState& latest = executor_.get_latest();
+  return latest.find_request(request.id).state != RequestState::New;
 }
 
 // No request runs before the view, so no record changes between two slices.
@@ -124,7 +157,7 @@ bool Replay::begin_request(const std::string& encoded_request) {
 
 bool Replay::must_execute(const ClientRequest& request) const {
   const ControlState& latest = executor_.get_latest();
-  if (latest.find_request(request.id).state != RequestState::New) {
+  if (is_logged(request)) {
     COVER_BRANCH("F2_request_in_log");
   } else if (!raft_.get_log().has_position(request.dependency)) {
     COVER_BRANCH("F2_dependency_lost");

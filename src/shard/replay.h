@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,7 @@ class Replay {
  private:
   // Fills operations_ and records_.
   ClientRequest open_request(const std::string& encoded_request);
+  [[nodiscard]] bool is_logged(const ClientRequest& request) const;
   [[nodiscard]] bool must_execute(const ClientRequest& request) const;
   // Returns true if the request needs an evaluation, which it has begun.
   bool begin_request(const std::string& encoded_request);
@@ -37,6 +39,7 @@ class Replay {
   const RaftState& raft_;
   Executor& executor_;
   std::deque<std::string> requests_;  // That have not been replayed.
+  std::set<RequestId> incomplete_ids_;  // Of those, the ones that no client can have completed.
   Epoch epoch_ = Epoch::None;
   RecordPins pins_;
   bool is_loading_ = false;

@@ -257,6 +257,60 @@ TEST_F(DamageScenario, KeepsAllCopiesIfEveryReplicaIsDamaged) {
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
+TEST_F(DamageScenario, WriteToRecordThatNoReplicaCanReadDoesNotStopShard) {
+  start_with_cold_record();
+  const TestSession session = open_idle_session();
+  for (int count = 0; count < 3; ++count) {  // The client then uses the witnesses.
+    ASSERT_TRUE(execute_request(session, Request(Strong).set_field("~other", "f", "v")).is_ok());
+  }
+  const auto followers = get_followers();
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    damage_owner(node);
+  }
+  const PendingReply reply = submit_request(session, make_claim("player:7"));
+  wait_for_witness_records(followers, 1);
+  EXPECT_FALSE(wait_for_reply(reply).is_ok());
+
+  EXPECT_TRUE(
+      execute_request(open_idle_session(), Request(Strong).get_field("~other", "f").set_timeout(30s))
+          .is_ok());
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.get_storage().clear_damage();
+  }
+}
+
+TEST_F(DamageScenario, ReplayOmitsNoCompleteWriteToUnreadableRecord) {
+  start_with_cold_record();
+  SimulatedNode& leader = wait_for_leader();
+  const auto followers = get_followers();
+  ASSERT_TRUE(complete_unlogged_write(make_set(Strong, "owner", "player:7")).is_ok());
+  for (SimulatedNode* follower : followers) {
+    damage_owner(*follower);
+  }
+  leader.stop_process(Failure::ProcessCrash);
+  run_for(10s);
+  EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
+
+  get_network().end_faults();
+  followers.front()->get_storage().clear_damage();
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+TEST_F(DamageScenario, SoleReplicaServesDespiteUnreadableRecordOfLoggedWrite) {
+  options_.replica_count = 1;
+  start_with_cold_record();
+  SimulatedNode& node = wait_for_leader();
+  const TestSession session = open_session();
+  ASSERT_TRUE(execute_request(session, make_set(Strong, "coins", "1")).used_fast_path);
+  run_for(100ms);
+  damage_owner(node);
+  restart_node(node);
+
+  EXPECT_TRUE(
+      execute_request(open_idle_session(), Request(Strong).get_field("~other", "f")).is_ok());
+  node.get_storage().clear_damage();
+}
+
 TEST_F(DamageScenario, DivergedLeaderAnswersNothing) {
   options_.settings.scrub_interval = 1s;
   start_with_cold_record();
