@@ -135,7 +135,7 @@ void RecordLoader::append_operations(Shard& shard, const Batch& operations) {
   }
 }
 
-void RecordLoader::append_operations(std::initializer_list<Operation> operations) {
+void RecordLoader::append_operations(const std::vector<Operation>& operations) {
   Batch batch{.operation_count = operations.size()};
   for (const Operation& operation : operations) {
     batch.request.add_operation(operation);
@@ -216,21 +216,14 @@ void RecordLoader::wait_for_replies(std::size_t max_remaining_bytes) {
 }
 
 // The name of a version 1 idempotency record depends on the shard count, so no request may find it
-// here. Its deadline therefore also claims the key in today's format. Several records can have the
-// same key: the first claim stays, with the latest deadline.
+// here. Its deadline therefore also claims the key in today's format.
 void RecordLoader::convert_version_1_record(const Operation& deadline, std::string_view marker) {
   const std::optional<std::string_view> idempotency_key = parse_version_1_record_key(deadline.key);
   if (!idempotency_key) {
     return;
   }
   const std::string key = make_idempotency_record_key(*idempotency_key);
-  const Operation set_deadline{.kind = ExpireAt, .key = key, .integer = deadline.integer};
-  append_operations(
-      {{.kind = RequireNoPrefix, .key = key, .skip_count = 2},
-       {Set, key, outcome_field, marker},
-       set_deadline,
-       {.kind = RequireExpiryAtMost, .key = key, .integer = deadline.integer, .skip_count = 1},
-       set_deadline});
+  append_operations(make_claim_operations(key, marker, deadline.integer));
 }
 
 }  // namespace tandemkv

@@ -57,7 +57,7 @@ class RecordLoader final : public RecordSink {
   Shard& get_shard(std::string_view key);
   // Adds all of operations to one request.
   void append_operations(Shard& shard, const Batch& operations);
-  void append_operations(std::initializer_list<Operation> operations);  // Of one key.
+  void append_operations(const std::vector<Operation>& operations);  // Of one key.
   void queue_batch(Shard& shard);
   void send_request(Shard& shard);
   void handle_reply(Shard& shard, const Reply& reply);

@@ -4,7 +4,9 @@
 #include <string>
 
 #include "common/keys.h"
+#include "data/cells.h"
 #include "store/store_keys.h"
+#include "wire/idempotency_record.h"
 
 namespace tandemkv {
 namespace {
@@ -23,21 +25,33 @@ void ObsoleteRecordRemover::run_pending_work() {
 
 void ObsoleteRecordRemover::search_next_shard() {
   next_search_time_ = node_.get_time() + search_interval;
-  // That program may be a gateway which still uses the records.
-  if (node_.get_connections().has_first_level_client()) {
-    return;
-  }
   for (const Replica* replica : node_.get_replicas()) {
+    if (replica->get_leader() == nullptr) {
+      continue;
+    }
     const ShardId shard = replica->get_shard();
-    const std::pair state(replica->get_term(), replica->get_state().get_checkpoint_index());
-    if (replica->get_leader() == nullptr ||
-        std::exchange(searched_states_[shard], state) == state) {
+    const std::string& prefix = replica->get_state().get_cache().get_generation_prefix();
+    const LogIndex checkpoint_index = replica->get_state().get_checkpoint_index();
+    const std::pair state(replica->get_term(), checkpoint_index);
+    // No program writes version 1 records, so a checkpoint of this term has all of them.
+    const auto has_all_records = [&](const std::pair<Term, LogIndex>& searched_state) {
+      return searched_state.first == state.first &&
+             replica->get_raft_state().get_log().has_position({state.first, searched_state.second});
+    };
+    std::string_view record_prefix;
+    if (auto& converted_state = converted_states_[shard];
+        converted_state != state && !has_all_records(converted_state)) {
+      converted_state = state;
+      record_prefix = version_1_prefix;
+    } else if (!node_.get_connections().has_first_level_client() &&
+               std::exchange(searched_states_[shard], state) != state) {
+      // Such a client may be a gateway which still uses the records.
+      record_prefix = obsolete_record_prefix;
+    } else {
       continue;
     }
     next_search_time_ = Instant::max();
-    search_range(shard,
-                 get_key_prefix_range(replica->get_state().get_cache().get_generation_prefix(),
-                                      obsolete_record_prefix));
+    search_range(shard, get_key_prefix_range(prefix, record_prefix));
     return;
   }
 }
@@ -47,29 +61,44 @@ void ObsoleteRecordRemover::search_range(ShardId shard, const KeyRange& range) {
       range, max_scanned_bytes, nullptr,
       [this, shard, end = range.end](const Result<ScanResult>& result) {
         if (result.is_ok() && !result->pairs.is_empty()) {
-          delete_records(shard, result->pairs.get_view(), {result->next_key, end});
+          update_records(shard, result->pairs.get_view(), {result->next_key, end});
         } else {
           search_next_shard();
         }
       });
 }
 
-void ObsoleteRecordRemover::delete_records(ShardId shard, std::string_view pairs, KeyRange rest) {
-  std::set<std::string> keys;
+void ObsoleteRecordRemover::update_records(ShardId shard, std::string_view pairs, KeyRange rest) {
+  std::set<std::string> deleted_keys;
+  Request request(Consistency::Strong);
+  bool has_operation = false;
   for (Decoder decoder(pairs); !decoder.is_at_end();) {
     StorePair pair;
     decoder(pair);
-    keys.insert(get_record_key(pair.key));
+    const std::string key = get_record_key(pair.key);
+    const std::optional<std::string_view> idempotency_key = parse_version_1_record_key(key);
+    if (key.starts_with(obsolete_record_prefix) && deleted_keys.insert(key).second) {
+      request.delete_record(key);
+      has_operation = true;
+    } else if (idempotency_key &&
+               pair.key.substr(get_record_prefix_size(pair.key)) == deadline_cell_name) {
+      const std::string record_key = make_idempotency_record_key(*idempotency_key);
+      for (const Operation& operation : make_claim_operations(
+               record_key, applied_marker, parse_deadline(pair.value).value_or(0))) {
+        request.add_operation(operation);
+      }
+      has_operation = true;
+    }
   }
-  Request request(Consistency::Strong);
+  if (!has_operation) {
+    rest.begin.empty() ? search_next_shard() : search_range(shard, rest);
+    return;
+  }
   request.permit_reserved_keys();
-  for (const std::string& key : keys) {
-    request.delete_record(key);
-  }
   node_.get_client().submit_request(++last_session_, 1, std::move(request),
                                     [this, shard, rest = std::move(rest)](const Reply& reply) {
                                       if (!reply.is_ok()) {
-                                        searched_states_.erase(shard);
+                                        searched_states_.erase(shard); converted_states_.erase(shard);
                                         next_search_time_ = node_.get_time() + search_interval;
                                       } else if (rest.begin.empty()) {
                                         search_next_shard();

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "tandemkv/operation.h"
 #include "tandemkv/status.h"
 
 namespace tandemkv {
@@ -58,5 +59,9 @@ std::string make_version_1_record_key(std::string_view idempotency_key, std::str
                                       std::string_view shard_tag);
 // Returns the idempotency key in record_key, or nothing unless that names a version 1 record.
 std::optional<std::string_view> parse_version_1_record_key(std::string_view record_key);
+// Returns the operations that claim the key of a version 1 record in today's format. Several such
+// records can have the same key: the first claim stays, with the latest deadline.
+std::vector<Operation> make_claim_operations(std::string_view record_key, std::string_view marker,
+                                               std::int64_t deadline_ms);
 
 }  // namespace tandemkv
