@@ -104,6 +104,11 @@ class AdmissionControl {
   [[nodiscard]] const DiskBudget& get_disk_budget() const { return disk_budget_; }
   // The last snapshot that was refused would now fit as a move, with one unit to spare.
   [[nodiscard]] bool has_space_for_move() const;
+  // W3: whether a shard that is out of space may still store byte_count bytes of results under an
+  // idempotency key. They stay for hours, and must not take the space that deletions need.
+  [[nodiscard]] bool has_space_for_outcome(std::size_t byte_count) const {
+    return byte_count <= kibibyte && disk_budget_.get_snapshot_bytes(SnapshotPriority::Urgent) > 0;
+  }
   // Empty unless a snapshot was refused recently.
   [[nodiscard]] std::string describe_disk_shortage() const;
 

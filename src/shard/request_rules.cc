@@ -264,6 +264,16 @@ void RequestRules::run_write(Attempt& attempt) {
   }
   limit_shared_result(request, *result);
   const Evaluation& evaluation = *result;
+  const auto stores_outcome = [](const Operation& operation) {
+    return operation.kind == OperationKind::StoreOutcome;
+  };
+  if (leader_.get_progress().is_out_of_space() && evaluation.outcome != ErrorCode::Duplicate &&
+      absl::c_any_of(attempt.operations, stores_outcome) &&
+      !environment_.admission.has_space_for_outcome(evaluation.result.size() +
+                                                    request.part_outcomes.size())) {
+    gate_.refuse_request(attempt.get_address(), RefusalReason::DiskFull);
+    return;
+  }
   // The entry of a read-only part is small, so B1 does not bound its reply.
   if (!gate_.reserve_capacity(attempt, {.result_bytes = evaluation.result.size(),
                                         .holds_reply = request.is_read_only})) {

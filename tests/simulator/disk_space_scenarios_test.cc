@@ -111,6 +111,31 @@ TEST_F(DiskSpaceScenario, CommitsDeletionsWithOccupiedDiskAfterAnotherFailure) {
   EXPECT_EQ(get_error(Request(Strong).delete_record(get_key())), "");
 }
 
+TEST_F(DiskSpaceScenario, IdempotencyKeysLeaveSpaceForDeletions) {
+  write_value("save", std::string(10 * kibibyte, 'x'));
+  const auto make_deletion = [&](std::string_view idempotency_key, std::string_view read_field) {
+    return Request(Strong)
+        .delete_field(get_key(), "lock")
+        .get_field(get_key(), read_field)
+        .set_idempotency_key(idempotency_key);
+  };
+  ASSERT_EQ(get_error(make_deletion("repeated", "save")), "");
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    set_disk(node, full_disk);
+  }
+  EXPECT_EQ(get_error(make_deletion("small", "owner")), "");
+  EXPECT_EQ(get_error(make_deletion("repeated", "save")), "");
+  for (const char* idempotency_key : {"a", "b", "c", "d"}) {  // On either shard.
+    EXPECT_THAT(get_error(make_deletion(idempotency_key, "save")), HasSubstr("disk_full"));
+  }
+
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    set_disk(node, {.free_bytes = 50 * mebibyte, .own_bytes = 950 * mebibyte});
+  }
+  EXPECT_THAT(get_error(make_deletion("last", "owner")), HasSubstr("disk_full"));
+  EXPECT_EQ(get_error(Request(Strong).delete_record(get_key())), "");
+}
+
 TEST_F(DiskSpaceScenario, FitsCheckpointsAndBacklogToSmallDiskOfFollower) {
   SimulatedNode& follower = *get_followers().front();
   set_disk(follower, {.free_bytes = 28 * mebibyte});  // It allows 4/3 MiB of each.
