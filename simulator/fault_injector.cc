@@ -7,6 +7,7 @@
 
 #include "simulator/environment/instrumentation_registry.h"
 #include "simulator/store_faults.h"
+#include "simulator/wrong_files.h"
 
 namespace tandemkv::simulator {
 
@@ -27,7 +28,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
         &FaultInjector::disturb_network, &FaultInjector::disturb_network,
         &FaultInjector::disturb_clock, &FaultInjector::slow_down_disk, &FaultInjector::fail_disk,
         &FaultInjector::fill_disk, &FaultInjector::reboot_on_old_disks,
-        &FaultInjector::crash_client, &FaultInjector::impair_node,
+        &FaultInjector::start_on_wrong_files, &FaultInjector::crash_client,
+        &FaultInjector::impair_node,
         cluster.has_admin_service() ? &FaultInjector::submit_map_change
                                     : &FaultInjector::change_placement}) {
     faults_.insert(faults_.end(), random_.draw_item({0, 0, 1, 1, 4}), fault);
@@ -166,6 +168,17 @@ void FaultInjector::reboot_on_old_disks() {
         }
         node.start_process();
       });
+    }
+  }
+}
+
+// No state is lost, so this may affect every node, and also a sole replica.
+void FaultInjector::start_on_wrong_files() {
+  const double probability = random_.draw_item({0.5, 1.0});
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (random_.draw_boolean(probability)) {
+      crash_node(node, draw_failure());
+      recover_wrong_files(cluster_, node, disk_images_[node.get_id()]);
     }
   }
 }

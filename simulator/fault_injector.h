@@ -56,6 +56,7 @@ class FaultInjector {
   void fail_disk();
   void fill_disk();
   void reboot_on_old_disks();
+  void start_on_wrong_files();
   void damage_store_block();
   void crash_client();
   void submit_map_change();

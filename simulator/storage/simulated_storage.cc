@@ -41,7 +41,8 @@ SimulatedStorage::~SimulatedStorage() { machine_->stop_process(); }
 
 std::unique_ptr<Wal> SimulatedStorage::open_wal() {
   return std::make_unique<SegmentedWal>(std::make_unique<SimulatedWalDisk>(machine_),
-                                        machine_->options.segment_bytes);
+                                        machine_->options.segment_bytes,
+                                        machine_->options.accepts_wal_damage);
 }
 
 std::unique_ptr<RecordStore> SimulatedStorage::open_store() {

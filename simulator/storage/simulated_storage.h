@@ -24,6 +24,7 @@ struct SimulatedStorageOptions {
   std::size_t segment_bytes = 4096;
   // Runs the production table store on simulated files, and checks each of its results.
   bool has_table_store = false;
+  bool accepts_wal_damage = true;  // See SegmentedWal.
   // Each operation takes a uniformly distributed time in this range.
   Duration min_latency = std::chrono::microseconds(100);
   Duration max_latency = std::chrono::milliseconds(1);

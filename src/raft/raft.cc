@@ -31,6 +31,15 @@ void Raft::exclude_damaged_disk() {
   HardState hard_state = state_.get_hard_state();
   hard_state.is_excluded = true;
   hard_state.is_damaged = true;
+  hard_state.is_exclusion_revocable = false;
+  state_.set_hard_state(hard_state);
+}
+
+void Raft::exclude_old_disk() {
+  HardState hard_state = state_.get_hard_state();
+  hard_state.is_exclusion_revocable |= !hard_state.is_excluded;
+  hard_state.is_excluded = true;
+  hard_state.is_damaged = true;
   state_.set_hard_state(hard_state);
 }
 
@@ -227,6 +236,7 @@ RaftEvents Raft::handle_message(NodeId sender, const ShardSignal& message) {
 // The exclusion is durable before the data goes, so the empty replica never counts as intact.
 void Raft::start_erasure(HardState hard_state, Position removal_view) {
   hard_state.is_excluded = true;
+  hard_state.is_exclusion_revocable = false;
   hard_state.verified_boot_id = BootId::None;
   state_.set_hard_state(hard_state);
   election_.stop_campaign();

@@ -42,8 +42,10 @@ class Raft {
   void set_initial_trust(Trust trust);
   // Call once the store and the WAL have been read.
   void finish_recovery();
-  // V3: call after a recovery that has found the disk corrupt or old.
+  // V3: call after a recovery that has found the disk corrupt.
   void exclude_damaged_disk();
+  // V4: call after a recovery that has found the WAL intact, but older than the marker.
+  void exclude_old_disk();
   // V12: excludes and erases the replica. Precondition: it has a log conflict, and does not lead.
   void discard_conflicting_log();
   // V8: a replica that is not verified may then neither vote nor stand for election.

@@ -98,7 +98,8 @@ void ObsoleteRecordRemover::update_records(ShardId shard, std::string_view pairs
   node_.get_client().submit_request(++last_session_, 1, std::move(request),
                                     [this, shard, rest = std::move(rest)](const Reply& reply) {
                                       if (!reply.is_ok()) {
-                                        searched_states_.erase(shard); converted_states_.erase(shard);
+                                        searched_states_.erase(shard);
+                                        converted_states_.erase(shard);
                                         next_search_time_ = node_.get_time() + search_interval;
                                       } else if (rest.begin.empty()) {
                                         search_next_shard();

@@ -70,8 +70,8 @@ void Replay::replay_requests(std::function<void()> callback) {
   executor_.load_records(records, {}, pins_, std::bind_front(&Replay::handle_load, this));
 }
 
-// After a failed load the leader goes on without the requests that it may omit. If there is none, it
-// never serves, and resigns (D2).
+// After a failed load the leader goes on without the requests that it may omit. If there is none,
+// it never serves, and resigns (D2).
 void Replay::handle_load(bool is_loaded) {
   if (is_loaded) {
     is_loading_ = false;

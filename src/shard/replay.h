@@ -38,7 +38,7 @@ class Replay {
   const ShardEnvironment& environment_;
   const RaftState& raft_;
   Executor& executor_;
-  std::deque<std::string> requests_;  // That have not been replayed.
+  std::deque<std::string> requests_;    // That have not been replayed.
   std::set<RequestId> incomplete_ids_;  // Of those, the ones that no client can have completed.
   Epoch epoch_ = Epoch::None;
   RecordPins pins_;

@@ -47,14 +47,14 @@ std::optional<std::string_view> parse_version_1_record_key(std::string_view reco
 }
 
 std::vector<Operation> make_claim_operations(std::string_view record_key, std::string_view marker,
-                                               std::int64_t deadline_ms) {
+                                             std::int64_t deadline_ms) {
   using enum OperationKind;
   const Operation set_deadline{.kind = ExpireAt, .key = record_key, .integer = deadline_ms};
   return {{.kind = RequireNoPrefix, .key = record_key, .skip_count = 2},
-           {Set, record_key, outcome_field, marker},
-           set_deadline,
-           {.kind = RequireExpiryAtMost, .key = record_key, .integer = deadline_ms, .skip_count = 1},
-           set_deadline};
+          {Set, record_key, outcome_field, marker},
+          set_deadline,
+          {.kind = RequireExpiryAtMost, .key = record_key, .integer = deadline_ms, .skip_count = 1},
+          set_deadline};
 }
 
 }  // namespace tandemkv

@@ -62,6 +62,6 @@ std::optional<std::string_view> parse_version_1_record_key(std::string_view reco
 // Returns the operations that claim the key of a version 1 record in today's format. Several such
 // records can have the same key: the first claim stays, with the latest deadline.
 std::vector<Operation> make_claim_operations(std::string_view record_key, std::string_view marker,
-                                               std::int64_t deadline_ms);
+                                             std::int64_t deadline_ms);
 
 }  // namespace tandemkv

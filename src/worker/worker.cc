@@ -130,7 +130,7 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata,
         "disk. If this is that disk, run `tandemkv shard vouch {0} --disk-is-current`",
         environment_.node_id);
     for (Replica* replica : replicas_.get_replicas()) {
-      replica->get_raft().exclude_damaged_disk();
+      replica->get_raft().exclude_old_disk();
     }
   }
   return recovery->condition;

@@ -33,7 +33,6 @@ def test_old_volume_of_a_recreated_cluster_is_refused():
         cluster.kill_nodes(2, 3)
         new_volume = cluster.detach_volume(1)
         old_volume.rename(cluster.get_data_directory(1))
-        cluster.clear_markers()
         cluster.spawn_nodes(1, 2, 3)
 
         status = cluster.get_status()

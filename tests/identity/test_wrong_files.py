@@ -140,6 +140,26 @@ def test_start_on_other_directory_leaves_current_disk_usable(cluster, name):
     expect_coins(cluster, 150)
 
 
+def test_operator_revokes_exclusion_after_start_on_recent_copy(cluster):
+    def exchange_directories():
+        for node_id in MAJORITY:
+            exchange_paths(cluster.get_data_directory(node_id),
+                           cluster.directory / f"copy-{node_id}")
+
+    copy_directories(cluster, MAJORITY, "copy")
+    cluster.clear_markers()
+    exchange_directories()
+    cluster.spawn_nodes(*MAJORITY)
+    cluster.kill_nodes(*MAJORITY)
+    exchange_directories()
+    cluster.spawn_nodes(1, 2, 3)
+    assert "remain unavailable" in cluster.get_error("shard", "vouch", "--all", "--disk-is-current")
+
+    for node_id in MAJORITY:
+        cluster.run_client_command("shard", "vouch", str(node_id), "--disk-is-current")
+    expect_coins(cluster, 150)
+
+
 def test_marker_follows_data_directory_to_other_path(cluster):
     def start_at(name):
         cluster.get_data_directory = lambda node_id: cluster.directory / f"{name}-{node_id}"

@@ -301,6 +301,23 @@ def check_tolerance_of_full_disk(cluster, begin_fault, end_fault):
     check_records(cluster, keys)
 
 
+def test_corrupt_store_on_mount_point_is_rebuilt(tmp_path):
+    with run_small_cluster(tmp_path, [DISK_BYTES] * 3) as cluster:
+        keys = write_records(cluster, "first", 10)
+        cluster.signal_nodes(signal.SIGKILL)
+        store_directory = cluster.get_disk(1) / "store"
+        moved_directory = store_directory.rename(cluster.get_disk(1) / "moved")
+        cluster.mount_disk(tmp_path / "node-1" / "data" / "store", f"size={DISK_BYTES},mode=700")
+        shutil.copytree(moved_directory, store_directory, dirs_exist_ok=True)
+        for path in store_directory.glob("catalog.?"):
+            path.write_bytes(b"corrupt!" + path.read_bytes()[8:])
+        cluster.start_nodes()
+
+        wait_until(cluster.has_equal_replicas)
+        check_records(cluster, keys)
+        assert (store_directory / "store.corrupt-1" / "catalog.0").exists()
+
+
 def test_lack_of_inodes_counts_as_full_disk(tmp_path):
     with run_small_cluster(tmp_path, [DISK_BYTES] * 3, mount_options=",nr_inodes=1000") as cluster:
         filler_directory = cluster.get_disk(1) / "filler"

@@ -271,9 +271,9 @@ TEST_F(DamageScenario, WriteToRecordThatNoReplicaCanReadDoesNotStopShard) {
   wait_for_witness_records(followers, 1);
   EXPECT_FALSE(wait_for_reply(reply).is_ok());
 
-  EXPECT_TRUE(
-      execute_request(open_idle_session(), Request(Strong).get_field("~other", "f").set_timeout(30s))
-          .is_ok());
+  EXPECT_TRUE(execute_request(open_idle_session(),
+                              Request(Strong).get_field("~other", "f").set_timeout(30s))
+                  .is_ok());
   for (SimulatedNode& node : cluster_->get_nodes()) {
     node.get_storage().clear_damage();
   }

@@ -95,6 +95,22 @@ TEST_F(WrongFilesScenario, ServesAfterStartWithUndetectedOldWal) {
   expect_current_value();
 }
 
+TEST_F(WrongFilesScenario, SoleReplicaServesOnlyFromItsCurrentDisk) {
+  options_.replica_count = 1;
+  prepare_disks(Failure::ProcessCrash);
+  SimulatedNode& node = get_node(1);
+  node.get_storage().restore_disk(old_disks_.at(node.get_id()));
+  EXPECT_THAT(node.try_start_process().message, testing::HasSubstr("runtime marker"));
+  node.get_storage().wipe_disk();
+  node.start_process();
+  run_for(5s);
+  EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
+
+  node.stop_process(Failure::ProcessCrash);
+  node.get_storage().restore_disk(current_disks_.at(node.get_id()));
+  expect_current_value();
+}
+
 TEST_F(WrongFilesScenario, SoleReplicaRefusesWalThatEndsBeforeItsStoredEnd) {
   options_.replica_count = 1;
   options_.settings.checkpoint_interval = 1h;

@@ -41,8 +41,9 @@ struct ReplicaReport {
   std::map<NodeId, LogIndex> stored_indexes;  // V7: what each member is known to have stored.
   CellCondition condition = CellCondition::Intact;
   std::int64_t scrub_time_ms = 0;
-  bool is_suspended = false;      // V8
-  bool has_log_conflict = false;  // V12
+  bool is_suspended = false;            // V8
+  bool has_log_conflict = false;        // V12
+  bool is_exclusion_revocable = false;  // V4
   // Of a leader only.
   std::vector<FollowerReport> followers;
   std::uint64_t waiting_request_count = 0;
@@ -111,7 +112,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicaReport, shard, term, lead
                                                 trust, commit_index, last_index, last_term,
                                                 view_index, voters, stored_indexes, followers,
                                                 waiting_request_count, condition, scrub_time_ms,
-                                                hash_conflict, is_suspended, has_log_conflict)
+                                                hash_conflict, is_suspended, has_log_conflict,
+                                                is_exclusion_revocable)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second, busy_us_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, legacy_nodes, process, map_version,
                                                 replica_count, leader_count, leaderless_count,

@@ -13,7 +13,9 @@ OldDisks find_old_disks(const std::vector<ReplicaReports>& shards) {
     for (const auto& [peer, peer_report] : replicas) {
       for (const auto& [node, index] : peer_report->stored_indexes) {
         const auto replica = replicas.find(node);
-        if (replica != replicas.end() && replica->second->trust == Trust::Unverified &&
+        if (replica != replicas.end() &&
+            (replica->second->trust == Trust::Unverified ||
+             replica->second->is_exclusion_revocable) &&
             replica->second->last_index < index) {
           old_disks.try_emplace(
               node, fmt::format("its log of shard {} ends at index {}, but node {} knows that it "

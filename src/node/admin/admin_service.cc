@@ -60,6 +60,7 @@ void transfer_leadership(Node& node, const Json& arguments, const AdminResponder
 }
 
 // An excluded replica is known to have lost state, so no declaration can make it current (V3).
+// The exception is one whose WAL has only ended before the marker, which another copy can cause.
 void vouch_for_disk(Node& node, const Json& arguments, const AdminResponder& responder) {
   if (arguments.value("boot_id", node.get_boot_id()) != node.get_boot_id()) {
     responder.send_error({ErrorCode::Conflict, "has restarted since the command checked its disk"});
@@ -72,11 +73,12 @@ void vouch_for_disk(Node& node, const Json& arguments, const AdminResponder& res
     if (replica->get_raft_state().is_inactive() || arguments.value("shard", shard) != shard) {
       continue;
     }
-    excluded_count += replica->get_raft_state().get_trust() == Trust::Excluded ? 1 : 0;
-    if (replica->get_raft_state().get_trust() == Trust::Unverified) {
+    const RaftState& state = replica->get_raft_state();
+    if (state.get_trust() == Trust::Unverified || state.get_hard_state().is_exclusion_revocable) {
       replica->get_raft().vouch_for_disk();
       ++vouched_count;
     }
+    excluded_count += state.get_trust() == Trust::Excluded ? 1 : 0;
   }
   spdlog::warn("an operator vouched for {} replicas of node {}", vouched_count, node.get_id());
   responder.send_json({{"vouched_count", vouched_count}, {"excluded_count", excluded_count}});
