@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -18,6 +19,7 @@ PORT_COUNT = 200
 TIMEOUT_SECONDS = 420
 BUG_STATUS = 1
 SETUP_FAILURE_STATUS = 2
+RELEASE_VARIABLES = ("RELEASE_DIRECTORY", "PREVIOUS_RELEASE_DIRECTORY")
 
 
 class BugReproducedError(AssertionError):
@@ -26,7 +28,7 @@ class BugReproducedError(AssertionError):
 
 def list_cases():
     scripts = {path.stem for path in SCRIPT_DIRECTORY.glob("*.py")
-               if not path.stem.endswith("_support") and path != Path(__file__)}
+               if not path.stem.endswith("_support")} - {Path(__file__).stem, "versioned_load"}
     marks = {}
     for issue_name, issue in KNOWN_ISSUES.items():
         for script in issue["scripts"]:
@@ -62,6 +64,10 @@ def run_script(script, base_port):
 
 @pytest.mark.parametrize("script", list_cases())
 def test_reproduction(script, base_port, request):
+    source = (SCRIPT_DIRECTORY / f"{script}.py").read_text()
+    for variable in RELEASE_VARIABLES:
+        if re.search(rf"\b{variable}\b", source) and variable not in os.environ:
+            pytest.skip(f"{script} needs {variable}")
     exit_status = run_script(script, base_port)
     if exit_status == BUG_STATUS:
         raise BugReproducedError(f"{script} reproduced its bug")
