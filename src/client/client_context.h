@@ -34,6 +34,7 @@ struct ClientContext {
   // N4: None until a node has named a leader. Other threads read it to check session tokens.
   std::atomic<ClusterId> cluster_id = ClusterId::None;
   Status replacement_error;   // Set while another cluster answers in the place of that one.
+  Status rollback_error;      // N6: once set, every request fails with it.
   Epoch epoch = Epoch::None;  // E1: the highest that this client has seen.
   bool is_closed = false;     // No further request may start.
   StrongOnlyFields strong_only_fields;

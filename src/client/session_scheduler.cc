@@ -170,6 +170,8 @@ void SessionScheduler::advance_task(Task& task) {
     finish_task(task);
   } else if (is_first && !session.lost_writes.empty()) {
     fail_task(task, {ErrorCode::RolledBack, {}});
+  } else if (!context_.rollback_error.is_ok()) {
+    fail_task(task, context_.rollback_error);
   } else if (context_.is_closed) {
     fail_task(task, {ErrorCode::Unavailable, "the client was closed"});
   } else if (context_.get_time() >= task.deadline) {

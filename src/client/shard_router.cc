@@ -143,6 +143,14 @@ void ShardRouter::add_call(ShardId shard) {
 
 void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   ShardRoute& route = routes_[to_integer(info.shard)];
+  if (!context_.is_in_node &&
+      route.rollback_detector.add_report(sender.node, info, route.view, context_.get_time())) {
+    context_.rollback_error = make_error(
+        ErrorCode::InvalidArgument,
+        "the cluster was replaced by an earlier copy of itself, which may lack any earlier write; "
+        "open a new client, or restart the gateway (shard {} is in term {}, and was in term {})",
+        info.shard, info.term, route.term);
+  }
   const bool confirms_leader =
       route.leader != nullptr && route.leader->node == info.leader && route.term == info.term;
   if (!confirms_leader) {
@@ -217,6 +225,9 @@ void ShardRouter::observe_reply(NodeLink& sender, const ClientReply& reply) {
       (reply.view > route.view && (is_lookup_due || route.lookup_target == nullptr))) {
     COVER_BRANCH("client_refreshes_stale_route");
     send_lookup(reply.shard, sender);
+  } else if (&sender == route.leader && reply.view.is_set() && reply.view < route.view &&
+             now >= route.next_lookup_time) {
+    send_next_lookup(reply.shard);  // N6.
   }
 }
 
@@ -328,6 +339,10 @@ bool ShardRouter::send_lookup(ShardId shard, NodeLink& target) {
 
 // One refusal is no verdict: another node may have taken over the address of a removed replica.
 void ShardRouter::report_refusal(ShardId shard) {
+  if (!context_.rollback_error.is_ok()) {
+    listener_.handle_shard_outage(shard, Duration::max(), context_.rollback_error);
+    return;
+  }
   const NodeLink* refusing_replica = nullptr;
   for (const NodeLink* replica : list_replicas(get_route(shard))) {
     if (replica->failure_count == 0) {

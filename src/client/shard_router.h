@@ -9,6 +9,7 @@
 #include "client/node_links.h"
 #include "client/outage_detector.h"
 #include "client/reachability_reporter.h"
+#include "client/rollback_detector.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
@@ -34,6 +35,7 @@ struct ShardRoute {
   std::uint32_t lookup_count = 0;
   QueuedTimer lookup_timer;
   OutageDetector outage_detector;
+  RollbackDetector rollback_detector;
   bool is_confirming_outage = false;  // No ShardInfo has arrived since confirm_outage.
 
   [[nodiscard]] bool has_ready_leader() const { return leader != nullptr && leader->is_ready; }

@@ -24,7 +24,7 @@ class ManualCluster(Cluster):
     def __init__(self, directory, founder_count, replica_count, shard_count, name):
         super().__init__(directory)
         self.processes = {}
-        self.base_port = reserve_ports(6)
+        self.base_port = reserve_ports(max(6, founder_count))
         self.config_path.write_text(
             f'name = "{name}"\nshard_count = {shard_count}\nreplica_count = {replica_count}\n'
             '[settings]\nwal_segment_bytes = "1MiB"\n')

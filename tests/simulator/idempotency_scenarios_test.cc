@@ -237,5 +237,24 @@ TEST_F(IdempotencyScenario, StoresNoFailureOfRepeatWhoseKeyIsOnUnsentPart) {
   EXPECT_EQ(execute_from_new_client(repeat).status.code, ErrorCode::Duplicate);
 }
 
+// This failure needs no confirmation (T8).
+TEST_F(IdempotencyScenario, ReportsNoFalseFirstConditionWhileKeyIsUnreachable) {
+  const Request request = Request()
+                              .require_exists(get_key(second_shard), "item")
+                              .delete_field(get_key(second_shard), "item")
+                              .set_idempotency_key(make_idempotency_key(key_shard), 1h);
+  ASSERT_TRUE(execute_from_new_client(request).is_ok());
+  filter_requests(FilterAction::Drop, RequestKind::StrongWrite);
+  EXPECT_EQ(execute_from_new_client(Request(request).set_timeout(100ms).set_conflict_retry(false))
+                .status.code,
+            ErrorCode::Indeterminate);
+  const TestSession session = open_unrecorded_session();
+  filter_messages<ClientRequest>(FilterAction::Drop, [](const Envelope&, const auto& message) {
+    return message.shard == key_shard;
+  });
+  EXPECT_EQ(execute_request(session, Request(request).set_timeout(100ms)).status.code,
+            ErrorCode::Unavailable);
+}
+
 }  // namespace
 }  // namespace tandemkv::simulator

@@ -214,6 +214,11 @@ TEST_F(ParallelCommitScenario, ReportsNoFalseConditionWhileDependencyCanBeLost) 
       make_trade().require_exists(get_key(second_shard), "missing").set_timeout(20ms);
 
   EXPECT_EQ(execute_request(trader_, trade).status.code, ErrorCode::Unavailable);
+  // This failure needs no confirmation (T8).
+  const Request guarded_trade =
+      Request().require_exists(get_key(second_shard), "missing").add_operations(make_trade());
+  EXPECT_EQ(execute_request(trader_, Request(guarded_trade).set_timeout(20ms)).status.code,
+            ErrorCode::Unavailable);
 }
 
 TEST_F(ParallelCommitScenario, ReadsOwnTradeThatCarriedCommittedDependency) {

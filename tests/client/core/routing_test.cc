@@ -145,5 +145,52 @@ TEST_F(RoutingTest, ExpiredRetryIsIndeterminate) {
   EXPECT_THAT(take_requests(RequestKind::CausalWrite), IsEmpty());
 }
 
+// The client knows term 5, and then every node is put back to a copy.
+class RollbackTest : public RoutingTest {
+ protected:
+  RollbackTest() {
+    info.term = Term{5};
+    info.view = {Term{5}, 100};
+    submit_request(make_read(Consistency::Causal, 0));
+    send_reply(take_request(RequestKind::CausalRead), {.kind = ReplyKind::Executed});
+  }
+
+  // The leader refuses reads of another term, and answers the others in its own view.
+  std::optional<ErrorCode> run_strong_read() {
+    const PendingReply reply = submit_request(make_read(Consistency::Strong, 0).set_timeout(30s));
+    while (!get_code(reply)) {
+      for (const ReceivedRequest& read : take_requests(RequestKind::StrongRead)) {
+        send_reply(read,
+                   {.kind = read.term == info.term ? ReplyKind::Executed : ReplyKind::NotLeader});
+      }
+      advance_time(10ms);
+    }
+    return get_code(reply);
+  }
+};
+
+TEST_F(RollbackTest, NamesEarlierTermOfAllVoters) {
+  info.term = Term{2};
+  info.view = {Term{2}, 50};
+  EXPECT_EQ(run_strong_read(), ErrorCode::InvalidArgument);
+  const PendingReply reply = submit_request(make_write(Consistency::Strong, 1));
+  ASSERT_EQ(get_code(reply), ErrorCode::InvalidArgument);
+  EXPECT_THAT((*reply)->status.message, testing::HasSubstr("an earlier copy"));
+}
+
+TEST_F(RollbackTest, NamesEarlierViewInSameTerm) {
+  info.view.index = 50;
+  run_strong_read();
+  EXPECT_EQ(get_code(submit_request(make_write(Consistency::Strong, 0))),
+            ErrorCode::InvalidArgument);
+}
+
+TEST_F(RollbackTest, WaitsWhileOneVoterMayHaveTheLaterTerm) {
+  info.term = Term{2};
+  info.view = {Term{2}, 50};
+  crashed_nodes = {NodeId{5}};
+  EXPECT_EQ(run_strong_read(), ErrorCode::Unavailable);
+}
+
 }  // namespace
 }  // namespace tandemkv

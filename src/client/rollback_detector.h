@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <chrono>
+#include <optional>
+
+#include "common/types.h"
+#include "wire/messages.h"
+
+namespace tandemkv {
+
+// N6: detects that the disks of a shard were put back to a copy from before the client's view.
+// A quorum has stored the term of that view, so otherwise some voter reports it or a later one.
+class RollbackDetector {
+ public:
+  // Returns true once every voter of an earlier view than known_view has named a leader in it.
+  bool add_report(NodeId sender, const ShardInfo& info, Position known_view, Instant now) {
+    if (info.view >= known_view) {
+      first_time_.reset();
+      reporters_.clear();
+      return false;
+    }
+    if (info.leader == NodeId::None || !info.view.is_set()) {
+      return false;
+    }
+    first_time_ = first_time_.value_or(now);
+    if (now < *first_time_ + max_report_delay) {
+      return false;
+    }
+    reporters_.insert(sender);
+    return std::ranges::all_of(
+        info.voters, [&](const NodeAddress& voter) { return reporters_.contains(voter.node); });
+  }
+
+ private:
+  // Earlier reports may have been sent before the client's view began.
+  static constexpr Duration max_report_delay = std::chrono::seconds(3);
+
+  std::optional<Instant> first_time_;  // Of the reports of an earlier view.
+  absl::flat_hash_set<NodeId> reporters_;
+};
+
+}  // namespace tandemkv
