@@ -30,7 +30,9 @@ class NodeCommand {
       if (!node.is_ok()) {
         return node.get_status();
       }
-      changes.push_back({.kind = MapChangeKind::AddNode, .new_node = std::move(*node)});
+      changes.push_back({.kind = MapChangeKind::AddNode,
+                         .new_node = std::move(*node),
+                         .allows_reduced_tolerance = options_.allows_reduced_tolerance});
     }
     return execute_changes(changes);
   }
@@ -168,7 +170,7 @@ void add_node_commands(CLI::App& program) {
   replace.add_option("NEW", options->successor, "Id of a running node of the configuration")
       ->required()
       ->check(CLI::Range(1U, UINT32_MAX));
-  for (const char* name : {"drain", "remove", "replace"}) {
+  for (const char* name : {"add", "drain", "undrain", "remove", "replace"}) {
     family.get_subcommand(name)->add_flag(
         "--allow-reduced-tolerance", options->allows_reduced_tolerance,
         "Proceed even if one zone or machine gets a majority of a shard");

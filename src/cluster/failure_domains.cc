@@ -20,7 +20,15 @@ struct Tolerance {
   bool survives_zone = false;
 };
 
-Tolerance find_tolerance(const ClusterMap& map, bool includes_drained_nodes) {
+enum class NodeSelection { All, Undrained, Active };
+
+bool is_selected(const ClusterMap& map, NodeId node, NodeSelection selection) {
+  const Evacuation* evacuation = map.find_evacuation(node);
+  return selection == NodeSelection::All || evacuation == nullptr ||
+         (selection == NodeSelection::Undrained && evacuation->reason != EvacuationReason::Drained);
+}
+
+Tolerance find_tolerance(const ClusterMap& map, NodeSelection selection) {
   struct Host {
     std::string zone;
     std::size_t node_count = 0;
@@ -28,9 +36,7 @@ Tolerance find_tolerance(const ClusterMap& map, bool includes_drained_nodes) {
   // A node without a host label is a machine of its own.
   std::map<std::pair<std::string, NodeId>, Host> hosts;
   for (const MapNode& node : map.nodes) {
-    const Evacuation* evacuation = map.find_evacuation(node.id);
-    if (includes_drained_nodes || evacuation == nullptr ||
-        evacuation->reason != EvacuationReason::Drained) {
+    if (is_selected(map, node.id, selection)) {
       Host& host = hosts[{normalize_host(node.host), node.host.empty() ? node.id : NodeId::None}];
       host.zone = normalize_zone(node.zone);
       ++host.node_count;
@@ -75,7 +81,7 @@ const std::string* find_majority_label(const ClusterMap& map, const std::vector<
 }  // namespace
 
 FailureDomains::FailureDomains(const ClusterMap& map) : map_(map) {
-  const Tolerance tolerance = find_tolerance(map, /*includes_drained_nodes=*/true);
+  const Tolerance tolerance = find_tolerance(map, NodeSelection::All);
   can_spread_over_hosts_ = tolerance.survives_host;
   can_spread_over_zones_ = tolerance.survives_zone;
 }
@@ -99,15 +105,22 @@ std::size_t FailureDomains::count_concentrated_shards() const {
 }
 
 Status check_remaining_tolerance(const ClusterMap& previous_map, const ClusterMap& map) {
-  const Tolerance before = find_tolerance(previous_map, /*includes_drained_nodes=*/false);
-  const Tolerance after = find_tolerance(map, /*includes_drained_nodes=*/false);
-  const bool loses_host = before.survives_host && !after.survives_host;
-  if (loses_host || (before.survives_zone && !after.survives_zone)) {
-    return make_error(
-        ErrorCode::InvalidArgument,
-        "one {0} would get a majority of each shard's replicas, so the loss of that {0} "
-        "would stop the shard; add nodes first, or pass --allow-reduced-tolerance",
-        loses_host ? "machine" : "zone");
+  for (const NodeSelection selection : {NodeSelection::Undrained, NodeSelection::Active}) {
+    // Without enough active nodes, the replicas stay where they are.
+    if (selection == NodeSelection::Active &&
+        map.nodes.size() - map.evacuations.size() < map.placement.front().size()) {
+      break;
+    }
+    const Tolerance before = find_tolerance(previous_map, selection);
+    const Tolerance after = find_tolerance(map, selection);
+    const bool loses_host = before.survives_host && !after.survives_host;
+    if (loses_host || (before.survives_zone && !after.survives_zone)) {
+      return make_error(
+          ErrorCode::InvalidArgument,
+          "one {0} would get a majority of each shard's replicas, so the loss of that {0} "
+          "would stop the shard; add nodes in other {0}s, or pass --allow-reduced-tolerance",
+          loses_host ? "machine" : "zone");
+    }
   }
   return {};
 }

@@ -29,7 +29,7 @@ class FailureDomains {
 };
 
 // Fails if the undrained nodes of previous_map allow a placement that survives the loss of any one
-// machine or zone, and those of map do not.
+// machine or zone, and those of map do not, either with or without the lost nodes.
 Status check_remaining_tolerance(const ClusterMap& previous_map, const ClusterMap& map);
 
 }  // namespace tandemkv

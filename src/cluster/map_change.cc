@@ -199,7 +199,9 @@ Status apply_map_changes(ClusterMap& map, const std::vector<MapChange>& changes,
   }
   const bool keeps_tolerance =
       std::any_of(changes.begin(), changes.end(), [](const MapChange& change) {
-        return change.kind == MapChangeKind::DrainNode && !change.allows_reduced_tolerance;
+        return (change.kind == MapChangeKind::AddNode || change.kind == MapChangeKind::DrainNode ||
+                change.kind == MapChangeKind::UndrainNode) &&
+               !change.allows_reduced_tolerance;
       });
   if (Status status = keeps_tolerance ? check_remaining_tolerance(previous_map, map) : Status();
       !status.is_ok()) {

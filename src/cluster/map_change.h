@@ -35,7 +35,7 @@ struct MapChange {
   ShardId shard{};
   MapNode new_node;
   std::vector<NodeId> members;
-  bool allows_reduced_tolerance = false;  // Of DrainNode. See check_remaining_tolerance.
+  bool allows_reduced_tolerance = false;  // See check_remaining_tolerance.
   ClusterId cluster_id = ClusterId::None;
   std::vector<std::string> assignments;
   std::uint64_t map_version = 0;  // Of CompleteMove, which any other version ignores (V13).

@@ -73,6 +73,9 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
   if (!condition.is_ok()) {
     return condition.get_status();
   }
+  if (Status status = worker_.get_replica_set().check_store_generations(); !status.is_ok()) {
+    return status;
+  }
   // V3. The first checkpoint moves the cursor and stores the exclusions in one step.
   needs_first_checkpoint_ =
       *condition == WalCondition::Empty || *condition == WalCondition::Damaged;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/leader_placement.h"
+#include "common/check.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {
@@ -134,6 +135,24 @@ void ReplicaSet::send_shard_info(ConnectionId connection, ShardId shard) const {
   } else {
     environment_.info_sender.send_placement(connection, shard);
   }
+}
+
+Status ReplicaSet::check_store_generations() {
+  for (const Replica* replica : replicas_) {
+    const HardState& hard_state = replica->get_raft_state().get_hard_state();
+    if (const std::uint32_t generation = replica->get_state().get_generation();
+        generation < hard_state.store_generation && !hard_state.is_excluded) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "store/ is older than wal/: it has generation={} of shard {}, where the "
+                        "WAL needs {}; put the current store/ back, or empty the data directory so "
+                        "that the node rebuilds its replicas",
+                        generation, replica->get_shard(), hard_state.store_generation);
+    }
+  }
+  for (Replica* replica : replicas_) {
+    replica->get_raft().get_state().set_store_generation(replica->get_state().get_generation());
+  }
+  return {};
 }
 
 void ReplicaSet::delete_partial_snapshots() {

@@ -194,6 +194,28 @@ TEST_F(MapChangeTest, RefusesADrainThatGivesOneMachineAMajority) {
   EXPECT_THAT(get_error({MapChangeKind::DrainNode, NodeId{3}}), HasSubstr("one machine would get"));
 }
 
+TEST_F(MapChangeTest, RefusesDrainOfLastLiveNodeOfZone) {
+  create_map({.host_count = 9, .zone_count = 3, .shard_count = 8});
+  for (const NodeId node : {NodeId{3}, NodeId{6}}) {
+    apply_change({MapChangeKind::ReportLost, node});
+    complete_all_moves();
+  }
+  ASSERT_EQ(FailureDomains(map).count_concentrated_shards(), 0);
+
+  EXPECT_THAT(get_error({MapChangeKind::DrainNode, NodeId{9}}), HasSubstr("one zone would get"));
+  EXPECT_EQ(get_error({MapChangeKind::DrainNode, NodeId{3}}), "");
+}
+
+TEST_F(MapChangeTest, RefusesAdditionThatGivesOneZoneAMajority) {
+  create_map({.host_count = 3, .nodes_per_host = 2, .zone_count = 3, .shard_count = 8});
+  apply_change({.kind = MapChangeKind::AddNode, .new_node = make_node(7)});
+  MapChange change{.kind = MapChangeKind::AddNode, .new_node = make_node(8)};
+
+  EXPECT_THAT(get_error(change), HasSubstr("one zone would get"));
+  change.allows_reduced_tolerance = true;
+  EXPECT_EQ(get_error(change), "");
+}
+
 // Drains node after node, in each topology, and forces the first drain that is refused.
 TEST_F(MapChangeTest, RefusesExactlyTheDrainsThatConcentrateAShard) {
   std::size_t refusal_count = 0;

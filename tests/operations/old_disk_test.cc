@@ -4,6 +4,7 @@
 
 #include "cluster/admin/admin_client.h"
 #include "cluster/admin/old_disks.h"
+#include "common/files.h"
 #include "tests/operations/operations_support.h"
 
 namespace tandemkv {
@@ -186,6 +187,58 @@ TEST_F(OldDiskTest, KeepsRunningWithLogThatFalseVouchContradicts) {
   EXPECT_TRUE(
       wait_until([&] { return get_status(cluster_).shards[0].problem == "silent: node 3"; }));
   EXPECT_THAT(read_coins(), succeeds_with("100"));
+}
+
+TEST_F(OldDiskTest, RefusesOldStoreBesideCurrentWal) {
+  const std::filesystem::path directory = cluster_.get_node_directory(NodeId{5});
+  copy_disks({5});
+  cluster_.start_all_nodes();
+  ASSERT_TRUE(wait_until([&] {
+    return cluster_.run_command({"shard", "rebuild", "0", "5"}).exit_status == 0;
+  }));
+  const auto admin = AdminClient::open_cluster(cluster_.get_config());
+  ASSERT_TRUE(wait_until([&] {
+    const NodeReport report =
+        *(*admin)->execute_call({NodeId{5}, "status"}, std::chrono::seconds(20));
+    return report.replicas.at(0).condition == CellCondition::Intact;
+  }));
+  cluster_.kill_node(NodeId{5});
+  rename(directory / "data" / "store", directory / "current-store");
+  rename(directory / "copy" / "store", directory / "data" / "store");
+
+  EXPECT_ANY_THROW(start_nodes({5}));
+  EXPECT_THAT(*read_file(directory / "log", 16 * mebibyte),
+              testing::HasSubstr("store/ is older than wal/"));
+  remove_all(directory / "data" / "store");
+  rename(directory / "current-store", directory / "data" / "store");
+  start_nodes({5});
+  EXPECT_TRUE(wait_for_status(cluster_, "Cluster  healthy"));
+}
+
+TEST(StatusLagTest, IsNotHealthyWhileFollowerLacksCommittedEntries) {
+  TestCluster cluster({.shard_count = 1, .adjust_config = [](ClusterConfig& config) {
+                         config.settings.retained_log_bytes = 64 * kibibyte;
+                         config.settings.snapshot_bytes_per_second = 64 * kibibyte;
+                       }});
+  ASSERT_TRUE(wait_for_status(cluster, "Cluster  healthy"));
+  cluster.stop_node(NodeId{3});
+  Client client = cluster.open_client();
+  Session session = client.open_session();
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_TRUE(
+        session.execute_request(Request().set_field("player", "save", std::string(100000, 'x')))
+            .is_ok());
+  }
+  cluster.start_node(NodeId{3});
+  const auto admin = AdminClient::open_cluster(cluster.get_config());
+  ASSERT_TRUE(wait_until([&] {
+    const Result<nlohmann::json> reply =
+        (*admin)->execute_call({get_status(cluster).shards.at(0).leader, "status"});
+    return reply.is_ok() && std::ranges::count(reply->get<NodeReport>().replicas.at(0).followers,
+                                               Trust::Verified, &FollowerReport::trust) == 2;
+  }));
+
+  EXPECT_TRUE(wait_for_status(cluster, "shard 0: catching up: node 3"));
 }
 
 TEST(VouchableNodesTest, IncludesLatestLogInBareMajority) {

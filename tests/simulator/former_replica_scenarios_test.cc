@@ -44,12 +44,22 @@ class FormerReplicaScenario : public ScenarioTest {
     replace_voter(outdated_node, 4);
     replace_voter(emptied_node, 5);
     write_value("owner", "new");
-    for (SimulatedNode* node : {&old_node, &emptied_node, &get_node(4), &get_node(5)}) {
+    for (SimulatedNode* node : {&old_node, &get_node(4), &get_node(5)}) {
       node->stop_process(Failure::PowerLoss);
     }
     old_node.get_storage().restore_disk(old_disk);
-    emptied_node.get_storage().wipe_disk();
+    // It must not get the new map from emptied_node.
+    const FilterId filter = get_network().add_filter([&](const Envelope& envelope) {
+      return envelope.source == &emptied_node.get_host() &&
+                     envelope.destination == &old_node.get_host()
+                 ? FilterAction::Drop
+                 : FilterAction::Deliver;
+    });
     old_node.start_process();
+    run_for(2s);
+    emptied_node.stop_process(Failure::PowerLoss);
+    emptied_node.get_storage().wipe_disk();
+    get_network().remove_filter(filter);
     emptied_node.start_process();
   }
 };
@@ -75,20 +85,28 @@ TEST_F(FormerReplicaScenario, DeposedLeaderCommitsNothingWithOldDiskAndEmptiedFo
   write_value("owner", "old");
   const std::vector<SimulatedNode*> followers = get_followers();
   const auto old_disk = followers[0]->get_storage().copy_disk();
-  SimulatedNode& deposed_leader = depose_leader();
+  SimulatedNode& deposed_leader = wait_for_leader();
+  RaftLeader& raft_leader = *deposed_leader.find_replica(first_shard)->get_raft_leader();
   const LogIndex commit_index = deposed_leader.get_raft_state(first_shard).get_commit_index();
-  deposed_leader.get_process().set_paused(true);
-  wait_until("the metadata shard has another leader", [&] {
-    const SimulatedNode* const leader = cluster_->find_leader(get_metadata_shard());
-    return leader != nullptr && leader != &deposed_leader;
+  raft_leader.pause_writes(1h);  // Its next view then names both new boot ids.
+  // With its links up, it does not resign.
+  const FilterId filter = get_network().add_filter([&](const Envelope& envelope) {
+    const bool is_lost =
+        (envelope.source == &deposed_leader.get_host() ||
+         envelope.destination == &deposed_leader.get_host()) &&
+        (envelope.decode_message<Append>() || envelope.decode_message<VoteRequest>() ||
+         envelope.decode_message<ClientRequest>() || envelope.decode_message<ShardInfo>());
+    return is_lost ? FilterAction::Drop : FilterAction::Deliver;
+  });
+  wait_until("both shards have other leaders", [&] {
+    return cluster_->find_leader(first_shard) != &deposed_leader &&
+           cluster_->find_leader(get_metadata_shard()) != &deposed_leader;
   });
   restart_earlier_view(*followers[0], *old_disk, *followers[1], deposed_leader);
-  get_network().end_faults();
-  deposed_leader.get_process().set_paused(false);
   run_for(2s);
-  // Its next view then names both new boot ids.
-  deposed_leader.find_replica(first_shard)->get_raft_leader()->pause_writes(1s);
-  deposed_leader.get_process().set_clock_rate(100);
+  ASSERT_TRUE(deposed_leader.is_serving(first_shard));
+  get_network().remove_filter(filter);
+  raft_leader.pause_writes(0s);
   run_for(5s);
   ASSERT_GT(deposed_leader.get_raft_state(first_shard).get_log().get_last_index(), commit_index);
 
