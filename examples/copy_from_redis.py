@@ -87,9 +87,10 @@ def copy_key(source: Any, target: Any, key: bytes) -> None:
     # leaves the key without it.
     expiry: list[Command] = [("PEXPIREAT", key, deadline_ms)] if deadline_ms > 0 else []
     batches = split_batches(key, items)
+    write_once(target, deletion)  # One request cannot both delete and write a very large hash.
     try:
-        for index, arguments in enumerate(batches):
-            write_once(target, *[deletion] * (index == 0), (command, key, *arguments), *expiry)
+        for arguments in batches:
+            write_once(target, (command, key, *arguments), *expiry)
     except redis.ResponseError:
         write_once(target, deletion)  # A part of a hash or list would look like the whole.
         raise

@@ -1,6 +1,6 @@
 # Two separate short pauses fail a backup
 
-Found by a model-labelled tester of the operator's tools. Open.
+Found by a model-labelled tester of the operator's tools.
 
 **Symptom.** With three replicas, one node was paused for 5 s during a backup, and another once the cluster was healthy again. The backup failed with "cannot verify shard".
 
@@ -8,3 +8,9 @@ Found by a model-labelled tester of the operator's tools. Open.
 and a node releases its snapshots when the command's connection closes.
 
 **Reproduction.** `tests/reproductions/backup_drops_briefly_paused_nodes.py`.
+
+**Fix.** After the cut, a timeout leaves the connection open, so the node keeps its snapshots. The command asks such a node again every 20 s, and for up to 10 s whenever a shard has too few others.
+
+**Cost.** A node that stays silent delays the reads by 2 s in every 20.
+
+**Test.** `test_export_outlasts_a_pause_of_each_of_two_nodes` in `tests/operations/test_hung_disk.py`.

@@ -8,4 +8,9 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/blocked_
 
 **Cause.** A full queue pauses the input (src/gateway/connection.cc:81), and `TcpStreams` does not notice the close of a paused connection. `abandon_procedure` therefore never runs.
 
-Open.
+**Fix.** Before a woken pop takes an element, the gateway asks the kernel whether an unread connection has been closed. A FIN can wait behind a full receive window,
+so more than 16 KiB of unread input counts as a possible close. The pop then gets `TRYAGAIN`, which aborts the commands behind it.
+
+**Cost.** A live client that queues 256 commands and 16 KiB more behind a pop that has to wait gets that error too.
+
+**Test.** `test_closed_connection_that_is_not_being_read_takes_no_element` in `tests/gateway/test_lists.py`.

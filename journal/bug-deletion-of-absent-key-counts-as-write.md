@@ -9,4 +9,8 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/deletion
 **Cause.** They run a mutation although the record has neither a field nor a deadline: `translate_del` (src/gateway/key_commands.cc:28) and `add_stale_deadline_removal` (src/gateway/record_layout.cc:46).
 For `DEL`, `UNLINK` and `PERSIST` that began with the [fix of hidden deadlines](bug-hidden-deadline.md).
 
-Open.
+**Fix.** Each of these mutations runs only if the field, the record or its deadline exists. For `DEL`, a record with a field skips the test of the deadline, so it still takes three operations per key.
+
+**Cost.** One more operation in `HDEL`, `PERSIST`, `GETDEL` and `APPLY DELETE`.
+
+**Test.** `test_deletion_of_an_absent_key_does_not_abort` in `tests/gateway/test_watch.py`.

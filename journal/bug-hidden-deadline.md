@@ -9,7 +9,7 @@ A write in the same request as an earlier `APPLY PEXPIRE key 0` was acknowledged
 A time to live of 0 ends a record only after its request.
 
 **Fix.** `APPLY` removes the deadline of each record that its `DELETE` operations leave empty, after its last operation, so that replacing a record's only field keeps it.
-`DEL` deletes unconditionally, `PERSIST` also clears an empty record, and `APPLY PEXPIRE key 0` is a deletion.
+`DEL` also deletes a record that has only a deadline, `PERSIST` also clears an empty record, and `APPLY PEXPIRE key 0` is a deletion.
 
 **Rejected.** Dropping the deadline in the evaluator: a field's deletion commutes with a write to another field, so a replay in another order would change the deadline.
 

@@ -9,4 +9,8 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/repeated
 **Cause.** The `DEL` is now in the block of the first batch (`copy_key` in examples/copy_from_redis.py). A request cannot delete more than 131,072 fields of a record that it uses again
 (src/data/record_deletion.cc:45), and the handler of that error deletes the key.
 
-Open.
+**Fix.** The deletion is a request of its own again. An interruption after it leaves the key absent, which the repeat corrects.
+
+**Cost.** Two requests for a small key.
+
+**Test.** `test_repeated_copy_replaces_a_very_large_hash` in `tests/gateway/test_copy_from_redis.py`.

@@ -9,4 +9,8 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/write_ru
 **Cause.** `fail_script` (src/gateway/script_pool.cc:17) throws a `CommandError`, also when the time was spent waiting for the cluster or the script's process was lost.
 `Connection::run_procedure` interrupts the connection for only one `CommandError`, that of a full transaction memory.
 
-Open.
+**Fix.** Every failure of a script's process, including its time limit, interrupts the connection. The gateway cannot tell an endless loop from a slow machine or cluster.
+
+**Cost.** A script that never ends costs its client a reconnection.
+
+**Test.** `test_timeout_stops_a_script` in `tests/gateway/test_scripts.py`.

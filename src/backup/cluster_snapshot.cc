@@ -20,6 +20,8 @@ constexpr Duration holder_timeout = 30s;
 // Covers a late start of the process that takes the cut, and all of its attempts.
 constexpr std::chrono::seconds join_timeout = 300s;
 constexpr Duration failover_timeout = 10s;
+// Each call to a silent node delays all reads, but its snapshots end after a minute without one.
+constexpr Duration silent_selection_interval = 20s;
 
 Position parse_position(const nlohmann::json& item) { return {item.at("term"), item.at("index")}; }
 
@@ -45,6 +47,17 @@ void ClusterSnapshot::select_all_nodes() {
   for (const auto& [node, address] : admin_.get_addresses()) {
     nodes_.push_back(node);
   }
+}
+
+bool ClusterSnapshot::select_silent_nodes() {
+  silent_selection_time_ = SteadyClock::now();
+  return std::erase_if(node_errors_, [&](const auto& item) {
+           const bool is_silent = item.second.code == ErrorCode::Indeterminate;
+           if (is_silent) {
+             nodes_.push_back(item.first);
+           }
+           return is_silent;
+         }) > 0;
 }
 
 Status ClusterSnapshot::mark_shards(const std::vector<ShardId>& shards, Duration max_pause) {
@@ -238,6 +251,7 @@ Status ClusterSnapshot::make_node_error(std::string text) const {
 
 void ClusterSnapshot::refresh_holders() {
   refresh_time_ = SteadyClock::now();
+  admin_.keep_silent_connections();  // A node releases its snapshots when the connection closes.
   for (auto& [shard, snapshot] : shards_) {
     snapshot.holders.clear();
   }
@@ -282,8 +296,20 @@ std::vector<ClusterSnapshot::Holder> ClusterSnapshot::list_holders(ShardId shard
                           : std::min({min_count, nodes_.size(),
                                       max_count - std::min(max_count, snapshot.defects.size())});
   };
+  if (SteadyClock::now() > silent_selection_time_ + silent_selection_interval) {
+    select_silent_nodes();
+  }
   // A follower may not have applied the marker yet, and may need a new leader for that.
   if (snapshot.holders.size() < get_min_count(shard) || SteadyClock::now() > refresh_time_ + 2s) {
+    wait_for_holders(get_min_count, failover_timeout);
+  }
+  // Without a node that has only paused, the command would fail.
+  const std::size_t required_count =
+      std::min<std::size_t>({min_count, 2, admin_.get_config().replica_count});
+  for (const auto deadline = SteadyClock::now() + failover_timeout;
+       snapshot.holders.size() < required_count && SteadyClock::now() < deadline &&
+       select_silent_nodes();
+       std::this_thread::sleep_for(50ms)) {
     wait_for_holders(get_min_count, failover_timeout);
   }
   return snapshot.holders;

@@ -91,6 +91,8 @@ class ClusterSnapshot {
                         const std::function<void(NodeId, const nlohmann::json&)>& handle_reply,
                         nlohmann::json arguments = nlohmann::json::object());
   void select_all_nodes();
+  // Asks the nodes again whose last call has timed out. Returns false if there is none.
+  bool select_silent_nodes();
 
   std::mutex mutex_;
   AdminClient& admin_;
@@ -100,6 +102,7 @@ class ClusterSnapshot {
   std::map<NodeId, Status> node_errors_;  // Why the others have not.
   std::map<ShardId, ShardSnapshot> shards_;
   std::chrono::steady_clock::time_point refresh_time_;
+  std::chrono::steady_clock::time_point silent_selection_time_ = std::chrono::steady_clock::now();
   Duration pause_duration_{};
   std::int64_t cut_time_ms_ = 0;
 };

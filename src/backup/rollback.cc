@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "backup/load_fence.h"
 #include "backup/record_loader.h"
@@ -23,6 +24,7 @@ struct ItemSummary {
   std::uint64_t hash = 0;
   FieldType type = FieldType::Absent;               // Of a collection.
   std::multimap<std::uint64_t, std::string> items;  // The text of each, by its hash.
+  std::int64_t next_number = 1;                     // Of a list.
 
   void set_bytes(std::string_view bytes) { *this = {quote_bytes(bytes, 40), hash_bytes(bytes)}; }
   // The order of the calls counts only in a list.
@@ -31,9 +33,13 @@ struct ItemSummary {
     const std::string suffix = type == FieldType::SortedSet ? fmt::format(" {}", score) : "";
     items.emplace(hash_bytes(encode_to_string(value, suffix)), quote_bytes(value, 40) + suffix);
     hash += type == FieldType::List ? hash_bytes(encode_to_string(items.size(), value)) : 0;
+    next_number += type == FieldType::List ? 1 : 0;
   }
   [[nodiscard]] std::string format_text() const {
     const std::string_view set_name = type == FieldType::Set ? "set" : "sorted set";
+    if (type == FieldType::List && std::cmp_not_equal(next_number, items.size() + 1)) {
+      return fmt::format("list of {} with next_sequence_number {}", items.size(), next_number);
+    }
     return type == FieldType::Absent
                ? text
                : fmt::format("{} of {}", type == FieldType::List ? "list" : set_name, items.size());
@@ -69,6 +75,7 @@ RecordSummary summarize_operations(const Request& record) {
       summary[format_name(operation.field)].add_item(FieldType::List, operation.value);
     } else if (operation.kind == OperationKind::SetNextSequenceNumber) {
       summary[format_name(operation.field)].type = FieldType::List;
+      summary[format_name(operation.field)].next_number = operation.integer;
     } else if (operation.kind == OperationKind::AddMember) {
       summary[format_name(operation.field)].add_item(FieldType::Set, operation.value);
     } else if (operation.kind == OperationKind::SetScore) {
@@ -123,6 +130,15 @@ Result<RecordSummary> read_summary(Session& session, std::string_view key) {
       item.type = field.type;
       for (const std::string& element : field.elements) {
         item.add_item(field.type, element);
+      }
+      // Only a push shows the next number. After Preview it has no effect.
+      Request preview;
+      preview.permit_reserved_keys().add_operation({OperationKind::Preview, key});
+      const Reply push = execute_with_retries(session, preview.push_back(key, field.name, ""));
+      if (push.is_ok()) {
+        item.next_number = push.results[1].items.at(0).sequence_number;
+      } else if (push.status.code != ErrorCode::InvalidArgument) {
+        return push.status;
       }
     } else if (Status status = read_members(session, key, field, item); !status.is_ok()) {
       return status;

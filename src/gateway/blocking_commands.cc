@@ -79,6 +79,14 @@ Task<std::optional<std::string>> try_pop(ProcedureContext& context, const Plan& 
   co_return std::nullopt;
 }
 
+// An item that is taken for a client which has left is lost.
+void require_present_client(const ProcedureContext& context) {
+  if (context.is_abandoned || context.may_have_unseen_end()) {
+    throw RequestFailure{{ErrorCode::Unavailable,
+                          "the connection is closing, or has too many commands behind this one"}};
+  }
+}
+
 // Returns the reply of another send with the idempotency key of plan, if there is one.
 Task<std::optional<std::string>> poll_stored_reply(ProcedureContext& context, const Plan& plan) {
   try {
@@ -111,6 +119,7 @@ Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const 
       throw RequestFailure{failure};
     }
     if (std::exchange(has_changed, false)) {
+      require_present_client(context);
       reply = co_await try_pop(context, plan);
     } else {
       // Another send can take an item or time out without a notification to this one.
@@ -134,10 +143,8 @@ Task<std::string> run_blocking_pop(ProcedureContext& context, const Plan& plan) 
   if (!reply) {
     reply = co_await wait_for_item(context, plan, deadline);
   }
-  if (!reply && context.is_abandoned) {
-    throw RequestFailure{{ErrorCode::Unavailable, "the connection is closing"}};
-  }
   if (!reply) {
+    require_present_client(context);
     context.may_block = false;
     reply = co_await try_pop(context, plan);
   }

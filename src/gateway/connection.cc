@@ -350,11 +350,12 @@ DetachedTask Connection::run_procedure() {
   const Plan& plan = plans_.front();
   ProcedureContext context(services_.environment, state_, last_request_number_, plan.protocol);
   context.is_abandoned = is_closed_ || has_input_ended_;
+  context.may_have_unseen_end = [this] { return services_.streams.may_have_unseen_end(id_); };
   procedure_context_ = &context;
   ByteBuffer output;
   RespWriter writer(output, plan.protocol);
   Reply failure;
-  bool is_memory_full = false;
+  std::string transient_error;
   // A procedure that ended at once would call run_plans from within itself.
   co_await context.wait_until(clock_.get_time());
   try {
@@ -368,14 +369,14 @@ DetachedTask Connection::run_procedure() {
   } catch (const CommandError& error) {
     output.clear_contents();
     writer.write_error(plan.format_error(error.text));
-    is_memory_full = plan.has_mutation && error.text == transaction_memory_error;
+    transient_error = plan.has_mutation && error.is_transient ? plan.format_error(error.text) : "";
   } catch (const RequestFailure& error) {
     failure.status = error.status;
   }
   procedure_context_ = nullptr;
-  if (is_memory_full) {
+  if (!transient_error.empty()) {
     running_count_ = 0;
-    refuse_plan(plans_.front(), plan.format_error(transaction_memory_error));
+    refuse_plan(plans_.front(), transient_error);
     interrupt_pipeline();
     run_plans();
   } else if (failure.is_ok()) {

@@ -72,11 +72,17 @@ void translate_hdel(Command& command) {
   const std::string_view key = open_hash(command);
   for (std::size_t index = 2; index < command.arguments.size(); ++index) {
     const std::string_view field = parse_field(command, index);
-    command.add_operation({GetSize, key, field});
-    command.add_operation({DeleteField, key, field});
+    command.add_conditional({RequireExists, key, field}, [&] {
+      command.add_operation({DeleteField, key, field});
+    });
   }
   add_stale_deadline_removal(command, key);
-  command.plan.format_reply = write_value_count;
+  command.plan.format_reply = [field_count = command.arguments.size() - 2](Results results,
+                                                                           RespWriter& writer) {
+    writer.write_integer(std::ranges::count(results.subspan(1, 2 * field_count), false,
+                                            &OperationResult::is_skipped) /
+                         2);
+  };
 }
 
 void translate_hincrby(Command& command) {

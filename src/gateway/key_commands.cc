@@ -14,30 +14,33 @@ using enum OperationKind;
 // Expiry conditions compare a record without a deadline as if it had this one.
 constexpr std::int64_t no_deadline = std::numeric_limits<std::int64_t>::max();
 
-// results holds operation_count results for each key, of which the first is its RequirePrefix.
-template <std::size_t operation_count>
+// Counts the first of every operation_count results if its is_skipped equals counts_skipped.
+template <std::size_t operation_count, bool counts_skipped>
 void write_key_count(Results results, RespWriter& writer) {
   std::int64_t key_count = 0;
   for (std::size_t index = 0; index < results.size(); index += operation_count) {
-    key_count += results[index].is_skipped ? 0 : 1;
+    key_count += results[index].is_skipped == counts_skipped ? 1 : 0;
   }
   writer.write_integer(key_count);
 }
 
-// The deletion is unconditional, since a native client can leave a deadline without a field.
+// Deletes a record that has a field, or else a deadline, which a native client can leave. Any other
+// deletion would count as a write for WATCH and for subscribers.
 void translate_del(Command& command) {
   for (const std::string_view key : command.arguments.subspan(1)) {
-    add_existence_read(command, key);
-    command.add_operation({DeleteRecord, key});
+    command.add_operation({.kind = RequireNoPrefix, .key = key, .skip_count = 1});
+    command.add_conditional(make_deadline_condition(key), [&] {
+      command.add_operation({DeleteRecord, key});
+    });
   }
-  command.plan.format_reply = write_key_count<3>;
+  command.plan.format_reply = write_key_count<3, /*counts_skipped=*/true>;
 }
 
 void translate_exists(Command& command) {
   for (const std::string_view key : command.arguments.subspan(1)) {
     add_existence_read(command, key);
   }
-  command.plan.format_reply = write_key_count<2>;
+  command.plan.format_reply = write_key_count<2, /*counts_skipped=*/false>;
 }
 
 void translate_type(Command& command) {

@@ -20,7 +20,8 @@ using Words = std::vector<std::string>;
 // These two exceptions end a procedure. The first is an error reply.
 struct CommandError {
   std::string text;
-  bool is_final = true;  // If false, an idempotency key remains unused.
+  bool is_final = true;       // If false, an idempotency key remains unused.
+  bool is_transient = false;  // A fault may be its cause, so no later write may run (L2).
 };
 struct RequestFailure {
   Status status;
@@ -73,6 +74,7 @@ class ProcedureContext {
   const Protocol protocol;
   bool may_block = false;     // See run_blocking_pop.
   bool is_abandoned = false;  // The connection is closing, so nothing may wait indefinitely.
+  std::function<bool()> may_have_unseen_end;  // See TcpStreams.
 
  private:
   friend class ProcedureTimers;

@@ -43,8 +43,15 @@ void add_deadline_removal(Command& command, std::string_view key) {
   command.add_operation({ExpireAt, key});
 }
 
+Operation make_deadline_condition(std::string_view key) {
+  return {RequireExpiryAtMost, key, {}, {}, IntegerLimits::max() - 1};
+}
+
 void add_stale_deadline_removal(Command& command, std::string_view key) {
-  command.add_conditional({RequireNoPrefix, key}, [&] { add_deadline_removal(command, key); });
+  command.add_conditional({RequireNoPrefix, key}, [&] {
+    command.add_conditional(make_deadline_condition(key),
+                            [&] { add_deadline_removal(command, key); });
+  });
 }
 
 Deadline parse_deadline(Command& command, std::string_view text, TimeFormat format,

@@ -37,6 +37,8 @@ std::size_t add_increment(Command& command, std::string_view key, std::string_vi
                           std::int64_t amount, std::string_view non_integer_error);
 
 void add_deadline_removal(Command& command, std::string_view key);
+// Holds if key has a deadline, even without a field.
+Operation make_deadline_condition(std::string_view key);
 // Removes the deadline if key has no field, since it would delete the next record with this key.
 void add_stale_deadline_removal(Command& command, std::string_view key);
 

@@ -15,7 +15,7 @@ namespace {
 
 [[noreturn]] void fail_script(std::string_view reason) {
   throw CommandError{fmt::format("ERR the script {}, and had no effect", reason),
-                     /*is_final=*/false};
+                     /*is_final=*/false, /*is_transient=*/true};
 }
 
 }  // namespace

@@ -124,7 +124,9 @@ void translate_getset(Command& command) {
 
 void translate_getdel(Command& command) {
   translate_get(command);
-  command.add_operation({DeleteRecord, command.arguments[1]});
+  command.add_conditional({RequireExists, command.arguments[1], content_field}, [&] {
+    command.add_operation({DeleteRecord, command.arguments[1]});
+  });
 }
 
 void translate_getex(Command& command) {

@@ -214,7 +214,8 @@ void Transaction::add_writes(const Plan& plan, Results results) {
   if (const std::string error = check_transaction_size(
           context.environment.memory_budget, write_order_.size() + read_record_count_, byte_count);
       !error.empty()) {
-    throw CommandError{error, /*is_final=*/false};
+    throw CommandError{error, /*is_final=*/false,
+                       /*is_transient=*/error == transaction_memory_error};
   }
   reservation_.set_byte_count(byte_count);
 }

@@ -6,6 +6,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -154,6 +155,14 @@ bool is_output_acknowledged(const FileDescriptor& socket) {
          unacknowledged_bytes == 0 &&
          ::getsockopt(socket.get_number(), IPPROTO_TCP, TCP_INFO, &info, &info_bytes) == 0 &&
          info.tcpi_state != TCP_CLOSE;
+}
+
+bool may_have_input_ended(const FileDescriptor& socket) {
+  constexpr int max_unread_bytes = 16384;  // Far below any receive buffer.
+  pollfd request{.fd = socket.get_number(), .events = POLLRDHUP};
+  int unread_bytes = 0;
+  return ::poll(&request, 1, 0) != 0 || ::ioctl(socket.get_number(), SIOCINQ, &unread_bytes) != 0 ||
+         unread_bytes > max_unread_bytes;
 }
 
 void limit_unsent_bytes(const FileDescriptor& socket, int byte_count) {

@@ -41,6 +41,9 @@ void delay_acknowledgements(const FileDescriptor& socket);
 inline constexpr std::chrono::milliseconds delayed_ack_timeout(40);
 // Whether the other side has acknowledged every byte written to socket, and has sent no reset.
 bool is_output_acknowledged(const FileDescriptor& socket);
+// Whether the other side has closed socket, or so much input is unread that its FIN may be waiting
+// for the receive window.
+bool may_have_input_ended(const FileDescriptor& socket);
 // The kernel takes no more output while it holds byte_count bytes that it has not sent yet.
 void limit_unsent_bytes(const FileDescriptor& socket, int byte_count);
 // byte_count includes the kernel's overhead.

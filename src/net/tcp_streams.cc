@@ -124,6 +124,12 @@ bool TcpStreams::is_readable(ConnectionId id) const {
   return connection != nullptr && connection->is_readable();
 }
 
+bool TcpStreams::may_have_unseen_end(ConnectionId id) const {
+  const TcpConnection* connection = connections_.find_connection(id);
+  return connection == nullptr ||
+         (!connection->is_readable() && may_have_input_ended(connection->socket));
+}
+
 bool TcpStreams::is_output_full(ConnectionId id) const {
   const TcpConnection* connection = connections_.find_connection(id);
   return connection != nullptr && connection->is_output_full();

@@ -59,6 +59,8 @@ class TcpStreams final : EventLoop::DescriptorHandler, EventLoop::IoHook {
   // False if the connection is closed, paused or has too much queued output. handle_input should
   // then return; it gets the unconsumed input again when the connection is readable.
   [[nodiscard]] bool is_readable(ConnectionId id) const;
+  // Whether a connection that is not being read may have been closed by the other side.
+  [[nodiscard]] bool may_have_unseen_end(ConnectionId id) const;
   // True if the output exceeds its limit, or the budget has no memory for more of it.
   [[nodiscard]] bool is_output_full(ConnectionId id) const;
   [[nodiscard]] bool has_spilled_output(ConnectionId id) const;

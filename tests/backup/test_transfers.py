@@ -280,3 +280,17 @@ def test_push_takes_no_sequence_number_that_a_backup_cannot_hold(target, tmp_pat
     get_output(target, "restore", "--overwrite", tmp_path / "backup")
     get_output(target, "import", input_bytes=lines)
     assert get_output(target, "export") == lines
+
+
+def test_rollback_prints_a_difference_of_sequence_numbers(target, tmp_path):
+    def push_and_pop():
+        get_output(target, "push-back", "mail", "inbox", "message", "0")
+        get_output(target, "pop-range", "mail", "inbox", "all")
+
+    push_and_pop()
+    get_output(target, "backup", tmp_path / "backup")
+    dry_run = ["restore", tmp_path / "backup", "--key=mail", "--dry-run"]
+    assert b"of which 0 differ" in get_output(target, *dry_run)
+    push_and_pop()
+    assert b"number 3 -> list of 0 with next_sequence_number 2" in get_output(target, *dry_run)
+    assert b'"next_sequence_number":3' in get_output(target, "export")

@@ -76,3 +76,13 @@ def test_interrupted_copy_leaves_no_key_without_its_deadline(default_gateway: Ga
             script.copy_key(source, target, b"locks")
         assert target.execute_command("PEXPIRETIME", "locks") in (-2, 4_000_000_000_123)
     assert target.llen("locks") > 0
+
+
+def test_repeated_copy_replaces_a_very_large_hash(default_gateway: Gateway,
+                                                  source_url: str) -> None:
+    field_count = 140_000  # More than a request may delete of a record that it writes again.
+    redis.Redis.from_url(source_url).hset("huge", mapping=dict.fromkeys(range(field_count), 1))
+    for _ in range(2):
+        subprocess.run([sys.executable, SOURCE_DIRECTORY / "examples" / "copy_from_redis.py",
+                        source_url, f"redis://127.0.0.1:{default_gateway.port}"], check=True)
+    assert redis.Redis(port=default_gateway.port).hlen("huge") == field_count

@@ -153,13 +153,16 @@ def test_script_leaves_no_state(connection):
 
 
 def test_timeout_stops_a_script(cluster, key):
-    with (start_gateway(cluster, "--script-timeout-ms", "200") as gateway,
-          RespConnection(gateway.port) as connection):
+    with start_gateway(cluster, "--script-timeout-ms", "200") as gateway:
         for loop in ("while true do pcall(function() while true do end end) end",
                      "string.rep('a', 500):find(string.rep('a-', 20) .. 'b')"):
-            reply = connection.run_command(["EVAL", f"redis.call('INCR', KEYS[1]) {loop}", 1, key])
+            with RespConnection(gateway.port) as connection:
+                reply, later_reply = connection.run_pipeline(
+                    ["EVAL", f"redis.call('INCR', KEYS[1]) {loop}", 1, key], f"INCR {key}")
             assert "--script-timeout-ms=200" in reply
-        assert connection.run_command(f"EXISTS {key}") == 0
+            assert later_reply.startswith("ABORTED")
+        with RespConnection(gateway.port) as connection:
+            assert connection.run_command(f"EXISTS {key}") == 0
 
 
 def test_running_script_delays_no_other_connection(cluster, key):

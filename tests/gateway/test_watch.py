@@ -26,6 +26,13 @@ def test_key_that_was_created_and_deleted_aborts_a_read(connection, other_connec
     assert run_block(connection, "PING") == NULL_ARRAY
 
 
+@pytest.mark.parametrize("command", ["DEL {}", "UNLINK {}", "PERSIST {}", "HDEL {} a", "GETDEL {}"])
+def test_deletion_of_an_absent_key_does_not_abort(connection, other_connection, key, command):
+    connection.run_command(f"WATCH {key}")
+    assert not other_connection.run_command(command.format(key))
+    assert run_block(connection, f"INCR {key}") == [1]
+
+
 def test_reads_and_ineffective_writes_do_not_abort(connection, other_connection, key):
     connection.run_pipeline(f"SET {key} 1", f"WATCH {key} {key}:a {key}:b")
     other_connection.run_pipeline(f"MGET {key} {key}:a {key}:b {key}:c", f"SETNX {key} 2",

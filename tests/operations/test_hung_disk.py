@@ -1,11 +1,13 @@
 """Commands that read every replica end although the reads of one node never return."""
 
+import signal
 import subprocess
+import time
 
 import pytest
 import tandemkv
 
-from cluster_fixtures import run_cluster
+from cluster_fixtures import BIN_DIRECTORY, run_cluster
 from operations_support import restart_with_disk_faults
 
 
@@ -22,3 +24,21 @@ def test_backup_and_comparison_end_while_reads_of_one_node_hang(tmp_path):
         assert "100 records" in cluster.run_client_command("backup", tmp_path / "backup")
         with pytest.raises(subprocess.CalledProcessError):
             cluster.run_client_command("shard", "compare")
+
+
+def test_export_outlasts_a_pause_of_each_of_two_nodes():
+    with run_cluster("--nodes=3", "--shards=2") as cluster:
+        with tandemkv.Client(cluster.config_path, default_timeout=30) as client:
+            for index in range(100):
+                client.open_session().execute_request(
+                    tandemkv.Request().set_field(f"key:{index}", "save", "x" * 100_000))
+        with subprocess.Popen([BIN_DIRECTORY / "tandemkv", "export", "--jobs=1", "--config",
+                               cluster.config_path], stdout=subprocess.PIPE) as export:
+            lines = [export.stdout.readline()]
+            for node_id in (1, 2):
+                cluster.signal_nodes(signal.SIGSTOP, node_id)
+                time.sleep(2.1)  # The command's next read then first calls all nodes.
+                lines += [export.stdout.readline() for _ in range(20)]
+                cluster.signal_nodes(signal.SIGCONT, node_id)
+            lines += export.stdout.readlines()
+        assert (export.returncode, len(set(lines))) == (0, 100)

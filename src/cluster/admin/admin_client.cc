@@ -131,8 +131,15 @@ AdminClient::Replies AdminClient::send_calls(const std::vector<AdminCall>& calls
     }
   }
   while (!pending_calls_.empty()) {
-    drop_connection(pending_calls_.begin()->second.connection, ErrorCode::Indeterminate,
-                    fmt::format("no reply within {} ms", timeout.count() / 1000));
+    const std::string reason = fmt::format("no reply within {} ms", timeout.count() / 1000);
+    const PendingCall call = pending_calls_.begin()->second;
+    if (const Connection& state = connections_.at(call.connection);
+        keeps_silent_connections_ && state.is_open) {
+      *call.result = make_error(ErrorCode::Indeterminate, "node {}: {}", state.node, reason);
+      pending_calls_.erase(pending_calls_.begin());
+    } else {
+      drop_connection(call.connection, ErrorCode::Indeterminate, reason);
+    }
   }
   reply_handler_ = nullptr;
   return results;

@@ -49,6 +49,9 @@ class AdminClient final : private TransportHandler {
     identity_ = other.identity_;
   }
 
+  // From now on a call that times out leaves its connection open, and its reply is ignored.
+  void keep_silent_connections() { keeps_silent_connections_ = true; }
+
   // None if no node that answers has an id.
   ClusterId find_cluster_id(Duration timeout = default_admin_timeout);
   // Of the cluster that find_cluster_id has found. 0 if it has found none.
@@ -104,6 +107,7 @@ class AdminClient final : private TransportHandler {
   std::map<ConnectionId, Connection> connections_;
   std::map<std::uint64_t, PendingCall> pending_calls_;  // By tag.
   std::uint64_t last_tag_ = 0;
+  bool keeps_silent_connections_ = false;
   std::function<bool(std::string_view)> reply_handler_;
   IdentityReport identity_;  // Of a node of the cluster that was found.
 };
