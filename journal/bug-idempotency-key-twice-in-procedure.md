@@ -9,4 +9,8 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/repeated
 **Cause.** The [check for a repeated key](bug-idempotency-key-twice.md) is in the client's `IdempotencyPlanner`. A block that runs as a procedure claims its keys with
 ordinary operations in `make_claim` (src/gateway/stored_reply.cc:56), which has no such check.
 
-Open.
+**Fix.** Both paths call `validate_idempotency_keys`, which has the check.
+
+**Cost.** None.
+
+**Test.** `test_block_with_one_key_twice_is_refused` in `tests/gateway/test_idempotency.py`.

@@ -9,4 +9,8 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/python_s
 **Cause.** `_consume_address` (clients/python/tandemkv/_handles.py:224) removes the address before `consume_notification` converts it, which frees it also after an exception.
 The [fix for replies](bug-python-signal.md) does not cover notifications.
 
-Open.
+**Fix.** An interrupted conversion puts the address back, and a converted notification is kept until no call precedes its return.
+
+**Cost.** None.
+
+**Test.** `test_no_notification_is_lost_wherever_a_signal_handler_raises` in `tests/client/bindings/test_python_lifetimes.py`.

@@ -18,8 +18,6 @@ using enum OperationKind;
 
 constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
 
-}  // namespace
-
 Status validate_idempotency_key(const IdempotencyKey& key) {
   if (key.key.empty() || key.key.size() > max_idempotency_key_bytes) {
     return make_error(invalid, "the idempotency key has {} bytes; expected 1 to {}", key.key.size(),
@@ -32,11 +30,31 @@ Status validate_idempotency_key(const IdempotencyKey& key) {
   return {};
 }
 
+}  // namespace
+
+Status validate_idempotency_keys(const std::vector<IdempotencyKey>& keys) {
+  absl::flat_hash_set<std::string_view> earlier_keys;
+  for (const IdempotencyKey& key : keys) {
+    if (Status status = validate_idempotency_key(key); !status.is_ok()) {
+      return status;
+    }
+    // All checks precede all claims, so the operations of both uses would apply.
+    if (!earlier_keys.insert(key.key).second) {
+      return make_error(invalid, "the request has the idempotency key {} twice",
+                        quote_bytes(key.key));
+    }
+  }
+  return {};
+}
+
 Status IdempotencyPlanner::insert_operations(const Request& request,
                                              std::vector<Operation>& operations) {
   // A failover could lose a causal write together with its key, after a repeat had reported it.
   if (request.get_consistency() != Consistency::Strong) {
     return {invalid, "an idempotency key requires strong consistency"};
+  }
+  if (Status status = validate_idempotency_keys(request.get_idempotency_keys()); !status.is_ok()) {
+    return status;
   }
   if (shard_tags_.empty()) {
     shard_tags_ = make_key_per_shard(shard_count_);
@@ -44,16 +62,7 @@ Status IdempotencyPlanner::insert_operations(const Request& request,
   record_keys_.clear();
   std::vector<Operation> checks;
   std::vector<Operation> claims;
-  absl::flat_hash_set<std::string_view> keys;
   for (const IdempotencyKey& key : request.get_idempotency_keys()) {
-    if (Status status = validate_idempotency_key(key); !status.is_ok()) {
-      return status;
-    }
-    // All checks precede all claims, so the operations of both uses would apply.
-    if (!keys.insert(key.key).second) {
-      return make_error(invalid, "the request has the idempotency key {} twice",
-                        quote_bytes(key.key));
-    }
     const std::string& record = record_keys_.emplace_back(make_idempotency_record_key(key.key));
     const std::string_view first_key = key.first_key.empty() ? operations[0].key : key.first_key;
     const std::string& version_1_record = record_keys_.emplace_back(make_version_1_record_key(

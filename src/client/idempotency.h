@@ -19,7 +19,7 @@
 
 namespace tandemkv {
 
-Status validate_idempotency_key(const IdempotencyKey& key);
+Status validate_idempotency_keys(const std::vector<IdempotencyKey>& keys);
 
 // Adds the operations that test and claim the idempotency keys of a request.
 class IdempotencyPlanner {

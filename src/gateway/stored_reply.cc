@@ -25,10 +25,11 @@ bool was_applied(std::string_view outcome) {
 }  // namespace
 
 Task<std::optional<std::string>> find_stored_reply(ProcedureContext& context, const Plan& plan) {
-  for (const IdempotencyKey& key : plan.request.get_idempotency_keys()) {
-    if (const Status status = validate_idempotency_key(key); !status.is_ok()) {
-      throw RequestFailure{status};
-    }
+  const std::vector<IdempotencyKey>& keys = plan.request.get_idempotency_keys();
+  if (const Status status = validate_idempotency_keys(keys); !status.is_ok()) {
+    throw RequestFailure{status};
+  }
+  for (const IdempotencyKey& key : keys) {
     const std::string record = make_idempotency_record_key(key.key);
     Request request;
     request.get_field(record, outcome_field).get_field(record, make_reply_field(plan));

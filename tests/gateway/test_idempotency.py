@@ -117,3 +117,13 @@ def test_repeat_after_an_overwrite_is_indeterminate(make_cluster, tmp_path):
             with RespConnection(gateway.port) as connection:
                 assert re.match("INDETERMINATE.*before a restore", connection.run_command(payment))
     assert sorted(cluster.run_client_command("export").splitlines()) == lines
+
+
+@pytest.mark.parametrize("prefix, command", [
+    ((), "INCREMENT {key} coins 30"), (("WATCH {key}",), "INCREMENT {key} coins 30"),
+    ((), "HINCRBYFLOAT {key} coins 30")])
+def test_block_with_one_key_twice_is_refused(connection, key, prefix, command):
+    payment = f"APPLY ID order:{{key}} {command}"
+    commands = [line.format(key=key) for line in (*prefix, "MULTI", payment, payment, "EXEC")]
+    assert "twice" in connection.run_pipeline(*commands)[-1]
+    assert connection.run_command(f"HGET {key} coins") is None

@@ -12,7 +12,7 @@ from typing import NoReturn, Self
 from . import _native
 from ._calls import OUTCOME_USER_DATA, EventRouter, SessionInterruptions, append_result
 from .errors import ERROR_CLASSES, InvalidArgumentError, TandemKVError
-from .notification import Notification, consume_notification
+from .notification import Notification, read_notification
 from .reply import Event, Reply
 from .request import check_range, convert_timeout, encode_bytes
 
@@ -208,6 +208,7 @@ class SubscriptionHandle(NativeHandle):
         self._is_closed = False
         self._error: TandemKVError | None = None
         self._taken_addresses: list[int] = []
+        self._notifications: list[Notification] = []  # Converted, and not yet returned.
 
     def close(self) -> None:
         """End the subscription, and any iteration over it."""
@@ -215,16 +216,29 @@ class SubscriptionHandle(NativeHandle):
         _native.close_subscription(self._get_address())
 
     def _take_address(self, timeout_ms: int) -> None:
-        if not self._taken_addresses:
+        if not self._taken_addresses and not self._notifications:
             append_result(self._taken_addresses, _native.take_notification, self._get_address(),
                           timeout_ms)
 
     def _consume_address(self) -> Notification | None:
+        # As in _calls.py, an exception from a signal handler at any call loses nothing.
         if self._taken_addresses:
-            outcome = consume_notification(self._taken_addresses.pop(0))
-            if isinstance(outcome, Notification):
-                return outcome
-            self._error = outcome
+            address = self._taken_addresses[0]
+            del self._taken_addresses[0]
+            try:
+                outcome = read_notification(address)
+                if isinstance(outcome, Notification):
+                    self._notifications += (outcome,)
+                else:
+                    self._error = outcome
+            except BaseException:
+                self._taken_addresses[:0] = [address]
+                raise
+            _native.free_notification(address)
+        if self._notifications:
+            notification = self._notifications[0]
+            del self._notifications[0]
+            return notification
         if self._error is not None:
             raise self._error
         return None

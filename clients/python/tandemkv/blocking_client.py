@@ -94,7 +94,7 @@ class Subscription(SubscriptionHandle):
 
     def _poll_address(self) -> bool:
         self._take_address(0)
-        return bool(self._taken_addresses or self._error)
+        return bool(self._taken_addresses or self._notifications or self._error)
 
     def __iter__(self) -> Self:
         return self

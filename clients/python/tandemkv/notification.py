@@ -54,18 +54,15 @@ class Notification:
     changes: list[Change]
 
 
-def consume_notification(address: int) -> Notification | TandemKVError:
-    """Copy and free the TandemkvNotification at address."""
-    try:
-        (kind, code, message, message_size, key, key_size, index, changes, change_count
-         ) = _native.NOTIFICATION_LAYOUT.unpack_from(_view_memory(address))
-        if code != 0:
-            return ERROR_CLASSES.get(code, TandemKVError)(
-                _view_memory(message)[:message_size].decode(errors="replace"))
-        return Notification(NotificationKind(kind), _view_memory(key)[:key_size], index, [
-            Change(ChangeKind(change_kind), _view_memory(field)[:field_size],
-                   _view_memory(value)[:value_size], *numbers)
-            for change_kind, field, field_size, value, value_size, *numbers
-            in _read_array(_native.CHANGE_LAYOUT, changes, change_count)])
-    finally:
-        _native.free_notification(address)
+def read_notification(address: int) -> Notification | TandemKVError:
+    """Copy the TandemkvNotification at address."""
+    (kind, code, message, message_size, key, key_size, index, changes, change_count
+     ) = _native.NOTIFICATION_LAYOUT.unpack_from(_view_memory(address))
+    if code != 0:
+        return ERROR_CLASSES.get(code, TandemKVError)(
+            _view_memory(message)[:message_size].decode(errors="replace"))
+    return Notification(NotificationKind(kind), _view_memory(key)[:key_size], index, [
+        Change(ChangeKind(change_kind), _view_memory(field)[:field_size],
+               _view_memory(value)[:value_size], *numbers)
+        for change_kind, field, field_size, value, value_size, *numbers
+        in _read_array(_native.CHANGE_LAYOUT, changes, change_count)])

@@ -1,5 +1,7 @@
 """Native objects are freed after their last use, and waiting greenlets delay no other."""
 
+import gc
+import itertools
 import pathlib
 import subprocess
 import sys
@@ -47,6 +49,37 @@ import gevent, sys, tandemkv
 from tandemkv import Request, _native
 client = tandemkv.Client(sys.argv[1], default_timeout=60)
 """
+
+
+def test_no_notification_is_lost_wherever_a_signal_handler_raises(config_path):
+    def take_with_interrupt(point_index):
+        point_indexes = itertools.count()
+
+        def raise_at_point(frame, event, argument):
+            if event in ("call", "c_return") and next(point_indexes) == point_index:
+                raise KeyboardInterrupt
+
+        sys.setprofile(raise_at_point)
+        try:
+            return subscription.take_notification(60)
+        finally:
+            sys.setprofile(None)
+
+    with tandemkv.Client(config_path, default_timeout=20) as client, \
+            client.subscribe_key("signal") as subscription:
+        session = client.open_session()
+        subscription.take_notification()
+        gc.disable()  # An exception in a finalizer would be ignored.
+        try:
+            for point_index in range(60):
+                session.execute_request(tandemkv.Request().set_field("signal", "x", point_index))
+                try:
+                    notification = take_with_interrupt(point_index)
+                except KeyboardInterrupt:
+                    notification = subscription.take_notification(60)
+                assert notification.changes[0].value == b"%d" % point_index
+        finally:
+            gc.enable()
 
 
 def test_greenlets_wait_without_the_thread_pool(config_path):
