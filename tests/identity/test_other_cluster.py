@@ -33,6 +33,7 @@ def test_old_volume_of_a_recreated_cluster_is_refused():
         cluster.kill_nodes(2, 3)
         new_volume = cluster.detach_volume(1)
         old_volume.rename(cluster.get_data_directory(1))
+        cluster.clear_markers()
         cluster.spawn_nodes(1, 2, 3)
 
         status = cluster.get_status()
@@ -42,7 +43,6 @@ def test_old_volume_of_a_recreated_cluster_is_refused():
         assert "unavailable" in cluster.get_error("get", KEYS[0], "state", "--timeout-ms=2000")
         cluster.wipe_nodes(1)
         new_volume.rename(cluster.get_data_directory(1))
-        cluster.clear_markers()
         cluster.spawn_nodes(1)
         with Client(cluster.config_path, default_timeout=30) as client:
             for key in KEYS:
