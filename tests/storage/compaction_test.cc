@@ -139,7 +139,7 @@ TEST_F(CompactionTest, MergesBoundTableCountAndLeaveLargeTableInPlace) {
     write_pairs(pairs);
     // A tier at full pressure, the large table, a merge's output, and the batch that waited for it.
     constexpr std::size_t max_table_count = 2 * min_tier_run_count + 3;
-    EXPECT_LE(list_tables(*open_snapshot(get_range(0))).size(), max_table_count);
+    EXPECT_LT(list_tables(*open_snapshot(get_range(0))).size(), max_table_count);  // No output.
     // The merge thread removes a merge's input files after the next batch may have started.
     wait_until([&] { return list_files(".table").size() <= max_table_count; });
   }
