@@ -8,4 +8,4 @@ their own. Their logs recommended `shard vouch`, which skipped every replica. No
 Every start appends an empty batch and moves the runtime marker, so the original WAL then ends before the marker.
 `Worker::recover_replicas` stores an exclusion for that, and `vouch_for_disk` skips excluded replicas.
 
-Open.
+Fixed: `shard vouch NODE` now revokes an exclusion that only the marker has caused, and the script passes.
