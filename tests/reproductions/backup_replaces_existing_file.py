@@ -14,7 +14,6 @@ the second one started.
 import sys
 import time
 
-from backup_support import read_backup
 from report_support import FaultCluster, report_result
 
 is_control = "--control" in sys.argv
@@ -29,7 +28,7 @@ with FaultCluster(node_count=1, shard_count=4) as cluster:
     cluster.require_command("set", "purchase:1", "item", "sword")
     second_backup = cluster.run_command("backup", backup_path)
     first_backup.wait(timeout=60)
-    has_record = b"purchase:1" in read_backup(backup_path)
+    has_record = "purchase:1" in cluster.require_command("export", "--backup", backup_path)
     report_result(
         second_backup.returncode != 0 or has_record,
         (

@@ -74,7 +74,7 @@ def is_serving(samples):
 
 
 async def run_scenario(cluster):
-    gateway = cluster.spawn_process("gateway", "gateway", "--port", GATEWAY_PORT)
+    gateway = cluster.spawn_process("gateway", "gateway", "--port", GATEWAY_PORT, "--at-least-once")
     await asyncio.sleep(1)
     counts = collections.Counter()
     tasks = [asyncio.create_task(run_connection(counts)) for _ in range(CONNECTION_COUNT)]
@@ -83,7 +83,7 @@ async def run_scenario(cluster):
     assert is_serving(before), before
     gateway.terminate()
     await asyncio.to_thread(gateway.wait)
-    cluster.spawn_process("gateway", "gateway", "--port", GATEWAY_PORT)
+    cluster.spawn_process("gateway", "gateway", "--port", GATEWAY_PORT, "--at-least-once")
     await asyncio.sleep(40)
     assert not any(task.done() for task in tasks)
     return before, await sample_outcomes(counts, 20)

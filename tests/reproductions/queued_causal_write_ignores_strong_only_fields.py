@@ -5,11 +5,10 @@ Promises: the cluster refuses causal writes to strong_only_fields, and `config s
 every node that answers uses the new values (docs/configuration.md).
 
 Steps, on 3 nodes:
-1. Replication is slowed with `shard throttle`, and causal writes fill the backlog
-(max_shard_pending_entries=100).
-2. A causal increment of "coins" waits for capacity. `config set strong_only_fields=["coins"]`
+1. `shard throttle` stops the replication of a transaction's decider, so its lock on a player stays.
+2. A causal increment of "coins" waits for that lock. `config set strong_only_fields=["coins"]`
 returns.
-3. The backlog drains.
+3. The transaction commits.
 
 Expected: InvalidArgument, unless the write ran before `config set` returned.
 Got: seconds later the increment is applied and acknowledged as a causal write, which a failover can
@@ -26,21 +25,19 @@ from time_support import IS_CONTROL, ClockCluster, try_execute
 
 def increment_coins(client):
     reply = try_execute(
-        client.open_session(), Request("causal").increment_field("player:1", "coins", 30)
+        client.open_session(), Request("causal").increment_field("{0}", "coins", 30)
     )
     return reply, time.monotonic()
 
 
-with ClockCluster(3, 3, max_shard_pending_entries=100) as cluster, ThreadPoolExecutor(1) as pool:
+with ClockCluster(3, 3, 2, lock_timeout="30s") as cluster, ThreadPoolExecutor(2) as pool:
     cluster.start_cluster()
-    with Client(cluster.config, default_timeout=9) as client:
-        session = client.open_session()
-        session.execute_request(Request().set_field("player:1", "coins", 100))
-        cluster.require_command("shard", "throttle", 0, 0, "--duration", 6)
-        position_write = Request("causal", timeout=0.2).set_field("player:2", "position", "3,4")
-        assert any(
-            isinstance(try_execute(session, position_write), TandemKVError) for _ in range(200)
-        )
+    with Client(cluster.config, default_timeout=9, use_witnesses=False) as client:
+        client.open_session().execute_request(Request().set_field("{0}", "coins", 100))
+        cluster.require_command("shard", "throttle", client.get_shard("{2}"), 0, "--duration", 4)
+        pool.submit(client.open_session().execute_request, Request(decider="{2}")
+                    .increment_field("{2}", "coins", 1).increment_field("{0}", "coins", -1))
+        time.sleep(0.5)
         increment = None if IS_CONTROL else pool.submit(increment_coins, client)
         time.sleep(0.2)
         cluster.require_command("config", "set", 'strong_only_fields=["coins"]')
