@@ -9,4 +9,8 @@ After a failed write, those reads got `ABORTED` too. `GET` behaved as documented
 
 **Cause.** `translate_command` (src/gateway/command_table.cc:168) sets `has_mutation` for every procedure with a body, and `Connection::queue_plan` and `run_procedure` take that for a write.
 
-Open.
+**Fix.** A procedure counts as a write only if its command can write.
+
+**Cost.** None.
+
+**Test.** `test_failed_read_does_not_abort_a_write` in `tests/gateway/test_interrupted_pipeline.py`.

@@ -92,6 +92,9 @@ Result<std::string> ClusterReader::read_chunk(AdminClient& client, ShardId shard
                                               std::string_view cursor) {
   const std::size_t required_count = std::min<std::size_t>(client.get_config().replica_count, 2);
   std::map<NodeId, Answer> answers;
+  // On a saturated link, the other jobs' connections can starve this one's for a while.
+  constexpr int max_timeout_count = 4;
+  std::map<NodeId, int> timeout_counts;
   // Only the first of holders may be asked for the pairs.
   const auto ask_holders = [&](const std::vector<Holder>& holders, bool needs_pairs) {
     std::vector<AdminCall> calls;
@@ -110,7 +113,9 @@ Result<std::string> ClusterReader::read_chunk(AdminClient& client, ShardId shard
           answer.is_ok()) {
         answers.emplace(calls[index].node, std::move(*answer));
       } else {
-        snapshot_.discard_holder(calls[index].node, shard, answer.get_status());
+        const bool is_final = answer.get_status().code != ErrorCode::Indeterminate ||
+                              ++timeout_counts[calls[index].node] == max_timeout_count;
+        snapshot_.discard_holder(calls[index].node, shard, answer.get_status(), is_final);
       }
     }
   };

@@ -315,9 +315,12 @@ std::vector<ClusterSnapshot::Holder> ClusterSnapshot::list_holders(ShardId shard
   return snapshot.holders;
 }
 
-void ClusterSnapshot::discard_holder(NodeId node, ShardId shard, const Status& error) {
+void ClusterSnapshot::discard_holder(NodeId node, ShardId shard, const Status& error,
+                                     bool is_final) {
   const std::scoped_lock lock(mutex_);
-  shards_.at(shard).defects[node] = error.message;
+  if (is_final) {
+    shards_.at(shard).defects[node] = error.message;
+  }
   // After an IoError, the node's other replicas are unaffected.
   if (error.code != ErrorCode::IoError) {
     std::erase(nodes_, node);

@@ -69,8 +69,8 @@ class ClusterSnapshot {
   [[nodiscard]] AdminCall make_call(NodeId node, std::string command, ShardId shard) const;
   // Waits for min_count holders while more may arrive. Also extends the lifetime of the snapshots.
   std::vector<Holder> list_holders(ShardId shard, std::size_t min_count);
-  // Call after a read at node has failed with error.
-  void discard_holder(NodeId node, ShardId shard, const Status& error);
+  // Call after a read at node has failed with error. Unless is_final, the node may be listed again.
+  void discard_holder(NodeId node, ShardId shard, const Status& error, bool is_final = true);
   // Returns an error with text, and the reasons for which holders were discarded.
   Status make_shard_error(ShardId shard, std::string text);
   // Frees the disk space of the shard's snapshots. Its transactions stay readable.

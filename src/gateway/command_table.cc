@@ -165,7 +165,9 @@ Plan translate_command(Arguments arguments, ConnectionState& state,
   }
   command.plan.protocol = state.protocol;
   // Whether a script writes is known only when it runs, and Transaction then applies these rules.
-  command.plan.has_mutation |= command.plan.procedure && command.plan.procedure->body;
+  command.plan.has_mutation |= command.plan.procedure && command.plan.procedure->body &&
+                               definition->kind != CommandKind::Read &&
+                               !definition->name.ends_with("_ro");
   return std::move(command.plan);
 }
 

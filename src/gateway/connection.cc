@@ -216,9 +216,11 @@ void Connection::begin_interruption() {
 
 void Connection::close_if_interrupted() {
   const Instant time = clock_.get_time();
-  // SESSION FLUSH on another connection would not wait for an indeterminate write of this one.
+  // SESSION FLUSH on another connection would not wait for an indeterminate write of this one, and
+  // EXEC would run there without its WATCH.
   if (!interruption_.has_begun() || is_closed_ || is_closing_ || !is_stream_open() ||
-      has_untranslated_input_ || state_.transaction || client_.has_unresolved_write(state_.id)) {
+      has_untranslated_input_ || state_.transaction || state_.watched_keys ||
+      client_.has_unresolved_write(state_.id)) {
     return;
   }
   if (interruption_.is_idle(time) &&

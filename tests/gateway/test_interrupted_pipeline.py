@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import time
 
 import pytest
 import redis
@@ -75,6 +76,22 @@ def test_idle_connection_is_closed_and_its_pool_recovers(short_timeout_gateway, 
     client = make_redis_py(short_timeout_gateway.port)
     assert not has_written("{2}")
     wait_until(lambda: has_written("{0}" + key))
+
+
+def test_connection_is_not_closed_between_watch_and_exec(writer, key):
+    wait_until(lambda: writer.run_pipeline("UNWATCH", ["WATCH", "{0}" + key]) == ["OK", "OK"])
+    assert writer.run_command("INCR {2}").startswith("TRYAGAIN")
+    time.sleep(1)  # An idle connection would be closed meanwhile.
+    assert writer.run_pipeline("MULTI", ["INCR", "{0}" + key], "EXEC")[-1].startswith("ABORTED")
+    assert writer.reader.read() == b""
+
+
+@pytest.mark.parametrize("read", ["HSCAN {2} 0", "SINTER {2}", "LPOS {2} a",
+                                  ["EVAL_RO", "return redis.call('GET', '{2}')", 0]])
+def test_failed_read_does_not_abort_a_write(writer, key, read):
+    error, reply = writer.run_pipeline(read, ["INCR", "{0}" + key])
+    assert error.startswith("TRYAGAIN")
+    assert not str(reply).startswith("ABORTED")
 
 
 def test_writes_behind_an_indeterminate_write_have_no_effect(lossy_cluster):

@@ -34,7 +34,7 @@ with ClockCluster(3, 3, 2, lock_timeout="30s") as cluster, ThreadPoolExecutor(2)
     cluster.start_cluster()
     with Client(cluster.config, default_timeout=9, use_witnesses=False) as client:
         client.open_session().execute_request(Request().set_field("{0}", "coins", 100))
-        cluster.require_command("shard", "throttle", client.get_shard("{2}"), 0, "--duration", 4)
+        cluster.require_command("shard", "throttle", 1, 0, "--duration", 4)
         pool.submit(client.open_session().execute_request, Request(decider="{2}")
                     .increment_field("{2}", "coins", 1).increment_field("{0}", "coins", -1))
         time.sleep(0.5)
