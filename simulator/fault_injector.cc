@@ -54,6 +54,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
     const InstrumentationPoint& point = get_instrumentation_point(name);
     triggers_.push_back({name, &point, point.execution_count, random_.draw_item({1, 2, 3})});
   }
+  cluster_.start_vouching();
   cluster_.set_iteration_observer([this](SimulatedNode& node) { check_triggers(node); });
   schedule_next_fault();
 }
@@ -347,6 +348,27 @@ void FaultInjector::submit_map_change() {
     change.new_node = make_map_node(random_.draw_item(cluster_.get_config().nodes));
   }
   draw_node().submit_map_change(change);
+  if (random_.draw_boolean(0.5)) {
+    schedule_action(random_.draw_duration(5ms, 300ms), [this] { cancel_move(); });
+  }
+}
+
+// The shard may have reached any step of the move, or have completed it.
+void FaultInjector::cancel_move() {
+  const std::vector<ReplicaMove>& moves = cluster_.get_map().moves;
+  if (moves.empty()) {
+    return;
+  }
+  const ReplicaMove move = random_.draw_item(moves);
+  SimulatedNode& node = draw_node();
+  if (random_.draw_boolean(0.7)) {
+    node.submit_map_change({MapChangeKind::UndrainNode, move.source});
+  }
+  node.submit_map_change(
+      {random_.draw_item({MapChangeKind::DrainNode, MapChangeKind::ReportLost}), move.target});
+  if (random_.draw_boolean(0.3)) {
+    schedule_action(random_.draw_duration(5ms, 100ms), [this] { crash_many_nodes(); });
+  }
 }
 
 // Replaces one replica or changes the preferred leader. Each node learns of it at another time.

@@ -60,6 +60,7 @@ class FaultInjector {
   void damage_store_block();
   void crash_client();
   void submit_map_change();
+  void cancel_move();
   void change_placement();
 
   void crash_node(SimulatedNode& node, Failure failure);

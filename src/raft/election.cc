@@ -169,7 +169,8 @@ void Election::broadcast_request(VoteRequest request) {
     if (member.node == environment_.node_id || !member.is_voter) {
       continue;
     }
-    request.voter_boot_id = member.boot_id;
+    const BootId announced_id = state_.find_announced_boot_id(member.node, request.last_entry);
+    request.voter_boot_id = announced_id != BootId::None ? announced_id : member.boot_id;
     if (request.is_pre_vote) {
       environment_.peers.send_message(member.node, request);
     } else {
@@ -200,7 +201,7 @@ void Election::start_pre_vote() {
       environment_.peers.send_message(node, request);
     }
   }
-  grant_pre_vote(environment_.node_id, request.term);
+  grant_pre_vote(environment_.node_id, request);
 }
 
 bool Election::start_election() {
@@ -296,7 +297,7 @@ void Election::handle_pre_vote(NodeId sender, const VoteRequest& request, bool i
     ++attempt_count_;
     postpone_campaign();
   }
-  grant_pre_vote(sender, request.term);
+  grant_pre_vote(sender, request);
 }
 
 // A failed node's last batch may have reached one peer only, which would win all of its shards.
@@ -319,10 +320,11 @@ bool Election::send_missing_entries(NodeId candidate, const VoteRequest& request
   return true;
 }
 
-void Election::grant_pre_vote(NodeId candidate, Term term) {
-  const VoteReply reply{
-      state_.get_shard(), term, true, true, environment_.peers.get_peer(candidate).boot_id,
+void Election::grant_pre_vote(NodeId candidate, const VoteRequest& request) {
+  VoteReply reply{
+      state_.get_shard(), request.term, true, true, environment_.peers.get_peer(candidate).boot_id,
       state_.get_trust()};
+  reply.announced_boot_id = state_.find_announced_boot_id(candidate, request.last_entry);
   if (candidate == environment_.node_id) {
     handle_granted_vote(candidate, reply);
   } else {
@@ -340,6 +342,7 @@ std::optional<std::vector<Vote>> Election::handle_granted_vote(NodeId sender,
   if (!is_expected || reply.candidate_boot_id != environment_.peers.get_own_state().boot_id) {
     return std::nullopt;
   }
+  state_.check_boot_id(reply.announced_boot_id);
   if (!view.has_voter(sender)) {
     supporting_non_voters_[sender] = reply.trust;
     return std::nullopt;

@@ -90,7 +90,7 @@ class Election {
   void handle_pre_vote(NodeId sender, const VoteRequest& request, bool is_log_current);
   // F4. Returns true if the candidate will have this replica's whole log.
   bool send_missing_entries(NodeId candidate, const VoteRequest& request);
-  void grant_pre_vote(NodeId candidate, Term term);
+  void grant_pre_vote(NodeId candidate, const VoteRequest& request);
   void broadcast_request(VoteRequest request);
   void send_vote(NodeId candidate, Position view);
   [[nodiscard]] Duration draw_backoff(Duration base) const;

@@ -37,12 +37,14 @@ struct Append {
   bool needs_reply = true;
   std::uint64_t sequence = 0;  // B7: unless it is 0, a StreamReply may stand for the reply.
   EntryRun run;
-  bool is_awaited = true;  // If false, no request waits for the reply, so it may come later.
+  bool is_awaited = true;         // If false, no request waits for the reply, so it may come later.
+  std::string_view pending_view;  // V10: the entry at view_index, until it has committed.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.epoch, self.commit_index, self.replicated_index,
           self.view_index, self.needs_reply, self.sequence, self.run);
     visit.visit_added(self.is_awaited);
+    visit.visit_added_if(!self.pending_view.empty(), self.pending_view);
   }
 };
 
@@ -114,10 +116,13 @@ struct VoteReply {
   Epoch epoch = Epoch::None;
   // F1: the encoded ClientRequests in the voter's witness that are stamped with the request's view.
   std::vector<std::string_view> witness_records;
+  // V10: the candidate's, according to an announced view that the candidate's log lacks.
+  BootId announced_boot_id = BootId::None;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.is_pre_vote, self.is_granted, self.candidate_boot_id,
           self.trust, self.epoch, self.witness_records);
+    visit.visit_added(self.announced_boot_id);
   }
 };
 

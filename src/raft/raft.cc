@@ -24,6 +24,8 @@ void Raft::set_initial_trust(Trust trust) {
 void Raft::finish_recovery() {
   if (const Term term = state_.get_log().get_last_position().term; term > state_.get_term()) {
     election_.enter_term(term);
+  } else if (term < state_.get_term()) {
+    election_.stop_campaign();  // The election of its term may be about to succeed.
   }
 }
 
@@ -136,6 +138,9 @@ RaftEvents Raft::handle_message(NodeId sender, const Append& message, bool has_c
       return events;
     }
     reply.index = find_retry_index(reply.mismatch_index);
+  }
+  if (!message.pending_view.empty()) [[unlikely]] {
+    state_.record_announced_view(decode_view_entry(message.pending_view));
   }
   reply.trust = state_.get_trust();
   if (message.sequence != 0 && reply == make_plain_reply(message, reply.index)) {

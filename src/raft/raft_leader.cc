@@ -72,12 +72,15 @@ void RaftLeader::resign_leadership() {
 }
 
 Append RaftLeader::make_header() const {
+  const LogIndex view_index = state_.get_last_view().position.index;
   return {.shard = state_.get_shard(),
           .term = term_,
           .epoch = state_.get_hard_state().epoch,
           .commit_index = state_.get_commit_index(),
           .replicated_index = replicated_index_,
-          .view_index = state_.get_last_view().position.index};
+          .view_index = view_index,
+          .pending_view = state_.has_pending_view() ? state_.get_log().get_entry(view_index)
+                                                    : std::string_view()};
 }
 
 LogIndex RaftLeader::get_send_limit() const {

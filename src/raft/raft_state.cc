@@ -70,6 +70,19 @@ void RaftState::check_view(const View& view) {
   }
 }
 
+void RaftState::record_announced_view(View view) {
+  if (view.position > std::max(log_.get_last_position(), hard_state_.announced_view.position)) {
+    hard_state_.announced_view = std::move(view);
+    environment_.group_commit.append_record(hard_state_);
+  }
+}
+
+BootId RaftState::find_announced_boot_id(NodeId node, Position last_entry) const {
+  const View& view = hard_state_.announced_view;
+  const Member* const member = view.position > last_entry ? view.find_member(node) : nullptr;
+  return member != nullptr ? member->boot_id : BootId::None;
+}
+
 void RaftState::set_store_generation(std::uint32_t generation) {
   if (std::exchange(hard_state_.store_generation, generation) != generation) {
     environment_.group_commit.append_record(hard_state_);

@@ -32,6 +32,10 @@ class RaftState {
   // V10: call with the boot id that a view, which is not older than this replica's last, has for
   // it.
   void check_boot_id(BootId boot_id);
+  // V10: the leader counts this replica's answer toward that view's boot ids, also without its log.
+  void record_announced_view(View view);
+  // Returns the boot id of node in the announced view if that follows last_entry, or else None.
+  [[nodiscard]] BootId find_announced_boot_id(NodeId node, Position last_entry) const;
   void set_store_generation(std::uint32_t generation);
   void raise_epoch(Epoch epoch);
   // V7. Keeps the highest index of each of members, and none of other nodes. Returns true if that

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "raft/messages.h"
+#include "raft/view.h"
 
 namespace tandemkv {
 
@@ -25,6 +26,7 @@ struct HardState {
   std::uint32_t store_generation = 0;  // V11: the store has durably reached this generation.
   // V4: only the runtime marker has caused the exclusion, so an operator can vouch for the replica.
   bool is_exclusion_revocable = false;
+  View announced_view;  // V10: the latest that a leader has announced before the log had it.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.voted_node, self.voted_boot_id, self.epoch, self.is_excluded,
@@ -32,6 +34,7 @@ struct HardState {
     visit.visit_added(self.stored_indexes);
     visit.visit_added(self.store_generation);
     visit.visit_added(self.is_exclusion_revocable);
+    visit.visit_added(self.announced_view);
   }
 };
 

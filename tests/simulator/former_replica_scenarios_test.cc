@@ -175,6 +175,49 @@ TEST_F(FormerMachineScenario, ElectsNoLeaderWithDiskThatItsMarkerVerifies) {
   EXPECT_EQ(read_value("owner"), "new");
 }
 
+// The parameter is the index of the candidate among the followers.
+class LaggingVoterScenario : public ScenarioTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Candidates, LaggingVoterScenario, testing::Values(0, 1));
+
+TEST_P(LaggingVoterScenario, ElectsNoLeaderWithFormerMachineThatOnlyAnnouncedViewContradicts) {
+  options_.replica_count = 3;
+  start_cluster();
+  write_value("owner", "old");
+  SimulatedNode& leader = wait_for_leader();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  SimulatedNode& moved_node = *followers[0];
+  // It answers the leader, but logs nothing.
+  const FilterId filter = filter_messages<Append>(
+      FilterAction::Drop, [&](const Envelope& envelope, const auto& append) {
+        return envelope.destination == &followers[1]->get_host() && !append.run.entries.empty();
+      });
+  moved_node.stop_process(Failure::ProcessCrash);
+  const auto disk = moved_node.get_storage().copy_disk();
+  const auto marker = moved_node.get_storage().get_machine().marker;
+  moved_node.get_storage().lose_power();
+  moved_node.start_process();
+  run_for(1s);
+  write_value("owner", "new");
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.stop_process(Failure::ProcessCrash);
+  }
+  get_network().remove_filter(filter);
+  moved_node.get_storage().restore_disk(*disk);
+  moved_node.get_storage().get_machine().marker = marker;
+  const FilterId election_filter = restrict_elections(followers[GetParam()]);
+  for (SimulatedNode* node : followers) {
+    node->start_process();
+    ASSERT_EQ(node->get_raft_state(first_shard).get_trust(), Trust::Verified);
+  }
+  run_for(10s);
+  EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
+
+  get_network().remove_filter(election_filter);
+  leader.start_process();
+  EXPECT_EQ(read_value("owner"), "new");
+}
+
 TEST_F(FormerMachineScenario, RevokesVerificationWhenLogNamesAnotherBoot) {
   options_.replica_count = 3;
   start_cluster();
