@@ -9,4 +9,6 @@ its former machine, which had not rebooted. With node 3, it answered strong read
 view with the new boot id. That voter cannot revoke the verification of the former boot, so the two are a verified majority.
 A truthful `shard vouch` while node 3 is down has the same effect.
 
-Open.
+Such a voter now persists the view that the leader announces ([fix and cost](bug-former-machine-verifies-old-disk.md)). The test is
+`LaggingVoterScenario`. The case with a vouch stays a limit: the former machine and node 3 hold the same state as after a mere crash of their
+processes, and only node 2, which is down, knows better.

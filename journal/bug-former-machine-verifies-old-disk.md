@@ -24,12 +24,19 @@ of its node, there or in a view that it logs, becomes unverified. A vouch is exe
 The plan was that the candidate discounts such a vote. That needs a flag for vouched replicas in every reply, and `status` would
 have had to count the same way. A replica that lowers its own trust is seen alike by candidates, leaders, clients and `status`.
 
+The first fix relied on a majority having logged the later boot id. A model-labelled tester broke that: V2 lets a rebooted node
+commit once a follower that still receives a snapshot has merely answered. Appends now carry the pending view, and such a follower
+persists it.
+
 ## Cost
 
-One field in `VoteRequest`. A candidate of version 0.2.0 does not send it. A leader that was paused since before the rebuild has
+One field each in `VoteRequest`, `VoteReply`, `Append` and `HardState`. A candidate of version 0.2.0 does not send it. A leader that was paused since before the rebuild has
 not logged the later boot id, and still trusts the former machine. A machine should therefore reboot before it runs a node again
 that has run elsewhere.
 
+The same holds if an operator vouched for the new machine while a voter was down: that voter never heard of it. The reproduction
+shows this with `--vouch`.
+
 ## Test
 
-`FormerMachineScenario`.
+`FormerMachineScenario` and `LaggingVoterScenario`.

@@ -17,7 +17,7 @@ to the log.
 ## Fix
 
 V11. The hard state records the store's generation after each installation, before any reply, and after each recovery. A node
-whose store has an earlier one exits, and changes nothing.
+whose store has an earlier one exits. Its WAL stays valid for the current store.
 
 ## Failed attempts and wrong guesses
 
