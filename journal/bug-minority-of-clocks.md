@@ -15,6 +15,7 @@ smaller advance of its two clocks if they differ by more than 250 ms.
 |---|---|
 | A full majority to move the steady time, and a shard's majority for the bounds | Two wrong nodes that restart, or two that were suspended together, then supply the bounds |
 | Leave out nodes that the repair has declared lost | The wrong minority would win after `repair_delay` |
+| Fill the set of a large cluster with the next node ids | The first version. A model-labelled tester found that one zone was then the majority of its neighbors' clocks: its loss failed 10 to 15% of the keyed writes, and its wrong clocks deleted records. The set is now balanced over zones (`ClockPeersTest`) |
 | All clocks of a large cluster | Every node would need a link to every other |
 
 **Not fixable.** The only node of a cluster that boots with a clock 25 hours ahead has the same inputs as one that was off for 25 hours, whose records must expire.

@@ -14,6 +14,7 @@ A suspended witness did the same through a replay. Without any clock fault, a re
 | Ask the peers only if the client's clock is ahead ([first attempt](cluster-time.md#suspensions-and-stalls)) | It passed the testers' scripts, but not if the client or gateway runs on the suspended machine, or is of 0.2.0. It also left the impossible time to live |
 | Ask only near a deadline | A suspension has no bound |
 | Bounds from the first answers alone | One peer whose clock is slightly ahead would move them. So all samples give the bounds, and the new ones only confirm them |
+| Only that | A model-labelled tester stopped all keyed writes with one slow follower, whose old sample kept the bound 40 ms below the other's clock. Prompt peers now raise it by up to 500 ms |
 | Witnesses confirm their time too | It saves one round trip of three, for a round of heartbeats from every replica |
 
 **Cost.** In `tandemkv-latency-model`, with a round trip of 1 ms, syncs of 0.2 ms and 200 actions per second:

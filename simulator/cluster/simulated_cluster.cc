@@ -344,17 +344,10 @@ std::optional<checker::Timestamp> SimulatedCluster::get_max_expiry_error() const
   }
   // Deadlines are whole milliseconds. A node that cannot use its own clock errs by the delay of its
   // heartbeats, up to X2's limit, and by its drift since they arrived.
-  // X7 finds a suspension with the clocks of a client and of a peer.
-  const bool finds_suspensions =
-      config_.replica_count > 1 && absl::c_none_of(clients_, [](const SimulatedClient& client) {
-        return client.get_process().has_had_clock_fault();
-      });
   Duration max_error = 1ms;
   for (const SimulatedNode& node : nodes_) {
     if (const Process& process = node.get_process(); process.has_had_clock_fault()) {
-      max_error =
-          std::max(max_error, 1s + process.get_total_drift() +
-                                  (finds_suspensions ? 0s : process.get_total_suspension()));
+      max_error = std::max(max_error, 1s + process.get_total_drift());
     }
   }
   return max_error;

@@ -1,11 +1,8 @@
 #include "node/map_follower.h"
 
-#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
-#include <set>
-
-#include "common/name_normalization.h"
+#include "cluster/clock_peers.h"
 
 namespace tandemkv {
 
@@ -40,50 +37,9 @@ void MapFollower::follow_map(ClusterMap map) {
 }
 
 void MapFollower::update_clock_sources() {
-  std::vector<const MapNode*> nodes;
-  for (const MapNode& node : map_.nodes) {
-    const Evacuation* evacuation = map_.find_evacuation(node.id);
-    if (evacuation == nullptr || evacuation->reason != EvacuationReason::Drained) {
-      nodes.push_back(&node);
-    }
-  }
-  // On a single machine each node counts, so that a restarted node adopts the time of the others.
-  const bool has_several_hosts = absl::c_any_of(nodes, [&](const MapNode* node) {
-    return normalize_host(node->host) != normalize_host(nodes[0]->host);
-  });
-  std::map<NodeId, NodeId> clock_by_node{{node_id_, node_id_}};
-  std::map<std::string, NodeId> clock_by_host;
-  for (const MapNode& node : map_.nodes) {
-    clock_by_node[node.id] =
-        has_several_hosts && !node.host.empty()
-            ? clock_by_host.try_emplace(normalize_host(node.host), node.id).first->second
-            : node.id;
-  }
-  std::set<NodeId> shard_peers;
-  for (const std::vector<NodeId>& members : map_.placement) {
-    if (absl::c_linear_search(members, node_id_)) {
-      shard_peers.insert(members.begin(), members.end());
-    }
-  }
-  absl::c_rotate(nodes, absl::c_find_if(nodes, [&](auto* node) { return node->id > node_id_; }));
-  absl::c_stable_partition(nodes, [&](auto* node) { return shard_peers.contains(node->id); });
-  // The clocks of all shard peers count, and those of other nodes up to this total.
-  constexpr std::size_t min_clock_count = 15;
-  const NodeId own_clock = clock_by_node.at(node_id_);
-  std::set<NodeId> clocks{own_clock};
-  clock_peers_.clear();
-  for (const MapNode* node : nodes) {
-    const NodeId clock = clock_by_node.at(node->id);
-    const std::size_t count = clocks.contains(clock) ? clock_peers_.size() : clocks.size();
-    if (clock != own_clock && (shard_peers.contains(node->id) || count < min_clock_count)) {
-      clocks.insert(clock);
-      clock_peers_.push_back(node->id);
-    }
-  }
-  std::erase_if(clock_by_node, [&](const auto& item) {
-    return item.second == own_clock || !clocks.contains(item.second);
-  });
-  cluster_clock_.set_sources({std::move(clock_by_node), clocks.size()});
+  ClockPeers peers = choose_clock_peers(map_, node_id_);
+  clock_peers_ = std::move(peers.linked_nodes);
+  cluster_clock_.set_sources({std::move(peers.clock_by_node), peers.clock_count});
 }
 
 }  // namespace tandemkv

@@ -151,6 +151,21 @@ void ClusterClock::update_bounds() {
   const OffsetRange range = find_range(&ClockSample::steady_time, steady_offset_, quorum_size);
   steady_range_ = range;
   latest_offset_ = limit_offset(steady_offset_, range.min_upper, range.max_upper);
+  // X7: the peers that answer promptly must be able to confirm the upper bound, although a slow one
+  // may be right and they slightly ahead.
+  Durations prompt_offsets{steady_offset_};
+  for (const auto& [clock, sample] : samples_) {
+    if (clock_.get_time() - sample.min_read_time <= max_uncertainty_ / 4) {
+      prompt_offsets.push_back(sample.steady_time - sample.max_read_time.time_since_epoch());
+    }
+  }
+  if (prompt_offsets.size() >= quorum_size) {
+    if (const Duration offset = select_lowest(prompt_offsets, quorum_size);
+        offset > latest_offset_ + sample_tolerance &&
+        offset <= latest_offset_ + max_uncertainty_ / 2) {
+      latest_offset_ = offset;
+    }
+  }
   // The lower bound adds nothing for the age of a sample, which this node's clock alone measures.
   Durations times;
   for (const auto& [clock, sample] : samples_) {

@@ -117,6 +117,17 @@ TEST_F(ClusterClockTest, ConfirmsTimeOnlyByQuorumOfLaterSamples) {
   EXPECT_TRUE(clock_.is_time_confirmed(true_time_.count(), sequence));
 }
 
+TEST_F(ClusterClockTest, PromptPeersThatAreSlightlyAheadConfirmTimeWithoutSlowOnes) {
+  const std::int64_t sequence = clock_.allocate_sequence();
+  for (const NodeId peer : {NodeId{4}, NodeId{5}}) {
+    clock_.set_sample(peer, {true_time_ - 3s, true_time_ - 3s, get_time() - 3s, get_time()});
+  }
+  receive_heartbeats({40ms, 40ms});
+  const TimeBounds bounds = clock_.get_bounds();
+  EXPECT_TRUE(bounds.is_precise);
+  EXPECT_TRUE(clock_.is_time_confirmed(bounds.latest_ms, sequence));
+}
+
 // Node 2 was suspended too, and the samples of nodes 4 and 5 precede the suspension.
 TEST_F(ClusterClockTest, DoesNotConfirmTimeFromBeforeSuspension) {
   receive_heartbeats({0s, 0s, 0s, 0s});

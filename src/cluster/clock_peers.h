@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+
+namespace tandemkv {
+
+// X2: the clocks of which a node needs a majority. A clock is identified by one of its nodes.
+struct ClockPeers {
+  std::vector<NodeId> linked_nodes;        // The node keeps links to them, to compare clocks.
+  std::map<NodeId, NodeId> clock_by_node;  // For every node of those clocks but the node's own.
+  std::size_t clock_count = 0;             // Its own included.
+};
+
+ClockPeers choose_clock_peers(const ClusterMap& map, NodeId node_id);
+
+}  // namespace tandemkv
