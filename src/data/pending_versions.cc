@@ -22,6 +22,14 @@ PendingVersions::Version& PendingVersions::add_version(Record& record, std::stri
   Cell& cell = cache_.get_cell(record, name);
   const Version* newest = find_version(cell.newest_version);
   version.older = newest != nullptr && !newest->has_effect() ? newest->older : cell.newest_version;
+  version.skip = version.older;
+  if (const Version* older = find_version(version.older)) {
+    if (const Version* target = find_version(older->skip);
+        target != nullptr && target->skip_level == older->skip_level) {
+      version.skip = target->skip;
+      version.skip_level = older->skip_level + 1;
+    }
+  }
   cell.newest_version = record.newest_version;
   if (!record.cells.has_several_chunks()) {
     version.cell_index = static_cast<std::uint16_t>(&cell - record.cells.get_first_chunk().data());
@@ -115,6 +123,17 @@ void PendingVersions::release_versions(LogIndex commit_index) {
   }
 }
 
+const PendingVersions::Version* PendingVersions::find_older_version(const Version* version,
+                                                                    LogIndex max_index) const {
+  while (version != nullptr && version->index > max_index) {
+    ++search_step_count_;
+    const Version* const target = find_version(version->skip);
+    version =
+        target != nullptr && target->index > max_index ? target : find_version(version->older);
+  }
+  return version;
+}
+
 std::string_view PendingVersions::read_cell(const Cell& cell, const ReadPoint& point) const {
   const Version* version = find_version(cell.newest_version);
   const std::span<const LogIndex> completed = point.completed_indexes;
@@ -122,12 +141,17 @@ std::string_view PendingVersions::read_cell(const Cell& cell, const ReadPoint& p
   if (version == nullptr || (completed.empty() && point.snapshot_index < versions_.front().index)) {
     return cell.get_value();
   }
-  for (; version != nullptr; version = find_version(version->older)) {
-    if (version->has_effect() &&
-        (version->index <= point.snapshot_index ||
-         std::find(completed.begin(), completed.end(), version->index) != completed.end())) {
+  version = version->has_effect() ? version : find_version(version->older);
+  while (version != nullptr) {
+    // The highest index up to that of version which the read sees.
+    LogIndex max_index = point.snapshot_index;
+    for (const LogIndex index : completed) {
+      max_index = index <= version->index ? std::max(max_index, index) : max_index;
+    }
+    if (version->index <= max_index) {
       return version->get_value();
     }
+    version = find_older_version(version, max_index);
   }
   return cell.get_value();
 }

@@ -64,6 +64,8 @@ class PendingVersions {
 
   // Counts the versions that were added to records with is_watched.
   [[nodiscard]] std::uint64_t get_watched_version_count() const { return watched_version_count_; }
+  // Counts the steps that reads have taken along chains.
+  [[nodiscard]] std::uint64_t get_search_step_count() const { return search_step_count_; }
   [[nodiscard]] const CellCache& get_cache() const { return cache_; }
 
  private:
@@ -84,12 +86,18 @@ class PendingVersions {
     const void* cell_address = nullptr;
     const void* block_address = nullptr;
     Record* record = nullptr;  // A record with a version is not evicted.
+    // The version that is 2^skip_level - 1 steps of `older` away, as in a skew-binary list.
+    VersionNumber skip = 0;
+    std::uint8_t skip_level = 1;
   };
 
   [[nodiscard]] const Version* find_version(VersionNumber number) const {
     return number < cache_.first_live_version ? nullptr
                                               : &versions_[number - cache_.first_live_version];
   }
+  // Returns the newest of version and its older ones whose index is at most max_index, or null.
+  // It takes logarithmic time, since a hot cell can have 100,000 versions.
+  [[nodiscard]] const Version* find_older_version(const Version* version, LogIndex max_index) const;
   // Returns the version, which has no effect yet.
   Version& add_version(Record& record, std::string_view name, LogIndex index);
   void apply_version(const Version& version);
@@ -97,6 +105,7 @@ class PendingVersions {
   CellCache& cache_;
   std::deque<Version> versions_;  // Numbered from cache_.first_live_version.
   std::uint64_t watched_version_count_ = 0;
+  mutable std::uint64_t search_step_count_ = 0;
   const Term term_;
   mutable RecordVersions record_versions_;
 };

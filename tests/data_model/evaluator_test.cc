@@ -265,5 +265,29 @@ TEST_F(EvaluatorTest, ResizesTrimsAndDeletesFullListWithFewEffects) {
   EXPECT_EQ(count_stored_cells(), 0);
 }
 
+TEST_F(EvaluatorTest, ReadsAnyOfManyPendingVersionsInFewSteps) {
+  constexpr LogIndex entry_count = 20'000;
+  const auto read_counter = [&](ReadPoint point) {
+    const std::uint64_t step_count = versions_.get_search_step_count();
+    const Reply reply = run_request(Request().get_field("key", "count"), point);
+    EXPECT_LT(versions_.get_search_step_count() - step_count, 200);
+    return reply.results.at(0).get_integer();
+  };
+  // Every third entry marks the cell without an effect. Commits follow at half of the rate.
+  for (LogIndex index = 1; index <= entry_count; ++index) {
+    run_request(index % 3 == 0
+                    ? Request().require_absent("key", "count").set_field("key", "count", "0")
+                    : Request().set_field("key", "count", std::to_string(index)));
+    commit_entries(index / 2);
+  }
+  const auto get_value = [](LogIndex index) { return index % 3 == 0 ? index - 1 : index; };
+  for (LogIndex index = entry_count / 2; index <= entry_count - 10 && !HasFailure(); ++index) {
+    EXPECT_EQ(read_counter({index}), get_value(index));
+    const LogIndex later_index = (index + entry_count) / 6 * 3;
+    const std::array completed_indexes = {later_index - 1, later_index + 3, index - 1};
+    EXPECT_EQ(read_counter({index, completed_indexes}), later_index - 1);
+  }
+}
+
 }  // namespace
 }  // namespace tandemkv
