@@ -18,13 +18,17 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
       : context{config.name,
                 config.shard_count,
                 config.replica_count,
-                config.settings.client_expiry,
+                config.settings.get_min_client_retention(),
                 std::move(options),
                 clock,
                 std::mt19937_64(random_seed)},
         links(context, transport, *this),
         router(context, links, *this, placement),
-        ids(context, router),
+        ids(context, router,
+            [this](ShardId shard, const ClientId& client) {
+              caller.start_call({.kind = RequestKind::CloseClient, .shard = shard, .id = {client}},
+                                Instant::max(), nullptr);
+            }),
         caller(context, links, router, ids),
         scheduler(context, router, caller, ids) {
     context.strong_only_fields.patterns = config.strong_only_fields;

@@ -9,17 +9,29 @@ RequestId RequestIds::allocate_id(ShardId shard) {
   Identity& identity = identities_[to_integer(shard)];
   const Instant now = context_.get_time();
   const bool is_idle =
-      identity.is_resolved.empty() && now - identity.allocation_time > context_.client_expiry / 4;
+      identity.is_resolved.empty() && now - identity.activity_time > context_.client_expiry / 4;
   if (identity.watermark == 0 || is_idle) {
+    if (identity.watermark != 0 && router_.get_route(shard).has_ready_leader()) {
+      close_client_(shard, identity.client);
+    }
     const auto time_us =
         static_cast<std::uint64_t>(router_.get_cluster_time().value_or(Duration(0)).count());
     const ClientId& floor = router_.get_route(shard).client_floor;
     identity.client = {std::max(time_us, floor.creation_time_us + 1), context_.random()};
     identity.watermark = 1;
+    identity.activity_time = now;
   }
   identity.allocation_time = now;
   identity.is_resolved.push_back(false);
   return {identity.client, identity.watermark + identity.is_resolved.size() - 1};
+}
+
+void RequestIds::record_execution(ShardId shard, const RequestId& id) {
+  if (Identity& identity = identities_[to_integer(shard)];
+      id.client == identity.client &&
+      id.sequence + 1 == identity.watermark + identity.is_resolved.size()) {
+    identity.activity_time = identity.allocation_time;
+  }
 }
 
 bool RequestIds::release_id(ShardId shard, const RequestId& id, bool has_large_result) {
@@ -37,7 +49,7 @@ bool RequestIds::release_id(ShardId shard, const RequestId& id, bool has_large_r
     return false;
   }
   sequence = 0;
-  identity.allocation_time = context_.get_time();  // The next id must be of the same client.
+  identity.activity_time = context_.get_time();  // The next id must be of the same client.
   return true;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -13,11 +14,19 @@ namespace tandemkv {
 // Numbers requests per shard, and maintains the acknowledgement watermarks (R3, R7).
 class RequestIds {
  public:
-  RequestIds(ClientContext& context, const ShardRouter& router)
-      : context_(context), router_(router), identities_(context.shard_count + 1) {}
+  using CloseHandler = std::function<void(ShardId, const ClientId&)>;
+
+  // close_client tells a shard of an idle client id that a new one has replaced.
+  RequestIds(ClientContext& context, const ShardRouter& router, CloseHandler close_client)
+      : context_(context),
+        router_(router),
+        close_client_(std::move(close_client)),
+        identities_(context.shard_count + 1) {}
 
   // The id holds the watermark back until release_id.
   RequestId allocate_id(ShardId shard);
+  // Call before release_id if the shard has an entry for id. Only an entry delays the expiry (R7).
+  void record_execution(ShardId shard, const RequestId& id);
   // Returns true once the watermark has passed every id so far that has a large result (R9).
   bool release_id(ShardId shard, const RequestId& id, bool has_large_result);
   // Returns 0 unless client is the current client id on shard.
@@ -35,10 +44,12 @@ class RequestIds {
     CompactDeque<bool> is_resolved;
     std::uint64_t large_result_sequence = 0;  // The highest not yet reported by release_id, or 0.
     Instant allocation_time;                  // Of the last sequence.
+    Instant activity_time;  // The shard has a later entry of client, or client is that new.
   };
 
   ClientContext& context_;
   const ShardRouter& router_;
+  const CloseHandler close_client_;
   std::vector<Identity> identities_;
 };
 

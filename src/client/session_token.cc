@@ -7,14 +7,12 @@
 #include "common/check.h"
 #include "common/cluster_id.h"
 #include "common/keys.h"
+#include "wire/messages.h"
 
 namespace tandemkv {
 namespace {
 
 constexpr std::string_view token_prefix = "tkv2-";
-// Far above any real epoch, and far below those that nodes refuse. An imported epoch applies to
-// every session of the client, so a token that exceeded theirs would disable all of them.
-constexpr Epoch max_token_epoch{std::uint64_t{1} << 40};
 
 }  // namespace
 
@@ -24,12 +22,19 @@ std::string encode_session_token(const SessionToken& token) {
   return fmt::format("{}-{:016x}", body, hash_bytes(body));
 }
 
-Result<SessionToken> decode_session_token(std::string_view text) {
+Result<SessionToken> decode_session_token(std::string_view text, Duration wall_time) {
   const std::vector<std::string> parts = absl::StrSplit(std::string(text), absl::MaxSplits('-', 3));
   if (parts.size() == 4) {
     const SessionToken token{parse_cluster_id(parts[1]).value_or(ClusterId::None),
                              static_cast<Epoch>(parse_integer(parts[2]).value_or(0))};
-    if (token.epoch <= max_token_epoch && text == encode_session_token(token)) {
+    if (text == encode_session_token(token)) {
+      // An imported epoch applies to every session of the client, and then to the whole cluster.
+      const Epoch max_epoch = get_max_untrusted_epoch(wall_time / std::chrono::milliseconds(1));
+      if (token.epoch > max_epoch) {
+        return make_error(ErrorCode::InvalidArgument,
+                          "epoch={} of the session token exceeds the present limit of {}",
+                          token.epoch, max_epoch);
+      }
       return token;
     }
   }

@@ -19,7 +19,7 @@ struct SessionToken {
 // The text is "tkv2-CLUSTER_ID-EPOCH-CHECKSUM". The checksum detects damage. It does not
 // authenticate.
 std::string encode_session_token(const SessionToken& token);
-Result<SessionToken> decode_session_token(std::string_view text);
+Result<SessionToken> decode_session_token(std::string_view text, Duration wall_time);
 
 // Fails if both ids are known and differ.
 Status check_token_cluster(ClusterId token_cluster_id, ClusterId cluster_id);

@@ -137,9 +137,6 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
   request.term = route.term;
   request.epoch = context_.epoch;
   request.timeout_ms = get_server_timeout_ms(context_.get_time(), call.deadline);
-  if (call.options.max_wait_ms != 0) {
-    request.timeout_ms = std::min(request.timeout_ms, call.options.max_wait_ms);
-  }
   if (is_numbered(request.kind)) {
     if (request.id.sequence == 0) {
       request.id = ids_.allocate_id(request.shard);
@@ -419,17 +416,23 @@ void ShardCaller::handle_refusal(Call& call, const ClientReply& reply) {
   end_attempt(call, true);
   const std::optional<RefusalReason> reason =
       reply.kind == ReplyKind::Overloaded ? std::optional(reply.refusal_reason) : std::nullopt;
+  const bool is_lock_timeout = call.request.waits_for_lock && reply.kind == ReplyKind::TimedOut;
+  const auto make_conflict = [] {
+    return Status{ErrorCode::Conflict, "another transaction holds a lock"};
+  };
   if (is_control(call.request.kind) ||
-      (reply.kind == ReplyKind::TimedOut && call.request.timeout_ms > max_leader_wait_ms)) {
+      (reply.kind == ReplyKind::TimedOut && call.request.timeout_ms > max_leader_wait_ms &&
+       call.request.max_lock_wait_ms == 0)) {
     retry_later(call);
   } else if (is_decisive(call.request) && call.has_uncertain_attempt) {
     COVER_BRANCH("client_cancels_refused_write");
     call.refusal_error = reply.kind == ReplyKind::Invalid
                              ? Status{reply.outcome, std::string(reply.result)}
-                             : make_refusal_error(reason, call.request.shard);
+                         : is_lock_timeout ? make_conflict()
+                                           : make_refusal_error(reason, call.request.shard);
     start_cancellation(call);
-  } else if (call.request.waits_for_lock && reply.kind == ReplyKind::TimedOut) {
-    finish_call(call, {{ErrorCode::Conflict, "another transaction holds a lock"}});
+  } else if (is_lock_timeout) {
+    finish_call(call, {make_conflict()});
   } else if (reply.kind == ReplyKind::Damaged) {
     finish_call(
         call,
@@ -501,6 +504,9 @@ void ShardCaller::release_id(ShardId shard, const RequestId& id, std::size_t res
 void ShardCaller::finish_call(Call& call, const CallResult& result) {
   const ClientRequest& request = call.request;
   if ((is_numbered(request.kind) || call.is_cancelling) && request.id.sequence != 0) {
+    if (result.status.is_ok()) {
+      ids_.record_execution(request.shard, request.id);
+    }
     release_id(request.shard, request.id, result.reply.result.size());
   }
   router_.remove_call(request.shard);

@@ -25,7 +25,6 @@ struct CallResult {
 };
 
 struct CallOptions {
-  std::uint32_t max_wait_ms = 0;  // Unless it is 0, limits the wait of each attempt at the leader.
   bool uses_witnesses = true;
 };
 

@@ -101,7 +101,7 @@ void TransactionCoordinator::send_part(const TransactionPointer& transaction,
                         .is_read_only = !plan.has_mutation,
                         .settings_version_bound = plan.settings_version_bound,
                         .collects_outcomes = transaction->prepares_key() && index == 0};
-  CallOptions options{.uses_witnesses = order.uses_witnesses};
+  const CallOptions options{.uses_witnesses = order.uses_witnesses};
   if (part.shard == transaction->dependency_shard) {
     request.dependency = transaction->dependency;
   }
@@ -111,7 +111,7 @@ void TransactionCoordinator::send_part(const TransactionPointer& transaction,
       request.participants.push_back(plan.parts[participant].shard);
     }
     request.waits_for_lock = order.is_decider_queued;
-    options.max_wait_ms = order.max_decider_wait_ms;
+    request.max_lock_wait_ms = order.max_decider_wait_ms;
   } else {
     request.kind = RequestKind::Prepare;
     request.transactions = transaction->listed_parts;

@@ -87,6 +87,10 @@ struct Settings {
   }
   [[nodiscard]] Duration get_retransmit_interval() const { return 2 * heartbeat_interval; }
   [[nodiscard]] Duration get_idle_interval() const { return 2 * failure_timeout; }
+  // R7: a shard keeps a client for this long after its last entry, also when it needs the memory.
+  [[nodiscard]] Duration get_min_client_retention() const {
+    return std::min<Duration>(client_expiry, std::chrono::seconds(10));
+  }
   // After this silence in one shard, a peer counts as failed there although its link is alive.
   [[nodiscard]] Duration get_shard_timeout() const { return 3 * get_idle_interval(); }
   // W6: a snapshot or scrub ends after this time without progress. One step may await a checkpoint.

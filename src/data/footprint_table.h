@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/algorithm/container.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
@@ -13,7 +14,8 @@
 
 namespace tandemkv {
 
-// Items with footprints, indexed by key: the locks of a shard, and the records of a witness.
+// Items with footprints, indexed by key and field: the locks of a shard, the requests that wait for
+// them, and the records of a witness.
 // Item has `std::string_view get_operations() const`, which returns a valid encoded list.
 // A change invalidates all pointers to items and ids.
 template <typename Id, typename Item>
@@ -22,7 +24,7 @@ class FootprintTable {
   struct IndexedItem : Item {
     explicit IndexedItem(Item&& item) : Item(std::move(item)) {}
 
-    absl::InlinedVector<HashIndex::Hash, 4> hashes;  // Of the id, and then of each distinct key.
+    absl::InlinedVector<std::uint64_t, 3> sort_keys;  // See make_sort_key. They are distinct.
     mutable std::uint64_t last_visit = 0;  // The last call of visit_conflicts that tested it.
   };
   using Items = std::vector<std::pair<Id, IndexedItem>>;
@@ -58,16 +60,14 @@ class FootprintTable {
   void insert_item(const Id& id, Item item, Operations operations = {}) {
     erase_item(id);
     IndexedItem& indexed = items_.emplace_back(id, std::move(item)).second;
-    auto& hashes = indexed.hashes;
-    hashes.push_back(hash_id(id));
-    visit_key_hashes(operations.empty() ? decode_footprint(indexed) : operations,
-                     [&](Hash hash) { hashes.push_back(hash); });
-    if (hashes.size() > 2) {
-      std::sort(hashes.begin() + 1, hashes.end());
-      hashes.erase(std::unique(hashes.begin() + 1, hashes.end()), hashes.end());
-    }
-    for (const Hash hash : hashes) {
-      index_.insert_pair(hash, static_cast<std::uint32_t>(items_.size() - 1));
+    const auto index = static_cast<std::uint32_t>(items_.size() - 1);
+    index_.insert_pair(hash_id(id), index);
+    for (const Operation& operation : operations.empty() ? decode_footprint(indexed) : operations) {
+      const std::uint64_t sort_key =
+          make_sort_key(hash_key(operation.key), get_access(operation), hash_field(operation));
+      if (footprints_.emplace(sort_key, index).second) {
+        indexed.sort_keys.push_back(sort_key);
+      }
     }
   }
 
@@ -76,14 +76,17 @@ class FootprintTable {
     if (index == items_.size()) {
       return;
     }
-    for (const Hash hash : items_[index].second.hashes) {
-      index_.erase_pair(hash, index);
+    index_.erase_pair(hash_id(id), index);
+    for (const std::uint64_t sort_key : items_[index].second.sort_keys) {
+      footprints_.erase({sort_key, index});
     }
     if (const auto last_index = static_cast<std::uint32_t>(items_.size() - 1);
         index != last_index) {
       items_[index] = std::move(items_.back());
-      for (const Hash hash : items_[index].second.hashes) {
-        index_.replace_value(hash, last_index, index);
+      index_.replace_value(hash_id(items_[index].first), last_index, index);
+      for (const std::uint64_t sort_key : items_[index].second.sort_keys) {
+        footprints_.erase({sort_key, last_index});
+        footprints_.emplace(sort_key, index);
       }
     }
     items_.pop_back();
@@ -95,20 +98,45 @@ class FootprintTable {
   // Calls visit_item(id, item), once each, for the items that conflict with operations,
   // until it returns false.
   void visit_conflicts(Operations operations, const auto& visit_item) const {
-    bool is_visiting = !items_.empty();
-    if (!is_visiting) {
+    if (items_.empty()) {
       return;
     }
     ++visit_count_;
-    visit_key_hashes(operations, [&](Hash hash) {
-      index_.visit_values(hash, [&](std::uint32_t index) {
-        const auto& [id, item] = items_[index];
-        is_visiting = is_visiting &&
-                      (std::exchange(item.last_visit, visit_count_) == visit_count_ ||
-                       !has_conflict(operations, decode_footprint(item)) || visit_item(id, item));
-        return is_visiting;
-      });
-    });
+    const auto visit_candidate = [&](const Id& id, const Item& item) {
+      return !has_conflict(operations, decode_footprint(item)) || visit_item(id, item);
+    };
+    const Operation* previous = nullptr;
+    Hash key_hash = 0;
+    bool has_key = false;
+    unsigned finished_accesses = 0;  // A bit for each Access whose items of the key were visited.
+    for (const Operation& operation : operations) {
+      if (previous == nullptr || operation.key != previous->key) {
+        key_hash = hash_key(operation.key);
+        const auto first = footprints_.lower_bound({make_sort_key(key_hash, RecordWrite, 0), 0});
+        has_key = first != footprints_.end() && first->first >> 32 == key_hash;
+        finished_accesses = 0;
+      }
+      previous = &operation;
+      if (!has_key) [[likely]] {
+        continue;
+      }
+      const Access own_access = get_access(operation);
+      for (const Access access : {RecordWrite, FieldWrite, RangeRead, FieldRead}) {
+        if ((!operation.is_mutation() && access > FieldWrite) ||
+            (finished_accesses >> access & 1) != 0) {
+          continue;
+        }
+        const bool is_one_field = names_field(own_access) && names_field(access);
+        const Hash first_hash = is_one_field ? hash_field(operation) : 0;
+        finished_accesses |= is_one_field ? 0 : 1U << access;
+        if (!visit_range(
+                make_sort_key(key_hash, access, first_hash),
+                make_sort_key(key_hash, access, is_one_field ? first_hash : max_field_hash),
+                visit_candidate)) {
+          return;
+        }
+      }
+    }
   }
 
   // Returns the id of an item that conflicts with operations, or null.
@@ -124,15 +152,38 @@ class FootprintTable {
   // Returns the number of items whose footprint has a cell of the record, or of one with its hash.
   [[nodiscard]] std::size_t count_items(std::string_view key) const {
     std::size_t count = 0;
-    index_.visit_values(hash_key(key), [&](std::uint32_t /*index*/) { return ++count > 0; });
+    ++visit_count_;
+    visit_range(make_sort_key(hash_key(key), RecordWrite, 0),
+                make_sort_key(hash_key(key), FieldRead, max_field_hash),
+                [&](const Id&, const Item&) { return ++count > 0; });
     return count;
   }
 
  private:
   using Hash = HashIndex::Hash;
-  static constexpr Hash id_flag = Hash{1} << 31;
+  // A read of the deadline counts as a FieldRead, and that of a prefix or a record as a RangeRead.
+  enum Access : std::uint8_t { RecordWrite, FieldWrite, RangeRead, FieldRead };
+  static constexpr Hash max_field_hash = (Hash{1} << 30) - 1;
 
-  static Hash hash_key(std::string_view key) { return hash_bytes(key) & ~id_flag; }
+  static Access get_access(const Operation& operation) {
+    using enum OperationTraits::Footprint;
+    const OperationTraits::Footprint footprint = get_traits(operation.kind).footprint;
+    if (operation.is_mutation()) {
+      return footprint == Field ? FieldWrite : RecordWrite;
+    }
+    return footprint == Field || footprint == Deadline ? FieldRead : RangeRead;
+  }
+  static bool names_field(Access access) { return access == FieldWrite || access == FieldRead; }
+  // So an operation finds its possible conflicts in four ranges, however many items share its key.
+  static std::uint64_t make_sort_key(Hash key_hash, Access access, Hash field_hash) {
+    return std::uint64_t{key_hash} << 32 | std::uint64_t{access} << 30 | field_hash;
+  }
+
+  static Hash hash_key(std::string_view key) { return static_cast<Hash>(hash_bytes(key)); }
+  static Hash hash_field(const Operation& operation) {
+    return hash_bytes(operation.field) & max_field_hash;
+  }
+  static Hash hash_id(std::uint64_t id) { return hash_id(RequestId{.sequence = id}); }
   static Hash hash_id(const TransactionId& id) {
     return hash_id(id.request) ^ to_integer(id.decider);
   }
@@ -140,7 +191,7 @@ class FootprintTable {
     constexpr std::uint64_t multiplier = 0x9E3779B97F4A7C15;
     const std::uint64_t client_hash =
         (id.client.creation_time_us ^ id.client.random_bits) * multiplier;
-    return static_cast<Hash>((client_hash + id.sequence) * multiplier >> 32) | id_flag;
+    return static_cast<Hash>((client_hash + id.sequence) * multiplier >> 32);
   }
 
   // Returns the number of items if none has id.
@@ -160,18 +211,22 @@ class FootprintTable {
     return operations;
   }
 
-  static void visit_key_hashes(Operations operations, const auto& visit_hash) {
-    std::string_view previous_key;
-    for (const Operation& operation : operations) {
-      if (operation.key != previous_key) {
-        previous_key = operation.key;
-        visit_hash(hash_key(operation.key));
+  // Skips the items that were visited since visit_count_ last changed. Returns false once
+  // visit_item has.
+  bool visit_range(std::uint64_t first_key, std::uint64_t last_key, const auto& visit_item) const {
+    for (auto entry = footprints_.lower_bound({first_key, 0});
+         entry != footprints_.end() && entry->first <= last_key; ++entry) {
+      const auto& [id, item] = items_[entry->second];
+      if (std::exchange(item.last_visit, visit_count_) != visit_count_ && !visit_item(id, item)) {
+        return false;
       }
     }
+    return true;
   }
 
   Items items_;
-  HashIndex index_;
+  HashIndex index_;                                                      // By id.
+  absl::btree_set<std::pair<std::uint64_t, std::uint32_t>> footprints_;  // Sort keys and indexes.
   mutable std::uint64_t visit_count_ = 0;
 };
 

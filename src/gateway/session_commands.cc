@@ -36,7 +36,9 @@ std::string get_session_id(const Command& command) {
 // The flush waits until the gateway knows its cluster, which it may not have reached yet.
 void translate_import(Command& command, std::string_view text) {
   ClientCore& client = command.environment.client;
-  const Result<SessionToken> token = decode_session_token(text);
+  const Result<SessionToken> token = decode_session_token(
+      text,
+      std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()));
   if (const Status status = token.is_ok() ? client.check_token(*token) : token.get_status();
       !status.is_ok()) {
     command.set_error("ERR " + status.message);

@@ -46,8 +46,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   // Keeps the link to node open for a while.
   const PeerState& get_peer(NodeId node) override;
   void announce_epoch(Epoch epoch) override { highest_epoch_ = std::max(highest_epoch_, epoch); }
-  // In any shard that this node has heard of.
-  [[nodiscard]] Epoch get_highest_epoch() const { return highest_epoch_; }
+  [[nodiscard]] Epoch get_highest_epoch() const override { return highest_epoch_; }
   // Counts the times that a link came up or went down.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
   void announce_shutdown() {

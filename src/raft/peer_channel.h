@@ -44,6 +44,8 @@ class PeerChannel {
   virtual const PeerState& get_peer(NodeId node) = 0;
   // E2: heartbeats spread the highest epoch of any shard.
   virtual void announce_epoch(Epoch epoch) = 0;
+  // In any shard that this node has heard of.
+  [[nodiscard]] virtual Epoch get_highest_epoch() const = 0;
 
   [[nodiscard]] const PeerState& get_own_state() const { return own_state_; }
   void set_disk_state(DiskState disk) { own_state_.disk = disk; }

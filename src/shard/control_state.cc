@@ -13,6 +13,10 @@ std::size_t get_memory_bytes(const Lock& lock) {
          lock.other_parts.size() * sizeof(TransactionId);
 }
 
+std::size_t get_heap_bytes(const KeptResult& kept) {
+  return kept.shared_outcome.size() + kept.participants.size() * sizeof(ShardId);
+}
+
 // These two hold the fields of feature level 2. A state that never had any has the encoding of
 // release 0.2.0, so that the replicas of both releases exchange snapshots and agree on hashes.
 struct KeptResultExtension {
@@ -92,7 +96,7 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
 
 void ControlState::keep_result(const Entry& entry, LogIndex index, KeptResult kept) {
   kept.completion = {entry.id.sequence, index, false, entry.outcome, std::string(entry.result)};
-  shared_outcome_bytes_ += kept.shared_outcome.size();
+  kept_heap_bytes_ += get_heap_bytes(kept);
   has_extensions_ |= !kept.shared_outcome.empty();
   kept_results_[entry.id] = std::move(kept);
 }
@@ -136,7 +140,7 @@ void ControlState::erase_lock(const TransactionId& transaction) {
 
 void ControlState::discard_kept_result(const RequestId& id, FreedResults freed_results) {
   const auto kept = kept_results_.extract(id);
-  shared_outcome_bytes_ -= kept.empty() ? 0 : kept.mapped().shared_outcome.size();
+  kept_heap_bytes_ -= kept.empty() ? 0 : get_heap_bytes(kept.mapped());
   if (!kept.empty() && kept.mapped().completion.has_result_record() && freed_results != nullptr &&
       !find_request(id).completion) {
     freed_results->push_back(kept.mapped().completion.index);
@@ -211,7 +215,7 @@ void ControlState::decode_extensions(Decoder& decoder) {
     KeptResult& kept = kept_results_[extension.id];
     kept.transaction = extension.transaction;
     kept.shared_outcome = extension.shared_outcome;
-    shared_outcome_bytes_ += kept.shared_outcome.size();
+    kept_heap_bytes_ += kept.shared_outcome.size();
   }
   for (LockExtension& extension : locks) {
     const Lock* const stored_lock = locks_.find_item(extension.transaction);
@@ -237,7 +241,9 @@ ControlState ControlState::decode_state(std::string_view bytes) {
   for (; kept_count > 0 && decoder.is_ok(); --kept_count) {
     RequestId id;
     decoder(id);
-    decoder(state.kept_results_[id]);
+    KeptResult& kept = state.kept_results_[id];
+    decoder(kept);
+    state.kept_heap_bytes_ += get_heap_bytes(kept);
   }
   for (; lock_count > 0 && decoder.is_ok(); --lock_count) {
     TransactionId transaction;

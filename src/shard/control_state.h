@@ -77,7 +77,7 @@ class ControlState {
   // Estimates of the memory, with the free slots of the tables.
   [[nodiscard]] std::size_t get_client_bytes() const {
     return clients_.get_memory_bytes() + kept_results_.size() * 2 * sizeof(KeptResult) +
-           shared_outcome_bytes_;
+           kept_heap_bytes_;
   }
   [[nodiscard]] std::size_t get_lock_bytes() const { return lock_bytes_; }
   [[nodiscard]] ClientId get_client_floor() const { return clients_.get_floor(); }
@@ -112,7 +112,7 @@ class ControlState {
 
   ClientTable clients_;
   std::size_t lock_bytes_ = 0;
-  std::size_t shared_outcome_bytes_ = 0;
+  std::size_t kept_heap_bytes_ = 0;
   absl::node_hash_map<RequestId, KeptResult> kept_results_;
   LockTable locks_;
   View view_;

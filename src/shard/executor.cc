@@ -58,20 +58,25 @@ void Executor::add_closed_client(const ClientId& client) {
     closed_clients_.erase(closed_clients_.begin(),
                           closed_clients_.end() - static_cast<std::ptrdiff_t>(count));
   }
-  closed_clients_.push_back(client);
+  closed_clients_.emplace_back(environment_.clock.get_time(), client);
 }
 
+// The floor rises to their ids, and must stay below the new ids that are on their way.
 void Executor::expire_closed_clients() {
   constexpr std::size_t max_clients_per_entry = 1024;
-  if (closed_clients_.empty()) {
-    return;
+  const std::size_t max_count = std::min(closed_clients_.size() / 16 + 1, max_clients_per_entry);
+  const Instant max_close_time =
+      environment_.clock.get_time() - environment_.settings.get_min_client_retention();
+  ClientExpiryDetail detail;
+  while (detail.closed_clients.size() < max_count && !closed_clients_.empty() &&
+         closed_clients_.front().first <= max_close_time) {
+    detail.closed_clients.push_back(closed_clients_.front().second);
+    closed_clients_.pop_front();
   }
-  COVER_BRANCH("R7_closed_clients_expired");
-  const auto first = closed_clients_.end() - static_cast<std::ptrdiff_t>(std::min(
-                                                 closed_clients_.size(), max_clients_per_entry));
-  append_entry({.kind = EntryKind::ExpireClients,
-                .detail = encode_detail(ClientExpiryDetail{0, {first, closed_clients_.end()}})});
-  closed_clients_.erase(first, closed_clients_.end());
+  if (!detail.closed_clients.empty()) {
+    COVER_BRANCH("R7_closed_clients_expired");
+    append_entry({.kind = EntryKind::ExpireClients, .detail = encode_detail(detail)});
+  }
 }
 
 void Executor::release_entries() {

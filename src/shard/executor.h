@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -40,6 +41,11 @@ class Executor {
   [[nodiscard]] std::size_t get_pending_bytes() const { return pending_entries_.get_byte_count(); }
   [[nodiscard]] CellCache& get_cache() const { return cache_; }
   LockIntents& get_lock_intents() { return lock_intents_; }
+  // T4 has failed to resolve the locks up to index within a lock_timeout.
+  void set_overdue_lock_index(LogIndex index) { overdue_lock_index_ = index; }
+  [[nodiscard]] bool is_lock_overdue(const TransactionId& transaction) const {
+    return latest_.get_locks().find_item(transaction)->index <= overdue_lock_index_;
+  }
 
   // Fills records. Returns how many lack their deadline cell.
   std::size_t find_records(Operations operations, std::vector<Record*>& records);
@@ -72,7 +78,7 @@ class Executor {
   void append_entry(const Entry& entry);
   // R7: the client has closed. Only this leader knows that, so a failover leaves it to expire.
   void add_closed_client(const ClientId& client);
-  // Appends an entry that expires some of those clients, if there are any.
+  // Appends an entry that expires the oldest of them, if they have had their retention.
   void expire_closed_clients();
   // Call after the committed entries have been applied, and before the log is trimmed.
   void release_entries();
@@ -116,8 +122,9 @@ class Executor {
     return latest_.has_extensions() || raft_.get_common_feature_level() >= collection_feature_level;
   };
   Reservation pending_entries_;
-  Reservation client_table_;  // Of latest_.
-  std::vector<ClientId> closed_clients_;
+  Reservation client_table_;                                 // Of latest_.
+  std::deque<std::pair<Instant, ClientId>> closed_clients_;  // Sorted by the time of closing.
+  LogIndex overdue_lock_index_ = 0;
   LockIntents lock_intents_;
   std::map<std::string, ExpiryProgress> unfinished_expiries_;  // By key.
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

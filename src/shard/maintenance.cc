@@ -10,7 +10,8 @@
 namespace tandemkv {
 namespace {
 
-constexpr std::size_t max_confirmations_per_round = 4096;
+// Of all requests of a round. Each kept result needs one for each of its participants.
+constexpr std::size_t max_confirmation_id_count = 16 * max_transaction_id_count;
 // Beyond this many clients, idle ones expire sooner.
 constexpr std::size_t max_client_count = 200000;
 
@@ -61,7 +62,7 @@ struct LockResolution {
 
 }  // namespace
 
-LogIndex Maintenance::AgeTimer::take_old_index(Instant now, Duration period, LogIndex last_index) {
+LogIndex AgeTimer::take_old_index(Instant now, Duration period, LogIndex last_index) {
   if (index_ != 0 && now - start_time_ < period) {
     return 0;
   }
@@ -74,7 +75,9 @@ void Maintenance::run_timers() {
   const Settings& settings = environment_.settings;
   const LogIndex commit_index = raft_.get_commit_index();
   if (const LogIndex index = lock_timer_.take_old_index(now, settings.lock_timeout, commit_index)) {
-    resolve_locks(index);
+    executor_.set_overdue_lock_index(std::exchange(old_lock_index_, index));
+    environment_.counters.lock_timeouts += lock_resolver_.resolve_locks(
+        environment_, raft_.get_shard(), executor_.get_latest().get_locks(), index);
   }
   if (const LogIndex index =
           kept_result_timer_.take_old_index(now, 4 * settings.lock_timeout, commit_index)) {
@@ -100,7 +103,8 @@ void Maintenance::expire_clients() {
   }
   Duration expiry = environment_.settings.client_expiry;
   if (used_bytes >= limit / 4 * 3 || has_many_clients) {
-    expiry /= used_bytes >= limit / 8 * 7 ? 256 : 32;
+    expiry = std::max(expiry / (used_bytes >= limit / 8 * 7 ? 256 : 32),
+                      environment_.settings.get_min_client_retention());
   }
   if (const LogIndex index = client_timer_.take_old_index(environment_.clock.get_time(), expiry,
                                                           raft_.get_commit_index());
@@ -111,19 +115,21 @@ void Maintenance::expire_clients() {
   }
 }
 
-void Maintenance::resolve_locks(LogIndex old_index) {
-  for (const auto& [transaction, lock] : executor_.get_latest().get_locks().get_items()) {
+std::size_t LockResolver::resolve_locks(const ShardEnvironment& environment, ShardId shard,
+                                        const LockTable& locks, LogIndex old_index) {
+  std::size_t lock_count = 0;
+  for (const auto& [transaction, lock] : locks.get_items()) {
     if (lock.index > old_index || !resolving_transactions_->insert(transaction).second) {
       continue;
     }
     COVER_BRANCH("T4_lock_timeout");
-    ++environment_.counters.lock_timeouts;
+    ++lock_count;
     const std::vector<TransactionId> parts = lock.get_deciding_parts(transaction);
-    const auto resolution = std::make_shared<LockResolution>(LockResolution{
-        environment_, raft_.get_shard(), transaction, lock.collects_outcomes, parts.size()});
+    const auto resolution = std::make_shared<LockResolution>(
+        LockResolution{environment, shard, transaction, lock.collects_outcomes, parts.size()});
     for (const TransactionId& part : parts) {
       send_control_request(
-          environment_,
+          environment,
           {.kind = RequestKind::Cancel,
            .shard = part.decider,
            .id = part.request,
@@ -137,6 +143,7 @@ void Maintenance::resolve_locks(LogIndex old_index) {
           });
     }
   }
+  return lock_count;
 }
 
 // Normally the client discards a result. This finds those of clients that failed.
@@ -149,18 +156,25 @@ void Maintenance::confirm_kept_results(LogIndex old_index) {
   const ControlState& latest = executor_.get_latest();
   const auto confirmations = std::make_shared<std::map<TransactionId, Confirmation>>();
   std::map<ShardId, std::vector<TransactionId>> transactions_by_participant;
+  std::size_t id_count = 0;
   for (const auto& [id, kept] : latest.list_kept_results()) {
     const TransactionId transaction =
         kept->is_vote() ? kept->transaction : TransactionId{shard, id};
     // Before the decision, a shard that lacks the lock may still receive its prepare.
-    if (kept->completion.index <= old_index &&
-        confirmations->size() < max_confirmations_per_round &&
+    if (kept->completion.index <= old_index && confirmations->size() < max_transaction_id_count &&
+        id_count < max_confirmation_id_count &&
         latest.get_locks().find_item(transaction) == nullptr &&
-        confirmations->try_emplace(transaction, Confirmation{id, kept->participants.size()})
-            .second) {
+        confirmations->try_emplace(transaction, Confirmation{id}).second) {
+      std::size_t& missing_count = confirmations->at(transaction).missing_count;
       for (const ShardId participant : kept->participants) {
-        transactions_by_participant[participant].push_back(transaction);
+        // Release 0.2 has stored lists in which a participant repeats.
+        if (std::vector<TransactionId>& ids = transactions_by_participant[participant];
+            ids.empty() || ids.back() != transaction) {
+          ids.push_back(transaction);
+          ++missing_count;
+        }
       }
+      id_count += missing_count;
     }
   }
   for (const auto& item : transactions_by_participant) {

@@ -9,8 +9,31 @@
 
 namespace tandemkv {
 
+// Age is measured in log indexes, so no state needs a timestamp.
+class AgeTimer {
+ public:
+  // Once per period, returns the index that was the last a period ago. Otherwise returns 0.
+  LogIndex take_old_index(Instant now, Duration period, LogIndex last_index);
+
+ private:
+  Instant start_time_;
+  LogIndex index_ = 0;
+};
+
+// T4: asks for the outcomes of the transactions whose locks are old, and sends the decisions.
+class LockResolver {
+ public:
+  // Resolves the locks up to old_index. Returns how many were not being resolved yet.
+  std::size_t resolve_locks(const ShardEnvironment& environment, ShardId shard,
+                            const LockTable& locks, LogIndex old_index);
+
+ private:
+  std::shared_ptr<std::set<TransactionId>> resolving_transactions_ =
+      std::make_shared<std::set<TransactionId>>();
+};
+
 // A serving leader's background work: abandoned locks and kept results (T4), idle clients (R7), and
-// the feature level (Q2). Age is measured in log indexes, so no state needs a timestamp.
+// the feature level (Q2).
 class Maintenance {
  public:
   Maintenance(const ShardEnvironment& environment, const RaftState& raft, Executor& executor)
@@ -19,18 +42,7 @@ class Maintenance {
   void run_timers();
 
  private:
-  class AgeTimer {
-   public:
-    // Once per period, returns the index that was the last a period ago. Otherwise returns 0.
-    LogIndex take_old_index(Instant now, Duration period, LogIndex last_index);
-
-   private:
-    Instant start_time_;
-    LogIndex index_ = 0;
-  };
-
   void expire_clients();
-  void resolve_locks(LogIndex old_index);
   void confirm_kept_results(LogIndex old_index);
 
   const ShardEnvironment& environment_;
@@ -39,8 +51,8 @@ class Maintenance {
   AgeTimer lock_timer_;
   AgeTimer kept_result_timer_;
   AgeTimer client_timer_;
-  std::shared_ptr<std::set<TransactionId>> resolving_transactions_ =
-      std::make_shared<std::set<TransactionId>>();
+  LockResolver lock_resolver_;
+  LogIndex old_lock_index_ = 0;  // Of the last call of resolve_locks.
 };
 
 }  // namespace tandemkv

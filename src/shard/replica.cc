@@ -320,6 +320,13 @@ void Replica::run_timers() {
   } else if (!has_progress_ || is_report_due) {
     apply_entries();  // The batch will not fill soon.
   }
+  // T4: the link between the leader and that of another part may be down.
+  if (const LogIndex index = lock_timer_.take_old_index(now, 2 * environment_.settings.lock_timeout,
+                                                        state_.get_applied_index());
+      index != 0 && !leader_ && get_raft_state().get_leader_node() != NodeId::None) {
+    lock_resolver_.resolve_locks(environment_, get_shard(), state_.get_committed().get_locks(),
+                                 index);
+  }
   cells_.run_timers(!leader_ && get_raft_state().get_leader_node() != NodeId::None);
   retention_.run_timers(now, get_raft_state().get_commit_index());
   trim_log(1);

@@ -107,6 +107,8 @@ class Replica {
   LogIndex previous_tick_commit_index_ = 0;
   bool has_progress_ = false;  // Between the last two ticks.
   Instant next_report_time_;
+  AgeTimer lock_timer_;
+  LockResolver lock_resolver_;  // For a follower.
 };
 
 }  // namespace tandemkv

@@ -80,23 +80,46 @@ void RequestGate::await_commit(Attempt& attempt, LogIndex index) {
   }
 }
 
-void RequestGate::await_lock(Attempt& attempt, const TransactionId& transaction) {
-  COVER_BRANCH("T3_request_waits_for_lock");
+Waiter* RequestGate::suspend_for_lock(Attempt& attempt) {
   executor_.get_lock_intents().add_waiter(attempt.request, attempt.operations,
                                           environment_.clock.get_time());
   Waiter* const waiter = suspend_attempt(attempt);
   if (waiter == nullptr) {
-    return;
+    return nullptr;
   }
+  queues_.begin_lock_wait(*waiter, attempt.request);
   if (attempt.request.kind == RequestKind::Prepare) {
     const std::optional<std::uint64_t> cell_hash =
         hash_locked_cell(executor_.get_latest().get_locks(), attempt.operations);
     if (cell_hash && queues_.follow_rival(*waiter, *cell_hash)) {
       COVER_BRANCH("T7_prepare_follows_rival");
-      return;
+      // Its rival may have arrived later, and must not wait for it.
+      queues_.revoke_precedence(*waiter);
+      return nullptr;
     }
   }
-  queues_.lock_queue.emplace(transaction, waiter->id);
+  return waiter;
+}
+
+void RequestGate::await_lock(Attempt& attempt, const TransactionId& transaction) {
+  COVER_BRANCH("T3_request_waits_for_lock");
+  if (Waiter* waiter = suspend_for_lock(attempt)) {
+    // The outage of another shard must not stop the transactions on the waiter's other fields.
+    if (executor_.is_lock_overdue(transaction)) {
+      queues_.revoke_precedence(*waiter);
+    } else {
+      queues_.grant_precedence(*waiter, attempt.operations);
+    }
+    queues_.lock_queue.emplace(transaction, waiter->id);
+  }
+}
+
+void RequestGate::await_preceding_waiter(Attempt& attempt, WaiterId preceding_id) {
+  COVER_BRANCH("T3_prepare_waits_for_waiter");
+  if (Waiter* waiter = suspend_for_lock(attempt)) {
+    queues_.grant_precedence(*waiter, attempt.operations);
+    queues_.precedence_queue.emplace(preceding_id, waiter->id);
+  }
 }
 
 void RequestGate::await_time(Attempt& attempt, std::int64_t deadline_ms) {
@@ -191,6 +214,17 @@ bool RequestGate::open_records_for_write(Attempt& attempt) {
 }
 
 std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPoint point) {
+  // T3: overlapping locks would otherwise starve the preceding request.
+  if (attempt.request.kind == RequestKind::Prepare) {
+    if (const WaiterId preceding_id =
+            queues_.find_preceding_waiter(attempt.waiter, attempt.operations)) {
+      if (!attempt.request.waits_for_lock) {
+        return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
+      }
+      await_preceding_waiter(attempt, preceding_id);
+      return std::nullopt;
+    }
+  }
   const EvaluationInput input{attempt.operations, attempt.records, point, attempt.time.latest_ms};
   if (sliced_requests_.has_turn(attempt.waiter)) [[unlikely]] {
     const std::optional<Evaluation> evaluation = sliced_requests_.take_evaluation(

@@ -81,9 +81,13 @@ class RequestGate {
     return {raft_.get_log().get_last_index() - raft_.get_commit_index(),
             executor_.get_pending_bytes(), leader_.get_progress().get_max_pending_bytes()};
   }
+  // As suspend_attempt. It also returns null if the attempt now waits for a rival.
+  Waiter* suspend_for_lock(Attempt& attempt);
   Verdict request_verdict(Attempt& attempt, const Demand& demand);
   bool admit_demand(Attempt& attempt, const Demand& demand);
   void await_capacity(Attempt& attempt, FairQueue::Item item);
+  // For the end of the waiter that WaitQueues::find_preceding_waiter has returned.
+  void await_preceding_waiter(Attempt& attempt, WaiterId preceding_id);
   void await_turn(Attempt& attempt, std::string_view key);
   void await_first_loads(Attempt& attempt, std::size_t record_count);
   void await_records(Attempt& attempt, std::vector<CellLoad> loads = {});

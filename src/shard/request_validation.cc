@@ -1,6 +1,7 @@
 #include "shard/request_validation.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 
@@ -70,6 +71,18 @@ bool has_valid_part_list(const ClientRequest& request) {
           absl::c_find_if(parts, is_local)->request == request.id);
 }
 
+// T4 keeps the list, and sends one request for each item.
+bool has_valid_participants(const ClientRequest& request, const ClusterConfig& config) {
+  if (request.participants.empty() || request.participants.size() >= config.shard_count) {
+    return request.participants.empty();
+  }
+  absl::InlinedVector<ShardId, 8> shards(request.participants.begin(), request.participants.end());
+  shards.push_back(request.shard);
+  absl::c_sort(shards);
+  return absl::c_adjacent_find(shards) == shards.end() &&
+         shards.back() < config.get_metadata_shard();
+}
+
 }  // namespace
 
 Status validate_request(const ClientRequest& request, const ClusterConfig& config,
@@ -80,9 +93,15 @@ Status validate_request(const ClientRequest& request, const ClusterConfig& confi
   if (kind < CausalRead || kind > Subscribe) {
     return make_error(invalid, "request kind={} is out of range", kind);
   }
-  const auto is_data_shard = [&](ShardId shard) { return shard < config.get_metadata_shard(); };
-  const auto has_decider = [&](const TransactionId& id) { return is_data_shard(id.decider); };
-  if (!absl::c_all_of(request.participants, is_data_shard) ||
+  if (!has_valid_participants(request, config)) {
+    return make_error(invalid, "the {} participants of a request are not distinct other shards",
+                      request.participants.size());
+  }
+  const auto has_decider = [&](const TransactionId& id) {
+    return id.decider < config.get_metadata_shard();
+  };
+  if (request.transactions.size() > max_transaction_id_count ||
+      (request.max_lock_wait_ms != 0 && request.view.is_set()) ||
       !absl::c_all_of(request.transactions, has_decider) ||
       (kind == Prepare && request.transactions.empty()) ||
       ((kind == Prepare || kind == Witness) && !has_valid_part_list(request)) ||
@@ -103,7 +122,8 @@ Status validate_request(const ClientRequest& request, const ClusterConfig& confi
   return status.is_ok() ? validate_operations(request, config, operations) : status;
 }
 
-Status check_request_counters(const ClientRequest& request, std::int64_t wall_time_ms) {
+Status check_request_counters(const ClientRequest& request, std::int64_t wall_time_ms,
+                              std::optional<Epoch> known_epoch) {
   std::uint64_t creation_time_us = request.id.client.creation_time_us;
   std::uint64_t sequence = std::max(request.id.sequence, request.watermark);
   // T4 sends these ids in requests. One that the decider refused would keep its lock for ever.
@@ -116,7 +136,10 @@ Status check_request_counters(const ClientRequest& request, std::int64_t wall_ti
     return make_error(value - limit > max_clock_difference_ms ? invalid : ErrorCode::Overloaded,
                       "{}={} exceeds the present limit of {}", name, value, limit);
   };
-  if (const std::uint64_t limit = now_ms + epoch_allowance; to_integer(request.epoch) > limit) {
+  if (const std::uint64_t limit =
+          known_epoch ? to_integer(std::max(*known_epoch, get_max_untrusted_epoch(wall_time_ms)))
+                      : now_ms + epoch_allowance;
+      to_integer(request.epoch) > limit) {
     return refuse_value("epoch", to_integer(request.epoch), limit);
   }
   if (const std::uint64_t limit = now_ms + creation_time_allowance_ms;

@@ -29,6 +29,8 @@ Status validate_request(const ClientRequest& request, const ClusterConfig& confi
 // Under a fixed limit, one request at that limit would put every later request beyond it. So the
 // limits rise with wall_time_ms. Returns InvalidArgument for a value that no node accepts, and
 // Overloaded, which is no final verdict, for one that a node with another clock may accept.
-Status check_request_counters(const ClientRequest& request, std::int64_t wall_time_ms);
+// For a reader's request, pass the highest epoch that the node knows as known_epoch.
+Status check_request_counters(const ClientRequest& request, std::int64_t wall_time_ms,
+                              std::optional<Epoch> known_epoch = std::nullopt);
 
 }  // namespace tandemkv

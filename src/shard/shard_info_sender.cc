@@ -31,7 +31,7 @@ void ShardInfoSender::send_info(ConnectionId connection, ShardInfo info,
                                 const std::vector<NodeId>& voters) const {
   const TimeBounds time = cluster_clock_.get_bounds();
   info.time_ms = time.is_precise ? time.latest_ms : 0;
-  info.client_expiry_us = config_.settings.client_expiry.count();
+  info.client_expiry_us = config_.settings.get_min_client_retention().count();
   info.has_strong_only_fields = !config_.strong_only_fields.empty();
   info.cluster_id = map_.cluster_id;
   for (const NodeId voter : voters) {

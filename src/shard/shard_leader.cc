@@ -70,6 +70,7 @@ void ShardLeader::resume_waiter(Waiter& waiter) {
   } else if (has_operations(request.kind)) {
     decode_trusted_operations(request.operations, operations);
   }
+  waiter.is_waiting_for_lock = false;
   Attempt attempt{waiter.connection, request, waiter.encoded_request, operations, &waiter};
   run_timed_attempt(attempt);
   if (attempt.is_waiting) {

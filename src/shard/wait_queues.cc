@@ -24,7 +24,8 @@ Waiter& WaitQueues::add_waiter(ConnectionId connection, const ClientRequest& req
       budget_.reserve_bytes(get_waiting_pool(operation_count, encoded_request.size()),
                             2 * sizeof(Waiter) + encoded_request.size());
   const std::chrono::milliseconds timeout(std::min(request.timeout_ms, max_leader_wait_ms));
-  deadlines_.emplace(waiter.arrival_time + timeout, waiter.id);
+  waiter.deadline = waiter.arrival_time + timeout;
+  deadlines_.emplace(waiter.deadline, waiter.id);
   return waiter;
 }
 
@@ -41,7 +42,45 @@ void WaitQueues::erase_waiter(WaiterId id) {
   } else if (const std::optional<std::uint64_t> hash = waiter->second.contended_cell_hash) {
     last_rivals_.erase(*hash);
   }
+  revoke_precedence(waiter->second);
   waiters_.erase(waiter);
+}
+
+void WaitQueues::begin_lock_wait(Waiter& waiter, const ClientRequest& request) {
+  waiter.is_waiting_for_lock = true;
+  if (request.max_lock_wait_ms != 0) {
+    waiter.lock_deadline = waiter.lock_deadline.value_or(
+        clock_.get_time() + std::chrono::milliseconds(request.max_lock_wait_ms));
+    deadlines_.emplace(*waiter.lock_deadline, waiter.id);
+  }
+}
+
+void WaitQueues::grant_precedence(Waiter& waiter, Operations operations) {
+  if (footprints_.find_item(waiter.id) != nullptr) {
+    return;
+  }
+  std::string footprint = encode_footprint(operations);
+  constexpr std::size_t index_entry_bytes = 40;
+  Reservation reservation = budget_.reserve_bytes(
+      get_waiting_pool(operations.size(), footprint.size()),
+      sizeof(Footprint) + footprint.size() + operations.size() * index_entry_bytes);
+  footprints_.insert_item(waiter.id, {std::move(footprint), std::move(reservation)});
+}
+
+void WaitQueues::revoke_precedence(const Waiter& waiter) {
+  footprints_.erase_item(waiter.id);
+  const auto [begin, end] = precedence_queue.equal_range(waiter.id);
+  std::for_each(begin, end, [&](const auto& item) { ready_queue.push_back(item.second); });
+  precedence_queue.erase(begin, end);
+}
+
+WaiterId WaitQueues::find_preceding_waiter(const Waiter* waiter, Operations operations) const {
+  WaiterId preceding_id = 0;
+  footprints_.visit_conflicts(operations, [&](WaiterId id, const Footprint&) {
+    preceding_id = waiter == nullptr || id < waiter->id ? id : 0;
+    return preceding_id == 0;
+  });
+  return preceding_id;
 }
 
 bool WaitQueues::follow_rival(Waiter& waiter, std::uint64_t cell_hash) {
@@ -118,13 +157,16 @@ void WaitQueues::expire_waiters(const std::function<void(const Waiter&)>& handle
     deadlines_ = {};
   }
   for (; !deadlines_.empty() && deadlines_.top().first <= clock_.get_time(); deadlines_.pop()) {
-    if (const auto waiter = waiters_.find(deadlines_.top().second); waiter != waiters_.end()) {
+    if (const auto waiter = waiters_.find(deadlines_.top().second);
+        waiter != waiters_.end() &&
+        (waiter->second.is_waiting_for_lock || waiter->second.deadline <= clock_.get_time())) {
       handle_timeout(waiter->second);
       erase_waiter(waiter->first);
     }
   }
   const std::size_t id_count = admission_queue.size() + commit_queue.size() + lock_queue.size() +
-                               time_queue.size() + confirmation_queue.size();
+                               time_queue.size() + confirmation_queue.size() +
+                               precedence_queue.size();
   if (id_count > 2 * waiters_.size()) {
     const auto is_gone = [&](WaiterId id) { return !waiters_.contains(id); };
     const auto is_item_gone = [&](const auto& item) { return is_gone(item.second); };
@@ -132,6 +174,7 @@ void WaitQueues::expire_waiters(const std::function<void(const Waiter&)>& handle
     absl::erase_if(commit_queue, is_item_gone);
     absl::erase_if(time_queue, is_item_gone);
     absl::erase_if(confirmation_queue, is_item_gone);
+    absl::erase_if(precedence_queue, is_item_gone);
     std::erase_if(lock_queue, is_item_gone);
   }
 }

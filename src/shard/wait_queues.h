@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "common/config.h"
+#include "data/footprint_table.h"
 #include "runtime/memory_budget.h"
 #include "shard/cluster_clock.h"
 #include "shard/fair_queue.h"
@@ -32,6 +33,10 @@ struct Waiter {
   RequestId request_id;
   std::string encoded_request;
   Instant arrival_time;
+  Instant deadline;
+  // T7: set by its first wait for a lock. It applies only while is_waiting_for_lock.
+  std::optional<Instant> lock_deadline;
+  bool is_waiting_for_lock = false;
   std::int64_t sample_sequence = 0;       // X7: allocated on its arrival.
   bool has_awaited_fast_entries = false;  // C3: a causal read waits for them only once.
   bool has_failed_load = false;           // D1: the store could not read one of its records.
@@ -75,6 +80,15 @@ class WaitQueues {
   // first. Returns true if waiter, which joins at most one chain, now waits for its predecessor's
   // end.
   bool follow_rival(Waiter& waiter, std::uint64_t cell_hash);
+  // Call before waiter joins a queue in which it waits for a lock or a rival.
+  void begin_lock_wait(Waiter& waiter, const ClientRequest& request);
+  // T3: until waiter is erased, no prepare that arrived after it takes a lock that conflicts with
+  // operations.
+  void grant_precedence(Waiter& waiter, Operations operations);
+  void revoke_precedence(const Waiter& waiter);
+  // Returns an earlier waiter whose precedence a prepare would violate, or 0. waiter is that of the
+  // prepare, or null.
+  [[nodiscard]] WaiterId find_preceding_waiter(const Waiter* waiter, Operations operations) const;
   // Sets is_aborted in each waiting prepare of transaction.
   void abort_prepares(const TransactionId& transaction);
 
@@ -93,14 +107,21 @@ class WaitQueues {
   std::deque<WaiterId> ready_queue;
   std::vector<WaiterId> admission_queue;  // For the first view, an epoch or the end of a pause.
   absl::btree_multimap<LogIndex, WaiterId> commit_queue;
-  std::deque<WaiterId> scan_queue;                    // For the KeyScanner.
-  std::multimap<TransactionId, WaiterId> lock_queue;  // T3: by the holder of the lock.
+  std::deque<WaiterId> scan_queue;                            // For the KeyScanner.
+  std::multimap<TransactionId, WaiterId> lock_queue;          // T3: by the holder of the lock.
+  absl::btree_multimap<WaiterId, WaiterId> precedence_queue;  // T3: by the preceding waiter.
   // X3: by the deadline that is within the time bounds, or 0 to wait for precise bounds.
   absl::btree_multimap<std::int64_t, WaiterId> time_queue;
   absl::btree_map<std::int64_t, WaiterId> confirmation_queue;  // X7: by sample_sequence.
 
  private:
   using Deadline = std::pair<Instant, WaiterId>;
+  struct Footprint {
+    std::string operations;
+    Reservation reservation;
+
+    [[nodiscard]] std::string_view get_operations() const { return operations; }
+  };
 
   const Clock& clock_;
   MemoryBudget& budget_;
@@ -109,6 +130,7 @@ class WaitQueues {
   absl::btree_multiset<RequestId> request_ids_;           // Of the waiters that have one.
   absl::btree_map<std::uint64_t, WaiterId> last_rivals_;  // By contended_cell_hash.
   absl::btree_set<std::pair<TransactionId, WaiterId>> prepares_;
+  FootprintTable<WaiterId, Footprint> footprints_;  // Of the waiters with precedence.
   std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
 };
 

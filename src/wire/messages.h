@@ -2,6 +2,7 @@
 
 // Messages between a client and a node. String views point into the received frame.
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -232,6 +233,16 @@ inline constexpr std::size_t max_listed_part_count = 16;
 // I5. Kept results are in the control state, which every checkpoint copies.
 inline constexpr std::size_t max_shared_outcome_bytes = 16384;
 
+// T4: of the transactions in a ConfirmRelease or DiscardResults.
+inline constexpr std::size_t max_transaction_id_count = 4096;
+
+// R8: how far a session token or a reader may raise the epoch. It grows faster than elections raise
+// the epoch, so later tokens stay valid, and it is 17 years behind the limit of other requests.
+inline Epoch get_max_untrusted_epoch(std::int64_t wall_time_ms) {
+  return static_cast<Epoch>(
+      std::max(wall_time_ms - (std::int64_t{1} << 39), std::int64_t{1} << 40));
+}
+
 struct ClientRequest {
   static constexpr MessageType type = MessageType::ClientRequest;
   RequestKind kind = RequestKind::CausalRead;
@@ -266,6 +277,8 @@ struct ClientRequest {
   // I5: encoded PartOutcomes, in the key's CommitTransaction. A part that has any shares them,
   // after it has completed the last one with its own outcome and result.
   std::string_view part_outcomes;
+  // T7: unless it is 0, the leader replies TimedOut after it has waited this long for locks.
+  std::uint32_t max_lock_wait_ms = 0;
 
   [[nodiscard]] bool is_parallel_prepare() const {
     return kind == RequestKind::Prepare && transactions.size() > 1;
@@ -279,10 +292,12 @@ struct ClientRequest {
             self.witness_time_ms, self.waits_for_lock, self.is_read_only);
     }
     // A vote carries witness records, in which release 0.2.0 accepts no added field.
-    const bool has_outcomes = self.collects_outcomes || !self.part_outcomes.empty();
+    const bool has_outcomes =
+        self.collects_outcomes || !self.part_outcomes.empty() || self.max_lock_wait_ms != 0;
     visit.visit_added_if(self.settings_version_bound != 0 || has_outcomes,
                          self.settings_version_bound);
-    visit.visit_added_if(has_outcomes, self.collects_outcomes, self.part_outcomes);
+    visit.visit_added_if(has_outcomes, self.collects_outcomes, self.part_outcomes,
+                         self.max_lock_wait_ms);
   }
 };
 

@@ -55,6 +55,12 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
       has_mutation(item.operations)) {
     item.status = {ErrorCode::Unauthorized, "reader credentials do not permit a write"};
   }
+  item.is_from_reader = !rights.is_client && !rights.is_peer;
+  if (!item.status.is_ok()) [[unlikely]] {
+    // The item would keep lists of any length until it is used again.
+    item.request.participants = std::vector<ShardId>();
+    item.request.transactions = std::vector<TransactionId>();
+  }
   operation_count_ += item.operations.size();
   if (++request_count_ == requests_.size() || !is_copied ||
       operation_count_ >= Prefetcher::capacity) {
@@ -143,9 +149,12 @@ void RequestBatch::sample_key(const DecodedRequest& item) {
 void RequestBatch::run_request(const DecodedRequest& item) {
   const ConnectionId connection = item.connection;
   const ClientRequest& request = item.request;
-  const Status status = item.status.is_ok()
-                            ? check_request_counters(request, environment_.clock.get_wall_time_ms())
-                            : item.status;
+  const std::optional<Epoch> known_epoch =
+      item.is_from_reader ? std::optional(environment_.peers.get_highest_epoch()) : std::nullopt;
+  const Status status =
+      item.status.is_ok()
+          ? check_request_counters(request, environment_.clock.get_wall_time_ms(), known_epoch)
+          : item.status;
   Replica* const replica = replicas_.find_replica(request.shard);
   const bool is_outdated = request.settings_version_bound != 0 &&
                            replicas_.get_map().settings.version >= request.settings_version_bound;

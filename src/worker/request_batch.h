@@ -19,6 +19,7 @@ struct DecodedRequest {
   ConnectionId connection = ConnectionId::None;
   ClientRequest request;
   std::string_view encoded_request;
+  bool is_from_reader = false;
   Status status;                      // Of its validation.
   std::vector<Operation> operations;  // If it is valid and of a kind that has any.
 };

@@ -3,6 +3,10 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <map>
+#include <random>
+#include <set>
+
 #include "data/footprint_table.h"
 
 namespace tandemkv {
@@ -90,6 +94,71 @@ TEST(FootprintTest, TestsAnItemOnceHoweverManyKeysItShares) {
         [&](const RequestId& /*id*/, const Item& /*item*/) { return ++visit_count > 0; });
     EXPECT_EQ(visit_count, expected_count);
   }
+}
+
+struct CountedItem {
+  Request request;
+  int* test_count = nullptr;
+
+  [[nodiscard]] std::string_view get_operations() const {
+    ++*test_count;
+    return request.get_encoded_operations();
+  }
+};
+
+TEST(FootprintTest, TableFindsExactlyTheConflictingItems) {
+  std::mt19937 random(1);
+  const auto draw_request = [&] {
+    Request request;
+    for (auto count = random() % 4 + 1; count > 0; --count) {
+      const std::string key = std::to_string(random() % 4);
+      const std::string field = std::array{"", "a", "ab", "b", "c"}[random() % 5];
+      using enum OperationKind;
+      const OperationKind kind = std::array{
+          Get, Get, Get, Set, Set, GetPrefix, RequireExists, GetExpiry, DeleteRecord}[random() % 9];
+      request.add_operation({kind, key, kind == GetExpiry || kind == DeleteRecord ? "" : field});
+    }
+    return request;
+  };
+  int test_count = 0;
+  FootprintTable<std::uint64_t, CountedItem> table;
+  std::map<std::uint64_t, Request> model;
+  for (int step = 0; step < 20'000; ++step) {
+    if (const std::uint64_t id = random() % 30; random() % 3 == 0) {
+      table.erase_item(id);
+      model.erase(id);
+    } else {
+      table.insert_item(id, {model[id] = draw_request(), &test_count});
+    }
+    const Request request = draw_request();
+    std::multiset<std::uint64_t> expected_ids;
+    for (const auto& [id, other] : model) {
+      if (has_conflict(request.get_operations(), other.get_operations())) {
+        expected_ids.insert(id);
+      }
+    }
+    std::multiset<std::uint64_t> ids;
+    table.visit_conflicts(request.get_operations(), [&](std::uint64_t id, const CountedItem&) {
+      ids.insert(id);
+      return true;
+    });
+    ASSERT_EQ(ids, expected_ids) << "step=" << step;
+  }
+}
+
+TEST(FootprintTest, TableTestsNoSharedLockAndNoLockOfAnotherField) {
+  const auto make_bid = [](std::uint64_t id) {
+    return Request().require_exists("offer", "price").set_field("offer", std::to_string(id), "");
+  };
+  int test_count = 0;
+  FootprintTable<std::uint64_t, CountedItem> table;
+  for (std::uint64_t id = 0; id < 1000; ++id) {
+    table.insert_item(id, {make_bid(id), &test_count});
+  }
+  test_count = 0;
+
+  EXPECT_EQ(table.find_conflict(make_bid(1000).get_operations()), nullptr);
+  EXPECT_EQ(test_count, 0);
 }
 
 TEST(FootprintTest, AppliesARuleWithAKeyPatternOnlyToThoseKeys) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "common/keys.h"
+
 namespace tandemkv {
 namespace {
 
@@ -31,6 +33,52 @@ TEST(RequestValidationTest, AcceptsSuccessorOfHighestAcceptedCounterOneMilliseco
     EXPECT_EQ(check_request_counters(make_request(UINT64_MAX), wall_time_ms).code,
               ErrorCode::InvalidArgument);
   }
+}
+
+TEST(RequestValidationTest, AcceptsOnlyDistinctOtherShardsAsParticipants) {
+  const Request read = Request().get_field("key", "field");
+  ClusterConfig config;
+  config.shard_count = 4;
+  const ShardId shard = get_key_shard("key", config.shard_count);
+  const ShardId other{(to_integer(shard) + 1) % config.shard_count};
+  std::vector<Operation> operations;
+  const auto is_valid = [&](RequestKind kind, std::vector<ShardId> participants) {
+    return validate_request({.kind = kind,
+                             .shard = shard,
+                             .operations = read.get_encoded_operations(),
+                             .participants = std::move(participants)},
+                            config, operations)
+        .is_ok();
+  };
+  for (const RequestKind kind : {RequestKind::StrongWrite, RequestKind::Witness}) {
+    EXPECT_TRUE(is_valid(kind, {other}));
+    EXPECT_FALSE(is_valid(kind, {other, other}));
+    EXPECT_FALSE(is_valid(kind, {shard}));
+    EXPECT_FALSE(is_valid(kind, {config.get_metadata_shard()}));
+  }
+}
+
+TEST(RequestValidationTest, LimitsTheTransactionsOfARequest) {
+  ClusterConfig config;
+  config.shard_count = 1;
+  std::vector<Operation> operations;
+  for (const RequestKind kind :
+       {RequestKind::ConfirmRelease, RequestKind::DiscardResults, RequestKind::Cancel}) {
+    ClientRequest request{.kind = kind};
+    request.transactions.resize(max_transaction_id_count);
+    EXPECT_TRUE(validate_request(request, config, operations).is_ok());
+    request.transactions.emplace_back();
+    EXPECT_FALSE(validate_request(request, config, operations).is_ok());
+  }
+}
+
+TEST(RequestValidationTest, ReaderRaisesEpochOnlyAsFarAsTokensStayValid) {
+  constexpr std::int64_t wall_time_ms = 1'800'000'000'000;
+  const Epoch limit = get_max_untrusted_epoch(wall_time_ms);
+  const ClientRequest request{.epoch = get_successor(limit)};
+  EXPECT_TRUE(check_request_counters({.epoch = limit}, wall_time_ms, Epoch{5}).is_ok());
+  EXPECT_FALSE(check_request_counters(request, wall_time_ms, Epoch{5}).is_ok());
+  EXPECT_TRUE(check_request_counters(request, wall_time_ms, request.epoch).is_ok());
 }
 
 }  // namespace

@@ -102,6 +102,7 @@ TEST_F(AdmissionScenario, ForgetsClosedClientsInsteadOfRefusingNewOnes) {
     const TestSession session = open_session();
     ASSERT_TRUE(execute_request(session, make_set(Strong, "x", std::to_string(count))).is_ok());
     session.client->close_client_ids();
+    run_for(options_.settings.get_min_client_retention() / 20);
   }
 
   EXPECT_LT(get_client_count(), 50);
@@ -120,8 +121,45 @@ TEST_F(AdmissionScenario, RefusesOnlyNewClientsUntilIdleOnesExpireEarly) {
   expect_refusal(execute_request(new_session, make_set(Causal, "x", "2")),
                  RefusalReason::ClientTable);
   EXPECT_TRUE(execute_request(known_session, make_set(Strong, "x", "3")).is_ok());
-  run_for(5s);
+  run_for(2 * options_.settings.get_min_client_retention() + 1s);
   EXPECT_TRUE(execute_request(new_session, make_set(Causal, "x", "4")).is_ok());
+}
+
+TEST_F(AdmissionScenario, ClosingClientsExpireNoIdThatIsOnItsWay) {
+  options_.settings.client_expiry = 10min;
+  start_cluster();
+  set_pool_limit(MemoryPool::ClientTables, 4 * mebibyte);
+  const Reservation other_tables =
+      wait_for_leader().get_memory_budget().reserve_bytes(MemoryPool::ClientTables, mebibyte);
+  const TestSession distant_session = open_session(false);
+  get_network().delay_route(distant_session.get_host(), wait_for_leader().get_host(), 100ms);
+  const auto expired_count = count_messages<ClientReply>(
+      [](const Envelope&, const auto& reply) { return reply.kind == ReplyKind::Expired; });
+  const PendingReply reply =
+      submit_request(distant_session, make_set(Strong, "y", "1").set_timeout(2s));
+  for (int count = 0; !reply->has_value(); ++count) {
+    const TestSession session = open_session();
+    ASSERT_TRUE(execute_request(session, make_set(Strong, "x", std::to_string(count))).is_ok());
+    session.client->close_client_ids();
+    run_for(10ms);
+  }
+
+  EXPECT_EQ((*reply)->status.message, "");
+  EXPECT_EQ(*expired_count, 0);
+}
+
+TEST_F(AdmissionScenario, ResolvesWriteOfClientThatWasExpiredEarly) {
+  options_.settings.client_expiry = 10min;
+  start_cluster();
+  const TestSession session = open_session(false);
+  ASSERT_TRUE(execute_request(session, make_set(Strong, "x", "1")).is_ok());
+  SimulatedNode& leader = wait_for_leader();
+  leader.get_memory_budget().set_limit(MemoryPool::ClientTables, 1);
+  wait_until(
+      "the client expires", [&] { return get_client_count() == 0; }, 1min);
+  leader.get_process().set_paused(true);
+
+  EXPECT_EQ(execute_request(session, make_set(Strong, "x", "2")).status.message, "");
 }
 
 TEST_F(AdmissionScenario, RefusesLargePreparesWhileLocksFillTheirPool) {

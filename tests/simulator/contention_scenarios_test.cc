@@ -126,6 +126,99 @@ TEST_F(ContentionScenario, ServesEveryKindOfRequestWhileLockQueueIsNeverEmpty) {
   }
 }
 
+class OverlappingLockScenario : public ContentionScenario {
+ protected:
+  // Expects that request succeeds while 32 sessions repeat make_transaction(number), whose locks on
+  // the first shard last 60 ms.
+  void expect_success_beside(const std::function<Request(std::size_t)>& make_transaction,
+                             const Request& request) {
+    const TestSession session = open_session();
+    for (const SimulatedClient* client : clients_) {
+      for (const SimulatedNode& node : cluster_->get_nodes()) {
+        get_network().delay_route(client->get_host(), node.get_host(), 30ms);
+      }
+    }
+    std::vector<PendingReply> transactions(32);
+    PendingReply reply;
+    for (std::size_t step = 0; reply == nullptr || !reply->has_value(); ++step) {
+      const std::size_t number = step % transactions.size();
+      if (PendingReply& other = transactions[number]; other == nullptr || other->has_value()) {
+        EXPECT_TRUE(other == nullptr || (*other)->is_ok());
+        SimulatedClient* const client = clients_[number % clients_.size()];
+        other = submit_request({client, client->open_unrecorded_session()},
+                               make_transaction(number).set_decider(get_key(second_shard)));
+      }
+      if (step == 1000) {
+        reply = submit_request({session.client, session.client->open_unrecorded_session()},
+                               Request(request).set_timeout(1s));
+      }
+      run_for(1ms);
+    }
+    EXPECT_EQ((*reply)->status.message, "");
+    for (const PendingReply& other : transactions) {
+      EXPECT_EQ(wait_for_reply(other).status.message, "");
+    }
+  }
+};
+
+TEST_F(OverlappingLockScenario, ReadLocksStarveNoWrite) {
+  const auto make_read = [&](std::size_t /*number*/) {
+    return make_get(Consistency::Strong, "price").get_field(get_key(second_shard), "coins");
+  };
+  expect_success_beside(make_read, make_set(Consistency::Strong, "price", "1"));
+  expect_success_beside(make_read, make_set(Consistency::Causal, "price", "2"));
+}
+
+TEST_F(OverlappingLockScenario, LocksOfSingleFieldsStarveNoReadOfTheRecord) {
+  const auto make_bid = [&](std::size_t number) {
+    return make_set(Consistency::Strong, std::to_string(number), "1")
+        .increment_field(get_key(second_shard), std::to_string(number), 1);
+  };
+  expect_success_beside(make_bid, Request(Consistency::Strong).get_record(get_key()));
+  expect_success_beside(make_bid, Request(Consistency::Causal).get_record(get_key()));
+}
+
+TEST_F(ContentionScenario, RequestBehindUnresolvableLockBlocksNoTransaction) {
+  const TestSession session{clients_[0], clients_[0]->open_unrecorded_session()};
+  filter_messages<ClientRequest>(FilterAction::Drop, [](const Envelope&, const auto& request) {
+    return request.shard == second_shard;
+  });
+  submit_request(session, make_sale({first_shard, second_shard}).set_timeout(1min));
+  run_for(4 * options_.settings.lock_timeout);
+  const PendingReply read = submit_request({clients_[1], clients_[1]->open_unrecorded_session()},
+                                           Request().get_record(get_key()));
+  run_for(100ms);
+
+  const Request trade = make_set(Consistency::Strong, "other", "1")
+                            .set_field(get_key(third_shard), "other", "1")
+                            .set_decider(get_key(third_shard))
+                            .set_conflict_retry(false);
+  EXPECT_EQ(
+      execute_request({clients_[2], clients_[2]->open_unrecorded_session()}, trade).status.message,
+      "");
+  EXPECT_FALSE(read->has_value());
+}
+
+TEST_F(ContentionScenario, FreesLockWhileTwoLeadersCannotReachEachOther) {
+  ASSERT_NE(&wait_for_leader(), &wait_for_leader(second_shard));
+  get_network().block_both_routes(wait_for_leader().get_host(),
+                                  wait_for_leader(second_shard).get_host());
+  run_for(2s);
+  const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::StrongWrite);
+  const auto prepare_count = count_requests(RequestKind::Prepare);
+  submit_request({clients_[0], clients_[0]->open_unrecorded_session()},
+                 make_sale({first_shard, second_shard}).set_decider(get_key(second_shard)));
+  run_for(100ms);
+  ASSERT_GT(*prepare_count, 0);
+  clients_[0]->crash_process(Failure::ProcessCrash);
+  get_network().remove_filter(filter);
+
+  EXPECT_EQ(execute_request({clients_[1], clients_[1]->open_unrecorded_session()},
+                            make_get(Consistency::Strong, "sold").set_timeout(2500ms))
+                .status.message,
+            "");
+}
+
 TEST_F(ContentionScenario, EndsDeadlocksOfOppositeDeciders) {
   for (int round = 0; round < 3; ++round) {
     run_rivals(8, [&](std::size_t number) {

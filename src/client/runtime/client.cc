@@ -195,7 +195,9 @@ Client::~Client() {
 Session Client::open_session() { return {runtime_, runtime_->allocate_session_id()}; }
 
 Result<Session> Client::import_session(std::string_view token) {
-  const Result<SessionToken> decoded = decode_session_token(token);
+  const Result<SessionToken> decoded = decode_session_token(
+      token,
+      std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()));
   Session session = open_session();
   Status status =
       decoded.is_ok() ? runtime_->import_token(session.get_id(), *decoded) : decoded.get_status();

@@ -178,17 +178,33 @@ TEST_F(SessionTest, ClosingAnswersEveryRequest) {
 TEST(SessionTokenTest, AcceptsOnlyIntactTokenOfSameCluster) {
   const SessionToken token{ClusterId{0xAB}, Epoch{42}};
   const std::string text = encode_session_token(token);
-  EXPECT_EQ(*decode_session_token(text), token);
+  EXPECT_EQ(*decode_session_token(text, {}), token);
   EXPECT_TRUE(check_token_cluster(token.cluster_id, ClusterId{0xAB}).is_ok());
   EXPECT_FALSE(check_token_cluster(token.cluster_id, ClusterId{0xCD}).is_ok());
   for (std::size_t index = 0; index < text.size(); ++index) {
     std::string damaged_text = text;
     damaged_text[index] = text[index] == '9' ? '8' : '9';
-    EXPECT_FALSE(decode_session_token(damaged_text).is_ok()) << damaged_text;
+    EXPECT_FALSE(decode_session_token(damaged_text, {}).is_ok()) << damaged_text;
   }
-  EXPECT_FALSE(decode_session_token("").is_ok());
-  EXPECT_FALSE(
-      decode_session_token(encode_session_token({token.cluster_id, Epoch{1ULL << 48}})).is_ok());
+  EXPECT_FALSE(decode_session_token("", {}).is_ok());
+  EXPECT_FALSE(decode_session_token(encode_session_token({token.cluster_id, Epoch{1ULL << 48}}), {})
+                   .is_ok());
+}
+
+TEST(SessionTokenTest, AcceptsSuccessorOfHighestAcceptedEpochOneMillisecondLater) {
+  constexpr Duration wall_time = 1'800'000'000s;
+  const auto is_valid = [](std::uint64_t epoch, Duration time) {
+    return decode_session_token(encode_session_token({ClusterId{0xAB}, Epoch{epoch}}), time)
+        .is_ok();
+  };
+  std::uint64_t highest = 0;
+  for (int bit = 63; bit >= 0; --bit) {
+    const std::uint64_t epoch = highest | std::uint64_t{1} << bit;
+    highest = is_valid(epoch, wall_time) ? epoch : highest;
+  }
+  EXPECT_TRUE(is_valid(highest + 1, wall_time + 1ms));
+  // A node whose clock is ten years behind must accept it too.
+  EXPECT_LT(highest, (wall_time - std::chrono::years(10)) / 1ms);
 }
 
 }  // namespace

@@ -26,6 +26,19 @@ TEST_F(StrongPathTest, FastPathNeedsSuperquorumAndIsReportedWithNextRequest) {
   EXPECT_EQ(take_request(RequestKind::CausalRead).fast_completion, (Position{Term{1}, 9}));
 }
 
+// X5: a leader of release 0.2 calls a write to a record with a deadline fast.
+TEST_F(StrongPathTest, CountsNoAcceptanceFromAfterDeadlineOfFastReply) {
+  const PendingReply reply = submit_request(make_write(Strong, 0));
+  const std::vector<ReceivedRequest> copies = take_requests(RequestKind::Witness);
+  send_reply(take_request(RequestKind::StrongWrite), {.kind = ReplyKind::Fast, .time_ms = 100});
+  send_reply(copies[0], {.kind = ReplyKind::Accepted, .time_ms = INT64_MAX});
+  send_reply(copies[1], {.kind = ReplyKind::Accepted, .time_ms = 99});
+  send_reply(copies[2], {.kind = ReplyKind::Accepted, .time_ms = 99});
+  EXPECT_EQ(get_code(reply), std::nullopt);
+  send_reply(copies[3], {.kind = ReplyKind::Accepted, .time_ms = 99});
+  EXPECT_EQ(get_code(reply), ErrorCode::Ok);
+}
+
 TEST_F(StrongPathTest, SkipsWitnessesWhileKeyIsContended) {
   for (const std::size_t expected_count : {4, 0, 0}) {
     submit_request(make_write(Strong, 0));
@@ -364,10 +377,9 @@ TEST_F(TransactionTest, RisksDeadlockInEveryFourthRetryWithGrowingWait) {
     const ReceivedRequest decider_part = take_request(RequestKind::StrongWrite);
     EXPECT_EQ(decider_part.waits_for_lock, retry_count > 0 && retry_count % 4 == 0);
     if (decider_part.waits_for_lock) {
-      waits_ms.push_back(decider_part.timeout_ms);
-    } else {
-      EXPECT_GT(decider_part.timeout_ms, 1000);  // A load may take that long.
+      waits_ms.push_back(decider_part.max_lock_wait_ms);
     }
+    EXPECT_GT(decider_part.timeout_ms, 1000);  // A load may take that long.
     send_reply(decider_part,
                {.kind = decider_part.waits_for_lock ? ReplyKind::TimedOut : ReplyKind::Committed,
                 .outcome = ErrorCode::Conflict});
@@ -414,6 +426,22 @@ TEST_F(TransactionTest, IndeterminateDeciderPartIsDecidedByCancellation) {
   send_reply(take_request(RequestKind::Cancel), {.kind = ReplyKind::Committed});
   EXPECT_EQ(take_requests(RequestKind::CommitTransaction).size(), 2);
   EXPECT_EQ(resolutions.at(0).results.size(), 3);
+}
+
+TEST_F(StrongPathTest, ClosesIdWhoseRequestsWereOnlyRefused) {
+  submit_request(make_write(Causal, 0));
+  const ReceivedRequest first = take_request(RequestKind::CausalWrite);
+  send_reply(first, {.kind = ReplyKind::Overloaded});
+  for (const bool is_replaced : {false, true}) {
+    advance_time(config.settings.client_expiry / 6);
+    submit_request(make_write(Causal, 0));
+    if (is_replaced) {
+      EXPECT_EQ(take_request(RequestKind::CloseClient).id.client, first.id.client);
+    }
+    const ReceivedRequest next = take_request(RequestKind::CausalWrite);
+    EXPECT_EQ(next.id.client != first.id.client, is_replaced);
+    send_reply(next, {.kind = ReplyKind::Overloaded});
+  }
 }
 
 }  // namespace

@@ -1,0 +1,13 @@
+# Locks on one record cost quadratic time
+
+**Found by** a model-labelled tester of release 0.2.0.
+
+**Symptom.** 20,000 transactions that read one offer, and did not conflict, took its leader 4.6 to 6.4 s of CPU time.
+
+**Cause.** Locks were indexed by key. Each request decoded and tested every lock of its record, and the hash table probed over all equal hashes at each insertion and removal.
+
+**Fix.** An ordered index by key, kind of access and field. A request tests only the locks that write, or that it could write to, on its own fields and on whole records and prefixes.
+
+**Cost.** The witnesses share the table, and now update a B-tree per operation instead of a hash table per key. That was not timed.
+
+**Tests.** `FootprintTest.TableTestsNoSharedLockAndNoLockOfAnotherField`. `TableFindsExactlyTheConflictingItems` compares the index with `has_conflict`, since a missed conflict is a wrong answer.
