@@ -2,18 +2,21 @@ groups:
   - name: tandemkv
     rules:
       # A leader that is not scraped is no outage. A replica must miss it too, or so many nodes
-      # must be down or empty that none of its replicas may be left to say so.
+      # must be down or empty that none of its replicas may be left to say so. A leader that cannot
+      # serve does not count. Release 0.2 lacks tandemkv_unavailable_shards.
       - alert: TandemKVShardUnavailable
         expr: >-
-          sum by (cluster) (tandemkv_leaders) < max by (cluster) (tandemkv_cluster_shards)
+          sum by (cluster) (tandemkv_leaders - tandemkv_unavailable_shards or tandemkv_leaders)
+          < max by (cluster) (tandemkv_cluster_shards)
           and (sum by (cluster) (tandemkv_leaderless_replicas) > 0
+          or sum by (cluster) (tandemkv_unavailable_shards) > 0
           or count by (cluster) (up{job="tandemkv"} == 0 or tandemkv_has_cluster == 0)
           >= max by (cluster) (tandemkv_cluster_replicas_per_shard))
           or max by (cluster) (up{job="tandemkv"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "A shard has no leader. `tandemkv status` says why."
+          summary: "A shard has no leader that can serve. `tandemkv status` says why."
           runbook: "Run `tandemkv status`, and start the nodes that it lists as down. operations.md has an action for each other reason."
       - alert: TandemKVNodeDown
         expr: >-
@@ -30,7 +33,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} disagrees with the cluster. See `tandemkv status`."
-          runbook: "Correct the clock of the machine, and check NTP. `tandemkv status` shows the offset."
+          runbook: "Correct the clock of the machine, and check NTP. `tandemkv status` shows the offset, or that the node reaches too few nodes; start those."
       - alert: TandemKVShardDegraded
         expr: >-
           sum by (cluster) (tandemkv_degraded_shards) > 0
@@ -162,7 +165,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
-          runbook: "Run `tandemkv credentials issue`, and replace tls.crt and tls.key. No restart is needed."
+          runbook: "Run `tandemkv credentials issue`, for a gateway with each `--gateway-host`, and replace tls.crt and tls.key. No restart is needed."
       - alert: TandemKVCertificateExpiresNow
         expr: >-
           tandemkv_certificate_expiry_timestamp_seconds - time() < 3 * 86400
@@ -170,7 +173,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The certificate of {{ $labels.instance }} has expired, or does within 3 days."
-          runbook: "Renew it now with `tandemkv credentials issue`. After its end, open connections stay and new ones fail."
+          runbook: "Renew it now with `tandemkv credentials issue`, for a gateway with each `--gateway-host`. After its end, open connections stay and new ones fail."
       - alert: TandemKVCredentialsNotReloaded
         expr: >-
           tandemkv_credentials_reload_failed > 0

@@ -6,6 +6,7 @@ global:
 rule_files:
   - alerts.yml
 scrape_configs:
-  - job_name: tandemkv
+  # The job of a target without that label, such as a game server. It must not count as a node.
+  - job_name: tandemkv-client
     file_sd_configs:
       - files: ["*.targets.json"]

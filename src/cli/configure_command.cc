@@ -9,6 +9,7 @@
 #include "common/config_file.h"
 #include "common/files.h"
 #include "common/hosts_file.h"
+#include "common/keys.h"
 
 namespace tandemkv {
 namespace {
@@ -29,6 +30,14 @@ Status add_hosts(std::string_view text, ConfigureOptions& options) {
                       entries.get_status().message);
   }
   for (const auto& [host, zone, node_count] : *entries) {
+    if (options.metrics_base_port != 0 &&
+        std::abs(options.metrics_base_port - options.base_port) < node_count) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "the {} ports of host {} from --base-port={} overlap those from "
+                        "--metrics-base-port={}",
+                        node_count, quote_bytes(host), options.base_port,
+                        options.metrics_base_port);
+    }
     for (std::int64_t index = 0; index < node_count; ++index) {
       NodeConfig& node = options.config.nodes.emplace_back();
       node.id = static_cast<NodeId>(options.config.nodes.size());

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <limits>
 #include <thread>
+#include <utility>
 
 #include "cli/admin_support.h"
 #include "cluster/admin/map_client.h"
@@ -34,6 +35,17 @@ class NodeCommand {
                          .new_node = std::move(*node),
                          .allows_reduced_tolerance = options_.allows_reduced_tolerance});
     }
+    const Result<ClusterMap> map = map_client_.fetch_map();
+    if (!map.is_ok()) {
+      return map.get_status();
+    }
+    for (const NodeId id : options_.nodes) {
+      if (const Evacuation* evacuation = map->find_evacuation(id);
+          evacuation != nullptr && evacuation->reason == EvacuationReason::Drained) {
+        return make_error(ErrorCode::InvalidArgument,
+                          "node {0} is drained; run `tandemkv node undrain {0}`", id);
+      }
+    }
     return execute_changes(changes);
   }
 
@@ -50,7 +62,11 @@ class NodeCommand {
       }
       changes.front().new_node = std::move(*successor);
     }
-    if (Status status = execute_changes(changes); !status.is_ok() || options_.skips_waiting) {
+    Status status = execute_changes(changes);
+    if (status.code == ErrorCode::InvalidArgument && erase_completed_drains(changes)) {
+      status = execute_changes(changes);
+    }
+    if (!status.is_ok() || options_.skips_waiting) {
       return status;
     }
     const Result<ClusterMap> map = map_client_.change_map(make_changes(MapChangeKind::RemoveNode));
@@ -90,14 +106,55 @@ class NodeCommand {
       return make_error(ErrorCode::InvalidArgument,
                         "node {} cannot join, since its configuration differs from the cluster's "
                         "in the founders or in replica_count; give every added node "
-                        "`founder = false` there, and restart it on an empty data directory",
+                        "`founder = false` there, and restart it",
                         id);
     }
     return make_map_node(*node);
   }
 
+  // Erases the changes for nodes of the configuration that an earlier command has removed, and
+  // returns whether there were any. The refused change has brought the contact's map up to date.
+  bool erase_completed_drains(std::vector<MapChange>& changes) {
+    const Result<ClusterMap> map = map_client_.fetch_map();
+    return map.is_ok() && std::erase_if(changes, [&](const MapChange& change) {
+                            return admin_.get_config().find_node(change.node) != nullptr &&
+                                   map->find_node(change.node) == nullptr &&
+                                   (change.new_node.id == NodeId::None ||
+                                    map->find_node(change.new_node.id) != nullptr);
+                          }) > 0;
+  }
+
+  // The map keeps a node's first address. If a new node takes that over, the map first gets the
+  // addresses of the configuration.
+  Result<ClusterMap> submit_changes(const std::vector<MapChange>& changes) {
+    Result<ClusterMap> result = map_client_.change_map(changes);
+    if (result.get_status().code != ErrorCode::InvalidArgument ||
+        std::ranges::all_of(
+            changes, [](const MapChange& change) { return change.new_node.id == NodeId::None; })) {
+      return result;
+    }
+    const Result<ClusterMap> map = map_client_.fetch_map();
+    if (!map.is_ok()) {
+      return result;
+    }
+    std::vector<MapChange> updates;
+    for (MapNode node : map->nodes) {
+      const std::string& address = admin_.get_addresses().at(node.id);
+      if (std::exchange(node.address, address) != address) {
+        updates.push_back({.kind = MapChangeKind::AddNode,
+                           .new_node = std::move(node),
+                           .allows_reduced_tolerance = true});
+      }
+    }
+    if (updates.empty()) {
+      return result;
+    }
+    updates.insert(updates.end(), changes.begin(), changes.end());
+    return map_client_.change_map(updates);
+  }
+
   Status execute_changes(const std::vector<MapChange>& changes) {
-    Result<ClusterMap> map = map_client_.change_map(changes);
+    Result<ClusterMap> map = submit_changes(changes);
     const std::uint64_t version = map.is_ok() ? map->version : 0;
     for (ProgressPrinter report_progress; map.is_ok(); map = map_client_.fetch_map()) {
       if (map->version >= version && map->moves.empty()) {

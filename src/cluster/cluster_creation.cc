@@ -25,7 +25,7 @@ Status check_spellings(const ClusterConfig& config, std::string_view label_name,
     if (is_blank || first_node.*label != node.*label) {
       return make_error(ErrorCode::InvalidArgument,
                         "node {} at line {} of the configuration has {} {}, which is {}; correct "
-                        "it, and start the nodes again on empty data directories",
+                        "it, and restart the nodes",
                         node.id, node_config.line_number, label_name, quote_bytes(node.*label),
                         is_blank ? "blank"
                                  : fmt::format("another spelling of {} of node {}",
@@ -69,7 +69,7 @@ Result<ClusterMap> plan_creation(const ClusterConfig& config, const IdentityRepo
     if (report->placement_hash != placement_hash) {
       return make_error(ErrorCode::InvalidArgument,
                         "the configuration of node {} differs from this one in replica_count or "
-                        "in the founding nodes",
+                        "in the founding nodes; restart it with this file",
                         node.id);
     }
     if (node.is_founder) {

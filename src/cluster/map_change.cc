@@ -15,18 +15,22 @@ void erase_evacuation(ClusterMap& map, NodeId node) {
   std::erase_if(map.evacuations, [&](const Evacuation& item) { return item.node == node; });
 }
 
-Status add_node(ClusterMap& map, const MapNode& new_node) {
-  std::erase_if(map.nodes, [&](const MapNode& node) { return node.id == new_node.id; });
+Status check_address(const ClusterMap& map, const MapNode& new_node) {
   for (const MapNode& node : map.nodes) {
-    if (normalize_address(node.address) == normalize_address(new_node.address)) {
+    if (node.id != new_node.id &&
+        normalize_address(node.address) == normalize_address(new_node.address)) {
       return make_error(ErrorCode::InvalidArgument, "node {} already has address {}", node.id,
                         quote_bytes(node.address));
     }
   }
+  return {};
+}
+
+void add_node(ClusterMap& map, const MapNode& new_node) {
+  std::erase_if(map.nodes, [&](const MapNode& node) { return node.id == new_node.id; });
   map.nodes.insert(std::partition_point(map.nodes.begin(), map.nodes.end(),
                                         [&](const MapNode& node) { return node.id < new_node.id; }),
                    new_node);
-  return {};
 }
 
 Status drain_node(ClusterMap& map, NodeId node, const MapNode& successor) {
@@ -34,9 +38,7 @@ Status drain_node(ClusterMap& map, NodeId node, const MapNode& successor) {
     return make_error(ErrorCode::InvalidArgument, "node {} cannot replace itself", node);
   }
   if (successor.id != NodeId::None) {
-    if (Status status = add_node(map, successor); !status.is_ok()) {
-      return status;
-    }
+    add_node(map, successor);
   }
   map.evacuations.push_back({node, EvacuationReason::Drained, successor.id});
   // Lost nodes count: each stays until there is a node to take its replicas.
@@ -94,7 +96,8 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
   const Evacuation* evacuation = map.find_evacuation(change.node);
   switch (change.kind) {
     case MapChangeKind::AddNode:
-      return add_node(map, change.new_node);
+      add_node(map, change.new_node);
+      break;
     case MapChangeKind::DrainNode:
     case MapChangeKind::UndrainNode:
       if (map.find_node(change.node) == nullptr) {
@@ -194,6 +197,14 @@ Status apply_map_changes(ClusterMap& map, const std::vector<MapChange>& changes,
   const ClusterMap previous_map = map;
   for (const MapChange& change : changes) {
     if (Status status = edit_map(map, change); !status.is_ok()) {
+      return status;
+    }
+  }
+  // After all changes, since nodes may have exchanged their addresses.
+  for (const MapChange& change : changes) {
+    if (Status status =
+            change.new_node.id != NodeId::None ? check_address(map, change.new_node) : Status();
+        !status.is_ok()) {
       return status;
     }
   }

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
 #include <limits>
@@ -35,19 +37,21 @@ SetOptions parse_set_options(Command& command, Arguments words, bool is_set) {
   SetOptions options;
   std::optional<TimeFormat> time_format;
   std::string_view time_text;
+  std::string deadline_option;  // It may be repeated, and the last time counts.
   for (std::size_t index = 0; index < words.size(); ++index) {
     const std::string_view word = words[index];
-    const bool has_deadline_option =
-        time_format || options.keeps_deadline || options.removes_deadline;
+    const bool permits_deadline = deadline_option.empty() || is_keyword(word, deadline_option);
     if (is_set && is_keyword(word, "nx") && options.condition != RequirePrefix) {
       options.condition = RequireNoPrefix;
     } else if (is_set && is_keyword(word, "xx") && options.condition != RequireNoPrefix) {
       options.condition = RequirePrefix;
     } else if (is_set && is_keyword(word, "get")) {
       options.returns_old_value = true;
-    } else if (!has_deadline_option && is_keyword(word, is_set ? "keepttl" : "persist")) {
+    } else if (permits_deadline && is_keyword(word, is_set ? "keepttl" : "persist")) {
+      deadline_option = absl::AsciiStrToLower(std::string(word));
       (is_set ? options.keeps_deadline : options.removes_deadline) = true;
-    } else if (!has_deadline_option && index + 1 < words.size() && find_time_format(word)) {
+    } else if (permits_deadline && index + 1 < words.size() && find_time_format(word)) {
+      deadline_option = absl::AsciiStrToLower(std::string(word));
       time_format = find_time_format(word);
       time_text = words[++index];
     } else {

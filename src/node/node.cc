@@ -7,11 +7,26 @@
 #include <functional>
 #include <utility>
 
+#include "cluster/founder_hosts.h"
 #include "cluster/initial_map.h"
 #include "common/cluster_id.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {
+namespace {
+
+Status make_placement_error() {
+  return make_error(ErrorCode::InvalidArgument,
+                    "replica_count, or the ids, zones or hosts of the founding nodes, differ from "
+                    "those that the data directory was created with");
+}
+
+bool has_joined_cluster(const Replica* replica) {
+  return replica->get_term() != Term::None ||
+         !replica->get_raft_state().get_hard_state().is_excluded;
+}
+
+}  // namespace
 
 Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
     : config_(std::move(config)),
@@ -50,6 +65,11 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
 Result<std::unique_ptr<Node>> Node::open_node(ClusterConfig config, NodeId id,
                                               NodeEnvironment environment,
                                               const Worker::UsageListener& follow_usage) {
+  const std::optional<std::string> stored = environment.store.read_value(node_metadata_key);
+  if (NodeMetadata metadata; stored && decode_fields(*stored, metadata) &&
+                             environment.store.read_value(cluster_map_store_key)) {
+    restore_founder_hosts(metadata.founder_hosts, metadata.placement_hash, config);
+  }
   std::unique_ptr<Node> node(new Node(std::move(config), id, environment));
   if (Status status = node->recover_state(follow_usage); !status.is_ok()) {
     return status;
@@ -59,19 +79,30 @@ Result<std::unique_ptr<Node>> Node::open_node(ClusterConfig config, NodeId id,
 
 Status Node::recover_state(const Worker::UsageListener& follow_usage) {
   RecordStore& store = environment_.store;
+  const std::uint64_t placement_hash = hash_placement(map_.placement);
   NodeMetadata metadata{data_format_version, config_.name, get_id(), config_.shard_count,
-                        hash_placement(map_.placement)};
+                        placement_hash};
+  metadata.founder_hosts = list_founder_hosts(config_);
   if (const std::optional<std::string> stored = store.read_value(node_metadata_key)) {
     if (Status status = check_metadata(*stored, metadata); !status.is_ok()) {
       return status;
     }
   }
   const std::optional<std::string> map = store.read_value(cluster_map_store_key);
+  // Only a directory that has never joined a cluster may take other founders. It has a disk id.
+  const bool is_placement_new =
+      std::exchange(metadata.placement_hash, placement_hash) != placement_hash;
+  if (is_placement_new && (map || !store.read_value(disk_id_store_key))) {
+    return make_placement_error();
+  }
   map_follower_.follow_map(map ? decode_trusted<ClusterMap>(*map) : map_);
   const std::uint32_t stored_version = std::exchange(metadata.version, data_format_version);
   const Result<WalCondition> condition = worker_.recover_replicas(metadata, follow_usage);
   if (!condition.is_ok()) {
     return condition.get_status();
+  }
+  if (is_placement_new && absl::c_any_of(get_replicas(), has_joined_cluster)) {
+    return make_placement_error();  // The join was interrupted, or the map is unreadable.
   }
   if (Status status = worker_.get_replica_set().check_store_generations(); !status.is_ok()) {
     return status;
@@ -83,7 +114,7 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
     worker_.request_checkpoint();
   }
   StoreBatch startup_batch;
-  if (stored_version != data_format_version) {
+  if (stored_version != data_format_version || is_placement_new) {
     encode_fields(startup_batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata)});
   }
   if (stored_version == legacy_data_format_version) {

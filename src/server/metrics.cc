@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/admin/cluster_status.h"
 #include "cluster/failure_domains.h"
 #include "common/metric_list.h"
 #include "node/admin/report_builder.h"
@@ -60,6 +61,7 @@ void add_replication_metrics(MetricList& list, const Node& node) {
   const NodeReport report = build_node_report(node, /*is_summary=*/false);
   LogIndex max_lag = 0;
   std::size_t degraded_count = 0;
+  std::size_t unavailable_count = 0;
   std::uint64_t waiting_count = 0;
   for (const ReplicaReport& replica : report.replicas) {
     std::size_t ready_count = 1;
@@ -72,6 +74,10 @@ void add_replication_metrics(MetricList& list, const Node& node) {
                          : 0;
     }
     degraded_count += replica.is_serving && ready_count < node.get_config().replica_count ? 1 : 0;
+    if (replica.shard != node.get_config().get_metadata_shard() &&
+        node.find_replica(replica.shard)->get_leader() != nullptr && !is_shard_available(replica)) {
+      ++unavailable_count;
+    }
     waiting_count += replica.waiting_request_count;
   }
   list.add_gauge("has_cluster", "0 while the node is empty and has joined no cluster",
@@ -83,6 +89,8 @@ void add_replication_metrics(MetricList& list, const Node& node) {
                  FailureDomains(node.get_cluster_map()).count_concentrated_shards());
   list.add_gauge("replicas", "Replicas of data shards", report.replica_count);
   list.add_gauge("leaders", "Data shards led", report.leader_count);
+  list.add_gauge("unavailable_shards", "Data shards led that cannot commit or refuse requests",
+                 unavailable_count);
   list.add_gauge("leaderless_replicas", "Replicas that know no leader", report.leaderless_count);
   list.add_gauge("degraded_shards", "Shards led that lack a live, verified replica",
                  degraded_count);

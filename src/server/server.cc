@@ -19,12 +19,14 @@
 #include "runtime/event_loop.h"
 #include "runtime/random_seed.h"
 #include "server/data_directory.h"
+#include "server/founder_lookup.h"
 #include "server/heap_reserve.h"
 #include "server/http_endpoint.h"
 #include "server/metrics.h"
 #include "server/obsolete_record_remover.h"
 #include "server/version.h"
 #include "store/posix/table_store.h"
+#include "store/store_keys.h"
 #include "wal/posix/posix_wal.h"
 
 namespace tandemkv {
@@ -177,10 +179,14 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   // Recovery precedes the DiskLimiter's first tick, and would otherwise create spare segments for
   // twice the recovered bytes.
   storage->wal->limit_spare_bytes(storage->file_systems.wal->get_budget().get_max_wal_bytes());
+  ClusterConfig node_config = config;
+  if (!storage->store->read_value(cluster_map_store_key)) {
+    fetch_founder_hosts(*security, node_config);
+  }
   loop.update_time();
   HeapReserve heap_reserve(loop, config.settings);
   const Result<std::unique_ptr<Node>> node = Node::open_node(
-      config, options.node_id,
+      std::move(node_config), options.node_id,
       {loop, transport, *storage->wal, *storage->store, memory_budget, make_random_seed()},
       std::bind_front(&HeapReserve::follow_usage, &heap_reserve));
   if (!node.is_ok()) {

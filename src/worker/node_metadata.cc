@@ -25,12 +25,7 @@ Status check_metadata(std::string_view bytes, NodeMetadata& expected) {
     return make_error(invalid, "shard_count={} differs from the data directory's shard_count={}",
                       expected.shard_count, stored.shard_count);
   }
-  if (stored.placement_hash != expected.placement_hash) {
-    return make_error(
-        invalid,
-        "replica_count, or the ids, zones or hosts of the founding nodes, differ from "
-        "those that the data directory was created with");
-  }
+  expected.placement_hash = stored.placement_hash;
   expected.version = stored.version;
   expected.wal_cursor = stored.wal_cursor;
   expected.wal_index = stored.wal_index;

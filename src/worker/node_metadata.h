@@ -43,6 +43,7 @@ struct NodeMetadata {
   std::vector<WalIndexEntry> wal_index;  // It may start before wal_cursor.
   // With replica_count = 1: the WAL was durable up to here. No leader would notice a shorter one.
   WalPosition min_wal_end;
+  std::vector<std::string> founder_hosts;  // From which placement_hash was computed.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.cluster_name, self.node, self.shard_count, self.placement_hash,
@@ -53,11 +54,12 @@ struct NodeMetadata {
     }
     visit.visit_added(self.min_wal_end.segment);
     visit.visit_added(self.min_wal_end.offset);
+    visit.visit_added(self.founder_hosts);
   }
 };
 
 // Fails unless bytes are the metadata of the node in expected, in a format that this program reads.
-// Gives expected the stored version, WAL cursor, WAL index and min_wal_end.
+// Gives expected the stored version, placement_hash, WAL cursor, WAL index and min_wal_end.
 Status check_metadata(std::string_view bytes, NodeMetadata& expected);
 
 }  // namespace tandemkv

@@ -23,6 +23,14 @@ def test_prefix_and_default_select_the_consistency(connection):
     assert connection.run_pipeline("STRONG MULTI", write(3), "EXEC")[-1] == [[3]]
 
 
+def test_only_the_same_deadline_option_can_be_repeated(connection, key):
+    assert connection.run_pipeline(
+        f"SET {key} a EX 10 ex 2000", f"SET {key} b KEEPTTL KEEPTTL") == ["OK", "OK"]
+    assert connection.run_command(f"TTL {key}") > 1000
+    assert "syntax" in connection.run_command(f"SET {key} c EX 10 PX 10")
+    assert connection.run_pipeline(f"GETEX {key} PERSIST PERSIST", f"TTL {key}") == [b"b", -1]
+
+
 def test_causal_command_keeps_no_stale_deadline_under_strong_only_fields(connection):
     assert connection.run_pipeline("CAUSAL SET text:1 a", "CAUSAL GET text:1") == ["OK", b"a"]
     connection.run_pipeline("EXPIRE text:1 100", "HSET hash:1 a 1", "EXPIRE hash:1 100")

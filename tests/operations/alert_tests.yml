@@ -51,6 +51,27 @@ tests:
       - expr: count(ALERTS{alertname="TandemKVShardUnavailable", alertstate="firing"})
         eval_time: 2m
         exp_samples: [{value: 1}]
+  - name: a leader cannot commit
+    interval: 10s
+    input_series:
+      - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+      - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+      - {series: 'tandemkv_unavailable_shards{cluster="game", job="tandemkv", instance="1"}', values: "1x12"}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TandemKVShardUnavailable", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{value: 1}]
+  - name: a deposed leader cannot commit, and its successor of release 0.2 serves
+    interval: 10s
+    input_series:
+      - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+      - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+      - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="2"}', values: "1x12"}
+      - {series: 'tandemkv_unavailable_shards{cluster="game", job="tandemkv", instance="2"}', values: "1x12"}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TandemKVShardUnavailable", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: []
   - name: all replicas of a shard are down
     interval: 10s
     input_series:

@@ -1,5 +1,6 @@
 """The files of deploy/monitoring, with a cluster whose machines are loopback addresses."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -14,7 +15,8 @@ import redis
 
 from cluster_fixtures import SOURCE_DIRECTORY, Cluster, reserve_ports
 from operations_support import (
-    connect_redis, fetch_metrics, fetch_page, parse_metrics, start_monitored_gateway, wait_until,
+    connect_redis, fetch_metrics, fetch_page, parse_metrics, restart_with_disk_faults,
+    start_monitored_gateway, wait_until,
 )
 from tandemkv import Client, ConditionFailedError, Request
 
@@ -113,6 +115,28 @@ def test_gateway_and_client_count_their_requests(cluster):
     assert metrics["gateway_connections"] == 1
 
 
+def test_leaders_that_cannot_commit_report_unavailable_shards(cluster, tmp_path):
+    targets = list_targets(cluster)
+    stall_path = tmp_path / "stall"
+
+    def count_unavailable_shards():
+        return sum(fetch_metrics(target)["unavailable_shards"] for target in targets)
+
+    def write_and_count_unavailable_shards():
+        with contextlib.suppress(subprocess.CalledProcessError):
+            cluster.run_client_command("set", "key", "field", "text", "--timeout-ms=500")
+        return count_unavailable_shards()
+
+    for node_id in (1, 2, 3):
+        restart_with_disk_faults(cluster, node_id, TANDEMKV_WRITE_STALL_PATH=str(stall_path))
+    wait_until(lambda: "healthy" in cluster.run_client_command("status"))
+    wait_until(lambda: count_unavailable_shards() == 0)
+    stall_path.touch()
+    wait_until(write_and_count_unavailable_shards)
+    stall_path.unlink()
+    wait_until(lambda: count_unavailable_shards() == 0)
+
+
 @needs_prometheus
 def test_promtool_accepts_the_pages_and_the_rules(cluster):
     with start_monitored_gateway(cluster) as gateway:
@@ -147,12 +171,16 @@ def test_prometheus_raises_no_alert_until_a_majority_is_lost(cluster, tmp_path):
         cluster.run_client_command(
             "metrics-targets", "--gateway", gateway.metrics_address, "--output",
             directory / "game.targets.json", "--credentials", tmp_path / "credentials" / "reader")
+        # Any page can stand for that of a game server.
+        (directory / "servers.targets.json").write_text(
+            json.dumps([{"targets": [address], "labels": {"cluster": "game"}}]))
         with subprocess.Popen(["prometheus", f"--config.file={config_path}",
                                f"--storage.tsdb.path={tmp_path / 'series'}",
                                f"--web.listen-address={address}"]) as prometheus:
             try:
-                wait_until(lambda: len(run_query('sum_over_time(up{cluster="game"}[5m]) > 2')) == 4)
+                wait_until(lambda: len(run_query('sum_over_time(up{cluster="game"}[5m]) > 2')) == 5)
                 assert len(run_query('up{job="tandemkv-gateway"}')) == 1
+                assert len(run_query('up{job="tandemkv"}')) == 3
                 assert get_alerts() == set()
                 cluster.signal_nodes(signal.SIGKILL, "[12]")
                 wait_until(lambda: {"TandemKVShardUnavailable", "TandemKVNodeDown"} <= get_alerts())

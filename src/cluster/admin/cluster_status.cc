@@ -95,8 +95,6 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
   status.pending_entry_count = leader.last_index - leader.commit_index;
   status.waiting_request_count = leader.waiting_request_count;
   ProblemList problems;
-  QuorumCounter quorum;
-  quorum.add_voter(leader.trust);
   if (is_damaged(leader.condition)) {
     problems.add_node("damaged data", leader.leader);
   }
@@ -110,7 +108,6 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
     if (std::count(leader.voters.begin(), leader.voters.end(), follower.node) == 0) {
       continue;
     }
-    quorum.add_voter(follower.trust);
     if (is_damaged(follower.condition)) {
       problems.add_node("damaged data", follower.node);
     }
@@ -120,9 +117,7 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
       problems.add_node("catching up", follower.node);
     }
   }
-  // D4: a leader with a hash conflict refuses every request for records.
-  status.is_available =
-      leader.is_serving && quorum.has_quorum(leader.voters.size()) && leader.hash_conflict.empty();
+  status.is_available = is_shard_available(leader);
   status.problem = problems.format_problems();
 }
 
@@ -184,6 +179,19 @@ bool is_reported_unreachable(NodeId node, const NodeReports& reports) {
 }
 
 }  // namespace
+
+bool is_shard_available(const ReplicaReport& leader) {
+  QuorumCounter quorum;
+  quorum.add_voter(leader.trust);
+  for (const FollowerReport& follower : leader.followers) {
+    if (follower.is_responsive && std::ranges::count(leader.voters, follower.node) > 0) {
+      quorum.add_voter(follower.trust);
+    }
+  }
+  // D4: a leader with a hash conflict refuses every request for records.
+  return leader.is_serving && quorum.has_quorum(leader.voters.size()) &&
+         leader.hash_conflict.empty();
+}
 
 ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
   ClusterStatus status{
@@ -272,7 +280,12 @@ Result<ClusterStatus> fetch_cluster_status(AdminClient& admin, Duration timeout)
     return map.get_status();
   }
   add_reports(admin, timeout, reports);
-  return merge_reports(*map, reports);
+  ClusterStatus status = merge_reports(*map, reports);
+  // The address in the configuration replaces that in the map.
+  for (NodeStatus& node : status.nodes) {
+    node.address = admin.get_addresses().at(node.id);
+  }
+  return status;
 }
 
 }  // namespace tandemkv

@@ -88,6 +88,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_healthy, cluster_id, legacy
                                    nodes, shards, metadata_shard, hot_keys, evacuations, moves,
                                    waiting_move_count)
 
+// False if the shard refuses or cannot commit writes. leader is the report of its leader.
+bool is_shard_available(const ReplicaReport& leader);
+
 using NodeReports = std::map<NodeId, Result<NodeReport>>;
 
 // Precondition: reports has an item for each node of map.

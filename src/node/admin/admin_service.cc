@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "cluster/admin/map_json.h"
+#include "cluster/founder_hosts.h"
 #include "common/keys.h"
 #include "node/admin/command_policy.h"
 #include "node/admin/report_builder.h"
@@ -170,8 +171,12 @@ AdminService::AdminService(Node& node)
       std::bind_front(&SnapshotService::handle_close, &snapshot_service_));
   add_command("read_changes", std::bind_front(read_changes, std::ref(node)));
   add_command("create_cluster", std::bind_front(create_cluster, std::ref(node)));
-  add_command("get_identity", [&node](const Json&, const AdminResponder& responder) {
-    responder.send_json(node.get_identity().make_report());
+  add_command("get_identity", [&node](const Json& arguments, const AdminResponder& responder) {
+    Json reply = node.get_identity().make_report();
+    if (arguments.contains("lists_founder_hosts")) {
+      reply["founder_hosts"] = list_founder_hosts(node.get_config());
+    }
+    responder.send_json(reply);
   });
   add_command("throttle", std::bind_front(throttle_replication, std::ref(node)));
   add_command("transfer_leadership", std::bind_front(transfer_leadership, std::ref(node)));
