@@ -59,8 +59,8 @@ class ClientRuntime;
 
 // One causal order of requests, normally one player's. Requests run one at a time in the order of
 // submission. A session costs no connection. Destroying it lets submitted requests finish.
-// Callbacks never run inside the call that submits them, and must not block.
-// If a write is lost or fails, no later request that was submitted before the delivery of that
+// Callbacks must not block, and before ~Client never run inside the call that submits them.
+// If a reply is_interruption(), no later request that was submitted before the delivery of that
 // reply takes effect. For other threads, a reply is delivered when its callback has returned.
 class Session {
  public:
@@ -70,7 +70,7 @@ class Session {
 
   [[nodiscard]] SessionId get_id() const { return id_; }
 
-  // Calls callback exactly once, no later than the request's timeout.
+  // Calls callback exactly once, no later than the request's timeout. See ~Client for afterwards.
   RequestNumber submit_request(Request request, ReplyCallback callback);
   // Completes when all earlier writes of this session are committed, or fails with RolledBack.
   RequestNumber submit_flush(ReplyCallback callback);
