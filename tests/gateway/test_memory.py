@@ -61,10 +61,13 @@ def test_concurrent_commands_of_unannounced_size_all_finish(gateway):
             assert "wrong number of arguments" in reply
 
 
-def test_clients_that_send_a_whole_pipeline_before_reading_all_finish(gateway, connection):
-    assert connection.run_command(["SET", "save", VALUE]) == "OK"
-    with contextlib.ExitStack() as stack:
+def test_clients_that_send_a_whole_pipeline_before_reading_all_finish(make_cluster):
+    # The node has room for four replies at once, so it refuses no read.
+    cluster = make_cluster("--nodes", "1", "--shards", "4", "--set", "settings.memory_bytes=4GiB")
+    with (start_gateway(cluster, "--memory-bytes", "512MiB") as gateway,
+          contextlib.ExitStack() as stack):
         clients = [stack.enter_context(RespConnection(gateway.port)) for _ in range(4)]
+        assert clients[0].run_command(["SET", "save", VALUE]) == "OK"
         for client in clients:
             client.send_commands(*["GET save"] * 4)
         wait_until(lambda: count_spill_files(gateway) > 0)
