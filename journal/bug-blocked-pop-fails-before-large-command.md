@@ -1,0 +1,9 @@
+# A blocked pop fails if a large command waits behind it
+
+Found by a model-labelled tester in version 0.3.0. `tests/reproductions/blocked_pop_fails_before_large_command.py` shows it.
+
+**How it showed.** A pipeline of `BLPOP` and three `SET` commands of 1 MiB got `TRYAGAIN` and `ABORTED` without a fault. The documented limit is 256 commands.
+
+**Cause.** `may_have_unseen_end` holds whenever the input is paused with 16 KiB unread. `Connection::is_queue_full` (src/gateway/connection.cc:155) also pauses it at 1 MiB of queued commands, and while the memory for them is half full.
+
+Open.
