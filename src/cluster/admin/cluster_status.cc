@@ -279,6 +279,10 @@ Result<ClusterStatus> fetch_cluster_status(AdminClient& admin, Duration timeout)
   if (!map.is_ok()) {
     return map.get_status();
   }
+  // Reports from before the map's last change would miss the legacy nodes that it has added.
+  if (map->version != newest->second->map_version) {
+    std::erase_if(reports, [](const auto& item) { return item.second.is_ok(); });
+  }
   add_reports(admin, timeout, reports);
   ClusterStatus status = merge_reports(*map, reports);
   // The address in the configuration replaces that in the map.
