@@ -246,10 +246,16 @@ void FaultInjector::disturb_clock() {
                          ? node_process
                          : random_.draw_item(workload_.get_clients())->get_process();
   if (&process == &node_process && random_.draw_boolean(0.3)) {
+    // A client may run on the node's machine.
+    Process& other_process = random_.draw_boolean(0.5)
+                                 ? random_.draw_item(workload_.get_clients())->get_process()
+                                 : process;
     process.suspend_machine();
-    schedule_action(3 * draw_fault_duration(), [this, &process] {
+    other_process.suspend_machine();
+    schedule_action(3 * draw_fault_duration(), [this, &process, &other_process] {
       workload_.start_burst();
       process.set_paused(false);
+      other_process.set_paused(false);
     });
   } else if (random_.draw_boolean(0.5)) {
     process.set_clock_rate(random_.draw_item({5, 50, 90, 110, 300}));

@@ -342,12 +342,13 @@ std::optional<checker::Timestamp> SimulatedCluster::get_max_expiry_error() const
   if (get_clock_fault_budget() < 0) {
     return std::nullopt;
   }
-  // Deadlines are whole milliseconds. A node that cannot use its own clock errs by the delay of its
-  // heartbeats, up to X2's limit, and by its drift since they arrived.
+  // Deadlines are whole milliseconds. A clock that is behind or has stood still errs by X7's 2 ms.
+  // One that is ahead errs by the delay of heartbeats, up to X2's limit, and by its drift since.
   Duration max_error = 1ms;
   for (const SimulatedNode& node : nodes_) {
     if (const Process& process = node.get_process(); process.has_had_clock_fault()) {
-      max_error = std::max(max_error, 1s + process.get_total_drift());
+      max_error =
+          std::max(max_error, process.may_have_been_ahead() ? 1s + process.get_total_drift() : 3ms);
     }
   }
   return max_error;

@@ -36,6 +36,7 @@ void Process::set_wall_clock_offset(Duration offset) {
   scheduler_.write_trace("fault: {} wall_clock_offset_us={}", name_, offset.count());
   boot_time_ = initial_wall_time + (scheduler_.get_time() - get_time()) + offset;
   has_had_clock_fault_ |= offset != Duration::zero();
+  may_have_been_ahead_ |= offset > Duration::zero();
 }
 
 Duration Process::get_total_drift() const {
@@ -57,7 +58,7 @@ void Process::suspend_machine() {
 
 void Process::end_suspension() {
   if (std::exchange(suspension_time_, std::nullopt)) {
-    total_suspension_ += scheduler_.get_time() - std::exchange(true_origin_, scheduler_.get_time());
+    true_origin_ = scheduler_.get_time();
   }
 }
 
@@ -78,6 +79,7 @@ void Process::reset_monotonic_clock() {
 void Process::set_clock_rate(std::int64_t rate_percent) {
   scheduler_.write_trace("fault: {} rate_percent={}", name_, rate_percent);
   has_had_clock_fault_ |= rate_percent != 100;
+  may_have_been_ahead_ |= rate_percent > 100;
   end_suspension();
   past_drift_ = get_total_drift();
   clock_origin_ = get_time();

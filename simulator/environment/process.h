@@ -32,7 +32,7 @@ class Process final : public Clock {
   [[nodiscard]] bool has_had_clock_fault() const { return has_had_clock_fault_; }
   // The sum of what the monotonic clock has gained and lost while the machine was not suspended.
   [[nodiscard]] Duration get_total_drift() const;
-  [[nodiscard]] Duration get_total_suspension() const { return total_suspension_; }
+  [[nodiscard]] bool may_have_been_ahead() const { return may_have_been_ahead_; }
 
   // As EventLoop::get_idle_time. Each iteration counts as a fixed CPU time.
   [[nodiscard]] Duration get_idle_time() const { return idle_time_; }
@@ -80,10 +80,10 @@ class Process final : public Clock {
   Duration boot_time_;     // The wall time at which the monotonic clock read 0.
   Duration past_drift_{};  // Before true_origin_.
   bool has_had_clock_fault_ = false;
+  bool may_have_been_ahead_ = false;
   std::optional<Instant> suspension_time_;  // These three are of the monotonic clock.
   std::optional<Instant> stall_time_;
   mutable std::optional<Instant> cached_time_;
-  Duration total_suspension_{};
 };
 
 }  // namespace tandemkv::simulator
