@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/instrumentation.h"
+#include "shard/replay_time.h"
 #include "shard/transaction_parts.h"
 
 namespace tandemkv {
@@ -15,7 +16,7 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
     : environment_(environment), raft_(raft), executor_(executor) {
   const std::size_t threshold = get_replay_threshold(environment.replica_count);
   // Voters have sent only the records that are stamped with this log's last view entry.
-  std::map<RequestId, std::vector<std::pair<std::int64_t, std::string_view>>> copies_by_id;
+  std::map<RequestId, WitnessCopies> copies_by_id;
   for (const Vote& vote : votes) {
     for (const std::string& encoded_request : vote.witness_records) {
       const auto request = decode_trusted<ClientRequest>(encoded_request);
@@ -32,11 +33,9 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
       leader_ids.insert(decode_trusted<ClientRequest>(encoded_request).id);
     }
   }
-  // X5: if the request is complete, threshold of these copies precede its records' deadlines.
-  for (auto& [id, copies] : copies_by_id) {
+  for (const auto& [id, copies] : copies_by_id) {
     if (copies.size() >= threshold) {
-      std::sort(copies.begin(), copies.end());
-      requests_.emplace_back(copies[threshold - 1].second);
+      requests_.emplace_back(select_replay_copy(copies, threshold));
       if (leader_vote != votes.end() && !leader_ids.contains(id)) {
         incomplete_ids_.insert(id);
       }
