@@ -104,6 +104,7 @@ Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, Dura
     }
   }
   cut_time_ms_ = 0;
+  is_cut_time_precise_ = false;
   const auto start_time = SteadyClock::now();
   if (max_pause > Duration::zero()) {
     const std::vector<Result<std::string>> replies = admin_.execute_calls(calls, max_pause);
@@ -142,6 +143,7 @@ void ClusterSnapshot::record_markers(const std::vector<AdminCall>& calls,
   for (std::size_t index = 0; index < calls.size(); ++index) {
     if (const Result<nlohmann::json> reply = parse_admin_reply(replies[index]); reply.is_ok()) {
       cut_time_ms_ = std::max(cut_time_ms_, reply->at("time_ms").get<std::int64_t>());
+      is_cut_time_precise_ |= reply->value("is_time_precise", true);
       for (const nlohmann::json& marker : reply->at("markers")) {
         ShardSnapshot& snapshot = shards_[marker.at("shard")];
         if (parse_position(marker) > snapshot.position) {
@@ -155,7 +157,8 @@ void ClusterSnapshot::record_markers(const std::vector<AdminCall>& calls,
 }
 
 Status ClusterSnapshot::share_cut(const std::string& name) {
-  nlohmann::json cut = {{"label", label_}, {"time_ms", cut_time_ms_}};
+  nlohmann::json cut = {
+      {"label", label_}, {"time_ms", cut_time_ms_}, {"is_time_precise", is_cut_time_precise_}};
   for (const auto& [shard, snapshot] : shards_) {
     cut["markers"].push_back({{"shard", shard},
                               {"term", snapshot.position.term},
@@ -179,6 +182,7 @@ Status ClusterSnapshot::join_cut(const std::string& name) {
     if (!cut.empty() && cut.at("time_ms") >= cut_time_ms_) {
       label_ = cut.at("label");
       cut_time_ms_ = cut.at("time_ms");
+      is_cut_time_precise_ = cut.value("is_time_precise", true);
       for (const nlohmann::json& marker : cut.at("markers")) {
         shards_[marker.at("shard")] = {parse_position(marker), marker.at("leader")};
       }

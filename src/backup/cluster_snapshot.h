@@ -56,6 +56,8 @@ class ClusterSnapshot {
   [[nodiscard]] Duration get_pause_duration() const { return pause_duration_; }
   // The Unix time just before that attempt. Its markers follow every write acknowledged by then.
   [[nodiscard]] std::int64_t get_cut_time_ms() const { return cut_time_ms_; }
+  // False if the nodes' clocks disagreed, so that the true time may have been much later.
+  [[nodiscard]] bool is_cut_time_precise() const { return is_cut_time_precise_; }
 
   // Waits until enough replicas of each shard have reached its marker. Returns a shard that has too
   // few if no replica of any shard arrives for stall_timeout.
@@ -105,6 +107,7 @@ class ClusterSnapshot {
   std::chrono::steady_clock::time_point silent_selection_time_ = std::chrono::steady_clock::now();
   Duration pause_duration_{};
   std::int64_t cut_time_ms_ = 0;
+  bool is_cut_time_precise_ = false;
 };
 
 std::vector<ShardId> get_data_shards(const ClusterConfig& config);

@@ -7,7 +7,7 @@
 #include "backup/record_parser.h"
 #include "backup/text_lines.h"
 #include "cli/transfer_support.h"
-#include "common/check.h"
+#include "common/keys.h"
 #include "wire/key_scan.h"
 
 namespace tandemkv {
@@ -21,15 +21,22 @@ struct ExportOptions : TransferOptions {
   bool is_dry_run = false;
 };
 
-// Omits the records that had expired at time_ms.
-Status export_records(RecordSource& source, std::int64_t time_ms, const ExportOptions& options,
-                      OutputFile& output) {
+// Omits the records that had expired at time_ms. Without is_time_precise, a later deadline may have
+// passed too.
+Status export_records(RecordSource& source, std::int64_t time_ms, bool is_time_precise,
+                      const ExportOptions& options, OutputFile& output) {
   std::mutex mutex;
   std::uint64_t record_count = 0;
   const auto write_record = [&](const FormattedRecord& record) {
     if (record.deadline_ms.value_or(INT64_MAX) <= time_ms ||
         !is_scanned_key(record.key, options.key_prefix)) {
       return Status();
+    }
+    if (record.deadline_ms && !is_time_precise) {
+      return make_error(ErrorCode::Unavailable,
+                        "the nodes cannot tell whether key {} has expired; `tandemkv status` lists "
+                        "the problems of their clocks",
+                        quote_bytes(record.key));
     }
     const std::string line = record.format_line();
     const std::scoped_lock lock(mutex);
@@ -59,10 +66,10 @@ Status run_export(const ExportOptions& options) {
   if (options.backup_paths.empty()) {
     return run_admin_action(options.connection, [&](AdminClient& admin, const auto& connection) {
       const Result<ClusterCut> cut = open_cluster_cut(admin, connection, options);
-      return cut.is_ok()
-                 ? export_records(*cut->reader, cut->reader->get_snapshot().get_cut_time_ms(),
-                                  options, output)
-                 : cut.get_status();
+      return cut.is_ok() ? export_records(
+                               *cut->reader, cut->reader->get_snapshot().get_cut_time_ms(),
+                               cut->reader->get_snapshot().is_cut_time_precise(), options, output)
+                         : cut.get_status();
     });
   }
   Result<BackupReader> backup = BackupReader::open_files(options.backup_paths);
@@ -71,7 +78,7 @@ Status run_export(const ExportOptions& options) {
     return status;
   }
   return export_records(*backup, static_cast<std::int64_t>(backup->get_summary().creation_time_ms),
-                        options, output);
+                        /*is_time_precise=*/true, options, output);
 }
 
 // Returns the number of selected records. loader may be null.

@@ -212,7 +212,8 @@ void SnapshotService::append_markers(const Request& request) {
   }
   const TimeBounds time = node_.get_cluster_clock().get_bounds();
   request.responder.send_json({{"markers", std::move(markers)},
-                               {"time_ms", time.is_precise ? time.latest_ms : time.earliest_ms}});
+                               {"time_ms", time.is_precise ? time.latest_ms : time.earliest_ms},
+                               {"is_time_precise", time.is_precise}});
 }
 
 void SnapshotService::list_snapshots(const Request& request) {

@@ -105,6 +105,23 @@ def test_time_to_live_does_not_depend_on_clock_of_client(make_cluster, tmp_path,
     assert deadline_ms - time.time() * 1000 <= time_to_live_ms <= 60000
 
 
+def test_export_lists_no_expired_record_while_two_clocks_disagree(make_cluster, tmp_path):
+    cluster = make_cluster("--nodes", "2", "--shards", "2")
+    cluster.run_client_command("set", "login", "server", "1")
+    cluster.run_client_command("set-expiry", "login", str(1000 * DAY_SECONDS))
+    with shift_clocks(cluster.environment, set_offset(tmp_path / "offset", "+25h")):
+        cluster.restart_node(2)
+    # Node 2 may be right, so the record may have expired.
+    deadline = time.monotonic() + 60
+    while True:
+        with pytest.raises(subprocess.CalledProcessError) as error:
+            cluster.run_client_command("export", str(tmp_path / "records.jsonl"))
+        if "cannot tell whether" in error.value.stderr:
+            return
+        assert time.monotonic() < deadline, error.value.stderr
+        time.sleep(0.1)
+
+
 def test_no_transaction_that_starts_after_deadline_finds_locked_record(config_path):
     async def buy_until_expiry(client, player, deadline):
         session = client.open_session()
