@@ -4,6 +4,7 @@
 #include "data/lists.h"
 #include "data/numbered_lists.h"
 #include "store/store_keys.h"
+#include "wire/names_only_mode.h"
 
 namespace tandemkv {
 namespace {
@@ -190,8 +191,9 @@ void read_field(OperationContext& context) {
 }
 
 [[gnu::flatten]] void read_prefix(OperationContext& context) {
-  scan_fields(context, /*needs_values=*/true, [&](std::string_view field, std::string_view value) {
-    return add_field(context, field, value);
+  const bool needs_values = context.operation->integer != names_only_mode;
+  scan_fields(context, needs_values, [&](std::string_view field, std::string_view value) {
+    return add_field(context, field, needs_values ? value : std::string_view(&bytes_value_tag, 1));
   });
 }
 

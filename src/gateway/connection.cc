@@ -126,6 +126,8 @@ void Connection::handle_close() {
 void Connection::begin_shutdown() {
   is_closing_ = true;
   is_shutting_down_ = true;
+  // Further messages would keep its output from ever being delivered.
+  services_.environment.channels.remove_connection(id_);
   discard_waiting_plans();
   abandon_procedure();
   run_plans();

@@ -2,6 +2,7 @@
 
 #include "gateway/command_table.h"
 #include "gateway/record_layout.h"
+#include "wire/names_only_mode.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -129,9 +130,9 @@ void translate_hgetall(Command& command) {
 
 void write_field_name(const Field& field, RespWriter& writer) { writer.write_bulk(field.name); }
 
-template <auto write_field>
+template <auto write_field, std::int64_t mode = 0>
 void translate_field_listing(Command& command) {
-  command.add_operation({GetPrefix, open_hash(command)});
+  command.add_operation({.kind = GetPrefix, .key = open_hash(command), .integer = mode});
   command.plan.format_reply = [](Results results, RespWriter& writer) {
     writer.write_array_header(results.back().fields.size());
     for (const Field& field : results.back().fields) {
@@ -151,7 +152,7 @@ CommandDefinitions get_hash_commands() {
       {"hstrlen", 3, Read, first_key, translate_hstrlen},
       {"hlen", 2, Read, first_key, translate_hlen},
       {"hgetall", 2, Read, first_key, translate_hgetall},
-      {"hkeys", 2, Read, first_key, translate_field_listing<write_field_name>},
+      {"hkeys", 2, Read, first_key, translate_field_listing<write_field_name, names_only_mode>},
       {"hvals", 2, Read, first_key, translate_field_listing<write_field_value>},
       {"hset", -4, Write, first_key, translate_hset<true>},
       {"hmset", -4, Write, first_key, translate_hset<false>},

@@ -139,7 +139,8 @@ void translate_getex(Command& command) {
   if (options.deadline) {
     add_deadline(command, command.arguments[1], *options.deadline);
   } else if (options.removes_deadline) {
-    add_deadline_removal(command, command.arguments[1]);
+    command.add_conditional(make_deadline_condition(command.arguments[1]),
+                            [&] { add_deadline_removal(command, command.arguments[1]); });
   }
 }
 

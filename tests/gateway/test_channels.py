@@ -1,7 +1,10 @@
 """Publish and subscribe across gateways."""
 
+import socket
+
 import pytest
 
+from gateway_process import start_gateway
 from resp_connection import Push, RespConnection
 from stock_client import wait_until
 
@@ -66,3 +69,18 @@ def test_subscriber_that_does_not_read_is_closed(gateway, connection, key):
         subscriber.run_command(f"SUBSCRIBE {key}")
         assert any(connection.run_command(["PUBLISH", key, "x" * 500_000]) == 0
                    for _ in range(400))
+
+
+def test_subscriber_that_does_not_read_does_not_prevent_a_shutdown(cluster, connection, key):
+    def has_exited():
+        connection.run_command(["PUBLISH", key, "x"])
+        return gateway.process.poll() is not None
+
+    with (start_gateway(cluster, expected_status=1) as gateway,
+          RespConnection(gateway.port) as subscriber, RespConnection(gateway.port) as publisher):
+        subscriber.run_command(["SUBSCRIBE", key])
+        for _ in range(30):
+            publisher.run_command(["PUBLISH", key, "x" * 500_000])
+        subscriber.socket.recv(1, socket.MSG_PEEK)
+        gateway.process.terminate()
+        wait_until(has_exited)

@@ -78,6 +78,13 @@ def test_clients_that_send_a_whole_pipeline_before_reading_all_finish(make_clust
             assert [client.read_reply() for _ in range(28)] == [VALUE] * 4 + ["OK"] * 24
 
 
+def test_names_of_a_hash_that_exceeds_a_reply_can_be_read(connection):
+    for index in range(5):
+        assert connection.run_command(["HSET", "saves", index, VALUE]) == 1
+    connection.run_command("APPLY APPEND saves log 2 line")
+    assert connection.run_command("HKEYS saves") == [b"0", b"1", b"2", b"3", b"4", b"log"]
+
+
 def test_open_transactions_share_a_limit_that_spares_small_ones(gateway, connection):
     large_write = ["SET", "save", VALUE]
     with contextlib.ExitStack() as stack:

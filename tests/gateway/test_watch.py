@@ -26,7 +26,8 @@ def test_key_that_was_created_and_deleted_aborts_a_read(connection, other_connec
     assert run_block(connection, "PING") == NULL_ARRAY
 
 
-@pytest.mark.parametrize("command", ["DEL {}", "UNLINK {}", "PERSIST {}", "HDEL {} a", "GETDEL {}"])
+@pytest.mark.parametrize("command", ["DEL {}", "UNLINK {}", "PERSIST {}", "HDEL {} a", "GETDEL {}",
+                                     "GETEX {} PERSIST"])
 def test_deletion_of_an_absent_key_does_not_abort(connection, other_connection, key, command):
     connection.run_command(f"WATCH {key}")
     assert not other_connection.run_command(command.format(key))
