@@ -6,4 +6,5 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/blocked_
 
 **Cause.** `may_have_unseen_end` holds whenever the input is paused with 16 KiB unread. `Connection::is_queue_full` (src/gateway/connection.cc:155) also pauses it at 1 MiB of queued commands, and while the memory for them is half full.
 
-Open.
+**Resolution.** The behavior stays, and docs/gateway.md now names all three limits. The gateway cannot see the close of a connection that it does not read, and an element
+taken for a client that has left [is lost](bug-blocked-pop-of-closed-connection-takes-element.md).

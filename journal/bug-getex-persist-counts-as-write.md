@@ -6,4 +6,4 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/getex_pe
 
 **Cause.** `translate_getex` (src/gateway/string_commands.cc:142) removes the deadline unconditionally, unlike `PERSIST`.
 
-Open.
+**Fix.** It removes only a deadline that exists, at the cost of one operation. `test_deletion_of_an_absent_key_does_not_abort` in `tests/gateway/test_watch.py` shows it.

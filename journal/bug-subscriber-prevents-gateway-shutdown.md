@@ -6,4 +6,4 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/subscrib
 
 **Cause.** `Gateway::poll_progress` (src/gateway/gateway.cc:66) counts any change of the queued bytes as progress, and a closing connection still gets messages.
 
-Open.
+**Fix.** A shutdown ends all subscriptions first, at no cost. `test_subscriber_that_does_not_read_does_not_prevent_a_shutdown` in `tests/gateway/test_channels.py` shows it.
