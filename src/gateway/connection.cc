@@ -155,13 +155,16 @@ void Connection::check_interruption() {
 bool Connection::is_stream_open() const { return services_.streams.is_open(id_); }
 
 bool Connection::is_queue_full() const {
+  // A blocked pop fails unless its connection is read, since its client could have left unseen.
+  const bool may_block =
+      !plans_.empty() && plans_.front().procedure && plans_.front().procedure->blocking_timeout;
   // The keys of the next command depend on the outcome of this block.
   if (!plans_.empty() && plans_.back().selected_database) {
     return true;
   }
   return plans_.size() >= (interruption_.withholds_errors() ? max_interrupted_plan_count
                                                             : max_queued_plan_count) ||
-         queued_bytes_ >= max_queued_plan_bytes ||
+         queued_bytes_ >= (may_block ? max_command_bytes : max_queued_plan_bytes) ||
          (reservation_.get_byte_count() > 0 &&
           services_.environment.memory_budget.is_half_full(MemoryPool::WaitingRequests));
 }

@@ -103,6 +103,11 @@ def test_closed_connection_that_is_not_being_read_takes_no_element(connection, o
     assert connection.run_command(f"LLEN {key}") == 1
 
 
+def test_blocked_pop_waits_before_large_commands(connection, key):
+    assert connection.run_pipeline(
+        f"BLPOP {key} 0.5", *[["SET", f"{key}:save", "x" * 2**20]] * 3) == [NULL_ARRAY, *["OK"] * 3]
+
+
 def test_resend_pops_nothing(default_connection, key):
     default_connection.run_command(f"APPLY ID {key} RPUSH {key} a b c d")
     for command in (f"LPOP {key}", f"BLPOP {key} 0", f"LMOVE {key} {key}:2 LEFT LEFT"):
