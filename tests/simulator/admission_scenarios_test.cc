@@ -146,6 +146,8 @@ TEST_F(AdmissionScenario, ClosingClientsExpireNoIdThatIsOnItsWay) {
 
   EXPECT_EQ((*reply)->status.message, "");
   EXPECT_EQ(*expired_count, 0);
+  run_for(options_.settings.get_min_client_retention() + 5s);
+  EXPECT_EQ(get_client_count(), 1);
 }
 
 TEST_F(AdmissionScenario, ResolvesWriteOfClientThatWasExpiredEarly) {

@@ -465,6 +465,26 @@ TEST_F(ExpiryScenario, HidesLockedRecordAfterItsDeadline) {
   EXPECT_EQ(wait_for_reply(read).results.at(0).value, std::nullopt);
 }
 
+TEST_F(ExpiryScenario, LetsNoReadShareLockOfRecordAfterItsDeadline) {
+  options_.shard_count = 2;
+  start_cluster();
+  const TestSession buyer = open_session();
+  const TestSession reader = open_session();
+  write_offer(100ms, second_shard);
+  const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+  ASSERT_TRUE(execute_request(open_session(), make_purchase()).is_ok());
+  run_for(150ms);
+  const Reply purchase = execute_request(buyer, make_set(Strong, "other", "1")
+                                                    .require_exists(get_key(second_shard), "owner")
+                                                    .set_conflict_retry(false));
+  const PendingReply read = submit_request(reader, make_get(Strong, "owner", second_shard));
+  run_for(50ms);
+  get_network().remove_filter(filter);
+
+  EXPECT_EQ(purchase.status.code, ErrorCode::Conflict);
+  EXPECT_EQ(wait_for_reply(read).results.at(0).value, std::nullopt);
+}
+
 TEST_F(ExpiryScenario, KeepsDeadlineAcrossPowerLossOfAllNodes) {
   start_cluster();
   ASSERT_TRUE(execute_request(open_session(), make_offer(20s)).is_ok());

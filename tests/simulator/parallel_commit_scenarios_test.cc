@@ -106,8 +106,9 @@ TEST_F(ParallelCommitScenario, KeepsVoteUntilLatePrepareIsDecided) {
   const FilterId filter = filter_trader(FilterAction::Stall, second_shard, RequestKind::Prepare);
   filter_trader(FilterAction::Drop, second_shard, RequestKind::Witness);
   const PendingReply reply = submit_request(trader_, make_trade());
-  run_for(6s);
-  raise_watermark(first_shard);
+  run_for(1s);
+  raise_watermark(first_shard);  // Before the client replaces its idle id.
+  run_for(5s);
   get_network().remove_filter(filter);
   ASSERT_TRUE(wait_for_reply(reply).is_ok());
   run_for(6s);
