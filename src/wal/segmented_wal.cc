@@ -129,7 +129,7 @@ Result<WalRecovery> SegmentedWal::replay_batches(
     return WalRecovery{WalCondition::Unknown, fresh_boot_id};
   }
   if (accepts_damage_) {
-    return WalRecovery{WalCondition::Old, fresh_boot_id};
+    return WalRecovery{WalCondition::Old, fresh_boot_id, marker->boot_id};
   }
   return make_error(ErrorCode::IoError,
                     "the WAL is corrupt, incomplete or an old copy: it lacks the write at offset "

@@ -26,7 +26,8 @@ enum class WalCondition : std::uint8_t {
 
 struct WalRecovery {
   WalCondition condition = WalCondition::Empty;
-  BootId boot_id = BootId::None;  // The marker's if Current, or else fresh_boot_id.
+  BootId boot_id = BootId::None;         // The marker's if Current, or else fresh_boot_id.
+  BootId marker_boot_id = BootId::None;  // Only if Old.
 };
 
 // Consecutive batches whose checksums are verified.

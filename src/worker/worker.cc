@@ -124,13 +124,24 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata,
     }
   } else if (recovery->condition == WalCondition::Old) {
     COVER_BRANCH("V4_old_disk");
+    // A boot that has run on this disk has written the missing batches here, so they are lost.
+    const bool has_lost_batches =
+        absl::c_any_of(replicas_.get_replicas(), [&](const Replica* replica) {
+          const RaftState& state = replica->get_raft_state();
+          const Member* const member = state.get_last_view().find_member(environment_.node_id);
+          return state.get_hard_state().verified_boot_id == recovery->marker_boot_id ||
+                 (member != nullptr && member->boot_id == recovery->marker_boot_id);
+        });
     spdlog::warn(
-        "node {0} has a corrupt or old disk, whose WAL ends before the runtime marker; its "
-        "replicas catch up before they count. If no shard serves, start the node on its current "
-        "disk. If this is that disk, run `tandemkv shard vouch {0} --disk-is-current`",
-        environment_.node_id);
+        "node {} has a corrupt or old disk, whose WAL ends before the runtime marker; its replicas "
+        "catch up before they count. If no shard serves, start the node on its current disk{}",
+        environment_.node_id,
+        has_lost_batches ? ""
+                         : ". If this is that disk, and the node has last run on another copy, run "
+                           "`tandemkv shard vouch NODE --disk-is-current`");
     for (Replica* replica : replicas_.get_replicas()) {
-      replica->get_raft().exclude_old_disk();
+      Raft& raft = replica->get_raft();
+      has_lost_batches ? raft.exclude_damaged_disk() : raft.exclude_old_disk();
     }
   }
   return recovery->condition;

@@ -13,7 +13,7 @@ class WrongFilesScenario : public ScenarioTest {
  protected:
   WrongFilesScenario() {
     options_.replica_count = 3;
-    options_.settings.checkpoint_interval = 1s;
+    options_.settings.checkpoint_interval = 30s;
   }
 
   SimulatedNode& get_node(std::uint32_t id) { return cluster_->get_node(NodeId{id}); }
@@ -47,7 +47,7 @@ class WrongFilesScenario : public ScenarioTest {
       if (!node->try_start_process().is_ok()) {
         ++refusal_count_;
       } else {
-        run_for(5s);
+        run_for(70s);  // A paced checkpoint would end meanwhile.
         node->stop_process(Failure::ProcessCrash);
       }
       const auto changed_disk = node->get_storage().copy_disk();
@@ -92,6 +92,19 @@ TEST_F(WrongFilesScenario, ServesAfterStartWithUndetectedOldWal) {
   prepare_disks(Failure::PowerLoss);
   run_majority_on([&](NodeId id, DiskImage& disk) { disk.segments = old_disks_.at(id).segments; });
   EXPECT_EQ(refusal_count_, 0);
+  expect_current_value();
+}
+
+TEST_F(WrongFilesScenario, LostEndOfWalIsNoRevocableExclusion) {
+  prepare_disks(Failure::ProcessCrash);
+  SimulatedNode& node = get_node(1);
+  DiskImage disk = current_disks_.at(node.get_id());
+  disk.segments = old_disks_.at(node.get_id()).segments;
+  node.get_storage().restore_disk(disk);
+  node.start_process();
+
+  EXPECT_EQ(node.get_raft_state(first_shard).get_trust(), Trust::Excluded);
+  EXPECT_FALSE(node.get_raft_state(first_shard).get_hard_state().is_exclusion_revocable);
   expect_current_value();
 }
 
