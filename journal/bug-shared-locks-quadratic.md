@@ -8,6 +8,9 @@
 
 **Fix.** An ordered index by key, kind of access and field. A request tests only the locks that write, or that it could write to, on its own fields and on whole records and prefixes.
 
+The burst then took 1.2 to 1.3 s instead of 6.1 s, and 0.4 s of the leader's CPU time instead of 4.9 s, as with 1,000 offers.
+In two of three runs that shared four cores with other clusters, a fifth of it was refused with `overloaded`; the reason was not recorded.
+
 **Cost.** The witnesses share the table, and now update a B-tree per operation instead of a hash table per key. That was not timed.
 
 **Tests.** `FootprintTest.TableTestsNoSharedLockAndNoLockOfAnotherField`. `TableFindsExactlyTheConflictingItems` compares the index with `has_conflict`, since a missed conflict is a wrong answer.
