@@ -355,19 +355,28 @@ void FaultInjector::submit_map_change() {
   }
   draw_node().submit_map_change(change);
   if (random_.draw_boolean(0.5)) {
-    schedule_action(random_.draw_duration(5ms, 300ms), [this] { cancel_move(); });
+    cancel_move(/*awaits_promotion=*/random_.draw_boolean(0.7), /*attempt_count=*/300);
   }
 }
 
 // The shard may have reached any step of the move, or have completed it.
-void FaultInjector::cancel_move() {
+void FaultInjector::cancel_move(bool awaits_promotion, int attempt_count) {
   const std::vector<ReplicaMove>& moves = cluster_.get_map().moves;
-  if (moves.empty()) {
+  const auto candidate = absl::c_find_if(moves, [&](const ReplicaMove& item) {
+    const SimulatedNode* const leader = cluster_.find_leader(item.shard);
+    return !awaits_promotion ||
+           (leader != nullptr &&
+            leader->get_raft_state(item.shard).get_last_view().has_voter(item.target));
+  });
+  if (candidate == moves.end()) {
+    if (attempt_count > 1) {
+      schedule_action(3ms, [=, this] { cancel_move(awaits_promotion, attempt_count - 1); });
+    }
     return;
   }
-  const ReplicaMove move = random_.draw_item(moves);
+  const ReplicaMove move = *candidate;
   SimulatedNode& node = draw_node();
-  if (random_.draw_boolean(0.7)) {
+  if (random_.draw_boolean(0.3)) {
     node.submit_map_change({MapChangeKind::UndrainNode, move.source});
   }
   node.submit_map_change(

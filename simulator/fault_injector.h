@@ -60,7 +60,7 @@ class FaultInjector {
   void damage_store_block();
   void crash_client();
   void submit_map_change();
-  void cancel_move();
+  void cancel_move(bool awaits_promotion, int attempt_count);
   void change_placement();
 
   void crash_node(SimulatedNode& node, Failure failure);
