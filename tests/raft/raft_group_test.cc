@@ -83,6 +83,7 @@ struct FixedPeers final : PeerChannel {
     return states.contains(node) ? states[node] : own_state_;
   }
   void announce_epoch(Epoch) override {}
+  [[nodiscard]] Epoch get_highest_epoch() const override { return Epoch::None; }
 
   std::deque<SendWindow> windows;
   std::deque<AppendStream> streams;
