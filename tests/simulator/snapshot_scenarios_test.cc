@@ -90,17 +90,26 @@ TEST_F(SnapshotScenario, PacedCheckpointsKeepAboutOneCycleOfWalAndRecoverFromIt)
     ASSERT_TRUE(
         execute_request(session, make_set(Strong, "value", values[shard], ShardId{shard})).is_ok());
   };
-  std::uint64_t max_live_bytes = 0;
-  while (node.get_counters().checkpoints < 5) {
+  // The first paced checkpoint has no predecessor.
+  while (node.get_counters().checkpoints < 3) {
     write_next_shard();
-    // The first paced checkpoint has no predecessor.
-    if (node.get_counters().checkpoints >= 3) {
-      max_live_bytes = std::max(max_live_bytes, node.get_live_wal_bytes());
-    }
   }
-  EXPECT_LT(max_live_bytes, cycle_bytes / 4 * 5);
+  // A peak varies with the position of the cursor in its segment, so the mean has the lower limit.
+  constexpr std::uint64_t cycle_count = 12;
+  std::uint64_t total_peak_bytes = 0;
+  for (std::uint64_t cycle = 0; cycle < cycle_count; ++cycle) {
+    std::uint64_t peak_bytes = 0;
+    while (node.get_counters().checkpoints == 3 + cycle) {
+      write_next_shard();
+      peak_bytes = std::max(peak_bytes, node.get_live_wal_bytes());
+    }
+    EXPECT_LT(peak_bytes, cycle_bytes / 4 * 5 + options_.settings.wal_segment_bytes)
+        << "cycle=" << cycle;
+    total_peak_bytes += peak_bytes;
+  }
+  EXPECT_LT(total_peak_bytes / cycle_count, cycle_bytes / 100 * 124);
 
-  for (std::size_t remaining_count = write_count / 8; remaining_count > 0; --remaining_count) {
+  for (std::size_t remaining_count = write_count / 24; remaining_count > 0; --remaining_count) {
     write_next_shard();  // Up to the middle of a checkpoint.
   }
   node.stop_process(Failure::PowerLoss);
