@@ -291,11 +291,15 @@ void PeerLinks::spread_settings() {
   if (std::exchange(spread_settings_version_, map_.settings.version) == map_.settings.version) {
     return;
   }
+  // The old intervals may exceed the new timeouts.
+  const Instant now = clock_.get_time();
+  next_heartbeat_time_ = std::min(next_heartbeat_time_, now + settings_.heartbeat_interval);
+  next_drain_time_ = std::min(next_drain_time_, now + settings_.get_idle_interval());
   for (auto& [node, link] : links_) {
     transport_.send_message(link.state.connection, SettingsNotice{map_.settings});
     // Silence that the old timeouts allowed must not count against shorter ones.
     if (link.state.is_alive) {
-      link.contact_time = link.needed_time = clock_.get_time();
+      link.contact_time = link.needed_time = now;
       ++change_count_;
       handle_change_(node);
     }

@@ -63,6 +63,20 @@ TEST_F(SettingsScenario, WriteThatWaitsDuringChangeMeetsNewStrongOnlyFields) {
   EXPECT_EQ(read_value("coins"), "absent");
 }
 
+TEST_F(SettingsScenario, LowersHeartbeatIntervalWithoutElection) {
+  start_cluster();
+  run_for(2s);
+  const auto vote_request_count =
+      count_messages<VoteRequest>([](const Envelope&, const VoteRequest&) { return true; });
+  change_setting("failure_timeout=2m");
+  change_setting("heartbeat_interval=30s");
+  run_for(2s);
+  change_setting("heartbeat_interval=50ms");
+  change_setting("failure_timeout=450ms");
+  run_for(10s);
+  EXPECT_EQ(*vote_request_count, 0);
+}
+
 TEST_F(SettingsScenario, ChangesFailureTimeoutOfIdleClusterWithoutElection) {
   start_cluster();
   run_for(2s);
