@@ -35,8 +35,10 @@ with StorageCluster(5, 1, snapshot_bytes_per_second="1MiB") as cluster:
 
     assert wait_until(lambda: isinstance(write_coins(), bytes), 10)
     if "--control" not in sys.argv:
-        invert_bytes(cluster.list_store_files(3, "*.values")[0], 100)
+        for table in cluster.list_store_files(3, "*.table"):
+            invert_bytes(table, table.stat().st_size // 4)
     cluster.run_command("shard", "compare")
+    assert "--control" in sys.argv or "is damaged" in cluster.read_log(3), "no read met the damage"
     time.sleep(1)
     outcomes = []
     start_time = time.monotonic()

@@ -26,7 +26,7 @@ from storage_support import StorageCluster
 
 ACCOUNT_COUNT = 4000
 
-with StorageCluster(5, 1, snapshot_bytes_per_second="20MiB") as cluster:
+with StorageCluster(5, 1, snapshot_bytes_per_second="20MiB", history_bytes=0) as cluster:
     cluster.start_cluster()
     cluster.require_command("shard", "transfer", 0, 1)
     cluster.write_accounts(ACCOUNT_COUNT)
@@ -35,7 +35,7 @@ with StorageCluster(5, 1, snapshot_bytes_per_second="20MiB") as cluster:
     time.sleep(2)
     cluster.stop_nodes(5, signal_number=signal.SIGTERM)
     cluster.write_accounts(10)
-    cluster.require_command("scan", "absent")
+    cluster.run_command("shard", "compare")  # Starts a checkpoint.
     cluster.stop_nodes(1, signal_number=signal.SIGTERM)
     shutil.rmtree(cluster.get_data_directory(1))
     cluster.start_nodes(1)
@@ -44,7 +44,7 @@ with StorageCluster(5, 1, snapshot_bytes_per_second="20MiB") as cluster:
     old_bytes = cluster.count_store_bytes(5)
     cluster.start_nodes(5)
     assert wait_until(
-        lambda: cluster.count_store_bytes(5) > old_bytes * 1.75, 30
+        lambda: cluster.count_store_bytes(5) > old_bytes + (30 << 20), 30
     ), "node 5 got no snapshot"
     if "--control" not in sys.argv:
         cluster.stop_nodes(1, signal_number=signal.SIGTERM)

@@ -36,9 +36,11 @@ with SmallDiskCluster(DISK_MEBIBYTES, 3, 1, SMALL_NODE) as cluster:
     with open(
         max((data_directory / "store").glob("*.table"), key=lambda path: path.stat().st_size), "r+b"
     ) as table_file:
-        first_byte = table_file.read(1)[0]
-        table_file.seek(0)
-        table_file.write(bytes([first_byte ^ 1]))
+        # A merge may have moved the table's first blocks, which no read then visits.
+        offset = table_file.seek(table_file.seek(0, 2) * 3 // 4)
+        old_byte = table_file.read(1)[0]
+        table_file.seek(offset)
+        table_file.write(bytes([old_byte ^ 1]))
     cluster.run_command("shard", "compare")  # Reads every block, as the daily scrub does.
     assert "is damaged" in cluster.read_log(follower), "no read has met the flipped bit"
     results = []
