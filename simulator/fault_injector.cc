@@ -54,7 +54,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
     const InstrumentationPoint& point = get_instrumentation_point(name);
     triggers_.push_back({name, &point, point.execution_count, random_.draw_item({1, 2, 3})});
   }
-  cluster_.start_vouching();
+  if (random_.draw_boolean(0.5)) {
+    cluster_.start_vouching();
+  }
   cluster_.set_iteration_observer([this](SimulatedNode& node) { check_triggers(node); });
   schedule_next_fault();
 }

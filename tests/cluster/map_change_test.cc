@@ -20,6 +20,8 @@ class MapChangeTest : public ::testing::Test {
   void create_map(const Topology& topology) { map = make_initial_map(make_config(topology)); }
 
   void apply_change(const MapChange& change) {
+    std::erase_if(redirected_shards,
+                  [&](ShardId shard) { return map.find_move(shard) == nullptr; });
     for (const ReplicaMove& move : map.moves) {
       if (move.target == change.node) {
         redirected_shards.insert(move.shard);

@@ -195,7 +195,9 @@ TEST_F(IdempotencyScenario, SendsKeyOnlyToLeader) {
     const auto count = count_messages<ClientRequest>([=](const Envelope& envelope, const auto&) {
       return envelope.source == &session.get_host();
     });
-    EXPECT_TRUE(execute_request(session, request).is_ok());
+    const Reply reply = execute_request(session, request);
+    EXPECT_TRUE(reply.is_ok());
+    EXPECT_EQ(reply.used_fast_path, request.get_idempotency_keys().empty());
     run_for(1s);
     return *count;
   };
