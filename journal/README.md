@@ -2,6 +2,7 @@
 
 One entry per design decision: the problem, the options with their numbers, and what failed. Entries
 describe the code at the time of writing; [docs/](../docs/) describes the present.
+Each file `bug-*.md` has one bug: who found it, its cause, its fix, the cost and the test.
 
 ## Protocol
 

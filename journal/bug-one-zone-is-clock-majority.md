@@ -7,4 +7,6 @@ wrong wall clocks in one zone deleted 18 of 200 records a day early, and 18 keye
 
 **Cause.** `MapFollower::update_clock_sources` fills a node's set of 15 clocks with the next node ids, whatever their zone. `tandemkv configure` numbers the nodes in the order of its list.
 
-**Open.** `tests/reproductions/one_zone_is_clock_majority.py` shows it.
+**Fix.** A node's set of clocks is balanced over the zones; see [bug-minority-of-clocks](bug-minority-of-clocks.md).
+
+**Tests.** `ClockPeersTest`, and `tests/reproductions/one_zone_is_clock_majority.py`.

@@ -6,4 +6,6 @@
 
 **Cause.** The slow peer's sample keeps the upper bound of the cluster time below the other peer's clock. `ClusterClock::is_time_confirmed` therefore never counts that peer, and waits for the slow one.
 
-**Open.** `tests/reproductions/slow_follower_stops_keyed_writes.py` shows it.
+**Fix.** The old sample of a slow peer no longer holds the upper bound below the clocks that have answered.
+
+**Tests.** `ClusterClockTest`, and `tests/reproductions/slow_follower_stops_keyed_writes.py`.

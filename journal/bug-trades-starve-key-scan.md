@@ -8,4 +8,4 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/trades_s
 
 **Cause.** `KeyPage::build_operations` (src/shard/key_page.cc) tests up to 256 cached keys in one read, whose footprint is every field of all of them. `RequestRules::run_strong_read` runs it only at an instant when none has a lock. Lock intents refuse only parallel and read-only prepares (src/shard/lock_intents.h), so the queued prepares of contended transactions keep overlapping. A retry sends the same page.
 
-Open.
+**Fix and test.** A request that waits for a lock takes precedence over later prepares; see [bug-overlapping-locks](bug-overlapping-locks.md).
