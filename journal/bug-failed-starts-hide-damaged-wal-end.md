@@ -6,4 +6,10 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/failed_s
 
 **Cause.** Each recovery appends an empty batch, also after the condition Old (src/wal/segmented_wal.cc:48), but a start that fails at its metrics listener exits before the exclusions are durable. Once the empty batches reach the marker's position, the marker counts as one of other files, and the condition is Unknown.
 
-Open.
+**Fix.** A recovery that finds the condition Old writes nothing. The batch with the exclusions overwrites the torn tail instead. If that write is torn and completes the old batch, the WAL is as it was written, and nothing was acknowledged in between.
+
+**Rejected.** Storing the exclusions before the metrics listener opens. A kill in that window would have the same effect.
+
+**Cost.** None.
+
+**Test.** `SegmentedWalTest.OldDiskStaysOldUntilItsFirstBatchIsDurable`, which now starts 20 times.

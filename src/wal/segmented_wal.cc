@@ -43,9 +43,14 @@ Result<WalRecovery> SegmentedWal::recover_frames(
   }
   pool_.set_live_range(cursor.empty() ? end_.position : decode_cursor(cursor).position,
                        end_.position);
-  // This overwrites the header of a torn tail. Otherwise a later torn write could supply the
-  // missing blocks and restore a batch that this recovery has reported as absent.
-  write_empty_batch();
+  // The marker is the only evidence against an old WAL until the caller's exclusions are durable.
+  // So neither the marker nor the WAL's end moves before their batch.
+  const bool is_old = recovery->condition == WalCondition::Old;
+  if (!is_old) {
+    // This overwrites the header of a torn tail. Otherwise a later torn write could supply the
+    // missing blocks and restore a batch that this recovery has reported as absent.
+    write_empty_batch();
+  }
   if (starts_chain) {
     // Recovery from the old cursor finds either empty batch as a later one, so Damaged persists
     // without the marker, even if one of them is corrupted.
@@ -53,8 +58,7 @@ Result<WalRecovery> SegmentedWal::recover_frames(
   }
   boot_id_ = recovery->boot_id;
   durable_end_ = end_;
-  // The marker is the only evidence against an old WAL until the caller's exclusions are durable.
-  if (recovery->condition != WalCondition::Old) {
+  if (!is_old) {
     disk_.write_marker({end_, boot_id_});
   }
   start_pending_jobs();

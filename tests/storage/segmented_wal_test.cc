@@ -152,8 +152,9 @@ TEST_F(SegmentedWalTest, OldDiskStaysOldUntilItsFirstBatchIsDurable) {
   const auto old_image = storage_.copy_disk();
   commit_payload(std::string(8 * simulated_block_bytes, 'x'));
   storage_.restore_disk(*old_image);
-  EXPECT_EQ(restart_process().condition, WalCondition::Old);
-  EXPECT_EQ(restart_process().condition, WalCondition::Old);
+  for (int start_count = 0; start_count < 20; ++start_count) {
+    ASSERT_EQ(restart_process().condition, WalCondition::Old) << "start_count=" << start_count;
+  }
   commit_payload("exclusions");
   storage_.lose_power();
   EXPECT_THAT(restart_process().payloads, ElementsAre("first", "exclusions"));
