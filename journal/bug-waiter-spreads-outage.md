@@ -8,4 +8,6 @@ A transaction succeeds if the shop's part can become its decider.
 
 **Cause.** `RequestGate::await_lock` tests whether the lock is overdue only when the wait begins. Nothing wakes the waiter, or revokes its precedence (T3), when the lock becomes overdue later.
 
-**Status.** Open. `tests/reproductions/waiter_spreads_outage_to_healthy_shard.py` shows it.
+**Fix.** At each tick, a leader revokes the precedence of the requests that wait for an overdue lock. That costs one lookup per awaited lock and tick.
+
+**Tests.** `ContentionScenario.RequestLosesPrecedenceWhenItsLockBecomesUnresolvable`, and `tests/reproductions/waiter_spreads_outage_to_healthy_shard.py`.

@@ -198,6 +198,18 @@ void ShardLeader::run_timers() {
     }
     replies_.send_reply({waiter.connection, waiter.tag}, {.kind = ReplyKind::TimedOut});
   });
+  // T3: a lock can become overdue while requests wait for it.
+  for (auto item = queues_.lock_queue.begin(); item != queues_.lock_queue.end();) {
+    const auto end = queues_.lock_queue.upper_bound(item->first);
+    const bool is_overdue = executor_.get_latest().get_locks().find_item(item->first) != nullptr &&
+                            executor_.is_lock_overdue(item->first);
+    for (; is_overdue && item != end; ++item) {
+      if (const Waiter* waiter = queues_.find_waiter(item->second)) {
+        queues_.revoke_precedence(*waiter);
+      }
+    }
+    item = end;
+  }
   queues_.wake_commit_queue(raft_.get_commit_index());  // See Executor::expire_record.
   run_ready_waiters();
   if (leader_.is_serving() && !leader_.is_paused()) {

@@ -199,6 +199,27 @@ TEST_F(ContentionScenario, RequestBehindUnresolvableLockBlocksNoTransaction) {
   EXPECT_FALSE(read->has_value());
 }
 
+TEST_F(ContentionScenario, RequestLosesPrecedenceWhenItsLockBecomesUnresolvable) {
+  filter_messages<ClientRequest>(FilterAction::Drop, [](const Envelope&, const auto& request) {
+    return request.shard == second_shard;
+  });
+  submit_request({clients_[0], clients_[0]->open_unrecorded_session()},
+                 make_sale({first_shard, second_shard}).set_timeout(1min));
+  run_for(100ms);
+  const PendingReply read = submit_request({clients_[1], clients_[1]->open_unrecorded_session()},
+                                           Request().get_record(get_key()).set_timeout(1min));
+  run_for(4 * options_.settings.lock_timeout);
+
+  const Request trade = make_set(Consistency::Strong, "other", "1")
+                            .set_field(get_key(third_shard), "other", "1")
+                            .set_decider(get_key(third_shard))
+                            .set_conflict_retry(false);
+  EXPECT_EQ(
+      execute_request({clients_[2], clients_[2]->open_unrecorded_session()}, trade).status.message,
+      "");
+  EXPECT_FALSE(read->has_value());
+}
+
 TEST_F(ContentionScenario, FreesLockWhileTwoLeadersCannotReachEachOther) {
   ASSERT_NE(&wait_for_leader(), &wait_for_leader(second_shard));
   get_network().block_both_routes(wait_for_leader().get_host(),
