@@ -182,8 +182,14 @@ TEST_F(CreationScenario, DoesNotVerifyCopyOfFoundingDiskFromBeforeCreation) {
   cluster_->get_node(NodeId{1}).stop_process(Failure::ProcessCrash);
   node.stop_process(Failure::PowerLoss);
   node.get_storage().restore_disk(*image);
+  // A vote request would revoke a verification too (V10).
+  const FilterId filter = filter_messages<VoteRequest>(
+      FilterAction::Drop, [](const Envelope&, const VoteRequest&) { return true; });
   node.start_process();
   cluster_->get_node(NodeId{3}).start_process();
+  wait_until("the copy has joined", [&] { return node.get_node().has_cluster(); });
+  EXPECT_NE(node.get_raft_state(first_shard).get_trust(), Trust::Verified);
+  get_network().remove_filter(filter);
   run_for(5s);
 
   ASSERT_TRUE(node.get_node().has_cluster());
