@@ -4,8 +4,8 @@ CMAKE_OPTIONS ?=
 JOBS ?= $(shell scripts/get-job-count)
 # Many tests run several node processes, so each gets two cores.
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
-# A reproduction loads a whole cluster, so each gets five cores.
-REPRODUCTION_JOBS ?= $(shell echo $$(( ($(JOBS) + 4) / 5 )))
+# A reproduction loads a whole cluster, so each gets five cores. The tests' ports suffice for six.
+REPRODUCTION_JOBS ?= $(shell echo $$(( $(JOBS) < 30 ? ($(JOBS) + 4) / 5 : 6 )))
 
 .PHONY: programs test faults reproductions known-issues demo package clean configure
 .NOTPARALLEL:

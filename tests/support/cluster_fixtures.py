@@ -29,7 +29,7 @@ def reserve_ports(port_count):
     No other test gets them until this process exits, even while their server is down.
     """
     while True:
-        first_port = random.SystemRandom().randrange(30100, 32700)
+        first_port = random.SystemRandom().randrange(30100, 32768 - port_count)
         with contextlib.suppress(OSError), contextlib.ExitStack() as locks:
             for port in range(first_port, first_port + port_count):
                 locks.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0tandemkv-port-{port}")
