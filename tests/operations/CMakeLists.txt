@@ -6,4 +6,6 @@ if(NOT TANDEMKV_SANITIZERS)
   tandemkv_add_python_tests(operations)
   # The longest test starts first.
   set_tests_properties(operations.test_disk_space PROPERTIES COST 100)
+  # A node pins its loop only while the machine has few nodes, and those of other tests count too.
+  set_tests_properties(operations.test_container PROPERTIES RUN_SERIAL ON)
 endif()
