@@ -117,6 +117,12 @@ void Connection::handle_input_end() {
   run_plans();
 }
 
+void Connection::handle_reset() {
+  is_reset_ = true;
+  abandon_procedure();
+  run_plans();
+}
+
 void Connection::handle_close() {
   is_closed_ = true;
   abandon_procedure();
@@ -322,7 +328,8 @@ bool Connection::start_first_plan() {
   if (!is_closed_ && (!is_stream_open() || must_wait_for_output())) {
     return false;
   }
-  if (is_closed_ && (!first.has_mutation || !first.refusal.empty())) {
+  if ((is_closed_ || is_reset_) &&
+      (!(first.has_mutation || first.affects_later_writes()) || !first.refusal.empty())) {
     answer_first_plan([](const Plan& /*plan*/, RespWriter& /*writer*/) {});
   } else if (!first.uses_session()) {
     answer_first_plan([](const Plan& plan, RespWriter& writer) { plan.write_success({}, writer); });
@@ -356,7 +363,7 @@ DetachedTask Connection::run_procedure() {
   running_count_ = 1;
   const Plan& plan = plans_.front();
   ProcedureContext context(services_.environment, state_, last_request_number_, plan.protocol);
-  context.is_abandoned = is_closed_ || has_input_ended_;
+  context.is_abandoned = is_closed_ || is_reset_ || has_input_ended_;
   context.may_have_unseen_end = [this] { return services_.streams.may_have_unseen_end(id_); };
   procedure_context_ = &context;
   ByteBuffer output;

@@ -51,7 +51,8 @@ class Connection {
   std::size_t handle_input(std::string_view input);
   // The client has closed its side. It may still read replies.
   void handle_input_end();
-  // The writes that have arrived still run.
+  // After these two, the writes that have arrived still run. Input may follow the first.
+  void handle_reset();
   void handle_close();
   // Closes the connection once the client has the reply to the running request.
   void begin_shutdown();
@@ -112,6 +113,7 @@ class Connection {
   bool has_incomplete_command_ = false;  // The stream reserves its memory.
   bool is_stalled_ = false;
   bool is_input_paused_ = false;
+  bool is_reset_ = false;
   bool is_closed_ = false;
 };
 

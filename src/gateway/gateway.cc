@@ -112,6 +112,8 @@ std::size_t Gateway::handle_input(ConnectionId id, std::string_view input) {
 
 void Gateway::handle_input_end(ConnectionId id) { connections_.at(id).handle_input_end(); }
 
+void Gateway::handle_reset(ConnectionId id) { connections_.at(id).handle_reset(); }
+
 void Gateway::handle_close(ConnectionId id, const Status& /*reason*/) {
   connections_.at(id).handle_close();
 }

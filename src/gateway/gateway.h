@@ -43,6 +43,7 @@ class Gateway final : private StreamHandler {
   void handle_open(ConnectionId id) override;
   std::size_t handle_input(ConnectionId id, std::string_view input) override;
   void handle_input_end(ConnectionId id) override;
+  void handle_reset(ConnectionId id) override;
   void handle_close(ConnectionId id, const Status& reason) override;
   void check_interruptions();
   Instant run_pending_work();

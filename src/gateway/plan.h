@@ -49,6 +49,7 @@ struct Plan {
     return action != Action::WriteReply && action != Action::Close;
   }
   [[nodiscard]] bool is_plain_write() const { return has_mutation && !has_idempotency_key; }
+  [[nodiscard]] bool affects_later_writes() const { return is_watch || selected_database; }
 
   // Returns the reply text for an error that prevents all effects of the plan.
   [[nodiscard]] std::string format_error(std::string_view error) const;
@@ -68,6 +69,7 @@ struct Plan {
   ShardId shard{};  // Of the first operation.
   bool spans_shards = false;
   bool has_mutation = false;
+  bool is_watch = false;
   bool is_multi_block = false;
   bool has_idempotency_key = false;
   bool refuses_repeat = false;           // APPLY ID key NX: a repeat of a success gets DUPLICATE.

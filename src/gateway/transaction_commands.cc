@@ -161,6 +161,7 @@ void translate_watch(Command& command) {
   command.reply_ok();
   if (!new_keys.empty()) {
     Procedure& procedure = add_procedure(command);
+    command.plan.is_watch = true;
     procedure.arguments = std::move(new_keys);
     procedure.run = [watched_keys](ProcedureContext& context, const Words& keys,
                                    RespWriter& writer) {

@@ -16,6 +16,7 @@ struct InboundPolicy {
   // When MemoryPool::Output runs out, output goes to files instead of slow readers being closed.
   bool spills_output = false;
   // The end of the input calls StreamHandler::handle_input_end, and leaves the connection open.
+  // A reset closes it only after the input that has arrived was delivered.
   bool permits_half_close = false;
 };
 

@@ -24,6 +24,9 @@ class StreamHandler {
   virtual void finish_input() {}
   // See InboundPolicy::permits_half_close. Input that was left unconsumed in a pause may follow.
   virtual void handle_input_end(ConnectionId /*connection*/) {}
+  // See InboundPolicy::permits_half_close. The other side has reset a connection that is not being
+  // read. Its output is discarded, and the input that has arrived is still delivered.
+  virtual void handle_reset(ConnectionId /*connection*/) {}
   // The last call for a connection that failed or that the other side closed. An inbound
   // connection gets it only after handle_open.
   virtual void handle_close(ConnectionId connection, const Status& reason) = 0;

@@ -1,7 +1,10 @@
 #include "net/stream_reader.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <utility>
+
+#include "net/socket.h"
 
 namespace tandemkv {
 namespace {
@@ -50,6 +53,15 @@ void StreamReader::handle_readable(TcpConnection& connection) {
     queue_link(connection);
   } else if (connection.is_readable() && !connection.has_deferred_input) {
     receive_input(connection);
+  }
+}
+
+void StreamReader::handle_reset(TcpConnection& connection) {
+  if (!permits_half_close_ || !connection.may_have_undelivered_input()) {
+    connections_.fail_connection(connection, make_socket_error("cannot send", ECONNRESET));
+  } else if (!std::exchange(connection.is_reset, true)) {
+    connections_.mark_dirty(connection);
+    connection.handler->handle_reset(connection.id);
   }
 }
 
@@ -144,6 +156,9 @@ void StreamReader::deliver_deferred_input() {
   for (const ConnectionId id : std::exchange(resumed_connections_, {})) {
     TcpConnection* connection = connections_.find_connection(id);
     if (connection != nullptr && std::exchange(connection->has_deferred_input, false)) {
+      if (connection->is_reset) {
+        connections_.mark_dirty(*connection);
+      }
       ByteBuffer input = std::move(connection->input);
       deliver_input(*connection, input);
     }

@@ -27,6 +27,8 @@ class StreamReader {
   void add_link(TcpConnection& connection);
   // For an event of a connection that may have input. A link is only queued for read_links.
   void handle_readable(TcpConnection& connection);
+  // For an error or a hang-up of a connection that is not being read.
+  void handle_reset(TcpConnection& connection);
   // For an inbound handshake with input. Pauses connection until its turn.
   void queue_handshake(TcpConnection& connection);
   // Call these two once per iteration, after its events.

@@ -80,6 +80,10 @@ bool TcpConnection::is_output_delivered() const {
 }
 
 std::uint32_t TcpConnection::get_awaited_events() const {
+  // A reset cannot be masked, so its level would wake the loop in every iteration.
+  if (is_reset && !awaits_input() && may_have_undelivered_input()) {
+    return EPOLLET;
+  }
   return (awaits_input() ? std::uint32_t{EPOLLIN} : 0) |
          (has_wire_output() ? std::uint32_t{EPOLLOUT} : 0);
 }

@@ -67,6 +67,9 @@ struct TcpConnection {
                         (!is_output_full() || account->input.get_reserved_bytes() > 0));
   }
   [[nodiscard]] bool awaits_input() const { return !has_input_ended && is_readable(); }
+  [[nodiscard]] bool may_have_undelivered_input() const {
+    return phase == Phase::Open && handler != nullptr && (!has_input_ended || has_deferred_input);
+  }
   [[nodiscard]] bool is_output_full() const {
     return account && (account->is_output_blocked || get_queued_bytes() > max_output_bytes);
   }
@@ -105,6 +108,7 @@ struct TcpConnection {
   bool is_dirty = false;            // A send and an update of the subscription are scheduled.
   bool has_deferred_input = false;  // input is to be delivered again once it is readable.
   bool has_input_ended = false;     // The other side has sent a FIN or a TLS close_notify.
+  bool is_reset = false;            // See StreamHandler::handle_reset.
   bool is_in_batch_queue = false;
   bool has_new_item = false;  // This iteration has added output that a request waits for.
   std::uint32_t watched_events = 0;

@@ -207,7 +207,7 @@ void TcpStreams::handle_events(int descriptor, std::uint32_t events) {
   if (connection.phase == Phase::Connecting) {
     opener_.finish_connecting(connection);
   } else if (!connection.awaits_input() && (events & (EPOLLERR | EPOLLHUP)) != 0) {
-    connections_.fail_connection(connection, make_socket_error("cannot send", ECONNRESET));
+    reader_.handle_reset(connection);
   } else if (connection.phase == Phase::Handshaking && connection.is_inbound &&
              (events & EPOLLIN) != 0) {
     reader_.queue_handshake(connection);

@@ -130,6 +130,23 @@ def test_closed_connection_runs_the_writes_that_arrived(cluster, gateway, connec
     assert connection.run_command("GET counter") == b"100"
 
 
+@pytest.mark.parametrize("first_commands", [
+    ["MULTI", "SELECT 1", "INCR counter", "EXEC"],
+    ["INCR other", "MULTI", "SELECT 1", "GET counter", "EXEC", "INCR counter"],
+    ["SELECT 1", "INCR other", "INCR other", "WATCH counter", "MULTI", "INCR counter", "EXEC"],
+], ids=["block_with_select", "read_block_with_select", "watch"])
+@pytest.mark.parametrize("write_count", [20, 1500])
+def test_closed_connection_runs_the_writes_behind_a_full_queue(gateway, connection,
+                                                               first_commands, write_count):
+    assert connection.run_command("SELECT 1") == "OK"
+    gateway.process.send_signal(signal.SIGSTOP)
+    with RespConnection(gateway.port) as closed:
+        closed.send_commands(*first_commands, *["INCR counter"] * write_count, "SET finished 1")
+    gateway.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: connection.run_command("EXISTS finished"))
+    assert int(connection.run_command("GET counter")) == write_count + 1
+
+
 def test_resend_of_a_pipeline_longer_than_the_queue_applies_each_command_once(cluster, gateway,
                                                                               connection):
     commands = [f"APPLY ID {index} INCREMENT player coins 1" for index in range(300)]
