@@ -10,8 +10,19 @@
 #include "data/record_deletion.h"
 #include "data/sets.h"
 #include "wire/idempotency_record.h"
+#include "wire/names_only_mode.h"
 
 namespace tandemkv {
+namespace {
+
+bool scans_only_names(const Operation& operation) {
+  using enum OperationKind;
+  return operation.kind == DeleteRecord || operation.kind == CountPrefix ||
+         operation.kind == RequirePrefix || operation.kind == RequireNoPrefix ||
+         (operation.kind == GetPrefix && operation.integer == names_only_mode);
+}
+
+}  // namespace
 
 void Evaluator::begin_request(const EvaluationInput& input, const PendingVersions& versions,
                               std::size_t max_deleted_field_count,
@@ -90,6 +101,7 @@ std::vector<CellLoad> Evaluator::list_missing_cells() {
   constexpr std::size_t max_lookahead_count = 16;
   std::vector<CellLoad> loads = context_.workspace.get_added_loads();
   loads.push_back(context_.workspace.get_missing_cells());
+  loads.back().needs_large_values = !scans_only_names(*context_.operation);
   const std::size_t end =
       std::min(input_.operations.size(), operation_index_ + max_lookahead_count);
   for (std::uint32_t index = operation_index_ + 1; index < end; ++index) {

@@ -48,6 +48,7 @@ class Evaluator {
   SliceEnd run_slice(WorkLimit limit);
 
   [[nodiscard]] std::size_t get_slice_work() const { return context_.workspace.get_slice_work(); }
+  [[nodiscard]] std::uint32_t get_operation_index() const { return operation_index_; }
   // Of the last operation that the slice reached.
   [[nodiscard]] std::string_view get_slice_key() const { return context_.operation->key; }
   [[nodiscard]] const CellLoad& get_missing_cells() const {

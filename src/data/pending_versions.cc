@@ -1,6 +1,7 @@
 #include "data/pending_versions.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "data/cells.h"
 #include "data/effects.h"
@@ -11,10 +12,19 @@ namespace tandemkv {
 
 PendingVersions::Version& PendingVersions::add_version(Record& record, std::string_view name,
                                                        LogIndex index) {
+  if (record.newest_version >= cache_.first_live_version) {
+    Version& previous = versions_[record.newest_version - cache_.first_live_version];
+    pinned_bytes_ -= std::exchange(previous.record_bytes, 0);
+  }
   record.newest_version = cache_.first_live_version + versions_.size();
   Version& version = versions_.emplace_back();
   version.index = index;
   version.record = &record;
+  version.name_size = static_cast<std::uint16_t>(name.size());
+  // The writes to one very large record must not fill the backlog.
+  version.record_bytes = static_cast<std::uint32_t>(
+      std::min({record.memory_bytes, cache_.get_max_record_bytes() / 2, std::size_t{UINT32_MAX}}));
+  pinned_bytes_ += version.get_pinned_bytes();
   // A read that sees the entry also sees its list header, which no longer covers those slots.
   if (name.starts_with(slot_range_tag)) [[unlikely]] {
     return version;
@@ -49,7 +59,6 @@ void PendingVersions::add_effects(std::string_view effects, LogIndex index) {
     }
     Version& version = add_version(*record, effect.cell_name, index);
     version.name = effect.cell_name.data();
-    version.name_size = static_cast<std::uint16_t>(effect.cell_name.size());
     version.value = effect.value.data();
     version.value_size = static_cast<std::uint32_t>(effect.value.size());
   });
@@ -107,19 +116,24 @@ void PendingVersions::apply_version(const Version& version) {
   }
 }
 
+void PendingVersions::pop_oldest_version() {
+  pinned_bytes_ -= versions_.front().get_pinned_bytes();
+  versions_.pop_front();
+  ++cache_.first_live_version;
+}
+
 void PendingVersions::commit_entry(LogIndex index) {
-  for (; !versions_.empty() && versions_.front().index <= index; versions_.pop_front()) {
+  for (; !versions_.empty() && versions_.front().index <= index; pop_oldest_version()) {
     if (const Version& version = versions_.front();
         version.index == index && version.has_effect()) {
       apply_version(version);
     }
-    ++cache_.first_live_version;
   }
 }
 
 void PendingVersions::release_versions(LogIndex commit_index) {
-  for (; !versions_.empty() && versions_.front().index <= commit_index; versions_.pop_front()) {
-    ++cache_.first_live_version;
+  while (!versions_.empty() && versions_.front().index <= commit_index) {
+    pop_oldest_version();
   }
 }
 

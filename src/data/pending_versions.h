@@ -62,6 +62,8 @@ class PendingVersions {
   // G1: returns the version of record in the latest state. No other leader returns the same.
   [[nodiscard]] std::string read_record_version(const Record& record) const;
 
+  // B1: the memory of the versions, and of the records that they keep in the cache.
+  [[nodiscard]] std::size_t get_pinned_bytes() const { return pinned_bytes_; }
   // Counts the versions that were added to records with is_watched.
   [[nodiscard]] std::uint64_t get_watched_version_count() const { return watched_version_count_; }
   // Counts the steps that reads have taken along chains.
@@ -73,6 +75,9 @@ class PendingVersions {
     [[nodiscard]] bool has_effect() const { return name != nullptr; }
     [[nodiscard]] std::string_view get_name() const { return {name, name_size}; }
     [[nodiscard]] std::string_view get_value() const { return {value, value_size}; }
+    [[nodiscard]] std::size_t get_pinned_bytes() const {
+      return sizeof(Version) + sizeof(Cell) + name_size + record_bytes;
+    }
 
     LogIndex index = 0;
     VersionNumber older = 0;  // The next older version that has an effect.
@@ -89,6 +94,7 @@ class PendingVersions {
     // The version that is 2^skip_level - 1 steps of `older` away, as in a skew-binary list.
     VersionNumber skip = 0;
     std::uint8_t skip_level = 1;
+    std::uint32_t record_bytes = 0;  // 0 unless this is the newest version of record.
   };
 
   [[nodiscard]] const Version* find_version(VersionNumber number) const {
@@ -101,9 +107,11 @@ class PendingVersions {
   // Returns the version, which has no effect yet.
   Version& add_version(Record& record, std::string_view name, LogIndex index);
   void apply_version(const Version& version);
+  void pop_oldest_version();
 
   CellCache& cache_;
   std::deque<Version> versions_;  // Numbered from cache_.first_live_version.
+  std::size_t pinned_bytes_ = 0;  // The sum over versions_.
   std::uint64_t watched_version_count_ = 0;
   mutable std::uint64_t search_step_count_ = 0;
   const Term term_;

@@ -34,6 +34,15 @@ bool has_few_completions(const Claimant& claimant) {
   return count && *count <= max_usual_completion_count;
 }
 
+// B1: a small request with a large entry counts as a large request.
+std::size_t get_charged_bytes(const Demand& demand, const Claimant& claimant) {
+  return std::max(claimant.request_bytes, demand.entry_bytes);
+}
+
+bool is_large_write(const Demand& demand, const Claimant& claimant) {
+  return get_charged_bytes(demand, claimant) > max_usual_request_bytes;
+}
+
 }  // namespace
 
 AdmissionControl::AdmissionControl(const Settings& settings, const Clock& clock,
@@ -56,10 +65,9 @@ Verdict AdmissionControl::reserve_capacity(const Demand& demand, const Claimant&
     if (shortage != RefusalReason::Backlog) {
       return *shortage;
     }
-    return FairQueue::make_item(claimant.request_bytes > max_usual_request_bytes
-                                    ? WaitReason::LargeBacklog
-                                    : WaitReason::Backlog,
-                                claimant.connection, claimant.request, claimant.request_bytes);
+    return FairQueue::make_item(
+        is_large_write(demand, claimant) ? WaitReason::LargeBacklog : WaitReason::Backlog,
+        claimant.connection, claimant.request, get_charged_bytes(demand, claimant));
   }
   if (demand.holds_request || demand.entry == AdmissionClass::Control) {
     return Admitted();
@@ -71,8 +79,9 @@ Verdict AdmissionControl::reserve_capacity(const Demand& demand, const Claimant&
 Verdict AdmissionControl::charge_shares(const Demand& demand, const Claimant& claimant) {
   const ClientRequest& request = claimant.request;
   RequestCost cost{};
-  cost[WriteBytes] = demand.entry && checkpoint_signals_.is_shard_limited(request.shard)
-                         ? claimant.request_bytes
+  cost[WriteBytes] = (demand.entry || demand.entry_bytes > 0) &&
+                             checkpoint_signals_.is_shard_limited(request.shard)
+                         ? get_charged_bytes(demand, claimant)
                          : 0;
   cost[StallNanoseconds] = estimate_stall_nanoseconds(
       claimant.operations,
@@ -80,8 +89,8 @@ Verdict AdmissionControl::charge_shares(const Demand& demand, const Claimant& cl
   if (cost == RequestCost()) [[likely]] {
     return Admitted();
   }
-  FairQueue::Item item =
-      FairQueue::make_item(WaitReason::Share, claimant.connection, request, claimant.request_bytes);
+  FairQueue::Item item = FairQueue::make_item(WaitReason::Share, claimant.connection, request,
+                                              get_charged_bytes(demand, claimant));
   // U7 makes no request fail. The other parts of a transaction would hold locks meanwhile.
   if (claimant.paid_cost[StallNanoseconds] == 0 && request.kind != RequestKind::Prepare &&
       request.participants.empty()) {
@@ -113,9 +122,11 @@ std::optional<RefusalReason> AdmissionControl::find_shortage(const Demand& deman
     }
   }
   if (demand.entry &&
-      !has_backlog_capacity(*demand.entry, claimant.request_bytes > max_usual_request_bytes,
-                            claimant.backlog)) {
+      !has_backlog_capacity(*demand.entry, is_large_write(demand, claimant), claimant.backlog)) {
     COVER_BRANCH("B1_backlog_full");
+    return RefusalReason::Backlog;
+  }
+  if (demand.entry_bytes > max_usual_request_bytes && !has_large_entry_capacity()) {
     return RefusalReason::Backlog;
   }
   if (demand.loads_records && !has_load_capacity(request)) {
@@ -154,15 +165,24 @@ bool AdmissionControl::has_backlog_capacity(AdmissionClass admission_class, bool
   };
   const std::size_t node_bytes = budget_.get_used_bytes(MemoryPool::PendingEntries);
   const std::size_t limit = budget_.get_limit(MemoryPool::PendingEntries);
+  // An entry of a few bytes keeps its whole record in the cache, also after a checkpoint.
+  const std::size_t max_pinned_bytes = std::max(budget_.get_cache_limit() / 2, limit);
   // Pending entries become dirty records, before a checkpoint or the write rate can react.
   const bool has_cache_capacity =
       !checkpoint_signals_.is_at_limit(ReplicaRole::Leader) &&
       node_bytes < budget_.get_cache_limit() + settings_.checkpoint_batch_bytes;
   return is_below(backlog.entry_count, settings_.get_max_shard_pending_entries()) &&
          is_below(node_bytes + backlog.entry_bytes / 2, limit) &&
+         is_below(pinned_bytes_ + backlog.pinned_bytes / 2, max_pinned_bytes) &&
          is_below(node_bytes, backlog.max_disk_bytes) &&
-         (!is_large || std::max(node_bytes, group_commit_.get_open_bytes()) <= limit / 8) &&
+         (!is_large || has_large_entry_capacity()) &&
          (admission_class == AdmissionClass::Control || has_cache_capacity);
+}
+
+bool AdmissionControl::has_large_entry_capacity() const {
+  const std::size_t node_bytes = budget_.get_used_bytes(MemoryPool::PendingEntries);
+  return std::max(node_bytes, group_commit_.get_open_bytes()) <=
+         budget_.get_limit(MemoryPool::PendingEntries) / 8;
 }
 
 // A quorum can commit without this node, so the leaders' limits do not bound its open WAL batch.

@@ -29,6 +29,7 @@ struct Demand {
   bool holds_reply = false;  // The reply waits for the entry of another request.
   bool holds_request = false;
   bool loads_records = false;
+  std::size_t entry_bytes = 0;  // Of an evaluated write, if that is far larger than its request.
 };
 
 struct ShardBacklog {
@@ -36,6 +37,7 @@ struct ShardBacklog {
   std::size_t entry_bytes = 0;
   // Bounds the pending entries of the node, so that they fit the shard's disks (W5).
   std::size_t max_disk_bytes = 0;
+  std::size_t pinned_bytes = 0;  // See PendingVersions::get_pinned_bytes.
 };
 
 // The request that makes a Demand, and what its shard has in use.
@@ -74,7 +76,7 @@ class AdmissionControl {
   static bool is_free(const Demand& demand, std::size_t operation_count,
                       std::size_t request_bytes) {
     return !demand.entry && !demand.holds_reply && !demand.holds_request &&
-           demand.result_bytes <= max_small_result_bytes &&
+           demand.entry_bytes == 0 && demand.result_bytes <= max_small_result_bytes &&
            !causes_stall(operation_count, request_bytes);
   }
   // is_large: the request is above max_usual_request_bytes.
@@ -91,6 +93,8 @@ class AdmissionControl {
   [[nodiscard]] Reservation reserve_disk_bytes(std::size_t byte_count) {
     return {reserved_disk_bytes_, byte_count};
   }
+  // For ShardBacklog::pinned_bytes of one leader.
+  [[nodiscard]] Reservation reserve_pinned_bytes() { return {pinned_bytes_, 0}; }
   // Call it before output is sent. The transport then charges what remains unsent.
   void finish_iteration() { new_output_.set_byte_count(0); }
 
@@ -123,6 +127,7 @@ class AdmissionControl {
     return disk_budget_.get_snapshot_bytes(priority) -
            static_cast<std::int64_t>(reserved_disk_bytes_);
   }
+  [[nodiscard]] bool has_large_entry_capacity() const;
   std::optional<RefusalReason> find_shortage(const Demand& demand, const Claimant& claimant);
   Verdict charge_shares(const Demand& demand, const Claimant& claimant);
   bool admit_to_waiting_pool(const Claimant& claimant, MemoryPool pool);
@@ -138,6 +143,7 @@ class AdmissionControl {
   const GroupCommit& group_commit_;
   FairQueue& fair_queue_;
   Reservation new_output_;
+  std::size_t pinned_bytes_ = 0;
   // Of the last request that each waiting pool admitted, if that was a part of one.
   std::array<std::optional<TransactionId>, memory_pool_count> last_transactions_;
   DiskBudget disk_budget_;

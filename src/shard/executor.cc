@@ -24,6 +24,7 @@ Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, R
       latest_(state.get_committed()),
       versions_(cache_, leader.get_term()),
       pending_entries_(environment.memory_budget.reserve_bytes(MemoryPool::PendingEntries, 0)),
+      pinned_memory_(environment.admission.reserve_pinned_bytes()),
       client_table_(environment.memory_budget.reserve_bytes(MemoryPool::ClientTables, 0)) {
   CHECK_INVARIANT(state.get_applied_index() == raft.get_commit_index(),
                   "applied_index={} of shard={} is behind commit_index={}",
@@ -42,6 +43,7 @@ void Executor::add_pending_entry(const Entry& entry, std::string_view stored_ent
   versions_.add_effects(stored_entry.substr(stored_entry.size() - entry.effects.size()), index);
   pending_entries_.set_byte_count(get_pending_bytes() + get_varint_size(stored_entry.size()) +
                                   stored_entry.size());
+  pinned_memory_.set_byte_count(versions_.get_pinned_bytes());
 }
 
 void Executor::append_entry(const Entry& entry) {
@@ -83,6 +85,7 @@ void Executor::release_entries() {
   pending_entries_.set_byte_count(
       log_.get_byte_count(raft_.get_commit_index(), log_.get_last_index()));
   versions_.release_versions(state_.get_cached_index());
+  pinned_memory_.set_byte_count(versions_.get_pinned_bytes());
 }
 
 std::size_t Executor::find_records(Operations operations, std::vector<Record*>& records) {
@@ -100,7 +103,8 @@ std::size_t Executor::find_records(Operations operations, std::vector<Record*>& 
 }
 
 void Executor::load_records(std::span<Record* const> records, std::vector<CellLoad> loads,
-                            RecordPins& pins, LoadCallback callback) {
+                            RecordPins& pins, LoadCallback callback,
+                            const RecordCallback& handle_record) {
   const Record* previous_record = nullptr;
   for (Record* record : records) {
     if (std::exchange(previous_record, record) != record) {
@@ -110,10 +114,11 @@ void Executor::load_records(std::span<Record* const> records, std::vector<CellLo
       }
     }
   }
-  load_cells(loads, std::move(callback));
+  load_cells(loads, std::move(callback), handle_record);
 }
 
-void Executor::load_cells(const std::vector<CellLoad>& loads, LoadCallback callback) {
+void Executor::load_cells(const std::vector<CellLoad>& loads, LoadCallback callback,
+                          const RecordCallback& handle_record) {
   struct Progress {
     std::size_t remaining_count = 1;
     bool is_loaded = true;
@@ -128,7 +133,13 @@ void Executor::load_cells(const std::vector<CellLoad>& loads, LoadCallback callb
   };
   for (const CellLoad& load : loads) {
     ++progress->remaining_count;
-    cache_.load_cells(load, environment_.clock.get_time(), finish_load);
+    cache_.load_cells(load, environment_.clock.get_time(),
+                      [finish_load, handle_record, record = load.record](bool is_loaded) {
+                        if (handle_record) {
+                          handle_record(*record);
+                        }
+                        finish_load(is_loaded);
+                      });
   }
   finish_load(raft_.get_condition() != CellCondition::Diverged);
 }
@@ -193,6 +204,7 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
   } else if (evaluation.has_ineffective_mutation) {
     versions_.mark_mutations(operations, log_.get_last_index());
   }
+  pinned_memory_.set_byte_count(versions_.get_pinned_bytes());
 }
 
 void Executor::execute_decision(const ClientRequest& decision) {
@@ -207,6 +219,7 @@ void Executor::execute_decision(const ClientRequest& decision) {
   std::vector<Operation>& operations = environment_.scratch.lock_operations;
   decode_trusted_operations(lock.operations, operations);
   versions_.mark_records(operations, log_.get_last_index());
+  pinned_memory_.set_byte_count(versions_.get_pinned_bytes());
 }
 
 bool Executor::follows_deadline(std::span<Record* const> records, std::int64_t time_ms) const {

@@ -29,6 +29,8 @@ struct ExpiryStep {
 // entries.
 class Executor {
  public:
+  using RecordCallback = std::function<void(Record&)>;
+
   // Precondition: state has applied every committed entry.
   Executor(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
            const ShardState& state);
@@ -51,10 +53,11 @@ class Executor {
   std::size_t find_records(Operations operations, std::vector<Record*>& records);
   // Pins records, and runs load_cells for `loads` and the first chunk of each record that lacks it.
   void load_records(std::span<Record* const> records, std::vector<CellLoad> loads, RecordPins& pins,
-                    LoadCallback callback);
+                    LoadCallback callback, const RecordCallback& handle_record = nullptr);
   // May call callback at once, and never does once the executor is destroyed. Nothing of a diverged
-  // replica counts as loaded.
-  void load_cells(const std::vector<CellLoad>& loads, LoadCallback callback);
+  // replica counts as loaded. Calls handle_record, which may be null, after each single load.
+  void load_cells(const std::vector<CellLoad>& loads, LoadCallback callback,
+                  const RecordCallback& handle_record = nullptr);
 
   void begin_evaluation(Evaluator& evaluator, const EvaluationInput& input) const {
     evaluator.begin_request(input, versions_, environment_.settings.expiry_step_cells,
@@ -122,6 +125,7 @@ class Executor {
     return latest_.has_extensions() || raft_.get_common_feature_level() >= collection_feature_level;
   };
   Reservation pending_entries_;
+  Reservation pinned_memory_;                                // Of versions_.
   Reservation client_table_;                                 // Of latest_.
   std::deque<std::pair<Instant, ClientId>> closed_clients_;  // Sorted by the time of closing.
   LogIndex overdue_lock_index_ = 0;

@@ -18,6 +18,23 @@ std::optional<std::uint64_t> hash_locked_cell(const LockTable& locks, Operations
   return std::nullopt;
 }
 
+std::size_t count_record_bytes(std::span<Record* const> records) {
+  std::size_t byte_count = 0;
+  const Record* previous_record = nullptr;
+  for (const Record* record : records) {
+    byte_count += std::exchange(previous_record, record) != record ? record->memory_bytes : 0;
+  }
+  return byte_count;
+}
+
+// U3: a waiter keeps all that it has loaded, and only a turn releases cells.
+bool exceeds_load_limit(const Attempt& attempt) {
+  constexpr std::size_t max_loaded_bytes = 8 * RecordStore::max_load_bytes;
+  return attempt.waiter != nullptr && attempt.waiter->initial_record_bytes &&
+         count_record_bytes(attempt.records) >
+             *attempt.waiter->initial_record_bytes + max_loaded_bytes;
+}
+
 }  // namespace
 
 void RequestGate::refuse_request(ReplyAddress address, RefusalReason reason) {
@@ -149,6 +166,10 @@ void RequestGate::await_capacity(Attempt& attempt, FairQueue::Item item) {
   if (Waiter* waiter = suspend_attempt(attempt)) {
     item.waiter_id = waiter->id;
     waiter->ticket.emplace(environment_.fair_queue, item);
+    // A queue of large requests would keep more than the cache holds.
+    if (item.reason == WaitReason::Turn || item.reason == WaitReason::LargeBacklog) {
+      waiter->pins.release_records();
+    }
   }
 }
 
@@ -172,6 +193,9 @@ bool RequestGate::admit_demand(Attempt& attempt, const Demand& demand) {
       leader_.expedite_commit(raft_.get_log().get_last_index());
     }
     await_capacity(attempt, *item);
+    if (attempt.is_waiting) {
+      attempt.waiter->entry_bytes = demand.entry_bytes;
+    }
   }
   return std::holds_alternative<Admitted>(verdict);
 }
@@ -246,7 +270,11 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
     case SliceEnd::Complete:
       return evaluator.get_evaluation();
     case SliceEnd::MissingCells:
-      await_records(attempt, evaluator.list_missing_cells());
+      if (exceeds_load_limit(attempt)) {
+        await_turn(attempt, evaluator.get_slice_key());
+      } else {
+        await_records(attempt, evaluator.list_missing_cells());
+      }
       break;
     case SliceEnd::WorkLimit:
       await_turn(attempt, evaluator.get_slice_key());
@@ -294,8 +322,7 @@ void RequestGate::await_first_loads(Attempt& attempt, std::size_t record_count) 
   if (sliced_requests_.has_turn(attempt.waiter)) {
     COVER_BRANCH("U1_turn_loads_records");
     attempt.is_waiting = true;
-    executor_.load_records(attempt.records, {}, attempt.waiter->pins,
-                           sliced_requests_.suspend_for_load());
+    sliced_requests_.load_records(attempt.records, attempt.waiter->pins);
   } else if (!environment_.work_scheduler.may_load_at_once(record_count)) {
     await_turn(attempt, attempt.records.front()->get_key());
   } else {
@@ -306,6 +333,9 @@ void RequestGate::await_first_loads(Attempt& attempt, std::size_t record_count) 
 void RequestGate::await_records(Attempt& attempt, std::vector<CellLoad> loads) {
   COVER_BRANCH("request_waits_for_load");
   if (Waiter* waiter = suspend_attempt(attempt, /*loads_records=*/true)) {
+    if (!waiter->initial_record_bytes) {
+      waiter->initial_record_bytes = count_record_bytes(attempt.records);
+    }
     waiter->pins.release_records();
     executor_.load_records(attempt.records, std::move(loads), waiter->pins,
                            [this, id = waiter->id](bool is_loaded) {

@@ -79,7 +79,8 @@ class RequestGate {
   Waiter* suspend_attempt(Attempt& attempt, bool loads_records = false);
   [[nodiscard]] ShardBacklog get_backlog() const {
     return {raft_.get_log().get_last_index() - raft_.get_commit_index(),
-            executor_.get_pending_bytes(), leader_.get_progress().get_max_pending_bytes()};
+            executor_.get_pending_bytes(), leader_.get_progress().get_max_pending_bytes(),
+            executor_.get_versions().get_pinned_bytes()};
   }
   // As suspend_attempt. It also returns null if the attempt now waits for a rival.
   Waiter* suspend_for_lock(Attempt& attempt);

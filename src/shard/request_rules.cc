@@ -21,6 +21,13 @@ ClientReply make_reply(ReplyKind kind, const Evaluation& evaluation, LogIndex in
   return {.kind = kind, .index = index, .outcome = evaluation.outcome, .result = evaluation.result};
 }
 
+// Returns Demand::entry_bytes. The entry of a read-only part has no large result (T5).
+std::size_t get_expanded_entry_bytes(const Attempt& attempt, const Evaluation& evaluation) {
+  const std::size_t entry_bytes =
+      evaluation.effects.size() + (attempt.request.is_read_only ? 0 : evaluation.result.size());
+  return entry_bytes > 2 * attempt.encoded_request.size() + kibibyte ? entry_bytes : 0;
+}
+
 }  // namespace
 
 void RequestRules::run_attempt(Attempt& attempt) {
@@ -238,7 +245,8 @@ void RequestRules::run_write(Attempt& attempt) {
   }
   const bool is_causal = request.kind == RequestKind::CausalWrite;
   if (!gate_.reserve_capacity(
-          attempt, {.entry = is_causal ? AdmissionClass::Causal : AdmissionClass::Strong}) ||
+          attempt, {.entry = is_causal ? AdmissionClass::Causal : AdmissionClass::Strong,
+                    .entry_bytes = attempt.waiter != nullptr ? attempt.waiter->entry_bytes : 0}) ||
       !gate_.open_records_for_write(attempt)) {
     return;
   }
@@ -275,8 +283,10 @@ void RequestRules::run_write(Attempt& attempt) {
     return;
   }
   // The entry of a read-only part is small, so B1 does not bound its reply.
-  if (!gate_.reserve_capacity(attempt, {.result_bytes = evaluation.result.size(),
-                                        .holds_reply = request.is_read_only})) {
+  if (!gate_.reserve_capacity(attempt,
+                              {.result_bytes = evaluation.result.size(),
+                               .holds_reply = request.is_read_only,
+                               .entry_bytes = get_expanded_entry_bytes(attempt, evaluation)})) {
     return;
   }
   executor_.append_write(request, attempt.operations, evaluation, /*is_replay=*/false);

@@ -1,6 +1,7 @@
 #include "shard/sliced_requests.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "common/instrumentation.h"
 
@@ -50,6 +51,7 @@ std::optional<Evaluation> SlicedRequests::take_evaluation(const EvaluationInput&
   turn.reads_latest_state = reads_latest_state;
   turn.change_count = executor_.count_watched_changes(turn.reads_latest_state);
   turn.stage = Turn::Stage::Evaluating;
+  turn.unload_operation_index = 0;
   executor_.begin_evaluation(turn.evaluator, {turn.operations,
                                               turn.records,
                                               {input.point.snapshot_index, turn.completed_indexes},
@@ -72,6 +74,7 @@ bool SlicedRequests::start_turn() {
   turn_ = std::make_shared<Turn>();
   turn_->waiter_id = environment_.fair_queue.pop_waiter(WaitReason::Turn, shard_);
   turn_->permit = std::move(permit);
+  turn_->initial_loaded_bytes = executor_.get_cache().get_loaded_bytes();
   return true;
 }
 
@@ -109,6 +112,51 @@ void SlicedRequests::release_passed_cells(const CellLoad& next_load) {
   }
 }
 
+bool SlicedRequests::has_exceeded_load_limit() const {
+  return executor_.get_cache().get_loaded_bytes() - turn_->initial_loaded_bytes >
+         environment_.cache_account.max_record_bytes / 2;
+}
+
+// U3. The request needs only the deadline cells now, and the rest of the loads may exceed the
+// cache.
+void SlicedRequests::load_records(std::span<Record* const> records, RecordPins& pins) {
+  executor_.load_records(records, {}, pins, suspend_for_load(Turn::Stage::NeedsAttempt),
+                         [this, lifetime = std::weak_ptr(turn_)](Record& record) {
+                           if (!lifetime.expired() && has_exceeded_load_limit()) {
+                             executor_.get_cache().unload_cells(record, overflow_cell_prefix,
+                                                                cell_name_end);
+                           }
+                         });
+}
+
+// U3. Unloads a slice of the turn's records, and returns the work. It starts at most once per
+// operation, so an operation that needs more than the limit still completes.
+std::size_t SlicedRequests::unload_records() {
+  Turn& turn = *turn_;
+  CellCache& cache = executor_.get_cache();
+  if (turn.unloading_records.empty()) {
+    const std::uint32_t index = turn.evaluator.get_operation_index();
+    if (!has_exceeded_load_limit() || index <= turn.unload_operation_index) {
+      return 0;
+    }
+    COVER_BRANCH("U3_records_unloaded");
+    turn.initial_loaded_bytes = cache.get_loaded_bytes();
+    turn.unload_operation_index = index;
+    std::ranges::unique_copy(turn.records, std::back_inserter(turn.unloading_records));
+    turn.next_unloaded_name = overflow_cell_prefix;
+  }
+  Record& record = *turn.unloading_records.back();
+  const std::size_t old_bytes = record.memory_bytes;
+  std::string next_name = cache.unload_cells(record, turn.next_unloaded_name, cell_name_end);
+  if (next_name == cell_name_end || next_name == turn.next_unloaded_name) {
+    turn.unloading_records.pop_back();
+    next_name = overflow_cell_prefix;
+  }
+  turn.next_unloaded_name = std::move(next_name);
+  return cell_lookup_work + std::min((old_bytes - record.memory_bytes) / sizeof(Cell),
+                                     2 * environment_.settings.slice_cell_count);
+}
+
 // No cell can be released while a store batch with cells of its record is unwritten.
 bool SlicedRequests::must_await_store(const Record& record) const {
   const CacheAccount& account = environment_.cache_account;
@@ -130,6 +178,9 @@ std::size_t SlicedRequests::continue_evaluation(std::size_t max_work) {
     COVER_BRANCH("U2_evaluation_restarted");
     turn.stage = Turn::Stage::NeedsAttempt;
     return 0;
+  }
+  if (const std::size_t work = unload_records()) {
+    return work;
   }
   const SliceEnd slice_end = turn.evaluator.run_slice({max_work});
   const std::size_t work = turn.evaluator.get_slice_work();

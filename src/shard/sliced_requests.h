@@ -31,8 +31,8 @@ class SlicedRequests {
   // For the attempt that has the turn. Returns the finished evaluation if its records have not
   // changed. Otherwise starts to evaluate input, whose operations must be views into the waiter.
   std::optional<Evaluation> take_evaluation(const EvaluationInput& input, bool is_read);
-  // Suspends the turn until the returned callback runs. Its request then runs from the top.
-  LoadCallback suspend_for_load() { return suspend_for_load(Turn::Stage::NeedsAttempt); }
+  // Suspends the turn for Executor::load_records. Its request then runs from the top.
+  void load_records(std::span<Record* const> records, RecordPins& pins);
 
   // True if a write to these records would make another request's evaluation start again.
   [[nodiscard]] bool blocks_write(const Waiter* waiter, std::span<Record* const> records) const;
@@ -70,6 +70,11 @@ class SlicedRequests {
     RecordPins pins;
     CellLoad
         scan_start;  // The earliest load of the present scan whose cells have not been released.
+    // CellCache::get_loaded_bytes when the turn began, or last began to unload its records.
+    std::uint64_t initial_loaded_bytes = 0;
+    std::uint32_t unload_operation_index = 0;  // The evaluator's operation at that time.
+    std::vector<Record*> unloading_records;    // Those that remain.
+    std::string next_unloaded_name;            // In the last of them.
     bool reads_latest_state = false;
     std::uint64_t change_count = 0;  // When the evaluation began.
   };
@@ -82,6 +87,8 @@ class SlicedRequests {
   std::size_t continue_evaluation(std::size_t max_work);
   [[nodiscard]] bool must_await_store(const Record& record) const;
   void release_passed_cells(const CellLoad& next_load);
+  [[nodiscard]] bool has_exceeded_load_limit() const;
+  std::size_t unload_records();
   std::size_t create_cells(std::size_t max_work);
 
   const ShardEnvironment& environment_;

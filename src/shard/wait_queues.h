@@ -40,6 +40,8 @@ struct Waiter {
   std::int64_t sample_sequence = 0;       // X7: allocated on its arrival.
   bool has_awaited_fast_entries = false;  // C3: a causal read waits for them only once.
   bool has_failed_load = false;           // D1: the store could not read one of its records.
+  std::size_t entry_bytes = 0;            // B1: Demand::entry_bytes of its last evaluation.
+  std::optional<std::size_t> initial_record_bytes;  // U3: the size of its records before its loads.
   RecordPins pins;
   std::shared_ptr<KeyPage> key_page;  // K1: set once a key scan has its candidates.
   std::optional<Reservation> reservation;

@@ -85,11 +85,14 @@ void CellCache::delete_slots(Record& record, std::string_view field, SlotRange r
   slot_deletions_.add_slots(record.get_key(), field, range);
 }
 
+bool CellCache::is_large_value(std::string_view name, std::string_view value) const {
+  return value.size() > account_.large_value_bytes && name.starts_with(field_cell_tag) &&
+         value.starts_with(bytes_value_tag);
+}
+
 void CellCache::classify_value(Record& record, Cell& cell) const {
   cell.is_truncated = false;
-  cell.is_large = cell.get_value().size() > account_.large_value_bytes &&
-                  cell.get_name().starts_with(field_cell_tag) &&
-                  cell.get_value().starts_with(bytes_value_tag);
+  cell.is_large = is_large_value(cell.get_name(), cell.get_value());
   record.has_large_value |= cell.is_large;
 }
 
@@ -159,7 +162,7 @@ void CellCache::load_cells(const CellLoad& load, Instant now, LoadCallback callb
   set_store_prefix(record.get_key());
   KeyRange range = get_prefix_range(store_key_);
   range.begin += load.first_name;
-  auto handle_result = [this, &record, first_name = load.first_name, &account = account_,
+  auto handle_result = [this, &record, load, &account = account_,
                         alive = std::weak_ptr(load_callbacks_)](const Result<ScanResult>& result) {
     account.load_start_times.pop_front();
     if (alive.expired()) {
@@ -168,12 +171,12 @@ void CellCache::load_cells(const CellLoad& load, Instant now, LoadCallback callb
     const bool is_loaded = result.is_ok();
     --record.pin_count;
     if (is_loaded) {
-      merge_stored_cells(record, first_name, *result);
+      merge_stored_cells(load, *result);
     }
     if (record.has_large_value) {
       queue_truncation(record, loaded_records_);
     }
-    const auto waiting = load_callbacks_->extract({&record, first_name});
+    const auto waiting = load_callbacks_->extract({&record, load.first_name});
     for (const LoadCallback& waiting_callback : waiting.mapped()) {
       waiting_callback(is_loaded);
     }
@@ -183,8 +186,9 @@ void CellCache::load_cells(const CellLoad& load, Instant now, LoadCallback callb
 }
 
 // The record has been pinned since the read began, so it holds every cell written since then.
-void CellCache::merge_stored_cells(Record& record, std::string_view first_name,
-                                   const ScanResult& result) {
+void CellCache::merge_stored_cells(const CellLoad& load, const ScanResult& result) {
+  Record& record = *load.record;
+  const std::string_view first_name = load.first_name;
   set_store_prefix(record.get_key());
   const bool has_loaded_names = record.is_complete || loaded_names_.contains(&record);
   std::size_t added_bytes = 0;
@@ -200,17 +204,24 @@ void CellCache::merge_stored_cells(Record& record, std::string_view first_name,
       }
       COVER_BRANCH("cache_value_reloaded");
     }
-    const auto [cell, is_new] = record.cells.insert_cell(name, pair.value);
+    const bool is_truncated = !load.needs_large_values && is_large_value(name, pair.value);
+    const std::string_view value = is_truncated ? pair.value.substr(0, 1) : pair.value;
+    const auto [cell, is_new] = record.cells.insert_cell(name, value);
     if (is_new) {
       added_bytes += cell.get_memory_bytes();
-      classify_value(record, cell);
     } else if (!cell.is_written) {
       COVER_BRANCH("cache_load_into_existing_cell");
-      added_bytes += pair.value.size() - cell.get_value().size();
-      cell.set_value(pair.value);
-      classify_value(record, cell);
+      added_bytes += value.size() - cell.get_value().size();
+      cell.set_value(value);
+    } else {
+      continue;
+    }
+    classify_value(record, cell);
+    if (is_truncated) {
+      cell.is_large = cell.is_truncated = record.has_large_value = true;
     }
   }
+  loaded_bytes_ += std::max<std::ptrdiff_t>(static_cast<std::ptrdiff_t>(added_bytes), 0);
   change_memory_bytes(record, 0, added_bytes);
   if (!record.is_complete && (!first_name.empty() || !result.next_key.empty())) {
     COVER_BRANCH("cache_partial_load");

@@ -76,6 +76,7 @@ struct CellLoad {
   Record* record = nullptr;
   std::string first_name;
   std::size_t max_cell_count = SIZE_MAX;  // slice_cell_count limits it too.
+  bool needs_large_values = true;         // Otherwise the cache truncates them at once.
 };
 
 // Learns which records of a cache may differ from the store. It may get a record many times.
@@ -117,8 +118,9 @@ class CellCache {
   [[nodiscard]] bool is_loaded(const Record& record, std::string_view name) const {
     return record.is_complete || get_loaded_end(record, name) != name;
   }
-  // Loads at least the cell load.first_name with its whole value, and then calls callback, unless
-  // the cache is destroyed first. If the store cannot read it, the record is unchanged.
+  // Loads at least the cell load.first_name, and then calls callback, unless the cache is destroyed
+  // first. If the store cannot read it, the record is unchanged. The value is whole unless this
+  // load, or one in progress that it joins, lacks needs_large_values.
   void load_cells(const CellLoad& load, Instant now, LoadCallback callback);
 
   // Selects the cells that are dirty now for write_back_records.
@@ -144,6 +146,11 @@ class CellCache {
   // Of a record above max_record_bytes, unloads a slice of the names from first_name to before
   // end_name, which a scan has passed. Returns the first name that it has not unloaded.
   std::string release_cells(Record& record, std::string_view first_name, std::string_view end_name);
+  // The same for any record.
+  std::string unload_cells(Record& record, std::string_view first_name, std::string_view end_name);
+  [[nodiscard]] std::size_t get_max_record_bytes() const { return account_.max_record_bytes; }
+  // The memory that all loads so far have added.
+  [[nodiscard]] std::uint64_t get_loaded_bytes() const { return loaded_bytes_; }
   [[nodiscard]] bool is_nearly_all_dirty() const { return dirty_bytes_ >= total_bytes_ / 8 * 7; }
 
   // observer, which may be null, gets each record that becomes dirty or is evicted from now on.
@@ -201,13 +208,14 @@ class CellCache {
     account_.replay_bytes += difference;
   }
   void change_memory_bytes(Record& record, std::size_t old_bytes, std::size_t new_bytes);
+  [[nodiscard]] bool is_large_value(std::string_view name, std::string_view value) const;
   void classify_value(Record& record, Cell& cell) const;
   static void queue_truncation(Record& record, std::deque<Record*>& queue);
   [[nodiscard]] bool is_stored(const Record& record) const;
   [[nodiscard]] bool is_evictable(const Record& record) const;
   void truncate_values(Record& record);
   void truncate_slice(Record& record, std::string_view first_name);
-  void merge_stored_cells(Record& record, std::string_view first_name, const ScanResult& result);
+  void merge_stored_cells(const CellLoad& load, const ScanResult& result);
   void prefetch_dirty_records() const;
   void prepare_overwrite(const Record& record, const Cell& cell);
   void set_store_prefix(std::string_view key);
@@ -240,6 +248,7 @@ class CellCache {
   const std::string generation_prefix_;
   // True while every record of the store is cached and complete, so that a miss needs no read.
   bool is_fully_cached_;
+  std::uint64_t loaded_bytes_ = 0;
   std::deque<Record*> clock_queue_;
   std::size_t unreported_count_ = 0;  // A prefix of clock_queue_.
   // These await truncation, and each entry holds a pin. A paced checkpoint can keep a batch open

@@ -215,14 +215,24 @@ bool CellCache::shrink_large_records() {
 
 std::string CellCache::release_cells(Record& record, std::string_view first_name,
                                      std::string_view end_name) {
+  return record.memory_bytes <= account_.max_record_bytes || record.is_complete
+             ? std::string(first_name)
+             : unload_cells(record, first_name, end_name);
+}
+
+std::string CellCache::unload_cells(Record& record, std::string_view first_name,
+                                    std::string_view end_name) {
   CHECK_INVARIANT(first_name >= overflow_cell_prefix && first_name < end_name,
                   "first_name={} and end_name={} are no range behind the deadline",
                   quote_bytes(first_name), quote_bytes(end_name));
   // A load in progress may return an older value than that of a clean cell.
   const auto loads_record = [&](const auto& load) { return load.first.first == &record; };
-  if (record.memory_bytes <= account_.max_record_bytes || record.is_complete ||
-      !is_stored(record) || std::ranges::any_of(*load_callbacks_, loads_record)) {
+  if (!is_stored(record) || std::ranges::any_of(*load_callbacks_, loads_record)) {
     return std::string(first_name);
+  }
+  if (std::exchange(record.is_complete, false)) {
+    loaded_names_[&record].add_range("", std::string(cell_name_end));
+    is_fully_cached_ = false;
   }
   COVER_BRANCH("U3_passed_cells_released");
   std::size_t visit_count = 0;

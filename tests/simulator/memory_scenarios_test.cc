@@ -1,0 +1,184 @@
+// B1, U3: admission and loads count what a request holds in memory, not its encoded size.
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using enum Consistency;
+
+class MemoryScenario : public ScenarioTest {
+ protected:
+  MemoryScenario() { options_.replica_count = 3; }
+
+  void start_client() {
+    start_cluster();
+    session_ = open_session(/*use_witnesses=*/false);
+    leader_ = &wait_for_leader();
+  }
+
+  void start_sole_node() {
+    options_.replica_count = 1;
+    options_.settings.cache_bytes = mebibyte;
+    start_client();
+  }
+
+  PendingReply submit_in_new_session(Request request) {
+    return submit_request({session_.client, session_.client->open_session()}, std::move(request));
+  }
+
+  void execute_write(const Request& request) {
+    ASSERT_EQ(execute_request(session_, Request(request).set_timeout(10s)).status.message, "");
+  }
+
+  void take_checkpoint() {
+    leader_->request_checkpoint();
+    run_for(2s);
+  }
+
+  void empty_cache() {
+    take_checkpoint();
+    leader_->stop_process(Failure::PowerLoss);
+    leader_->start_process();
+    execute_write(make_set(Strong, "ready", "1"));
+  }
+
+  const CacheAccount& get_cache_account() {
+    return leader_->get_node().get_worker().get_cache_account();
+  }
+
+  // Sets max_cache_bytes_.
+  Reply execute_measured_request(Request request) {
+    const PendingReply reply = submit_request(session_, std::move(request.set_timeout(10s)));
+    max_cache_bytes_ = 0;
+    while (!reply->has_value()) {
+      run_for(50us);
+      max_cache_bytes_ = std::max(max_cache_bytes_, get_cache_account().total_bytes);
+    }
+    EXPECT_EQ((*reply)->status.message, "");
+    return wait_for_reply(reply);
+  }
+
+  [[nodiscard]] std::string make_key(int index) const {
+    return "{" + get_key() + "}" + std::to_string(index);
+  }
+
+  TestSession session_;
+  SimulatedNode* leader_ = nullptr;
+  std::size_t max_cache_bytes_ = 0;
+};
+
+TEST_F(MemoryScenario, PendingWritesOfSmallRecordsStayWithinTheCache) {
+  options_.settings.cache_bytes = mebibyte;
+  options_.settings.max_pending_bytes = 512 * kibibyte;
+  start_client();
+  const FilterId filter = drop_appends();
+  std::vector<PendingReply> replies;
+  for (int key_count = 0; key_count < 10'000;) {
+    Request request(Causal);
+    do {
+      request.set_field(make_key(++key_count), "x", "1");
+    } while (key_count % 200 != 0);
+    replies.push_back(submit_in_new_session(std::move(request.set_timeout(30s))));
+    leader_->request_checkpoint();
+    run_for(50ms);
+  }
+
+  EXPECT_LT(get_cache_account().total_bytes, mebibyte);
+  get_network().remove_filter(filter);
+  for (const PendingReply& reply : replies) {
+    EXPECT_EQ(wait_for_reply(reply).status.message, "");
+  }
+}
+
+TEST_F(MemoryScenario, WritesWithLargeResultsTakeTurnsWhileSmallOnesPass) {
+  options_.settings.max_pending_bytes = 8 * max_usual_request_bytes;
+  start_client();
+  const std::string value(max_usual_request_bytes + kibibyte, 'x');
+  write_value("save", value);
+  for (SimulatedNode* follower : get_followers()) {
+    follower->get_storage().set_extra_latency(DiskOperation::WalWrite, 200ms);
+  }
+  std::vector<PendingReply> replies(4);
+  for (PendingReply& reply : replies) {
+    reply = submit_in_new_session(
+        Request(Causal).increment_field(get_key(), "count", 1).get_field(get_key(), "save"));
+  }
+  run_for(50ms);
+
+  EXPECT_EQ(leader_->get_counters().causal_writes, 1);
+  execute_write(make_set(Causal, "position", "3,4"));
+  EXPECT_EQ(leader_->get_counters().causal_writes, 2);
+  for (const PendingReply& reply : replies) {
+    EXPECT_EQ(wait_for_reply(reply).results.at(1).value, value);
+  }
+  EXPECT_EQ(read_value("count"), "4");
+}
+
+class LargeValueScenario : public MemoryScenario {
+ protected:
+  static constexpr int value_count = 200;
+  static constexpr std::int64_t value_bytes = 64 * kibibyte;
+
+  void store_values(const std::function<std::string(int)>& get_record_key) {
+    start_sole_node();
+    for (int index = 0; index < value_count; ++index) {
+      execute_write(Request().set_field(get_record_key(index), std::to_string(1000 + index),
+                                        std::string(value_bytes, 'x')));
+    }
+    empty_cache();
+  }
+  void store_large_record() {
+    store_values([&](int) { return make_key(0); });
+  }
+};
+
+TEST_F(LargeValueScenario, CountAndDeletionKeepNoValue) {
+  store_large_record();
+  const Request count = Request().count_prefix(make_key(0), "");
+
+  EXPECT_EQ(execute_measured_request(count).results.at(0).get_integer(), value_count);
+  EXPECT_LT(max_cache_bytes_, mebibyte / 2);
+  EXPECT_EQ(execute_request(session_, Request().get_field(make_key(0), "1100")).results.at(0).value,
+            std::string(value_bytes, 'x'));
+  empty_cache();
+  execute_measured_request(Request().delete_record(make_key(0)));
+  EXPECT_LT(max_cache_bytes_, mebibyte / 2);
+  EXPECT_EQ(execute_measured_request(count).results.at(0).get_integer(), 0);
+}
+
+TEST_F(LargeValueScenario, LookupsInAnyOrderReleaseEarlierValues) {
+  store_large_record();
+  Request request;
+  for (int index = value_count - 1; index >= 0; --index) {
+    request.get_size(make_key(0), std::to_string(1000 + index));
+  }
+
+  for (const OperationResult& result : execute_measured_request(request).results) {
+    EXPECT_EQ(result.get_integer(), value_bytes);
+  }
+  EXPECT_LT(max_cache_bytes_, 5 * mebibyte);  // All values take 12.5 MiB.
+}
+
+TEST_F(LargeValueScenario, DeletionOfManyRecordsReleasesTheirValues) {
+  store_values([&](int index) { return make_key(index); });
+  Request deletion;
+  Request count;
+  for (int index = 0; index < value_count; ++index) {
+    deletion.delete_record(make_key(index));
+    count.count_prefix(make_key(index), "");
+  }
+
+  execute_measured_request(deletion);
+  EXPECT_LT(max_cache_bytes_, mebibyte);
+  for (const OperationResult& result : execute_measured_request(count).results) {
+    EXPECT_EQ(result.get_integer(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
