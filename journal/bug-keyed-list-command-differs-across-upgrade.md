@@ -1,0 +1,11 @@
+# A keyed list command that is repeated across the gateway's upgrade does not get its first reply
+
+Found by a model-labelled tester of partitions.
+
+**Symptom.** A keyed block with `RPUSH`, `LPUSH`, `LTRIM`, `LRANGE`, `LINDEX`, `LLEN`, `HKEYS`, `TYPE`, `UNLINK` or `APPLY PEXPIRE key 0` gets `DUPLICATE` when one send goes to a gateway of 0.2.0 and the other to one of 0.3.0. If the first reply was `CONDITIONFAILED` or `WRONGTYPE`, the repeat gets `ERR ... different operations`, also for the commands that the changelog lists. No block was applied twice.
+
+**Cause.** `compute_fingerprint` (src/client/idempotency.cc) hashes the native operations, and 0.3.0 translates these commands differently.
+
+**Test.** `tests/reproductions/keyed_list_command_differs_across_upgrade.py`.
+
+**Open.**
