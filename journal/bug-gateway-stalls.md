@@ -6,9 +6,9 @@ Found by a model-labelled tester of the gateway.
 |---|---|---|
 | Pipelines with less than 64 MiB of replies never finished | A connection whose replies had moved to a file was not read, and its client read only after sending everything | It is read, and its commands run while more input waits. A client that merely does not read still gets no further replies |
 | A shutdown closed a connection whose write then applied | It waited for a fixed 5 s, whatever `--timeout-ms` was | Those 5 s count from the last running request or sent byte |
-| After `INDETERMINATE`, reads of healthy shards failed for as long as the write's shard was down | The session holds all strong requests behind such a write | Reads of other shards use a second session |
+| After `INDETERMINATE`, reads of healthy shards failed for as long as the write's shard was down | The session holds all strong requests behind such a write | The connection continues in a new session |
 
-**Left.** That connection still accepts no write until the shard returns. Closing it would let a library reconnect, but its `SESSION FLUSH` would then succeed while the write can still take effect.
+Its writes have [a file of their own](bug-indeterminate-write-blocks-connection.md).
 
 **Cost.** A connection's spill file can now reach 64 MiB.
 

@@ -19,6 +19,7 @@
 #include "gateway/resp_parser.h"
 #include "net/transport.h"
 #include "runtime/memory_budget.h"
+#include "tandemkv/client.h"
 
 namespace tandemkv {
 class ClientCore;
@@ -31,6 +32,7 @@ class KeyQueues;
 class ProcedureTimers;
 class ScriptCache;
 class ScriptPool;
+class UnresolvedWrites;
 
 inline constexpr std::string_view missing_key_error =
     "ERR a write needs an idempotency key, since a client library can send it twice; use APPLY ID, "
@@ -54,6 +56,7 @@ struct Environment {
   ScriptCache& script_cache;
   ScriptPool& script_pool;
   ChannelHub& channels;
+  UnresolvedWrites& unresolved_writes;
   Duration script_timeout{};
   bool accepts_plain_writes = false;
   std::string run_id;
@@ -90,7 +93,9 @@ struct ConnectionState {
   }
 
   std::uint64_t id = 0;
+  SessionId session = 0;  // Equal to id until a write is indeterminate. See UnresolvedWrites.
   ConnectionId connection{};
+  std::string remote;  // The client's host and certificate.
   Protocol protocol = Protocol::Resp2;
   Consistency default_consistency = Consistency::Strong;
   int database = 0;

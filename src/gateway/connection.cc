@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "client/client_core.h"
-#include "common/keys.h"
 #include "gateway/blocking_commands.h"
 #include "gateway/channel_hub.h"
 #include "gateway/command_table.h"
@@ -12,6 +11,7 @@
 #include "gateway/pipeline_merge.h"
 #include "gateway/shard_reads.h"
 #include "gateway/transaction.h"
+#include "gateway/unresolved_writes.h"
 #include "wire/idempotency_record.h"
 
 namespace tandemkv::gateway {
@@ -22,7 +22,8 @@ constexpr std::size_t max_queued_plan_count = 256;
 constexpr std::size_t max_queued_plan_bytes = mebibyte;
 // Part of the fixed memory of a connection.
 constexpr std::size_t unreserved_plan_bytes = 4 * kibibyte;
-// A refused plan holds no values. The whole pipeline should fit, so that its end is seen.
+// A refused plan holds no values. The whole pipeline should fit, so that its end is seen. This
+// is also the limit behind a blocked pop.
 constexpr std::size_t max_interrupted_plan_count = 16384;
 // With more unsent, a client may be blocked in sending, and closing would stop reading it.
 constexpr std::size_t max_closing_output_bytes = 16 * kibibyte;
@@ -32,14 +33,6 @@ constexpr std::string_view interrupted_error =
 constexpr std::string_view earlier_send_error =
     "INDETERMINATE not executed, but an earlier send may have been applied; repeat it with its "
     "idempotency key";
-
-std::set<ShardId> list_shards(const Request& request, std::uint32_t shard_count) {
-  std::set<ShardId> shards;
-  for (const Operation& operation : request.get_operations()) {
-    shards.insert(get_key_shard(operation.key, shard_count));
-  }
-  return shards;
-}
 
 Request make_key_lookup(const IdempotencyKey& key) {
   Request request;
@@ -55,7 +48,9 @@ Connection::Connection(ConnectionId id, std::uint64_t session_id, ConnectionServ
       clock_(services.environment.clock),
       client_(services.environment.client),
       state_{.id = session_id,
+             .session = session_id,
              .connection = id,
+             .remote = services.streams.describe_remote(id),
              .is_read_only = !services.streams.get_rights(id).is_client},
       reservation_(
           services.environment.memory_budget.reserve_bytes(MemoryPool::WaitingRequests, 0)) {}
@@ -160,17 +155,20 @@ void Connection::check_interruption() {
 
 bool Connection::is_stream_open() const { return services_.streams.is_open(id_); }
 
+// A blocked pop fails unless its connection is read, since its client could have left unseen.
+bool Connection::may_block() const {
+  return !plans_.empty() && plans_.front().procedure && plans_.front().procedure->blocking_timeout;
+}
+
 bool Connection::is_queue_full() const {
-  // A blocked pop fails unless its connection is read, since its client could have left unseen.
-  const bool may_block =
-      !plans_.empty() && plans_.front().procedure && plans_.front().procedure->blocking_timeout;
   // The keys of the next command depend on the outcome of this block.
   if (!plans_.empty() && plans_.back().selected_database) {
     return true;
   }
-  return plans_.size() >= (interruption_.withholds_errors() ? max_interrupted_plan_count
-                                                            : max_queued_plan_count) ||
-         queued_bytes_ >= (may_block ? max_command_bytes : max_queued_plan_bytes) ||
+  return plans_.size() >= (interruption_.withholds_errors() || may_block()
+                               ? max_interrupted_plan_count
+                               : max_queued_plan_count) ||
+         queued_bytes_ >= (may_block() ? max_command_bytes : max_queued_plan_bytes) ||
          (reservation_.get_byte_count() > 0 &&
           services_.environment.memory_budget.is_half_full(MemoryPool::WaitingRequests));
 }
@@ -227,11 +225,12 @@ void Connection::begin_interruption() {
 
 void Connection::close_if_interrupted() {
   const Instant time = clock_.get_time();
-  // SESSION FLUSH on another connection would not wait for an indeterminate write of this one, and
-  // EXEC would run there without its WATCH.
+  UnresolvedWrites& unresolved_writes = services_.environment.unresolved_writes;
+  // On another connection, EXEC would run without its WATCH. Another gateway would not wait for an
+  // indeterminate write, so that connection stays open unless its client needs to write.
   if (!interruption_.has_begun() || is_closed_ || is_closing_ || !is_stream_open() ||
       has_untranslated_input_ || state_.transaction || state_.watched_keys ||
-      client_.has_unresolved_write(state_.id)) {
+      (!interruption_.has_repeated() && unresolved_writes.has_own_write(state_))) {
     return;
   }
   if (interruption_.is_idle(time) &&
@@ -242,7 +241,10 @@ void Connection::close_if_interrupted() {
   } else if (interruption_.has_timed_out(time)) {
     is_closing_ = true;
     is_shutting_down_ = true;
+  } else {
+    return;
   }
+  unresolved_writes.add_successors(state_, services_.last_session_id);
 }
 
 void Connection::interrupt_pipeline() {
@@ -273,18 +275,20 @@ void Connection::refuse_plan(Plan& plan, std::string_view error, bool is_indeter
 // The application does not know of a library's resend, so its error must cover earlier sends too.
 void Connection::look_up_idempotency_key() {
   running_count_ = 1;
-  client_.submit_request(
-      state_.id, ++last_request_number_, plans_.front().request, [this](const Reply& reply) {
-        running_count_ = 0;
-        // After a failure, each further lookup could take another timeout.
-        for (std::size_t index = 0; index < (reply.is_ok() ? 1 : plans_.size()); ++index) {
-          if (std::exchange(plans_[index].needs_key_lookup, false) &&
-              (!reply.is_ok() || reply.results[0].value)) {
-            plans_[index].refusal = earlier_send_error;
-          }
-        }
-        run_plans();
-      });
+  submit_guarded_request(services_.environment, state_, ++last_request_number_,
+                         plans_.front().request,
+                         /*is_plain_write=*/false, [this](const std::optional<Reply>& reply) {
+                           running_count_ = 0;
+                           // After a failure, each further lookup could take another timeout.
+                           for (std::size_t index = 0;
+                                reply && index < (reply->is_ok() ? 1 : plans_.size()); ++index) {
+                             if (std::exchange(plans_[index].needs_key_lookup, false) &&
+                                 (!reply->is_ok() || reply->results[0].value)) {
+                               plans_[index].refusal = earlier_send_error;
+                             }
+                           }
+                           run_plans();
+                         });
 }
 
 void Connection::run_plans() {
@@ -298,7 +302,8 @@ void Connection::run_plans() {
   }
   // Resuming at half the limit spreads its cost over many commands.
   if (is_input_paused_ && !is_queue_full() &&
-      (interruption_.withholds_errors() || plans_.size() <= max_queued_plan_count / 2)) {
+      (interruption_.withholds_errors() || may_block() ||
+       plans_.size() <= max_queued_plan_count / 2)) {
     is_input_paused_ = false;
     services_.streams.set_input_paused(id_, false);
   }
@@ -309,7 +314,7 @@ bool Connection::close_if_finished() {
   close_if_interrupted();
   if (is_closed_) {
     services_.environment.channels.remove_connection(id_);
-    client_.close_session(state_.id);
+    client_.close_session(state_.session);
     services_.finished_connections.push_back(id_);
   } else if (is_closing_ ||
              (has_input_ended_ && (!has_untranslated_input_ || has_incomplete_command_))) {
@@ -344,15 +349,13 @@ bool Connection::start_first_plan() {
     answer_first_plan(
         [](const Plan& plan, RespWriter& writer) { writer.write_error(plan.refusal); });
   } else if (first.action == Plan::Action::FlushSession) {
-    running_count_ = 1;
-    client_.submit_flush(state_.id, ++last_request_number_,
-                         [this](const Reply& reply) { handle_reply(reply); });
+    flush_writes();
   } else if (first.action == Plan::Action::RunProcedure) {
     run_procedure();
   } else if (first.is_causal() && first.spans_shards && !first.has_mutation) {
     running_count_ = 1;
-    read_shards(services_.environment, select_session(first.request), ++last_request_number_,
-                first.request, [this](const Reply& reply) { handle_reply(reply); });
+    read_shards(services_.environment, state_, ++last_request_number_, first.request,
+                [this](const Reply& reply) { handle_reply(reply); });
   } else {
     submit_plans();
   }
@@ -403,16 +406,19 @@ DetachedTask Connection::run_procedure() {
   }
 }
 
-// R5 holds a session's requests behind its indeterminate write, for as long as that write's shard
-// is down. A read of other shards commutes with it, so it uses a second session, which never
-// writes.
-SessionId Connection::select_session(const Request& request) const {
-  constexpr SessionId second_session_flag = SessionId{1} << 63;
-  const bool is_independent =
-      !indeterminate_shards_.empty() &&
-      std::ranges::none_of(list_shards(request, services_.environment.config.shard_count),
-                           [&](ShardId shard) { return indeterminate_shards_.contains(shard); });
-  return is_independent ? state_.id | second_session_flag : state_.id;
+void Connection::flush_writes() {
+  const std::optional<SessionId> session =
+      plans_.front().is_import ? std::nullopt
+                               : services_.environment.unresolved_writes.find_write(state_);
+  running_count_ = 1;
+  client_.submit_flush(session.value_or(state_.session), ++last_request_number_,
+                       [this, has_write = session.has_value()](const Reply& reply) {
+                         if (has_write && reply.is_ok()) {
+                           flush_writes();
+                         } else {
+                           handle_reply(reply);
+                         }
+                       });
 }
 
 void Connection::submit_plans() {
@@ -421,27 +427,27 @@ void Connection::submit_plans() {
   for (std::size_t index = 0; index < running_count_; ++index) {
     append_operations(request, plans_[index].request);
   }
-  const SessionId session = select_session(request);
-  submit_guarded_request(client_, session, ++last_request_number_, std::move(request),
-                         plans_.front().is_plain_write(),
-                         [this](const std::optional<Reply>& reply) {
-                           if (!reply) {
-                             running_count_ = 0;
-                             run_plans();
-                           } else if (is_rejected(*reply) && running_count_ > 1) {
-                             unmerged_count_ = std::exchange(running_count_, 0);
-                             run_plans();
-                           } else {
-                             handle_reply(*reply);
-                           }
-                         });
+  submit_guarded_request(
+      services_.environment, state_, ++last_request_number_, std::move(request),
+      plans_.front().is_plain_write(), [this](const std::optional<Reply>& reply) {
+        if (!reply) {
+          running_count_ = 0;
+          run_plans();
+        } else if (is_rejected(*reply) && running_count_ > 1) {
+          unmerged_count_ = std::exchange(running_count_, 0);
+          run_plans();
+        } else {
+          services_.environment.unresolved_writes.add_write(state_, plans_.front().request);
+          handle_reply(*reply,
+                       /*has_write_failed=*/plans_.front().has_mutation && is_transient(*reply));
+        }
+      });
 }
 
 void Connection::handle_reply(const Reply& reply, bool has_write_failed) {
   const bool is_indeterminate = reply.status.code == ErrorCode::Indeterminate;
-  if (is_indeterminate && plans_.front().action == Plan::Action::SubmitRequest) {
-    indeterminate_shards_ =
-        list_shards(plans_.front().request, services_.environment.config.shard_count);
+  if (client_.has_unresolved_write(state_.session)) {
+    client_.close_session(std::exchange(state_.session, ++services_.last_session_id));
   }
   if (reply.is_interruption() || has_write_failed || is_indeterminate) {
     for (; running_count_ > 0; --running_count_) {

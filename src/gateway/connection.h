@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,6 +33,7 @@ struct ConnectionServices {
   // The gateway destroys these. No callback refers to them.
   std::vector<ConnectionId> finished_connections;
   LatencyHistogram command_latency;
+  SessionId last_session_id = 0;
 };
 
 // One Redis client connection and its session. Plans run and are answered in order.
@@ -63,6 +63,7 @@ class Connection {
 
  private:
   [[nodiscard]] bool is_stream_open() const;
+  [[nodiscard]] bool may_block() const;
   [[nodiscard]] bool is_queue_full() const;
   [[nodiscard]] bool must_wait_for_output() const;
   void update_reservation();
@@ -81,7 +82,7 @@ class Connection {
   // These two return false if they must be called again soon.
   bool start_first_plan();
   bool close_if_finished();
-  [[nodiscard]] SessionId select_session(const Request& request) const;
+  void flush_writes();
   void submit_plans();
   DetachedTask run_procedure();
   void abandon_procedure();
@@ -97,7 +98,6 @@ class Connection {
   ConnectionState state_;
   PipelineInterruption interruption_;
   RequestNumber last_request_number_ = 0;
-  std::set<ShardId> indeterminate_shards_;  // Of the failed write. Empty if they are unknown.
   ProcedureContext* procedure_context_ = nullptr;  // While the first plan's procedure runs.
 
   std::deque<Plan> plans_;

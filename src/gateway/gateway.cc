@@ -30,6 +30,7 @@ Gateway::Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop&
                 .permits_half_close = true}),
       script_cache_(budget.get_limit(MemoryPool::Input)),
       script_pool_(loop, budget.get_limit(MemoryPool::Output)),
+      unresolved_writes_(client),
       environment_{config,
                    loop,
                    client,
@@ -39,6 +40,7 @@ Gateway::Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop&
                    script_cache_,
                    script_pool_,
                    channels_,
+                   unresolved_writes_,
                    std::chrono::milliseconds(options.script_timeout_ms),
                    options.accepts_plain_writes,
                    make_run_id()},
@@ -96,7 +98,7 @@ void Gateway::handle_open(ConnectionId id) {
     // A reset would make a client that is slow to read resend its commands.
     streams_.disable_send_timeout(id);
     streams_.set_output_limit(id, max_output_bytes);
-    connections_.try_emplace(id, id, ++last_session_id_, services_);
+    connections_.try_emplace(id, id, ++services_.last_session_id, services_);
     environment_.connection_count = connections_.size();
     return;
   }
@@ -123,6 +125,7 @@ void Gateway::check_interruptions() {
     return;
   }
   interruption_check_time_ = loop_.get_time() + interruption_check_interval;
+  unresolved_writes_.remove_resolved_writes();
   for (const ConnectionId id : std::exchange(services_.interrupted_connections, {})) {
     if (const auto entry = connections_.find(id); entry != connections_.end()) {
       services_.interrupted_connections.push_back(id);

@@ -12,6 +12,7 @@
 #include "gateway/connection.h"
 #include "gateway/script_cache.h"
 #include "gateway/script_pool.h"
+#include "gateway/unresolved_writes.h"
 #include "net/tcp_streams.h"
 #include "runtime/event_loop.h"
 
@@ -55,6 +56,7 @@ class Gateway final : private StreamHandler {
   KeyQueues key_queues_;
   ScriptCache script_cache_;
   ScriptPool script_pool_;
+  UnresolvedWrites unresolved_writes_;
   Environment environment_;
   ChannelHub channels_;
   ConnectionServices services_;
@@ -62,7 +64,6 @@ class Gateway final : private StreamHandler {
   absl::node_hash_map<ConnectionId, Connection> connections_;
   Instant interruption_check_time_;
   std::size_t polled_output_bytes_ = 0;
-  SessionId last_session_id_ = 0;
   std::uint64_t refused_connection_count_ = 0;
   bool is_shutting_down_ = false;
 };

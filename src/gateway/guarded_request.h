@@ -8,6 +8,7 @@
 
 #include "client/client_core.h"
 #include "gateway/strong_only_guard.h"
+#include "gateway/unresolved_writes.h"
 
 namespace tandemkv::gateway {
 
@@ -43,9 +44,18 @@ inline void remove_guard_results(Reply& reply, std::size_t guard_size) {
 }
 
 // Submits request, which fails if is_plain_write and it can change a strong-only field. callback
-// gets nothing instead of a reply if those fields have changed, so that it must be submitted again.
-void submit_guarded_request(ClientCore& client, SessionId session, RequestNumber number,
-                            Request request, bool is_plain_write, auto callback) {
+// gets nothing instead of a reply if request must be submitted again: those fields have changed, or
+// it has waited for an indeterminate write.
+void submit_guarded_request(const Environment& environment, const ConnectionState& state,
+                            RequestNumber number, Request request, bool is_plain_write,
+                            auto callback) {
+  ClientCore& client = environment.client;
+  if (const auto session = environment.unresolved_writes.find_conflict(state, request)) {
+    client.submit_flush(*session, number, [callback](Reply reply) {
+      callback(reply.is_ok() ? std::nullopt : std::optional(std::move(reply)));
+    });
+    return;
+  }
   const StrongOnlyFields& fields = client.get_strong_only_fields();
   const bool permits_reserved_keys = request.permits_reserved_keys();
   const std::size_t guard_size =
@@ -55,7 +65,7 @@ void submit_guarded_request(ClientCore& client, SessionId session, RequestNumber
   }
   const std::uint64_t version_bound = is_plain_write ? fields.settings_version + 1 : 0;
   client.submit_bounded_request(
-      session, number, std::move(request), version_bound,
+      state.session, number, std::move(request), version_bound,
       [&client, guard_size, version_bound, callback](Reply reply) {
         if (is_transient(reply) && version_bound != 0 &&
             client.get_strong_only_fields().settings_version >= version_bound) {

@@ -54,6 +54,7 @@ class PipelineInterruption {
   }
 
   [[nodiscard]] bool has_begun() const { return has_begun_; }
+  [[nodiscard]] bool has_repeated() const { return has_repeated_; }
   [[nodiscard]] bool withholds_errors() const { return start_time_.has_value(); }
   // Whether reads are refused too.
   [[nodiscard]] bool covers_arrival(Instant time) const { return start_time_ || time < end_time_; }

@@ -70,6 +70,7 @@ struct Plan {
   bool spans_shards = false;
   bool has_mutation = false;
   bool is_watch = false;
+  bool is_import = false;  // Its flush waits for no indeterminate write.
   bool is_multi_block = false;
   bool has_idempotency_key = false;
   bool refuses_repeat = false;           // APPLY ID key NX: a repeat of a success gets DUPLICATE.

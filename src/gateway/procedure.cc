@@ -42,10 +42,11 @@ Task<Reply> ProcedureContext::execute_request(Request request, bool is_plain_wri
   while (!reply) {
     Future<std::optional<Reply>> future;
     submit_guarded_request(
-        environment.client, state.id, ++last_request_number_, request, is_plain_write,
+        environment, state, ++last_request_number_, request, is_plain_write,
         [&](std::optional<Reply> result) { future.set_value(std::move(result)); });
     reply = co_await future;
   }
+  environment.unresolved_writes.add_write(state, request);
   co_return check_execution(std::move(*reply));
 }
 
@@ -61,7 +62,7 @@ Task<Reply> ProcedureContext::read_without_locks(Request request) {
     co_return co_await execute_request(std::move(request));
   }
   Future<Reply> future;
-  read_shards(environment, state.id, ++last_request_number_, request,
+  read_shards(environment, state, ++last_request_number_, request,
               [&](Reply reply) { future.set_value(std::move(reply)); });
   co_return check_execution(co_await future);
 }

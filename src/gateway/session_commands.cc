@@ -45,6 +45,7 @@ void translate_import(Command& command, std::string_view text) {
     return;
   }
   client.import_token(*token);
+  command.plan.is_import = true;
   command.plan.action = Plan::Action::FlushSession;
   command.plan.format_reply = [&client, token = *token](Results /*results*/, RespWriter& writer) {
     if (const Status status = client.check_token(token); status.is_ok()) {

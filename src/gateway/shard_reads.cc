@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/keys.h"
+#include "gateway/unresolved_writes.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -86,15 +87,20 @@ void submit_parts(const Environment& environment, SessionId session, const Reque
 }  // namespace
 
 // R5: the reads use other sessions, so they wait here for an indeterminate write.
-void read_shards(const Environment& environment, SessionId session, RequestNumber number,
+void read_shards(const Environment& environment, const ConnectionState& state, RequestNumber number,
                  const Request& request, ReplyCallback callback) {
+  const std::optional<SessionId> session =
+      environment.unresolved_writes.find_conflict(state, request);
   environment.client.submit_flush(
-      session, number,
-      [&environment, session, &request, callback = std::move(callback)](const Reply& flush_reply) {
-        if (flush_reply.is_ok()) {
-          submit_parts(environment, session, request, callback);
-        } else {
+      session.value_or(state.session), number,
+      [&environment, &state, number, &request, has_conflict = session.has_value(),
+       callback = std::move(callback)](const Reply& flush_reply) {
+        if (!flush_reply.is_ok()) {
           callback(flush_reply);
+        } else if (has_conflict) {
+          read_shards(environment, state, number, request, callback);
+        } else {
+          submit_parts(environment, state.session, request, callback);
         }
       });
 }

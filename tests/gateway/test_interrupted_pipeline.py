@@ -118,3 +118,34 @@ def test_indeterminate_write_delays_only_the_reads_of_its_shard(make_cluster):
         wait_until(lambda: writer.run_command("GET {0}") is None)
         assert writer.run_command("GET {2}").startswith("TRYAGAIN")
         assert writer.run_command("SESSION FLUSH").startswith("TRYAGAIN")
+
+
+@pytest.mark.parametrize("write", ["SET {2} 1", "APPLY ID {2}:id SET {2} field 1"])
+def test_connection_with_an_indeterminate_write_is_closed_for_its_next_write(make_cluster, write):
+    cluster = make_cluster("--nodes", "2", "--shards", "2", "--set", "replica_count=1")
+    with (start_gateway(cluster, "--timeout-ms", "1000") as gateway,
+          RespConnection(gateway.port) as writer, RespConnection(gateway.port) as unrelated):
+        wait_until(lambda: writer.run_pipeline("GET {0}", "GET {2}") == [None, None])
+        assert unrelated.run_command("PING") == "PONG"
+        cluster.signal_nodes(signal.SIGSTOP, 2)
+        assert writer.run_command(write).startswith("INDETERMINATE")
+        wait_until(lambda: writer.run_command("SINTER {0}") == [])
+        assert writer.run_command("INCR {0}").startswith("ABORTED")
+        assert writer.reader.read() == b""
+        assert unrelated.run_command("SESSION FLUSH") == "OK"
+        with RespConnection(gateway.port) as successor:
+            assert successor.run_command("SESSION FLUSH").startswith("TRYAGAIN")
+            assert "indeterminate write" in successor.run_command("EXISTS {2}")
+            assert "indeterminate write" in successor.run_command("CAUSAL EXISTS {0} {2}")
+            error, aborted = successor.run_pipeline("DEL {2}", "INCR {0}:behind")
+            assert "indeterminate write" in error and aborted.startswith("ABORTED")
+
+        def has_written():
+            with contextlib.suppress(redis.RedisError):
+                return client.set("{0}", 1)
+
+        client = make_redis_py(gateway.port)
+        wait_until(has_written)
+        cluster.signal_nodes(signal.SIGCONT, 2)
+        with RespConnection(gateway.port) as successor:
+            wait_until(lambda: successor.run_command("SESSION FLUSH") == "OK")

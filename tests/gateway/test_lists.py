@@ -108,6 +108,13 @@ def test_blocked_pop_waits_before_large_commands(connection, key):
         f"BLPOP {key} 0.5", *[["SET", f"{key}:save", "x" * 2**20]] * 3) == [NULL_ARRAY, *["OK"] * 3]
 
 
+def test_blocked_pop_waits_before_many_commands(connection, key):
+    text = b"x" * 200
+    assert connection.run_pipeline(
+        f"INCR {key}:count", f"BLPOP {key} 2", *[["ECHO", text]] * 3000) == [
+        1, NULL_ARRAY, *[text] * 3000]
+
+
 def test_resend_pops_nothing(default_connection, key):
     default_connection.run_command(f"APPLY ID {key} RPUSH {key} a b c d")
     for command in (f"LPOP {key}", f"BLPOP {key} 0", f"LMOVE {key} {key}:2 LEFT LEFT"):

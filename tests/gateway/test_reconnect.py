@@ -192,12 +192,14 @@ def test_errors_during_an_outage_tell_whether_a_retry_is_safe(cluster):
         assert write.startswith("INDETERMINATE")
         assert pong == "PONG"
         assert read.startswith("ABORTED")
-        assert connection.run_command("INCR counter").startswith("ABORTED")
         assert connection.run_command("SESSION FLUSH").startswith("TRYAGAIN")
+        assert connection.run_command("INCR counter").startswith("ABORTED")
+        assert connection.reader.read() == b""
+        assert run_alone("SESSION FLUSH").startswith("TRYAGAIN")
         assert run_alone("GET counter").startswith("TRYAGAIN")
         assert run_alone("INCR counter").startswith("TRYAGAIN")
         # This one is not sent either, but could be the resend of a write that was applied.
-        assert connection.run_command("APPLY ID 1 SET a b c").startswith("INDETERMINATE")
+        assert run_alone("APPLY ID 1 SET a b c").startswith("INDETERMINATE")
         cluster.signal_nodes(signal.SIGCONT)
         assert cluster.run_client_command("get", "counter", "") == "1\n"
 
