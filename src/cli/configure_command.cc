@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "cli/command.h"
 #include "cluster/cluster_map.h"
@@ -66,6 +67,23 @@ void print_failure_domain(const ClusterMap& map, std::string_view name,
              replica_count, max_count > replica_count / 2 ? ", which STOPS it" : "");
 }
 
+// X2. The clocks of the other zones would be a minority.
+void print_clock_warnings(const ClusterMap& map) {
+  std::map<std::string_view, std::set<std::string_view>> hosts_by_zone;
+  std::size_t host_count = 0;
+  for (const MapNode& node : map.nodes) {
+    host_count += hosts_by_zone[node.zone].insert(node.host).second ? 1 : 0;
+  }
+  for (const auto& [zone, hosts] : hosts_by_zone) {
+    if (hosts_by_zone.size() > 1 && 2 * hosts.size() > host_count) {
+      fmt::print(
+          "Zone {} has {} of {} clocks. Losing it STOPS all requests with an idempotency key or a "
+          "deadline.\n",
+          quote_bytes(zone), hosts.size(), host_count);
+    }
+  }
+}
+
 Status run_configure(ConfigureOptions& options) {
   if (std::filesystem::exists(options.output_path)) {
     return make_error(ErrorCode::InvalidArgument, "{} already exists",
@@ -84,6 +102,7 @@ Status run_configure(ConfigureOptions& options) {
     if (std::any_of(map.nodes.begin(), map.nodes.end(),
                     [](const MapNode& node) { return !node.zone.empty(); })) {
       print_failure_domain(map, "zone", &MapNode::zone);
+      print_clock_warnings(map);
     }
     fmt::print("Start every node, and then run: tandemkv cluster create --config {}\n",
                options.output_path.string());

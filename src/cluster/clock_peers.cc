@@ -113,6 +113,13 @@ ClockPeers choose_clock_peers(const ClusterMap& map, NodeId node_id) {
       add_node(index);
     }
   }
+  if (const MapNode* self = map.find_node(node_id); self != nullptr && count_by_zone.size() > 1) {
+    for (const MapNode* node : nodes) {
+      if (normalize_zone(node->zone) == normalize_zone(self->zone)) {
+        peers.zone_clocks.insert(get_clock(node));
+      }
+    }
+  }
   std::erase_if(peers.clock_by_node, [&](const auto& item) {
     return item.second == own_clock || !clocks.contains(item.second);
   });

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "cluster/cluster_map.h"
@@ -13,6 +14,7 @@ struct ClockPeers {
   std::vector<NodeId> linked_nodes;        // The node keeps links to them, to compare clocks.
   std::map<NodeId, NodeId> clock_by_node;  // For every node of those clocks but the node's own.
   std::size_t clock_count = 0;             // Its own included.
+  std::set<NodeId> zone_clocks;            // Those of its zone, unless that is the only zone.
 };
 
 ClockPeers choose_clock_peers(const ClusterMap& map, NodeId node_id);

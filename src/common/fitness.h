@@ -15,9 +15,11 @@ enum class Fitness : std::uint8_t {
   SlowReads,
   SlowCheckpoint,
   ShortOfCpu,
+  NoClockQuorum,
 };
-inline constexpr std::array fitness_names = {
-    "fit", "unstable", "unreachable", "slow_wal", "slow_reads", "slow_checkpoint", "short_of_cpu"};
+inline constexpr std::array fitness_names = {"fit",          "unstable",       "unreachable",
+                                             "slow_wal",     "slow_reads",     "slow_checkpoint",
+                                             "short_of_cpu", "no_clock_quorum"};
 
 inline constexpr const char* unreachable_node_message =
     "clients cannot reach it, although its peers can";

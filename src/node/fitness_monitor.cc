@@ -26,6 +26,10 @@ Fitness FitnessMonitor::find_fault() const {
   if (reachability_.is_unreachable()) {
     return Fitness::Unreachable;
   }
+  if (clock_quorum_loss_time_ && environment_.clock.get_time() - *clock_quorum_loss_time_ >=
+                                     environment_.config.settings.get_shard_timeout()) {
+    return Fitness::NoClockQuorum;
+  }
   return is_short_of_cpu() ? Fitness::ShortOfCpu : Fitness::Fit;
 }
 
@@ -82,6 +86,11 @@ bool FitnessMonitor::is_short_of_cpu() const {
 
 void FitnessMonitor::run_timers(Duration lateness) {
   peers_ = links_.summarize_peers();
+  if (environment_.cluster_clock.has_quorum() || !peers_.has_clock_quorum) {
+    clock_quorum_loss_time_.reset();
+  } else if (!clock_quorum_loss_time_) {
+    clock_quorum_loss_time_ = environment_.clock.get_time();
+  }
   measure_loop();
   disk_.run_timers(lateness, {peers_.median_disk_delay, peers_.max_disk_delay});
   reachability_.run_timers(peers_.client_report_time, peers_.timeout_extension,
@@ -120,6 +129,8 @@ std::string FitnessMonitor::describe_problem() const {
       return describe_disk("disk reads");
     case Fitness::SlowCheckpoint:
       return "its checkpoint's disk writes hang, and its cache is full";
+    case Fitness::NoClockQuorum:
+      return "it reaches too few nodes to check its clock, although a peer reaches enough";
     case Fitness::ShortOfCpu:
       return fmt::format(
           "its event loop waits for a CPU {}% of the time, against {}% at its peers, and its host "

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "node/disk_monitor.h"
@@ -44,6 +45,8 @@ class FitnessMonitor {
   DiskMonitor disk_;
   ReachabilityMonitor reachability_;
   PeerSummary peers_;
+  // Since then a peer has had a clock quorum, and this node has not.
+  std::optional<Instant> clock_quorum_loss_time_;
   std::function<LoopTimes()> loop_time_source_;
   LoopTimes loop_times_;  // At loop_sample_time_.
   Instant loop_sample_time_;

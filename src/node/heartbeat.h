@@ -45,6 +45,7 @@ struct Heartbeat {
   std::int64_t sample_sequence = 0;
   std::int64_t heard_sample_sequence = 0;  // The receiver's last sample_sequence.
   NodeLoad load;
+  bool has_clock_quorum = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.hears_receiver, self.needs_link, self.is_stopping, self.requests_reply, self.epoch,
@@ -53,6 +54,7 @@ struct Heartbeat {
     visit.visit_added(self.write_rate_plus_one);
     visit.visit_added(self.sample_sequence, self.heard_sample_sequence);
     visit.visit_added(self.load);
+    visit.visit_added(self.has_clock_quorum);
   }
 };
 

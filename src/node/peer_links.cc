@@ -120,7 +120,7 @@ void PeerLinks::send_heartbeat(NodeId node, Link& link, bool requests_reply) {
                 link.has_confirmed_hearing ? (now + link.clock_offset.value()).count() : 0,
                 clock_.get_wall_time().count(), cluster_clock_.get_steady_time().count(), health,
                 own_state_.disk, own_state_.write_rate + 1, cluster_clock_.allocate_sequence(),
-                link.heard_sample_sequence, own_state_.load});
+                link.heard_sample_sequence, own_state_.load, cluster_clock_.has_quorum()});
 }
 
 void PeerLinks::send_heartbeats() {
@@ -266,6 +266,7 @@ void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
   link.state.write_rate = heartbeat.write_rate_plus_one - 1;
   has_write_rate_notice_ |= link.state.write_rate != unlimited_write_rate;
   link.state.load = heartbeat.load;
+  link.has_clock_quorum = heartbeat.has_clock_quorum;
   link.requested_time = heartbeat.needs_link ? clock_.get_time() : link.requested_time;
   announce_epoch(heartbeat.epoch);
   // The echo is ahead if this node's clock is slow. One that is far ahead may be of this node's
@@ -359,7 +360,8 @@ PeerSummary PeerLinks::summarize_peers() const {
           get_upper_median(&NodeLoad::peak_cpu_wait_percent),
           get_upper_median(&NodeLoad::stolen_percent),
           get_upper_median(&NodeLoad::get_cpu_percent),
-          get_upper_median(&NodeLoad::request_rate)};
+          get_upper_median(&NodeLoad::request_rate),
+          list_sorted([](const Link& link) { return link.has_clock_quorum; }).back()};
 }
 
 void PeerLinks::handle_client_report(NodeId node) {

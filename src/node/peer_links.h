@@ -28,6 +28,7 @@ struct PeerSummary {
   std::uint32_t stolen_percent = 0;
   std::uint32_t cpu_percent = 0;
   std::uint64_t request_rate = 0;
+  bool has_clock_quorum = false;  // Any of them.
 };
 
 // The links to other nodes, and failure detection per pair of nodes. A node sends on the connection
@@ -101,6 +102,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     PeerState state{.window = &window, .stream = &stream};
     ConnectionId inbound = ConnectionId::None;
     bool is_heard_by_peer = false;
+    bool has_clock_quorum = false;
     bool has_confirmed_hearing = false;  // The last heartbeat said that this node hears the peer.
     // The send time minus the arrival time of the inbound connection's last heartbeat.
     std::optional<Duration> clock_offset;

@@ -46,6 +46,14 @@ std::int64_t to_milliseconds(Duration time) {
 
 }  // namespace
 
+// A pause advances both clocks.
+Duration estimate_elapsed_time(Duration monotonic_advance, Duration wall_advance) {
+  const bool has_jumped =
+      monotonic_advance < 0s ||
+      (wall_advance >= 0s && monotonic_advance - wall_advance > agreement_tolerance);
+  return has_jumped ? std::max<Duration>(wall_advance, 0s) : monotonic_advance;
+}
+
 ClusterClock::ClusterClock(const Clock& clock, Duration failure_timeout)
     : clock_(clock),
       steady_offset_(clock.get_wall_time() - get_monotonic_time()),
@@ -82,6 +90,7 @@ void ClusterClock::erase_sample(NodeId peer) {
 
 void ClusterClock::set_sources(ClockSources sources) {
   const bool had_only_own_clock = has_only_own_clock();
+  is_half_quorum_ &= sources.clock_count == sources_.clock_count;
   sources_ = std::move(sources);
   if (had_only_own_clock && !has_only_own_clock()) {
     steady_range_.reset();  // No peer limits its lower bound.
@@ -100,14 +109,32 @@ Duration ClusterClock::get_steady_time() const {
   if (!has_only_own_clock()) {
     return now + steady_offset_;
   }
-  // X1: no peer outvotes a jump of the monotonic clock. A pause advances the wall clock too.
-  const Duration monotonic_advance = now - last_monotonic_time_;
-  const Duration wall_advance = clock_.get_wall_time() - last_wall_time_;
-  const bool has_jumped =
-      monotonic_advance < 0s ||
-      (wall_advance >= 0s && monotonic_advance - wall_advance > agreement_tolerance);
+  // X1: no peer outvotes a jump of the monotonic clock.
   return last_monotonic_time_ + steady_offset_ +
-         (has_jumped ? std::max<Duration>(wall_advance, 0s) : monotonic_advance);
+         estimate_elapsed_time(now - last_monotonic_time_,
+                               clock_.get_wall_time() - last_wall_time_);
+}
+
+void ClusterClock::set_steady_time(Duration time) {
+  last_monotonic_time_ = get_monotonic_time();
+  last_wall_time_ = clock_.get_wall_time();
+  steady_offset_ = time - last_monotonic_time_;
+}
+
+// X2. Half of the clocks are more than any minority, so one of them is correct. They may still all
+// be wrong, above all in one zone, so a majority decides whenever the node can hear one.
+void ClusterClock::choose_quorum_size() {
+  const std::size_t heard_count = samples_.size() + 1;
+  if (heard_count >= get_majority_size()) {
+    majority_loss_time_.reset();
+  } else if (!majority_loss_time_) {
+    majority_loss_time_ = clock_.get_time();
+  }
+  is_half_quorum_ = 2 * heard_count == sources_.clock_count && majority_loss_time_ &&
+                    clock_.get_time() - *majority_loss_time_ >= max_uncertainty_ &&
+                    std::ranges::any_of(samples_, [&](const auto& item) {
+                      return !sources_.zone_clocks.contains(item.first);
+                    });
 }
 
 ClusterClock::OffsetRange ClusterClock::find_range(Duration ClockSample::*time, Duration own_offset,
@@ -124,7 +151,8 @@ ClusterClock::OffsetRange ClusterClock::find_range(Duration ClockSample::*time, 
 
 void ClusterClock::adjust_steady_time(std::size_t quorum_size) {
   const Duration wall_offset = clock_.get_wall_time() - get_monotonic_time();
-  if (quorum_size == 1 && abs(wall_offset - steady_offset_) > agreement_tolerance) {
+  if ((quorum_size == 1 || (is_half_quorum_ && is_confirmed_)) &&
+      abs(wall_offset - steady_offset_) > agreement_tolerance) {
     COVER_BRANCH("X1_jump_of_only_clock_ignored");
     return;
   }
@@ -132,18 +160,17 @@ void ClusterClock::adjust_steady_time(std::size_t quorum_size) {
   const bool is_agreed = range.max_upper - range.lower <= agreement_tolerance;
   const bool is_wall_clock_correct =
       is_agreed && limit_offset(wall_offset, range.lower, range.max_upper) == wall_offset;
-  is_confirmed_ |= is_agreed;
+  is_confirmed_ |= is_agreed && !is_half_quorum_;
   steady_offset_ = is_wall_clock_correct
                        ? wall_offset
                        : limit_offset(steady_offset_, range.lower, range.max_upper);
 }
 
 void ClusterClock::update_bounds() {
-  steady_offset_ = get_steady_time() - get_monotonic_time();
-  last_monotonic_time_ = get_monotonic_time();
-  last_wall_time_ = clock_.get_wall_time();
+  set_steady_time(is_synchronization_pending_ ? clock_.get_wall_time() : get_steady_time());
+  choose_quorum_size();
   const std::size_t quorum_size = get_quorum_size();
-  if (samples_.size() + 1 < quorum_size) {
+  if (samples_.size() + 1 < quorum_size || is_synchronization_pending_) {
     steady_range_.reset();
     return;
   }
@@ -229,11 +256,16 @@ Duration ClusterClock::get_wall_clock_error() const {
 }
 
 std::string ClusterClock::describe_problem() const {
+  if (is_synchronization_pending_) {
+    return "it waits for NTP to set its clock, in the first minute after the boot";
+  }
   if (const Duration error = get_wall_clock_error(); abs(error) > max_wall_clock_error) {
     return fmt::format("its clock is {:.1f} s {} the cluster time{}",
                        std::chrono::duration<double>(abs(error)).count(),
                        error > 0s ? "ahead of" : "behind",
-                       has_only_own_clock() ? "; if the clock is correct, restart the node" : "");
+                       has_only_own_clock() ? "; if the clock is correct, delete the node's .clock "
+                                              "file in its runtime directory, and restart the node"
+                                            : "");
   }
   if (get_bounds().is_precise) {
     return {};

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "common/types.h"
@@ -34,7 +35,11 @@ struct ClockSample {
 struct ClockSources {
   std::map<NodeId, NodeId> clock_by_node;  // Of the other clocks. Other nodes' samples are ignored.
   std::size_t clock_count = SIZE_MAX;      // The node's own included.
+  std::set<NodeId> zone_clocks;  // Those of the node's zone, unless that is the only zone.
 };
+
+// X1: the time that has passed on a machine of which at most one clock has jumped.
+Duration estimate_elapsed_time(Duration monotonic_advance, Duration wall_advance);
 
 // X1, X2: the time by which records expire, which a minority of wrong clocks cannot move.
 //
@@ -51,9 +56,15 @@ class ClusterClock {
   void set_failure_timeout(Duration failure_timeout);
   void set_sources(ClockSources sources);
 
+  // These two are for the only node of a cluster, whose clock no peer outvotes.
+  void set_steady_time(Duration time);
+  // While is_pending, the steady time follows each jump of the wall clock, and there are no bounds.
+  void set_synchronization_pending(bool is_pending) { is_synchronization_pending_ = is_pending; }
+
   // Call at least once per tick.
   void update_bounds();
 
+  [[nodiscard]] bool has_quorum() const { return steady_range_.has_value(); }
   [[nodiscard]] TimeBounds get_bounds() const;
   [[nodiscard]] Duration get_steady_time() const;
   // Y4: the Unix time for the history of changes. It may be late, which hides no write from a
@@ -104,7 +115,11 @@ class ClusterClock {
   };
 
   [[nodiscard]] Duration get_monotonic_time() const { return clock_.get_time().time_since_epoch(); }
-  [[nodiscard]] std::size_t get_quorum_size() const { return sources_.clock_count / 2 + 1; }
+  [[nodiscard]] std::size_t get_majority_size() const { return sources_.clock_count / 2 + 1; }
+  [[nodiscard]] std::size_t get_quorum_size() const {
+    return get_majority_size() - (is_half_quorum_ ? 1 : 0);
+  }
+  void choose_quorum_size();
   [[nodiscard]] OffsetRange find_range(Duration ClockSample::*time, Duration own_offset,
                                        std::size_t quorum_size) const;
   void adjust_steady_time(std::size_t quorum_size);
@@ -114,7 +129,10 @@ class ClusterClock {
   ClockSources sources_;
   std::map<NodeId, PeerSample> samples_;  // The latest of each other clock.
   Duration steady_offset_;
-  bool is_confirmed_ = false;  // A quorum of wall clocks has agreed since the start.
+  bool is_confirmed_ = false;  // A majority of wall clocks has agreed since the start.
+  bool is_half_quorum_ = false;
+  bool is_synchronization_pending_ = false;
+  std::optional<Instant> majority_loss_time_;  // Absent while the node hears a majority.
   std::int64_t stored_time_ms_ = 0;
   // The readings of the clocks at the last update_bounds.
   Duration last_monotonic_time_;

@@ -35,6 +35,11 @@ TEST_F(ConfigureTest, WarnsIfOneMachineHoldsMajority) {
   EXPECT_THAT(run_configure("a z 3\nb z 3\n"), succeeds_with("3 of 5 replicas, which STOPS it"));
 }
 
+TEST_F(ConfigureTest, WarnsIfOneZoneHasMajorityOfClocks) {
+  EXPECT_THAT(run_configure("a z1\nb z1\nc z1\nd z2\ne z3\n"),
+              succeeds_with("Zone \"z1\" has 3 of 5 clocks"));
+}
+
 TEST_F(ConfigureTest, NamesLineOfInvalidHost) {
   EXPECT_THAT(run_configure("a\nb z many\n"), fails_with("line 2: expected HOST"));
   EXPECT_THAT(run_configure("a\na\n"), fails_with("line 2: host \"a\" is listed twice"));

@@ -141,6 +141,55 @@ TEST_F(ClusterClockTest, DoesNotConfirmTimeFromBeforeSuspension) {
   EXPECT_TRUE(clock_.is_time_confirmed(true_time_.count(), sequence));
 }
 
+// One of four nodes, of which the last two are down.
+class HalfOfClocksTest : public ClusterClockTest {
+ protected:
+  void set_zone_clocks(std::set<NodeId> zone_clocks) {
+    clock_.set_sources({{{NodeId{2}, NodeId{2}}, {NodeId{3}, NodeId{3}}, {NodeId{4}, NodeId{4}}},
+                        4,
+                        std::move(zone_clocks)});
+  }
+
+  void hear_only_first_peer(Duration peer_error) {
+    clock_.erase_sample(NodeId{3});
+    clock_.erase_sample(NodeId{4});
+    receive_heartbeats({peer_error});
+    expect_imprecise_bounds();
+    true_time_ += 1s;
+    receive_heartbeats({peer_error});
+  }
+};
+
+TEST_F(HalfOfClocksTest, AreQuorumAfterDelay) {
+  set_zone_clocks({});
+  const std::int64_t sequence = clock_.allocate_sequence();
+  hear_only_first_peer(0s);
+  expect_exact_bounds();
+  EXPECT_TRUE(clock_.is_time_confirmed(true_time_.count(), sequence));
+}
+
+TEST_F(HalfOfClocksTest, GiveNoPreciseBoundsIfOneIsWrong) {
+  set_zone_clocks({});
+  hear_only_first_peer(25h);
+  expect_imprecise_bounds();
+}
+
+TEST_F(HalfOfClocksTest, AreNoQuorumInOneZone) {
+  set_zone_clocks({NodeId{2}});
+  hear_only_first_peer(0s);
+  expect_imprecise_bounds();
+}
+
+TEST_F(HalfOfClocksTest, DoNotMoveConfirmedSteadyTime) {
+  set_zone_clocks({});
+  receive_heartbeats({0s, 0s, 0s});
+  hear_only_first_peer(0s);
+  wall_error_ = 25h;
+  clock_.set_sample(NodeId{2}, {true_time_ + 25h, true_time_, get_time(), get_time()});
+  clock_.update_bounds();
+  expect_exact_bounds();
+}
+
 TEST_F(ClusterClockTest, OnlyNodeIgnoresJumpsOfEitherClockButNoPause) {
   clock_.set_sources({.clock_count = 1});
   clock_.update_bounds();

@@ -1,5 +1,7 @@
 // Deadlines under wrong clocks, locks and failovers (X1 to X7).
 
+#include <set>
+
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -164,6 +166,43 @@ TEST_F(ExpiryScenario, KeepsDeadlineWhenMinorityOfWrongClocksIsMajorityOfRunning
   cluster_->end_faults();
 
   EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "seller");
+}
+
+TEST_F(ExpiryScenario, KeepsDeadlinesWhileHalfOfNodesAreDown) {
+  options_.replica_count = 3;
+  options_.extra_founder_count = 1;
+  start_cluster();
+  const SimulatedNode* const leader = &wait_for_leader();
+  const SimulatedNode* const follower = get_followers().front();
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    if (&node != leader && &node != follower) {
+      node.stop_process(Failure::ProcessCrash);
+    }
+  }
+  run_for(3s);
+  write_offer(3s);
+
+  expect_expiry_after(3s);
+}
+
+TEST_F(ExpiryScenario, LeaderWithoutClockQuorumHandsOver) {
+  options_.replica_count = 3;
+  options_.extra_founder_count = 4;
+  start_cluster();
+  const SimulatedNode& leader = wait_for_leader();
+  std::set<const Host*> peer_hosts;
+  for (const SimulatedNode* follower : get_followers()) {
+    peer_hosts.insert(&follower->get_host());
+  }
+  filter_messages<Heartbeat>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
+    return envelope.source == &leader.get_host() && !peer_hosts.contains(envelope.destination);
+  });
+  wait_until("another leader", [&] { return cluster_->find_leader(first_shard) != &leader; });
+  wait_for_leader();
+  write_offer(3s);
+
+  expect_expiry_after(3s);
+  cluster_->end_faults();
 }
 
 // With three replicas, the record of one witness suffices for a replay.

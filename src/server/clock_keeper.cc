@@ -1,0 +1,62 @@
+#include "server/clock_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/files.h"
+#include "wire/codec.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr Duration check_interval = std::chrono::seconds(1);
+constexpr Duration max_wall_clock_error = std::chrono::milliseconds(250);
+constexpr std::size_t max_file_bytes = 64;
+
+}  // namespace
+
+void ClockKeeper::recover_time() {
+  if (!cluster_clock_.has_only_own_clock()) {
+    return;
+  }
+  const Result<std::string> bytes = read_file(path_, max_file_bytes);
+  clock_.refresh_time();
+  std::int64_t time_us = 0;
+  std::int64_t uptime_us = 0;
+  if (bytes.is_ok() && decode_fields(*bytes, time_us, uptime_us)) {
+    const Duration time(time_us);
+    cluster_clock_.set_steady_time(
+        time +
+        estimate_elapsed_time(read_uptime_() - Duration(uptime_us), clock_.get_wall_time() - time));
+    if (abs(cluster_clock_.get_wall_clock_error()) > max_wall_clock_error) {
+      spdlog::warn("the wall clock has jumped, so the cluster time continues from {}",
+                   path_.native());
+    }
+  } else {
+    is_synchronization_pending_ = read_uptime_() < synchronization_timeout;
+    cluster_clock_.set_synchronization_pending(is_synchronization_pending_);
+  }
+}
+
+void ClockKeeper::run_pending_work() {
+  if (clock_.get_time() < next_check_time_ &&
+      clock_.get_time() >= next_check_time_ - check_interval) [[likely]] {
+    return;
+  }
+  clock_.refresh_time();
+  next_check_time_ = clock_.get_time() + check_interval;
+  const Duration uptime = read_uptime_();
+  is_synchronization_pending_ &= uptime < synchronization_timeout;
+  cluster_clock_.set_synchronization_pending(is_synchronization_pending_);
+  // After a suspension or a jump, the earlier contents give the correct time.
+  if (is_synchronization_pending_ || !cluster_clock_.has_only_own_clock() ||
+      abs(cluster_clock_.get_wall_clock_error()) > max_wall_clock_error) {
+    return;
+  }
+  const Status status = replace_file(
+      path_, encode_to_string(cluster_clock_.get_steady_time().count(), uptime.count()), 0600);
+  if (!std::exchange(has_write_error_, !status.is_ok()) && has_write_error_) {
+    spdlog::warn("{}", status.message);
+  }
+}
+
+}  // namespace tandemkv

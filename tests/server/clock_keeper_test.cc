@@ -1,0 +1,86 @@
+#include "server/clock_keeper.h"
+
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "tests/support/temporary_directory.h"
+
+namespace tandemkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ClockKeeperTest : public testing::Test, public Clock {
+ protected:
+  [[nodiscard]] Instant get_time() const override { return Instant(uptime_ - suspended_time_); }
+  [[nodiscard]] Duration get_wall_time() const override { return true_time_ + wall_error_; }
+
+  void start_node() {
+    cluster_clock_.emplace(*this, 450ms).set_sources({.clock_count = 1});
+    keeper_.emplace(path_, *cluster_clock_, *this, [this] { return uptime_; }).recover_time();
+    run_for(0s);
+  }
+
+  void run_for(std::chrono::milliseconds duration) {
+    true_time_ += duration;
+    uptime_ += duration;
+    cluster_clock_->update_bounds();
+    keeper_->run_pending_work();
+    cluster_clock_->update_bounds();
+  }
+
+  void expect_true_time() {
+    EXPECT_EQ(cluster_clock_->get_bounds().earliest_ms, true_time_.count());
+    EXPECT_EQ(cluster_clock_->get_bounds().latest_ms, true_time_.count());
+  }
+
+  TemporaryDirectory directory_;
+  const std::filesystem::path path_ = directory_.get_path() / "node.clock";
+  std::chrono::milliseconds true_time_ = 1'800'000'000s;
+  Duration uptime_ = 1h;
+  Duration suspended_time_{};
+  Duration wall_error_{};
+  std::optional<ClusterClock> cluster_clock_;
+  std::optional<ClockKeeper> keeper_;
+};
+
+TEST_F(ClockKeeperTest, RestartsIgnoreJumpOfWallClock) {
+  start_node();
+  for (const Duration error : {25h, 25h, -25h, 0h}) {
+    wall_error_ = error;
+    run_for(10s);
+    start_node();
+    expect_true_time();
+  }
+}
+
+TEST_F(ClockKeeperTest, RestartIgnoresJumpOfUptime) {
+  start_node();
+  uptime_ += 25h;
+  start_node();
+  expect_true_time();
+}
+
+TEST_F(ClockKeeperTest, RestartCountsSuspension) {
+  start_node();
+  suspended_time_ = 8h;
+  run_for(8h + 10s);
+  start_node();
+  expect_true_time();
+}
+
+TEST_F(ClockKeeperTest, WaitsForCorrectionOfWallClockAfterBoot) {
+  uptime_ = 10s;
+  wall_error_ = 25h;
+  start_node();
+  run_for(10s);
+  start_node();
+  EXPECT_FALSE(cluster_clock_->has_quorum());
+  wall_error_ = 0s;
+  run_for(40s);
+  expect_true_time();
+}
+
+}  // namespace
+}  // namespace tandemkv
