@@ -152,17 +152,32 @@ Status stop_cluster(const ClusterArguments& arguments) {
                          : cluster.get_status();
 }
 
+// The cluster exists even if the file is read-only, so that is no failure of the command.
+void record_cluster_id(const std::filesystem::path& path, ClusterId cluster_id) {
+  if (const Status status = write_cluster_id(path, cluster_id); status.is_ok()) {
+    fmt::print("Wrote cluster_id to {}. Give this file to all nodes and clients.\n", path.native());
+  } else {
+    print_diagnostic("{}; put cluster_id = \"{}\" at the top of every copy of the configuration\n",
+                     status.message, format_cluster_id(cluster_id));
+  }
+}
+
 void add_create_command(CLI::App& family) {
   const auto timeout_seconds = std::make_shared<unsigned>(10);
   CLI::App& command = add_admin_command(
       family, "create", "Create the cluster on started, empty nodes; safe to repeat",
-      [timeout_seconds](AdminClient& admin, const auto&) {
+      [timeout_seconds](AdminClient& admin, const ConnectionOptions& options) {
         const auto outcome = create_cluster(admin, std::chrono::seconds(*timeout_seconds));
         if (outcome.is_ok() && outcome->is_new) {
           fmt::print("Created {}.\n", describe_cluster(outcome->cluster_id));
         } else if (outcome.is_ok()) {
-          fmt::print("The nodes already belong to {}; nothing was changed.\n",
+          fmt::print("The nodes already belong to {}; nothing was changed on them.\n",
                      describe_cluster(outcome->cluster_id));
+        }
+        if (outcome.is_ok() && outcome->may_write_cluster_id &&
+            outcome->cluster_id > ClusterId::Legacy &&
+            outcome->cluster_id != get_configured_cluster_id(admin.get_config())) {
+          record_cluster_id(options.config_path, outcome->cluster_id);
         }
         return outcome.get_status();
       });

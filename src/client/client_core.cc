@@ -6,6 +6,7 @@
 #include "client/session_scheduler.h"
 #include "client/subscription_table.h"
 #include "common/check.h"
+#include "common/cluster_id.h"
 
 namespace tandemkv {
 
@@ -31,6 +32,7 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
             }),
         caller(context, links, router, ids),
         scheduler(context, router, caller, ids) {
+    context.cluster_id = parse_cluster_id(config.cluster_id).value_or(ClusterId::None);
     context.strong_only_fields.patterns = config.strong_only_fields;
     context.metrics.slow_requests = SlowRequestLog(context.options.slow_request_threshold,
                                                    get_warning_handler(context.options));

@@ -72,9 +72,8 @@ Result<ClusterMap> plan_creation(const ClusterConfig& config, const IdentityRepo
                         "in the founding nodes; restart it with this file",
                         node.id);
     }
-    if (node.is_founder) {
-      map.founding_disks.push_back(report->disk_id);
-    }
+    // N7: the other nodes too, which may still expect the cluster that this one replaces.
+    map.founding_disks.push_back(report->disk_id);
   }
   return map;
 }

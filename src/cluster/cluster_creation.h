@@ -15,6 +15,7 @@ struct IdentityReport {
   DiskId disk_id = DiskId::None;  // Set exactly if cluster_id is not.
   std::uint64_t placement_hash = 0;
   std::vector<NodeId> legacy_nodes;
+  bool accepts_cluster_id_key = false;  // A node before release 0.3.1 refuses a file that has it.
 };
 
 using IdentityReports = std::map<NodeId, Result<IdentityReport>>;

@@ -2,8 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
+#include <sys/stat.h>
 #include <toml++/toml.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -12,6 +16,7 @@
 
 #include "common/address.h"
 #include "common/check.h"
+#include "common/cluster_id.h"
 #include "common/config_keys.h"
 #include "common/files.h"
 #include "common/keys.h"
@@ -321,6 +326,12 @@ Status validate_constraints(const ClusterConfig& config) {
   if (config.name.empty() || config.name.size() > max_name_bytes) {
     return make_key_error("", "name", fmt::format("expected 1 to {} bytes", max_name_bytes));
   }
+  if (!config.cluster_id.empty() && get_configured_cluster_id(config) <= ClusterId::Legacy) {
+    return make_key_error("", "cluster_id",
+                          "expected the 16 hexadecimal digits that `tandemkv status` prints, but "
+                          "found " +
+                              quote_bytes(config.cluster_id));
+  }
   if (config.replica_count % 2 == 0) {
     return make_key_error("", "replica_count",
                           fmt::format("expected 1, 3 or 5, but found {}", config.replica_count));
@@ -419,7 +430,10 @@ std::string format_config(const ClusterConfig& config) {
   std::vector<FormattedKey> keys;
   visit_cluster_keys(config, make_key_formatter(keys));
   for (const FormattedKey& key : keys) {
-    text += fmt::format("\n# {}\n{}", key.description, key.assignment);
+    // Earlier releases refuse the key.
+    if (!config.cluster_id.empty() || !key.assignment.starts_with("cluster_id ")) {
+      text += fmt::format("\n# {}\n{}", key.description, key.assignment);
+    }
   }
 
   text += "\n[settings]\n";
@@ -457,6 +471,44 @@ std::string format_config(const ClusterConfig& config) {
 Status write_config(const std::filesystem::path& path, const ClusterConfig& config) {
   const Status status = validate_config(config);
   return status.is_ok() ? replace_file(path, format_config(config)) : status;
+}
+
+ClusterId get_configured_cluster_id(const ClusterConfig& config) {
+  return parse_cluster_id(config.cluster_id).value_or(ClusterId::None);
+}
+
+Status write_cluster_id(const std::filesystem::path& path, ClusterId cluster_id) {
+  struct stat attributes = {};
+  if (::stat(path.c_str(), &attributes) != 0 || ::access(path.c_str(), W_OK) != 0) {
+    return make_file_error("cannot write", path);
+  }
+  if (!S_ISREG(attributes.st_mode)) {
+    return make_error(ErrorCode::InvalidArgument, "{} is not a regular file", path.native());
+  }
+  Result<std::string> text = read_file(path, max_config_bytes);
+  if (Status status = text.is_ok() ? parse_config(*text).get_status() : text.get_status();
+      !status.is_ok()) {
+    return status;
+  }
+  if (constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+      text->starts_with(byte_order_mark)) {
+    text->erase(0, byte_order_mark.size());
+  }
+  std::vector<std::string> lines = absl::StrSplit(*text, '\n');
+  auto position = lines.begin();
+  const toml::table document = toml::parse(*text);
+  if (const toml::node* value = document.get("cluster_id")) {
+    position = lines.erase(lines.begin() + value->source().begin.line - 1,
+                           lines.begin() + value->source().end.line);
+  }
+  lines.insert(position, fmt::format("cluster_id = \"{}\"", format_cluster_id(cluster_id)));
+  const std::filesystem::path target = canonical(path);
+  Status status = replace_file(target, absl::StrJoin(lines, "\n"), attributes.st_mode & ALLPERMS);
+  if (status.is_ok() && (::chmod(target.c_str(), attributes.st_mode & ALLPERMS) != 0 ||
+                         ::chown(target.c_str(), attributes.st_uid, attributes.st_gid) != 0)) {
+    return make_file_error("cannot restore the owner and permissions of", path);
+  }
+  return status;
 }
 
 std::vector<std::string> list_config_assignments(const ClusterConfig& config) {

@@ -27,6 +27,11 @@ std::string format_config(const ClusterConfig& config);
 // Validates config and replaces the file atomically.
 Status write_config(const std::filesystem::path& path, const ClusterConfig& config);
 
+// None if config has no cluster_id.
+ClusterId get_configured_cluster_id(const ClusterConfig& config);
+// Sets cluster_id in the file atomically, and keeps its other lines.
+Status write_cluster_id(const std::filesystem::path& path, ClusterId cluster_id);
+
 // Returns KEY=VALUE for every key but the nodes, with one spelling for each value.
 std::vector<std::string> list_config_assignments(const ClusterConfig& config);
 // Applies one TOML assignment, such as "settings.cache_bytes=64MiB". Quotes are optional.

@@ -35,6 +35,8 @@ void visit_cluster_keys(auto& config, auto&& visit) {
         "Output of `tandemkv credentials create`. Empty: no TLS and no authentication.");
   visit("trusted_network", config.is_network_trusted,
         "Permits listening beyond loopback without credentials.");
+  visit("cluster_id", config.cluster_id,
+        "Written by `tandemkv cluster create`. No cluster with another id is used.");
 }
 
 void visit_node_keys(auto& node, auto&& visit) {

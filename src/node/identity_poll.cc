@@ -8,6 +8,8 @@
 #include <tuple>
 #include <utility>
 
+#include "common/config_file.h"
+
 namespace tandemkv {
 namespace {
 
@@ -33,6 +35,23 @@ IdentityPoll::IdentityPoll(const ClusterConfig& config, NodeId node_id, const Cl
       contacts_[node.id].address = node.address;
     }
   }
+  has_foreign_disk_ =
+      identity.get_cluster_id() > ClusterId::Legacy && is_unexpected(identity.get_cluster_id());
+  if (has_foreign_disk_) {
+    spdlog::error("node {} serves no client without a cluster_id: {}", node_id,
+                  describe_unexpected_cluster(identity.get_cluster_id()));
+  }
+}
+
+bool IdentityPoll::is_unexpected(ClusterId cluster_id) const {
+  return !config_.cluster_id.empty() && cluster_id != get_configured_cluster_id(config_);
+}
+
+std::string IdentityPoll::describe_unexpected_cluster(ClusterId cluster_id) const {
+  return fmt::format(
+      "it belongs to {}, but node {} expects cluster {}; if the former is right, set cluster_id in "
+      "the configuration of node {}, and restart it",
+      describe_cluster(cluster_id), node_id_, config_.cluster_id, node_id_);
 }
 
 void IdentityPoll::record_claim(NodeId node, std::string_view address, ClusterId cluster_id) {
@@ -54,7 +73,8 @@ bool IdentityPoll::is_in_minority() const {
 // A client takes a leader as the proof that a cluster runs. A few foreign disks can be a quorum of
 // one shard, and a sole replica elects itself before it has heard any other node.
 bool IdentityPoll::may_serve_new_clients() const {
-  return (config_.replica_count > 1 || has_finished_round_) && !is_in_minority();
+  return (config_.replica_count > 1 || has_finished_round_) && !is_in_minority() &&
+         !has_foreign_disk_;
 }
 
 Instant IdentityPoll::run_pending_work() {
@@ -162,7 +182,11 @@ void IdentityPoll::handle_frame(ConnectionId connection, std::string_view payloa
     contacts_[node].cluster_id = reply.map.cluster_id;
     if (!identity_.has_chosen_cluster() && reply.map.cluster_id != ClusterId::None &&
         reply.map.placement.size() == config_.shard_count + 1) {
-      maps_[node] = std::move(reply.map);
+      if (is_unexpected(reply.map.cluster_id) && !identity_.is_founder_of(reply.map)) {
+        report_error(node, describe_unexpected_cluster(reply.map.cluster_id));
+      } else {
+        maps_[node] = std::move(reply.map);
+      }
     } else if (reply.map.accepts_node(node_id_, identity_.get_cluster_id())) {
       identity_.update_map(std::move(reply.map));
     } else if (identity_.get_cluster_id() == ClusterId::Legacy &&

@@ -48,6 +48,8 @@ class IdentityPoll final : public TransportHandler {
   Instant run_pending_work();
   // N4: false while a client that knows no cluster must not learn it from this node.
   [[nodiscard]] bool may_serve_new_clients() const;
+  // N7: the node has started on a disk of another cluster than the expected one.
+  [[nodiscard]] bool has_foreign_disk() const { return has_foreign_disk_; }
 
   void handle_open(ConnectionId /*connection*/) override {}
   void handle_frame(ConnectionId connection, std::string_view payload) override;
@@ -66,6 +68,8 @@ class IdentityPoll final : public TransportHandler {
   void report_error(NodeId node, std::string_view message);
   [[nodiscard]] const ClusterMap* choose_cluster() const;
   [[nodiscard]] bool is_in_minority() const;
+  [[nodiscard]] bool is_unexpected(ClusterId cluster_id) const;
+  [[nodiscard]] std::string describe_unexpected_cluster(ClusterId cluster_id) const;
 
   const ClusterConfig& config_;
   const NodeId node_id_;
@@ -84,6 +88,7 @@ class IdentityPoll final : public TransportHandler {
   Duration round_interval_;
   ClusterId announced_cluster_id_;  // In the lookups of the last round.
   bool has_finished_round_ = false;
+  bool has_foreign_disk_ = false;
 };
 
 }  // namespace tandemkv

@@ -109,7 +109,9 @@ std::string_view InboundConnections::find_refusal_reason(ClusterId client_cluste
     return "its upgrade from version 0.1.0 waits for the metadata shard";
   }
   if (client_cluster_id == ClusterId::None && !identity_poll_.may_serve_new_clients()) {
-    return "it is starting, or more nodes belong to another cluster than to its own";
+    return identity_poll_.has_foreign_disk()
+               ? "its data directory belongs to another cluster than the expected one; see its log"
+               : "it is starting, or more nodes belong to another cluster than to its own";
   }
   return {};
 }

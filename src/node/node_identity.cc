@@ -61,7 +61,7 @@ bool NodeIdentity::is_founder_of(const ClusterMap& map) const {
 
 IdentityReport NodeIdentity::make_report() const {
   return {get_cluster_id(), disk_id_, hash_placement(replicas_.get_initial_placement()),
-          replicas_.get_map().legacy_nodes};
+          replicas_.get_map().legacy_nodes, true};
 }
 
 void NodeIdentity::join_cluster(ClusterMap map) {

@@ -32,6 +32,9 @@ class NodeIdentity {
   [[nodiscard]] bool has_chosen_cluster() const {
     return joining_map_ || get_cluster_id() != ClusterId::None;
   }
+  [[nodiscard]] ClusterId get_chosen_cluster_id() const {
+    return joining_map_ ? joining_map_->cluster_id : get_cluster_id();
+  }
   [[nodiscard]] bool is_founder_of(const ClusterMap& map) const;
   [[nodiscard]] IdentityReport make_report() const;
 

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import pathlib
+import re
 import shutil
 import signal
 import subprocess
@@ -35,6 +36,10 @@ class ManualCluster(Cluster):
             for node_id in node_ids:
                 config.write(f"[[nodes]]\nid = {node_id}\nfounder = {json.dumps(is_founder)}\n"
                              f'address = "127.0.0.1:{self.base_port + node_id - 1}"\n')
+
+    def remove_cluster_id(self):
+        """Makes the configuration equal to a copy from before `cluster create`."""
+        self.config_path.write_text(re.sub("cluster_id = .*\n", "", self.config_path.read_text()))
 
     def get_data_directory(self, node_id):
         return self.directory / f"node-{node_id}" / "data"

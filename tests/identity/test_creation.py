@@ -56,6 +56,19 @@ def test_repeat_completes_a_creation_that_a_power_loss_interrupted(delay_seconds
         cluster.wait_until_healthy()
 
 
+def test_replacement_updates_the_id_in_the_file_and_on_added_nodes():
+    with prepare_cluster() as cluster:
+        cluster.declare_nodes(4)
+        first_text = cluster.config_path.read_text()
+        cluster.config_path.chmod(0o640)
+        for _ in range(2):
+            cluster.create_cluster(1, 2, 3, 4)
+            assert cluster.config_path.read_text() == (
+                f'cluster_id = "{cluster.get_status()["cluster_id"]}"\n{first_text}')
+            assert cluster.config_path.stat().st_mode & 0o777 == 0o640
+            cluster.wipe_nodes(1, 2, 3, 4)
+
+
 def test_command_refuses_a_file_with_other_founders():
     with prepare_cluster(replica_count=1) as cluster:
         cluster.spawn_nodes(1, 2, 3)

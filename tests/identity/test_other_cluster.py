@@ -88,6 +88,7 @@ def test_running_clients_and_old_tokens_get_the_cause():
             for command in ("HGET a b", "HINCRBY a coins 1"):
                 assert "was replaced" in connection.run_pipeline(command)[0]
 
+        cluster.remove_cluster_id()
         cause = f"token belongs to cluster {old_id}"
         with Client(cluster.config_path, default_timeout=30) as client:
             session = client.open_session(token)  # The client does not know its cluster yet.
@@ -144,6 +145,9 @@ def test_foreign_quorum_of_one_shard_serves_no_new_client():
         for key in keys:
             cluster.run_client_command("set", key, "coins", "right")
         cluster.wipe_nodes(1, 2)
+        cluster.remove_cluster_id()
+        for path in cluster.runtime_directory.glob("*.cluster"):
+            path.unlink()
         log_paths = [cluster.directory / f"node-{node_id}.log" for node_id in (1, 2)]
         # With their markers the two disks count as current, so they elect leaders.
         for path, contents in foreign_markers.items():

@@ -60,6 +60,7 @@ def test_restart_opens_all_data_and_assigns_a_random_id(cluster):
         assert "already belong" in cluster.run_client_command("cluster", "create")
         cluster.wipe_nodes(1, 2, 3)
         cluster.clear_markers()
+        cluster.remove_cluster_id()
         extract_archive(cluster.directory)
     assert len(cluster_ids) == 2
 

@@ -6,6 +6,7 @@
 
 #include "cluster/admin/map_json.h"
 #include "common/check.h"
+#include "common/config_file.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
@@ -49,11 +50,13 @@ ClusterId AdminClient::find_cluster_id(Duration timeout) {
   if (identity_.cluster_id != ClusterId::None) {
     return identity_.cluster_id;
   }
+  expected_cluster_id_ = get_configured_cluster_id(config_);
   std::map<ClusterId, std::size_t> node_counts;
   const std::vector<AdminCall> calls = make_calls("get_identity");
   const Replies bodies = send_calls(calls, timeout, [&](std::string_view body) {
     if (const Result<IdentityReport> report = parse_identity(std::string(body));
-        report.is_ok() && report->cluster_id > ClusterId::Legacy) {
+        report.is_ok() && report->cluster_id > ClusterId::Legacy &&
+        (expected_cluster_id_ == ClusterId::None || report->cluster_id == expected_cluster_id_)) {
       const std::size_t node_count = ++node_counts[report->cluster_id];
       identity_ = node_count > node_counts[identity_.cluster_id] ? *report : identity_;
     }
@@ -191,12 +194,14 @@ ConnectionId AdminClient::get_connection(NodeId node) {
   if (is_new) {
     position->second = transport_.open_connection(addresses_.at(node), *this);
     connections_[position->second].node = node;
-    transport_.send_message(position->second, Hello{.cluster_name = config_.name,
-                                                    .shard_count = config_.shard_count,
-                                                    .target = node,
-                                                    .cluster_id = identity_.cluster_id,
-                                                    .accepts_legacy_target = absl::c_linear_search(
-                                                        identity_.legacy_nodes, node)});
+    transport_.send_message(
+        position->second,
+        Hello{.cluster_name = config_.name,
+              .shard_count = config_.shard_count,
+              .target = node,
+              .cluster_id = identity_.cluster_id != ClusterId::None ? identity_.cluster_id
+                                                                    : expected_cluster_id_,
+              .accepts_legacy_target = absl::c_linear_search(identity_.legacy_nodes, node)});
   }
   return position->second;
 }

@@ -31,7 +31,8 @@ struct AdminCall {
 // connections and reconnects on demand. Not thread-safe. A node that cannot be reached yields
 // Unavailable, and one that does not answer yields Indeterminate.
 //
-// Its first command finds the cluster to which most nodes belong. Nodes of any other refuse it.
+// Its first command finds the cluster that config names, or else that to which most nodes belong.
+// Nodes of any other refuse it.
 class AdminClient final : private TransportHandler {
  public:
   // An empty credentials_directory selects the operator's credentials of config.
@@ -109,7 +110,8 @@ class AdminClient final : private TransportHandler {
   std::uint64_t last_tag_ = 0;
   bool keeps_silent_connections_ = false;
   std::function<bool(std::string_view)> reply_handler_;
-  IdentityReport identity_;  // Of a node of the cluster that was found.
+  IdentityReport identity_;                          // Of a node of the cluster that was found.
+  ClusterId expected_cluster_id_ = ClusterId::None;  // N7. Set by find_cluster_id.
 };
 
 // Fails unless body is a JSON object.

@@ -1,9 +1,11 @@
 #include "cluster/admin/cluster_creator.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "common/check.h"
 #include "common/cluster_id.h"
+#include "common/config_file.h"
 #include "runtime/random_seed.h"
 
 namespace tandemkv {
@@ -40,21 +42,34 @@ Status make_replacement_error(const NodesByCluster& groups) {
 
 Result<CreationOutcome> create_cluster(AdminClient& admin, Duration timeout) {
   ClusterId proposed_id = ClusterId::None;
+  ClusterId expected_id = get_configured_cluster_id(admin.get_config());
+  bool may_write_cluster_id = false;
   for (const auto deadline = std::chrono::steady_clock::now() + timeout;;
        std::this_thread::sleep_for(retry_delay)) {
     const IdentityReports reports = admin.fetch_identities();
     const NodesByCluster groups = group_nodes(reports);
     Status status;
+    may_write_cluster_id |=
+        groups.size() == 1 && std::ranges::all_of(reports, [](const auto& item) {
+          return item.second.is_ok() && item.second->accepts_cluster_id_key;
+        });
     const bool has_member = groups.size() > groups.count(ClusterId::None);
     if (has_member) {
       const auto& [cluster_id, nodes] = *groups.begin();
       if (groups.size() == 1 && nodes.size() > admin.get_config().replica_count / 2) {
-        return CreationOutcome{cluster_id, cluster_id == proposed_id};
+        if (expected_id != ClusterId::None && expected_id != cluster_id) {
+          return make_error(ErrorCode::InvalidArgument,
+                            "the nodes belong to {}, but the configuration has cluster_id = "
+                            "\"{}\"; correct the key if these are the right disks",
+                            describe_cluster(cluster_id), format_cluster_id(expected_id));
+        }
+        return CreationOutcome{cluster_id, cluster_id == proposed_id, may_write_cluster_id};
       }
       status = make_replacement_error(groups);  // Unless the other nodes join in time.
     } else if (const Result<ClusterMap> map =
                    plan_creation(admin.get_config(), reports, make_cluster_id(make_random_seed()));
                map.is_ok()) {
+      expected_id = ClusterId::None;  // Every node is empty, so the new cluster replaces it.
       status = admin.send_initial_map(*map);
       if (status.is_ok() || status.code == ErrorCode::Conflict) {
         proposed_id = status.is_ok() ? map->cluster_id : proposed_id;
