@@ -149,6 +149,11 @@ Lines list_moves(const ClusterStatus& status) {
     lines.push_back(fmt::format("not upgraded from version 0.1.0 yet: node {}",
                                 fmt::join(status.legacy_nodes, ", ")));
   }
+  if (status.unconverted_shard_count > 0) {
+    lines.push_back(fmt::format(
+        "requests with an idempotency key are refused until {} shards have converted their keys",
+        status.unconverted_shard_count));
+  }
   for (const ReplicaMove& move : status.moves) {
     lines.push_back(
         fmt::format("shard {}: from node {} to node {}", move.shard, move.source, move.target));

@@ -70,6 +70,8 @@ struct ClusterMap {
   StoredSettings settings;
   // W4: they get no new replica, since the last one did not fit.
   std::vector<NodeId> full_nodes;
+  // I6: the shards that may have idempotency keys in the format of release 0.1 only.
+  std::vector<ShardId> unconverted_shards;
 
   // These return null if there is no such item.
   [[nodiscard]] const MapNode* find_node(NodeId id) const;
@@ -86,6 +88,7 @@ struct ClusterMap {
     visit(self.version, self.nodes, self.placement, self.evacuations, self.moves);
     visit.visit_added(self.cluster_id, self.founding_disks, self.legacy_nodes, self.settings);
     visit.visit_added(self.full_nodes);
+    visit.visit_added_if(!self.unconverted_shards.empty(), self.unconverted_shards);
   }
 };
 

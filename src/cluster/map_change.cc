@@ -90,6 +90,9 @@ void assign_id(ClusterMap& map, ClusterId cluster_id) {
   for (const MapNode& node : map.nodes) {
     map.legacy_nodes.push_back(node.id);
   }
+  for (std::uint32_t shard = 0; shard + 1 < map.placement.size(); ++shard) {
+    map.unconverted_shards.push_back(ShardId{shard});
+  }
 }
 
 Status edit_map(ClusterMap& map, const MapChange& change) {
@@ -145,6 +148,9 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
     case MapChangeKind::ReportSpace:
       std::erase(map.full_nodes, change.node);
       break;
+    case MapChangeKind::ReportConverted:
+      std::erase(map.unconverted_shards, change.shard);
+      break;
     case MapChangeKind::CompleteMove:
       if (map.version == change.map_version && map.find_move(change.shard) != nullptr &&
           has_same_members(map.placement[to_integer(change.shard)], change.members)) {
@@ -188,6 +194,8 @@ const char* get_map_change_name(MapChangeKind kind) {
       return "report_full";
     case MapChangeKind::ReportSpace:
       return "report_space";
+    case MapChangeKind::ReportConverted:
+      return "report_converted";
   }
   return "";
 }

@@ -17,13 +17,14 @@ enum class MapChangeKind : std::uint8_t {
   Rebalance,       // Restores even preferred leaders, and tries full nodes again.
   ChangeSettings,  // Applies assignments to the stored settings.
   // Reports from nodes.
-  ReportLost,      // node has been silent for repair_delay.
-  ReportReturned,  // node is running.
-  CompleteMove,    // The voters of shard are members.
-  AssignId,        // N5: gives cluster_id and assignments to a cluster that has no id.
-  ReportUpgraded,  // node has stored the id.
-  ReportFull,      // The move of shard does not fit on node.
-  ReportSpace,     // node has space for a move again.
+  ReportLost,       // node has been silent for repair_delay.
+  ReportReturned,   // node is running.
+  CompleteMove,     // The voters of shard are members.
+  AssignId,         // N5: gives cluster_id and assignments to a cluster that has no id.
+  ReportUpgraded,   // node has stored the id.
+  ReportFull,       // The move of shard does not fit on node.
+  ReportSpace,      // node has space for a move again.
+  ReportConverted,  // I6: the idempotency keys of shard have the present format.
 };
 
 // Returns an empty string for a value that is no kind.

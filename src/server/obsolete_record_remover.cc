@@ -1,5 +1,6 @@
 #include "server/obsolete_record_remover.h"
 
+#include <algorithm>
 #include <set>
 #include <string>
 
@@ -23,13 +24,76 @@ void ObsoleteRecordRemover::run_pending_work() {
   }
 }
 
+bool ObsoleteRecordRemover::is_shard_converted(ShardId shard) const {
+  const auto conversion = conversions_.find(shard);
+  return conversion != conversions_.end() && conversion->second.is_complete;
+}
+
+const KeyRange* ObsoleteRecordRemover::prepare_conversion(const Replica& replica) {
+  Conversion& conversion = conversions_[replica.get_shard()];
+  if (conversion.term != replica.get_term()) {
+    conversion = {.term = replica.get_term(),
+                  .remaining_range = get_key_prefix_range(
+                      replica.get_state().get_cache().get_generation_prefix(), version_1_prefix)};
+  }
+  // The replay of witness records, and a transaction that release 0.1 has prepared, may add some.
+  if (!conversion.last_index && replica.get_raft_leader()->is_serving() &&
+      std::ranges::none_of(
+          replica.get_leader()->get_latest().get_locks().list_items(), [](const auto& item) {
+            return item.second->operations.find(version_1_prefix) != std::string::npos;
+          })) {
+    conversion.last_index = replica.get_raft_state().get_log().get_last_index();
+  }
+  if (!conversion.last_index) {
+    return nullptr;
+  }
+  if (replica.get_state().get_checkpoint_index() < *conversion.last_index) {
+    node_.get_worker().request_checkpoint();
+    return nullptr;
+  }
+  return &conversion.remaining_range;
+}
+
+void ObsoleteRecordRemover::continue_search(ShardId shard, const KeyRange& rest) {
+  if (is_converting_) {
+    Conversion& conversion = conversions_.at(shard);
+    // A replica that has stopped leading may have deleted the range.
+    const Replica* const replica = node_.find_replica(shard);
+    if (replica == nullptr || replica->get_leader() == nullptr ||
+        replica->get_term() != conversion.term) {
+      abandon_search(shard);
+      return;
+    }
+    conversion.remaining_range = rest;
+    conversion.is_complete = rest.begin.empty();
+  }
+  rest.begin.empty() ? search_next_shard() : search_range(shard, rest);
+}
+
+void ObsoleteRecordRemover::abandon_search(ShardId shard) {
+  searched_states_.erase(shard);
+  converted_states_.erase(shard);
+  next_search_time_ = node_.get_time() + search_interval;
+}
+
 void ObsoleteRecordRemover::search_next_shard() {
   next_search_time_ = node_.get_time() + search_interval;
+  is_converting_ = false;
   for (const Replica* replica : node_.get_replicas()) {
     if (replica->get_leader() == nullptr) {
       continue;
     }
     const ShardId shard = replica->get_shard();
+    if (std::ranges::count(node_.get_cluster_map().unconverted_shards, shard) > 0) {
+      if (const KeyRange* range =
+              is_shard_converted(shard) ? nullptr : prepare_conversion(*replica)) {
+        is_converting_ = true;
+        next_search_time_ = Instant::max();
+        search_range(shard, *range);
+        return;
+      }
+      continue;
+    }
     const std::string& prefix = replica->get_state().get_cache().get_generation_prefix();
     const LogIndex checkpoint_index = replica->get_state().get_checkpoint_index();
     const std::pair state(replica->get_term(), checkpoint_index);
@@ -62,8 +126,12 @@ void ObsoleteRecordRemover::search_range(ShardId shard, const KeyRange& range) {
       [this, shard, end = range.end](const Result<ScanResult>& result) {
         if (result.is_ok() && !result->pairs.is_empty()) {
           update_records(shard, result->pairs.get_view(), {result->next_key, end});
-        } else {
+        } else if (!is_converting_) {
           search_next_shard();
+        } else if (result.is_ok()) {
+          continue_search(shard, {result->next_key, end});
+        } else {
+          abandon_search(shard);
         }
       });
 }
@@ -91,21 +159,14 @@ void ObsoleteRecordRemover::update_records(ShardId shard, std::string_view pairs
     }
   }
   if (!has_operation) {
-    rest.begin.empty() ? search_next_shard() : search_range(shard, rest);
+    continue_search(shard, rest);
     return;
   }
   request.permit_reserved_keys();
   node_.get_client().submit_request(++last_session_, 1, std::move(request),
                                     [this, shard, rest = std::move(rest)](const Reply& reply) {
-                                      if (!reply.is_ok()) {
-                                        searched_states_.erase(shard);
-                                        converted_states_.erase(shard);
-                                        next_search_time_ = node_.get_time() + search_interval;
-                                      } else if (rest.begin.empty()) {
-                                        search_next_shard();
-                                      } else {
-                                        search_range(shard, rest);
-                                      }
+                                      reply.is_ok() ? continue_search(shard, rest)
+                                                    : abandon_search(shard);
                                     });
 }
 

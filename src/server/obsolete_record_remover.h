@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "node/node.h"
@@ -17,8 +18,23 @@ class ObsoleteRecordRemover {
   explicit ObsoleteRecordRemover(Node& node) : node_(node) {}
 
   void run_pending_work();
+  // I6: true once this node has claimed all keys of a shard that the map lists as unconverted.
+  [[nodiscard]] bool is_shard_converted(ShardId shard) const;
 
  private:
+  // The search of an unconverted shard, in one term of its leader.
+  struct Conversion {
+    Term term = Term::None;
+    std::optional<LogIndex> last_index;  // No later entry writes a version 1 record.
+    KeyRange remaining_range;
+    bool is_complete = false;
+  };
+
+  // Returns the range to search, or null until the store has all version 1 records.
+  const KeyRange* prepare_conversion(const Replica& replica);
+  // Continues with rest, or with the next shard if its begin is empty.
+  void continue_search(ShardId shard, const KeyRange& rest);
+  void abandon_search(ShardId shard);
   void search_next_shard();
   void search_range(ShardId shard, const KeyRange& range);
   // Then searches rest, unless its begin is empty.
@@ -28,7 +44,9 @@ class ObsoleteRecordRemover {
   // The term and checkpoint index of each shard at its last search.
   std::map<ShardId, std::pair<Term, LogIndex>> searched_states_;
   std::map<ShardId, std::pair<Term, LogIndex>> converted_states_;
-  Instant next_search_time_;                     // Instant::max() during a search.
+  std::map<ShardId, Conversion> conversions_;
+  bool is_converting_ = false;  // The running search belongs to an item of conversions_.
+  Instant next_search_time_;    // Instant::max() during a search.
   SessionId last_session_ = SessionId{1} << 63;  // Above those of the node's other requests.
 };
 

@@ -28,6 +28,7 @@ class ShardInfoSender {
   [[nodiscard]] StrongOnlyFields get_strong_only_fields() const {
     return {map_.settings.version, config_.strong_only_fields};
   }
+  [[nodiscard]] bool has_unconverted_shard() const { return !map_.unconverted_shards.empty(); }
 
  private:
   void send_info(ConnectionId connection, ShardInfo info, const std::vector<NodeId>& voters) const;

@@ -1,5 +1,7 @@
 #include "shard/shard_leader.h"
 
+#include <algorithm>
+
 #include "common/instrumentation.h"
 #include "shard/change_publisher.h"
 #include "shard/request_validation.h"
@@ -40,6 +42,13 @@ ShardLeader::~ShardLeader() = default;
 void ShardLeader::handle_request(ConnectionId connection, const ClientRequest& request,
                                  std::string_view encoded_request, Operations operations) {
   Attempt attempt{connection, request, encoded_request, operations};
+  // I6. Waiting requests would take the capacity that the conversion needs.
+  if (environment_.info_sender.has_unconverted_shard() &&
+      std::ranges::count(operations, OperationKind::RequireUnclaimed, &Operation::kind) > 0 &&
+      get_latest().find_request(request.id).state == RequestState::New) [[unlikely]] {
+    gate_.refuse_request(attempt.get_address(), RefusalReason::KeyConversion);
+    return;
+  }
   run_timed_attempt(attempt);
   // Those that waited for a lock run before a later request can take it again.
   if (!queues_.ready_queue.empty()) {

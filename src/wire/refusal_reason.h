@@ -18,6 +18,7 @@ enum class RefusalReason : std::uint8_t {
   ClockDifference,
   InputQueue,
   DiskFull,
+  KeyConversion,
   Unknown,  // Must be the last. It also stands for any higher value in a message.
 };
 inline constexpr std::size_t refusal_reason_count =
@@ -50,6 +51,8 @@ constexpr RefusalText get_refusal_text(RefusalReason reason) {
       return {"input_queue", "the leader is behind in reading this client's requests"};
     case RefusalReason::DiskFull:
       return {"disk_full", "a replica's disk is full; reads and deletions still work"};
+    case RefusalReason::KeyConversion:
+      return {"key_conversion", "the idempotency keys of version 0.1.0 are still being converted"};
     case RefusalReason::Unknown:
       break;
   }

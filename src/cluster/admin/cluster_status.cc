@@ -227,6 +227,9 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
     item.feature_level = report->process.feature_level;
     item.certificate_warning = report->process.certificate_warning;
     status.legacy_nodes.insert(report->legacy_nodes.begin(), report->legacy_nodes.end());
+    status.unconverted_shard_count =
+        std::max(status.unconverted_shard_count, report->unconverted_shard_count);
+    status.is_healthy &= report->unconverted_shard_count == 0;
     item.replica_count = report->replica_count;
     item.leader_count = report->leader_count;
     item.request_count = report->request_count;

@@ -62,6 +62,7 @@ struct ClusterStatus {
   ClusterId cluster_id = ClusterId::None;
   // N5: the nodes from which some node still accepts a data directory of version 0.1.0.
   std::set<NodeId> legacy_nodes;
+  std::uint64_t unconverted_shard_count = 0;  // I6: the highest of any node.
   std::uint64_t map_version = 0;
   std::vector<NodeStatus> nodes;
   std::vector<ShardStatus> shards;

@@ -78,7 +78,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessReport, version, feature_level, certif
 struct NodeReport {
   BootId boot_id = BootId::None;
   std::uint64_t map_version = 0;
-  std::vector<NodeId> legacy_nodes;  // Of that map.
+  std::vector<NodeId> legacy_nodes;           // Of that map.
+  std::uint64_t unconverted_shard_count = 0;  // Likewise.
   std::uint64_t replica_count = 0;
   std::uint64_t leader_count = 0;
   std::uint64_t leaderless_count = 0;     // Replicas that know no leader.
@@ -120,6 +121,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, legacy_nodes, proces
                                                 pending_entry_count, request_count, clock_problem,
                                                 is_disk_full, disk_problem, fitness,
                                                 fitness_problem, is_faulty, load_problem,
-                                                unreachable_peers, hot_keys, replicas, boot_id)
+                                                unreachable_peers, hot_keys, replicas, boot_id,
+                                                unconverted_shard_count)
 
 }  // namespace tandemkv

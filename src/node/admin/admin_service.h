@@ -22,6 +22,7 @@ class AdminService {
   Instant run_pending_work();
   void add_command(const std::string& name, AdminHandler handler);
   [[nodiscard]] MapStore& get_map_store() { return map_controller_.get_store(); }
+  [[nodiscard]] MapController& get_map_controller() { return map_controller_; }
 
   // Adds to the reply to "status" what only the process knows. May be empty.
   std::function<void(NodeReport&)> complete_report;

@@ -57,8 +57,9 @@ Instant MapController::run_pending_work() {
 
 Duration MapController::get_poll_interval() const {
   const ClusterMap& map = node_.get_cluster_map();
-  return std::max<Duration>(map.moves.empty() ? idle_poll_interval : min_check_interval,
-                            poll_interval_per_node * std::ssize(map.nodes));
+  return std::max<Duration>(
+      map.moves.empty() && map.unconverted_shards.empty() ? idle_poll_interval : min_check_interval,
+      poll_interval_per_node * std::ssize(map.nodes));
 }
 
 std::map<ShardId, Term> MapController::find_unconfirmed_leaders() const {
@@ -149,6 +150,11 @@ void MapController::report_upgrade(std::vector<MapChange>& reports) const {
                        .assignments = list_stored_assignments(node_.get_config())});
   } else if (map.is_legacy_node(node_.get_id())) {
     reports.push_back({MapChangeKind::ReportUpgraded, node_.get_id()});
+  }
+  for (const ShardId shard : map.unconverted_shards) {
+    if (is_shard_converted(shard)) {
+      reports.push_back({.kind = MapChangeKind::ReportConverted, .shard = shard});
+    }
   }
 }
 

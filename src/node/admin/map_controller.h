@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -17,6 +18,9 @@ class MapController {
   // Returns the latest time for the next call.
   Instant run_pending_work();
   [[nodiscard]] MapStore& get_store() { return store_; }
+
+  // I6. Only a server has records of release 0.1, and replaces this.
+  std::function<bool(ShardId)> is_shard_converted = [](ShardId) { return true; };
 
  private:
   // V13: a view entry that a leader appended while it had the map with map_version.

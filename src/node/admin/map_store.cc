@@ -21,6 +21,7 @@ constexpr MapPart layout_part{"layout", "version"};  // All but the other parts.
 constexpr MapPart nodes_part{"nodes", "nodes_version"};
 // Release 0.2 ignores other fields, but cannot decode a longer layout.
 constexpr MapPart full_nodes_part{"full_nodes", "version"};
+constexpr MapPart unconverted_shards_part{"unconverted_shards", "version"};
 
 // The contents of layout_part. Each node keeps founding_disks from the map with which it joined.
 struct MapLayout {
@@ -36,7 +37,7 @@ struct MapLayout {
 
 void MapStore::refresh_map(Consistency consistency, Callback callback) {
   Request request(consistency);
-  for (const MapPart& part : {layout_part, nodes_part, full_nodes_part}) {
+  for (const MapPart& part : {layout_part, nodes_part, full_nodes_part, unconverted_shards_part}) {
     request.add_operation(
         {.kind = OperationKind::RequireAtLeast,
          .key = map_key,
@@ -49,11 +50,13 @@ void MapStore::refresh_map(Consistency consistency, Callback callback) {
     if (reply.is_ok() && reply.results[1].value) {
       const std::optional<std::string>& nodes = reply.results[3].value;
       const std::optional<std::string>& full_nodes = reply.results[5].value;
+      const std::optional<std::string>& shards = reply.results[7].value;
       ClusterMap map = node_.get_cluster_map();
       MapLayout layout{map};
       CHECK_INVARIANT(decode_fields(*reply.results[1].value, layout) &&
                           (!nodes || decode_fields(*nodes, map.nodes)) &&
-                          (!full_nodes || decode_fields(*full_nodes, map.full_nodes)),
+                          (!full_nodes || decode_fields(*full_nodes, map.full_nodes)) &&
+                          (!shards || decode_fields(*shards, map.unconverted_shards)),
                       "cannot decode the successor of cluster map version={}",
                       node_.get_cluster_map().version);
       node_.set_cluster_map(std::move(map));
@@ -116,6 +119,9 @@ void MapStore::write_changes(const std::vector<MapChange>& changes, const Callba
   if (has_changed) {
     write_part(layout_part, MapLayout{map});
     write_part(full_nodes_part, map.full_nodes);
+    if (map.unconverted_shards != node_.get_cluster_map().unconverted_shards) {
+      write_part(unconverted_shards_part, map.unconverted_shards);
+    }
     if (version == 1 || map.nodes != node_.get_cluster_map().nodes) {
       write_part(nodes_part, map.nodes);
     }

@@ -105,6 +105,7 @@ NodeReport build_node_report(const Node& node, bool is_summary) {
   NodeReport report{.boot_id = node.get_boot_id(),
                     .map_version = node.get_cluster_map().version,
                     .legacy_nodes = node.get_cluster_map().legacy_nodes,
+                    .unconverted_shard_count = node.get_cluster_map().unconverted_shards.size(),
                     .request_count = node.get_counters().keyed_requests};
   for (Replica* replica : node.get_replicas()) {
     if (replica->get_raft_state().is_inactive()) {
