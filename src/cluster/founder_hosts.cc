@@ -21,10 +21,11 @@ std::map<NodeId, std::size_t> index_founders(const ClusterConfig& config) {
 
 }  // namespace
 
-std::vector<std::string> list_founder_hosts(const ClusterConfig& config) {
+std::vector<std::string> list_founder_hosts(const ClusterConfig& config, const ClusterMap& map) {
   std::vector<std::string> hosts;
   for (const auto& [id, index] : index_founders(config)) {
-    hosts.push_back(make_map_node(config.nodes[index]).host);
+    const MapNode* const node = map.find_node(id);
+    hosts.push_back(node != nullptr ? node->host : make_map_node(config.nodes[index]).host);
   }
   return hosts;
 }

@@ -350,6 +350,10 @@ Status validate_constraints(const ClusterConfig& config) {
   if (config.settings.failure_timeout <= config.settings.heartbeat_interval) {
     return make_key_error("settings.", "failure_timeout", "must exceed heartbeat_interval");
   }
+  // Heartbeats are sent only in ticks.
+  if (config.settings.failure_timeout <= config.settings.tick_interval) {
+    return make_key_error("settings.", "failure_timeout", "must exceed tick_interval");
+  }
   const auto founder_count = std::count_if(config.nodes.begin(), config.nodes.end(),
                                            [](const NodeConfig& node) { return node.is_founder; });
   if (founder_count < config.replica_count) {

@@ -380,6 +380,16 @@ std::vector<NodeId> PeerLinks::list_unreachable_peers() const {
   return nodes;
 }
 
+std::vector<NodeId> PeerLinks::list_live_peers() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, link] : links_) {
+    if (link.state.is_alive) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
 std::size_t PeerLinks::count_limited_links() const {
   return std::ranges::count_if(links_, [](const auto& item) {
     return item.second.state.is_alive && item.second.window.is_limited();

@@ -61,6 +61,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   void handle_client_report(NodeId node);
   // H4: the live peers that no client reaches.
   [[nodiscard]] std::vector<NodeId> list_unreachable_peers() const;
+  [[nodiscard]] std::vector<NodeId> list_live_peers() const;
   // The live links whose windows limit replication.
   [[nodiscard]] std::size_t count_limited_links() const;
 

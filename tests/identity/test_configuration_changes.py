@@ -94,6 +94,27 @@ def test_finished_node_commands_can_be_repeated():
         assert "not in the cluster map" in cluster.get_error("node", "remove", "9")
 
 
+def test_removed_id_cannot_be_added_again():
+    with prepare_cluster(founder_count=4) as cluster:
+        cluster.create_cluster(1, 2, 3, 4)
+        cluster.declare_nodes(5)
+        cluster.spawn_nodes(5)
+        cluster.run_client_command("node", "add", "5")
+        for node_id in ("5", "4"):
+            cluster.run_client_command("node", "remove", node_id)
+            for arguments in (("add",), ("replace", 1)):
+                assert f"node {node_id} was removed" in cluster.get_error(
+                    "node", *arguments, node_id)
+        assert [node["id"] for node in cluster.get_status()["nodes"]] == [1, 2, 3]
+
+
+def test_tick_interval_must_be_below_failure_timeout():
+    with prepare_cluster(1, 1) as cluster:
+        cluster.create_cluster(1)
+        assert "must exceed tick_interval" in cluster.get_error(
+            "config", "set", "tick_interval=450ms")
+
+
 def test_addition_of_a_drained_node_names_the_remedy():
     with prepare_cluster(founder_count=4) as cluster:
         cluster.create_cluster(1, 2, 3, 4)

@@ -134,7 +134,8 @@ AdminClient::Replies AdminClient::send_calls(const std::vector<AdminCall>& calls
     }
   }
   while (!pending_calls_.empty()) {
-    const std::string reason = fmt::format("no reply within {} ms", timeout.count() / 1000);
+    const std::string reason =
+        fmt::format("{} {} ms", admin_timeout_message, timeout.count() / 1000);
     const PendingCall call = pending_calls_.begin()->second;
     if (const Connection& state = connections_.at(call.connection);
         keeps_silent_connections_ && state.is_open) {

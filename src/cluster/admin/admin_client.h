@@ -19,6 +19,8 @@
 namespace tandemkv {
 
 inline constexpr Duration default_admin_timeout = std::chrono::seconds(2);
+// In the error of a call that has timed out.
+inline constexpr std::string_view admin_timeout_message = "no reply within";
 
 // docs/operations.md lists the commands.
 struct AdminCall {

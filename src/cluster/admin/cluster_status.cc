@@ -16,6 +16,8 @@ namespace tandemkv {
 namespace {
 
 constexpr std::size_t max_hot_key_count = 10;
+// For a node that has not answered in time, although its peers hear it.
+constexpr Duration slow_node_timeout = std::chrono::seconds(5);
 
 // Collects the nodes to which each condition applies.
 class ProblemList {
@@ -178,6 +180,33 @@ bool is_reported_unreachable(NodeId node, const NodeReports& reports) {
   });
 }
 
+bool has_timed_out(const Result<NodeReport>& report) {
+  return report.get_status().message.find(admin_timeout_message) != std::string::npos;
+}
+
+bool is_reported_alive(NodeId node, const NodeReports& reports) {
+  return !is_reported_unreachable(node, reports) &&
+         std::ranges::any_of(reports, [&](const auto& item) {
+           return item.second.is_ok() && std::ranges::count(item.second->live_peers, node) != 0;
+         });
+}
+
+// Asks the nodes again that have timed out, unless their peers do not hear them either.
+void add_slow_reports(AdminClient& admin, Duration timeout, NodeReports& reports) {
+  const auto is_slow = [](const auto& item, const NodeReports& peer_reports) {
+    return has_timed_out(item.second) && is_reported_alive(item.first, peer_reports);
+  };
+  if (std::ranges::none_of(reports, [&](const auto& item) { return is_slow(item, reports); })) {
+    return;
+  }
+  // The first reports may precede the detection of a failure.
+  NodeReports later_reports = reports;
+  std::erase_if(later_reports, [](const auto& item) { return item.second.is_ok(); });
+  add_reports(admin, timeout, later_reports);
+  std::erase_if(reports, [&](const auto& item) { return is_slow(item, later_reports); });
+  add_reports(admin, slow_node_timeout, reports);
+}
+
 }  // namespace
 
 bool is_shard_available(const ReplicaReport& leader) {
@@ -271,6 +300,11 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
 Result<ClusterStatus> fetch_cluster_status(AdminClient& admin, Duration timeout) {
   NodeReports reports;
   add_reports(admin, timeout, reports);
+  // The network of this machine may be slow.
+  if (std::ranges::none_of(reports, [](const auto& item) { return item.second.is_ok(); })) {
+    std::erase_if(reports, [](const auto& item) { return has_timed_out(item.second); });
+    add_reports(admin, slow_node_timeout, reports);
+  }
   const auto newest = std::max_element(reports.begin(), reports.end(), [](auto& left, auto& right) {
     return right.second.is_ok() &&
            (!left.second.is_ok() || left.second->map_version < right.second->map_version);
@@ -287,6 +321,7 @@ Result<ClusterStatus> fetch_cluster_status(AdminClient& admin, Duration timeout)
     std::erase_if(reports, [](const auto& item) { return item.second.is_ok(); });
   }
   add_reports(admin, timeout, reports);
+  add_slow_reports(admin, timeout, reports);
   ClusterStatus status = merge_reports(*map, reports);
   // The address in the configuration replaces that in the map.
   for (NodeStatus& node : status.nodes) {

@@ -90,7 +90,8 @@ struct NodeReport {
   std::string fitness_problem;            // Why it avoids leaderships, or empty.
   bool is_faulty = false;                 // That cause has not ended.
   std::vector<NodeId> unreachable_peers;  // They cannot tell an operator themselves.
-  std::string load_problem;               // Empty unless its event loop is saturated.
+  std::vector<NodeId> live_peers;
+  std::string load_problem;  // Empty unless its event loop is saturated.
   bool is_disk_full = false;
   std::string disk_problem;  // Empty while space is ample.
   ProcessReport process;
@@ -122,6 +123,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, legacy_nodes, proces
                                                 is_disk_full, disk_problem, fitness,
                                                 fitness_problem, is_faulty, load_problem,
                                                 unreachable_peers, hot_keys, replicas, boot_id,
-                                                unconverted_shard_count)
+                                                unconverted_shard_count, live_peers)
 
 }  // namespace tandemkv

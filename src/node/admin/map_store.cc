@@ -12,6 +12,27 @@ namespace {
 constexpr std::string_view map_key = "cluster_map/1";
 constexpr std::string_view command_count_field = "command_count";
 
+// The map's record has this field for each node that was removed.
+std::string make_removal_field(NodeId node) { return fmt::format("removed:{}", node); }
+
+Status make_reuse_error(NodeId node) {
+  return make_error(ErrorCode::InvalidArgument,
+                    "node {} was removed, and replicas that missed that would count it as the old "
+                    "node; give the machine a new id",
+                    node);
+}
+
+// Returns the nodes of map that other_map lacks.
+std::vector<NodeId> list_additional_nodes(const ClusterMap& map, const ClusterMap& other_map) {
+  std::vector<NodeId> nodes;
+  for (const MapNode& node : map.nodes) {
+    if (other_map.find_node(node.id) == nullptr) {
+      nodes.push_back(node.id);
+    }
+  }
+  return nodes;
+}
+
 // Each part has a field with the map version that last changed it.
 struct MapPart {
   std::string_view contents_field;
@@ -98,12 +119,23 @@ void MapStore::write_changes(const std::vector<MapChange>& changes, const Callba
                              std::optional<std::int64_t> command_count) {
   ClusterMap map = node_.get_cluster_map();
   Status status = apply_map_changes(map, changes, node_.get_config().settings);
+  const std::vector<NodeId> added_nodes = list_additional_nodes(map, node_.get_cluster_map());
+  // A release before 0.3.1 has recorded no removal, but every founder was in the first map.
+  for (const NodeId node : added_nodes) {
+    if (const NodeConfig* config = node_.get_config().find_node(node);
+        config != nullptr && config->is_founder) {
+      status = make_reuse_error(node);
+    }
+  }
   const bool has_changed = status.is_ok() && map != node_.get_cluster_map();
   if (!status.is_ok() || (!has_changed && !command_count)) {
     callback(status);
     return;
   }
   Request request(Consistency::Strong);
+  for (const NodeId node : added_nodes) {
+    request.require_absent(map_key, make_removal_field(node));
+  }
   if (command_count) {
     request.require_at_most(map_key, command_count_field, *command_count);
     request.increment_field(map_key, command_count_field, 1);
@@ -117,6 +149,9 @@ void MapStore::write_changes(const std::vector<MapChange>& changes, const Callba
     request.set_integer(map_key, part.version_field, version);
   };
   if (has_changed) {
+    for (const NodeId node : list_additional_nodes(node_.get_cluster_map(), map)) {
+      request.set_integer(map_key, make_removal_field(node), version);
+    }
     write_part(layout_part, MapLayout{map});
     write_part(full_nodes_part, map.full_nodes);
     if (map.unconverted_shards != node_.get_cluster_map().unconverted_shards) {
@@ -130,8 +165,13 @@ void MapStore::write_changes(const std::vector<MapChange>& changes, const Callba
     if (reply.is_ok() && has_changed) {
       node_.set_cluster_map(map);
     }
+    if (reply.status.code == ErrorCode::ConditionFailed &&
+        reply.failed_operation_index < added_nodes.size()) {
+      callback(make_reuse_error(added_nodes[reply.failed_operation_index]));
+      return;
+    }
     const bool is_fenced = command_count && reply.status.code == ErrorCode::ConditionFailed &&
-                           reply.failed_operation_index == 0;
+                           reply.failed_operation_index == added_nodes.size();
     callback(is_fenced ? Status{ErrorCode::Conflict, "another command has changed the cluster map"}
                        : reply.status);
   });
