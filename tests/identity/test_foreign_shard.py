@@ -1,4 +1,4 @@
-"""N4, N7: all three replicas of the only shard run on disks of another cluster with the same file."""
+"""N4, N7: all replicas of the only shard run on disks of another cluster with the same file."""
 
 import shutil
 
