@@ -13,6 +13,8 @@ namespace tandemkv {
 
 inline constexpr std::string_view backup_magic = "TandemKV backup ";
 inline constexpr std::string_view backup_version = "3\n";
+// Of a backup with BackupSummary::is_time_imprecise, which release 0.3.0 cannot decode.
+inline constexpr std::string_view imprecise_backup_version = "4\n";
 
 struct BackupSummary {
   std::string cluster_name;
@@ -21,11 +23,13 @@ struct BackupSummary {
   std::uint64_t operation_count = 0;
   ClusterId cluster_id = ClusterId::None;       // None in format version 1.
   std::vector<std::string> strong_only_fields;  // Empty in format version 1.
+  bool is_time_imprecise = false;  // creation_time_ms is only a lower bound of the cluster time.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cluster_name, self.creation_time_ms, self.record_count, self.operation_count);
     visit.visit_added(self.cluster_id);
     visit.visit_added(self.strong_only_fields);
+    visit.visit_added_if(self.is_time_imprecise, self.is_time_imprecise);
   }
 };
 

@@ -68,13 +68,14 @@ Result<BackupReader::File> BackupReader::open_file(const std::filesystem::path& 
     }
     return File{path, {.backup_id = path, .shard_count = 1, .summary = *summary}, true};
   }
-  if (!header.ends_with(backup_version)) {
+  if (!header.ends_with(backup_version) && !header.ends_with(imprecise_backup_version)) {
     return make_error(invalid,
-                      "{} has an unsupported format version; this program reads versions 1 to 3",
+                      "{} has an unsupported format version; this program reads versions 1 to 4",
                       path.string());
   }
   File file{path};
-  if (!read_index(stream, file.index)) {
+  if (!read_index(stream, file.index) ||
+      file.index.summary.is_time_imprecise != header.ends_with(imprecise_backup_version)) {
     return make_error(invalid, "{} is truncated or corrupt: it does not end with a valid index",
                       path.string());
   }

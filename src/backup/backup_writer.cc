@@ -70,9 +70,9 @@ class BackupWriter::BlockBuilder final : public RecordSink {
   std::size_t operation_count_ = 0;
 };
 
-Status BackupWriter::create_file() {
-  const Status status = file_.create_file();
-  return status.is_ok() ? append_bytes(std::string(backup_magic).append(backup_version)) : status;
+Status BackupWriter::write_header(bool is_time_imprecise) {
+  return append_bytes(std::string(backup_magic)
+                          .append(is_time_imprecise ? imprecise_backup_version : backup_version));
 }
 
 std::unique_ptr<RecordSink> BackupWriter::make_sink(ShardId shard) {

@@ -13,7 +13,9 @@ class BackupWriter {
  public:
   explicit BackupWriter(const std::filesystem::path& path) : file_(path) {}
 
-  Status create_file();
+  Status create_file() { return file_.create_file(); }
+  // Call after create_file, with the value that the summary will have.
+  Status write_header(bool is_time_imprecise);
   // The sink needs records in key order. Those of different shards may run concurrently.
   std::unique_ptr<RecordSink> make_sink(ShardId shard);
   // Adds the blocks and the counts to index.

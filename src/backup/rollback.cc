@@ -25,15 +25,18 @@ struct ItemSummary {
   FieldType type = FieldType::Absent;               // Of a collection.
   std::multimap<std::uint64_t, std::string> items;  // The text of each, by its hash.
   std::int64_t next_number = 1;                     // Of a list.
+  std::vector<std::int64_t> sequence_numbers;       // Of a list.
 
   void set_bytes(std::string_view bytes) { *this = {quote_bytes(bytes, 40), hash_bytes(bytes)}; }
-  // The order of the calls counts only in a list.
+  // The order of the calls counts only in a list, whose element gets next_number.
   void add_item(FieldType collection_type, std::string_view value, double score = 0) {
     type = collection_type;
     const std::string suffix = type == FieldType::SortedSet ? fmt::format(" {}", score) : "";
     items.emplace(hash_bytes(encode_to_string(value, suffix)), quote_bytes(value, 40) + suffix);
-    hash += type == FieldType::List ? hash_bytes(encode_to_string(items.size(), value)) : 0;
-    next_number += type == FieldType::List ? 1 : 0;
+    if (type == FieldType::List) {
+      hash += hash_bytes(encode_to_string(items.size(), value));
+      sequence_numbers.push_back(next_number++);
+    }
   }
   [[nodiscard]] std::string format_text() const {
     const std::string_view set_name = type == FieldType::Set ? "set" : "sorted set";
@@ -65,7 +68,33 @@ void print_extra_items(const ItemSummary& field, const ItemSummary& other_field,
   }
 }
 
-RecordSummary summarize_operations(const Request& record) {
+// Prints the first element whose number differs, if the lists have the same elements.
+void print_renumbering(const ItemSummary& old_list, const ItemSummary& list,
+                       const std::function<void(std::string_view)>& print_line) {
+  if (const auto [old_number, number] =
+          std::ranges::mismatch(old_list.sequence_numbers, list.sequence_numbers);
+      old_list.hash == list.hash && old_number != old_list.sequence_numbers.end() &&
+      number != list.sequence_numbers.end()) {
+    print_line(fmt::format("    sequence number at index {}: {} -> {}",
+                           number - list.sequence_numbers.begin(), *old_number, *number));
+  }
+}
+
+// Compares deadline_ms with the cluster time, from which the clock of this machine may differ.
+Result<bool> has_deadline_passed(Session& session, std::string_view key, std::int64_t deadline_ms) {
+  Request preview;
+  preview.permit_reserved_keys()
+      .add_operation({OperationKind::Preview, key})
+      .set_field(key, "", "")
+      .add_operation({.kind = OperationKind::ExpireAt, .key = key, .integer = deadline_ms});
+  const Reply reply = execute_with_retries(session, preview.get_time_to_live(key));
+  if (reply.status.code == ErrorCode::InvalidArgument) {
+    return false;  // A leader of release 0.2.0 has no preview. The description shows the deadline.
+  }
+  return reply.is_ok() ? Result(reply.results.back().get_integer() == 0) : reply.status;
+}
+
+Result<RecordSummary> summarize_operations(Session& session, const Request& record) {
   RecordSummary summary;
   for (const Operation& operation : record.get_operations()) {
     if (operation.kind == OperationKind::Set) {
@@ -86,10 +115,13 @@ RecordSummary summarize_operations(const Request& record) {
       summary.erase(format_name(operation.field));
     } else if (operation.kind == OperationKind::ExpireAt) {
       summary[deadline_name].text = std::to_string(operation.integer);
-      if (std::chrono::milliseconds(operation.integer) <=
-          std::chrono::floor<std::chrono::milliseconds>(
-              std::chrono::system_clock::now().time_since_epoch())) {
-        return {};
+      const Result<bool> has_expired =
+          has_deadline_passed(session, operation.key, operation.integer);
+      if (!has_expired.is_ok()) {
+        return has_expired.get_status();
+      }
+      if (*has_expired) {
+        return RecordSummary();
       }
     }
   }
@@ -105,6 +137,9 @@ Status read_members(Session& session, std::string_view key, const Field& field,
       return reply.status;
     }
     for (const CollectionItem& item : reply.results[0].items) {
+      if (field.type == FieldType::List) {
+        summary.next_number = item.sequence_number;
+      }
       summary.add_item(field.type, item.value, item.score);
     }
     if (range.set_cursor(reply.results[0].value.value_or("")).cursor.empty()) {
@@ -128,16 +163,20 @@ Result<RecordSummary> read_summary(Session& session, std::string_view key) {
       item.set_bytes(field.value);
     } else if (field.type == FieldType::List) {
       item.type = field.type;
-      for (const std::string& element : field.elements) {
-        item.add_item(field.type, element);
-      }
       // Only a push shows the next number. After Preview it has no effect.
       Request preview;
       preview.permit_reserved_keys().add_operation({OperationKind::Preview, key});
       const Reply push = execute_with_retries(session, preview.push_back(key, field.name, ""));
       if (push.is_ok()) {
+        if (Status status = read_members(session, key, field, item); !status.is_ok()) {
+          return status;
+        }
         item.next_number = push.results[1].items.at(0).sequence_number;
-      } else if (push.status.code != ErrorCode::InvalidArgument) {
+      } else if (push.status.code == ErrorCode::InvalidArgument) {
+        for (const std::string& element : field.elements) {
+          item.add_item(field.type, element);
+        }
+      } else {
         return push.status;
       }
     } else if (Status status = read_members(session, key, field, item); !status.is_ok()) {
@@ -187,11 +226,17 @@ Status Rollback::select_keys(BackupReader& backup, const std::string& key_prefix
       return select_operation({OperationKind::DeleteRecord, key}).is_ok();
     });
   };
-  Status status =
-      is_whole_key ? execute_with_retries(session_, Request().require_no_record(key_prefix)).status
-                   : scan_keys(client_, {key_prefix}, delete_records);
-  if (status.code == ErrorCode::ConditionFailed) {
+  Status status;
+  if (!is_whole_key) {
+    status =
+        scan_keys(client_, {.key_prefix = key_prefix, .lists_deadlines = true}, delete_records);
+  } else if (const Reply reply = execute_with_retries(
+                 session_, Request().require_no_record(key_prefix).get_expiry(key_prefix));
+             reply.is_ok() ? reply.results[1].value.has_value()
+                           : reply.status.code == ErrorCode::ConditionFailed) {
     status = select_operation({OperationKind::DeleteRecord, key_prefix});
+  } else {
+    status = reply.status;
   }
   const std::uint32_t shard_count = backup.get_shard_count();
   const std::optional<ShardId> only_shard = is_whole_key
@@ -218,7 +263,11 @@ Result<std::size_t> Rollback::describe_changes(
     if (!present.is_ok()) {
       return present.get_status();
     }
-    RecordSummary saved = summarize_operations(record);
+    Result<RecordSummary> saved_summary = summarize_operations(session_, record);
+    if (!saved_summary.is_ok()) {
+      return saved_summary.get_status();
+    }
+    RecordSummary& saved = *saved_summary;
     if (*present == saved) {
       continue;
     }
@@ -233,6 +282,7 @@ Result<std::size_t> Rollback::describe_changes(
         print_line(fmt::format("  {}: {} -> {}", name, old_item.format_text(), item.format_text()));
         print_extra_items(old_item, item, '-', print_line);
         print_extra_items(item, old_item, '+', print_line);
+        print_renumbering(old_item, item, print_line);
       }
     }
   }

@@ -21,9 +21,10 @@ Status scan_keys(Client& client, const ScanOptions& options,
                  const std::function<bool(const std::vector<std::string>&)>& handle_keys) {
   Session session = client.open_session();
   for (std::optional<std::string> cursor = ""; cursor;) {
+    const Operation scan{OperationKind::ScanKeys, options.lists_deadlines ? deadline_scan_mode : "",
+                         options.key_prefix, *cursor, max_scan_key_count};
     const Reply reply = execute_with_retries(
-        session, Request(options.consistency).scan_keys(options.key_prefix, *cursor),
-        options.timeout);
+        session, Request(options.consistency).add_operation(scan), options.timeout);
     if (!reply.is_ok() || !handle_keys(reply.results.front().elements)) {
       return reply.status;
     }

@@ -30,6 +30,7 @@ struct ScanOptions {
   Consistency consistency = Consistency::Strong;
   std::chrono::milliseconds timeout = tool_request_timeout;  // Of each page.
   bool reads_only_first_keys = false;  // Of each shard, up to its first page with a key.
+  bool lists_deadlines = false;        // Also the records that have a deadline and no field.
 };
 
 // Passes the keys, a page at a time, until handle_keys returns false.

@@ -44,12 +44,15 @@ Status run_backup(AdminClient& admin, const ConnectionOptions& connection,
   if (!cut.is_ok()) {
     return cut.get_status();
   }
+  const ClusterSnapshot& snapshot = cut->reader->get_snapshot();
+  if (Status status = writer.write_header(!snapshot.is_cut_time_precise()); !status.is_ok()) {
+    return status;
+  }
   const auto make_sink = [&](std::size_t, ShardId shard) { return writer.make_sink(shard); };
   if (auto count = copy_records(*cut->reader, "", options.job_count, make_sink, ProgressPrinter());
       !count.is_ok()) {
     return count.get_status();
   }
-  const ClusterSnapshot& snapshot = cut->reader->get_snapshot();
   apply_stored_settings(cut->map.settings, config);
   const Result<BackupSummary> summary = writer.finish_file(
       {.backup_id = snapshot.get_label(),
@@ -58,7 +61,8 @@ Status run_backup(AdminClient& admin, const ConnectionOptions& connection,
        .summary = {.cluster_name = config.name,
                    .creation_time_ms = static_cast<std::uint64_t>(snapshot.get_cut_time_ms()),
                    .cluster_id = cut->map.cluster_id,
-                   .strong_only_fields = config.strong_only_fields}});
+                   .strong_only_fields = config.strong_only_fields,
+                   .is_time_imprecise = !snapshot.is_cut_time_precise()}});
   if (summary.is_ok()) {
     const std::string line = fmt::format(
         "Saved {}{}.\n", describe_backup(*summary),

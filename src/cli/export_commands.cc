@@ -32,6 +32,12 @@ Status export_records(RecordSource& source, std::int64_t time_ms, bool is_time_p
         !is_scanned_key(record.key, options.key_prefix)) {
       return Status();
     }
+    if (record.deadline_ms && !is_time_precise && !options.backup_paths.empty()) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "the backup cannot tell whether key {} had expired, since the clocks of "
+                        "the nodes disagreed; restore it, and export from that cluster",
+                        quote_bytes(record.key));
+    }
     if (record.deadline_ms && !is_time_precise) {
       return make_error(ErrorCode::Unavailable,
                         "the nodes cannot tell whether key {} has expired; `tandemkv status` lists "
@@ -78,7 +84,7 @@ Status run_export(const ExportOptions& options) {
     return status;
   }
   return export_records(*backup, static_cast<std::int64_t>(backup->get_summary().creation_time_ms),
-                        /*is_time_precise=*/true, options, output);
+                        !backup->get_summary().is_time_imprecise, options, output);
 }
 
 // Returns the number of selected records. loader may be null.

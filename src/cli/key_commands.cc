@@ -95,7 +95,10 @@ void add_key_commands(CLI::App& program) {
       ->required()
       ->check(make_nonempty_validator());
   deletion.add_flag("--dry-run", options->is_dry_run, "Only list the keys");
-  set_action(deletion, [options] { return run_deletion(*options); });
+  set_action(deletion, [options] {
+    options->lists_deadlines = true;
+    return run_deletion(*options);
+  });
 }
 
 const CommandFamily key_family(add_key_commands);

@@ -21,7 +21,8 @@ std::size_t get_cost(std::string_view key, KeyPage::Source source) {
 KeyPage::KeyPage(const Operation& operation, std::uint32_t shard_count)
     : key_prefix_(operation.field),
       max_key_count_(std::min(operation.integer, max_scan_key_count)),
-      shard_count_(shard_count) {
+      shard_count_(shard_count),
+      lists_deadlines_(operation.key == deadline_scan_mode) {
   const ScanCursor start = *find_scan_start(operation, shard_count);
   shard_ = start.shard;
   previous_key_ = start.last_key;
@@ -59,6 +60,9 @@ std::size_t KeyPage::build_operations() {
       // Without a record, both have the result Skipped.
       operations_.push_back({.kind = OperationKind::RequirePrefix, .key = key, .skip_count = 1});
       operations_.push_back({.kind = OperationKind::RequirePrefix, .key = key});
+      if (lists_deadlines_) {
+        operations_.push_back({.kind = OperationKind::GetExpiry, .key = key});
+      }
     }
   }
   return byte_count + operations_.capacity() * sizeof(Operation);
@@ -79,7 +83,12 @@ std::string_view KeyPage::build_result(std::string_view read_result) {
   for (Decoder decoder(read_result); !decoder.is_at_end();) {
     ResultItem item;
     decoder(item);
-    absent_keys.push_back(operations_.at(item.operation_index).key);
+    const std::string_view key = operations_.at(item.operation_index).key;
+    if (item.kind == ResultItemKind::Skipped) {
+      absent_keys.push_back(key);
+    } else {  // The record has a deadline.
+      std::erase(absent_keys, key);
+    }
   }
   ByteBuffer items;
   for (const auto& [key, source] : candidates_) {

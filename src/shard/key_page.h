@@ -48,6 +48,7 @@ class KeyPage {
   const std::string key_prefix_;
   const std::size_t max_key_count_;
   const std::uint32_t shard_count_;
+  const bool lists_deadlines_;
   ShardId shard_{};
   std::string previous_key_;
   std::optional<std::string> last_key_;  // Absent while the page reaches the end of the shard.

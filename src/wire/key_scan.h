@@ -14,6 +14,10 @@
 
 namespace tandemkv {
 
+// As the `key` of ScanKeys: also lists the records that have a deadline and no field. A leader of
+// release 0.3.0 ignores it.
+inline constexpr std::string_view deadline_scan_mode = "deadlines";
+
 struct ScanCursor {
   ShardId shard{};
   std::string_view last_key;  // The scan continues after it. Empty at the start of the shard.

@@ -294,3 +294,31 @@ def test_rollback_prints_a_difference_of_sequence_numbers(target, tmp_path):
     push_and_pop()
     assert b"number 3 -> list of 0 with next_sequence_number 2" in get_output(target, *dry_run)
     assert b'"next_sequence_number":3' in get_output(target, "export")
+
+
+def test_rollback_prints_a_difference_of_gaps_between_sequence_numbers(target, tmp_path):
+    def import_list(sequence_numbers):
+        inbox = {"list": ["a", "b"], "sequence_numbers": sequence_numbers,
+                 "next_sequence_number": 9}
+        get_output(target, "import",
+                   input_bytes=json.dumps({"key": "mail", "fields": {"inbox": inbox}}).encode())
+
+    import_list([1, 5])
+    get_output(target, "backup", tmp_path / "backup")
+    dry_run = ["restore", tmp_path / "backup", "--key=mail", "--dry-run"]
+    assert b"of which 0 differ" in get_output(target, *dry_run)
+    import_list([1, 7])
+    assert b"sequence number at index 1: 7 -> 5" in get_output(target, *dry_run)
+
+
+@pytest.mark.parametrize("command", [["delete-prefix", "login:"],
+                                     ["restore", "BACKUP", "--prefix=login:"],
+                                     ["restore", "BACKUP", "--key=login:1"]])
+def test_deletion_removes_the_deadline_of_a_record_without_fields(target, tmp_path, command):
+    get_output(target, "backup", tmp_path / "backup")
+    execute_request(target, Request().set_field("login:1", "server", "a")
+                    .set_expiry("login:1", 3600).delete_field("login:1", "server"))
+    assert get_output(target, "scan") == b""
+    assert execute_request(target, Request().get_expiry("login:1"))[0].value is not None
+    get_output(target, *(tmp_path / "backup" if word == "BACKUP" else word for word in command))
+    assert execute_request(target, Request().get_expiry("login:1"))[0].value is None

@@ -117,9 +117,36 @@ def test_export_lists_no_expired_record_while_two_clocks_disagree(make_cluster, 
         with pytest.raises(subprocess.CalledProcessError) as error:
             cluster.run_client_command("export", str(tmp_path / "records.jsonl"))
         if "cannot tell whether" in error.value.stderr:
-            return
+            break
         assert time.monotonic() < deadline, error.value.stderr
         time.sleep(0.1)
+
+    backup_path = str(tmp_path / "backup")
+    cluster.run_client_command("backup", backup_path)
+    with pytest.raises(subprocess.CalledProcessError) as error:
+        cluster.run_client_command("export", "--backup", backup_path)
+    assert 'the backup cannot tell whether key "login" had expired' in error.value.stderr
+    assert "Would restore 1 records" in cluster.run_client_command(
+        "restore", backup_path, "--overwrite", "--dry-run")
+
+
+@pytest.mark.parametrize("offset, time_to_live_ms, difference_count",
+                         [("+25h", 3600_000, 1), ("-25h", 5000, 0)])
+def test_rollback_does_not_depend_on_clock_of_client(make_cluster, tmp_path, offset,
+                                                     time_to_live_ms, difference_count):
+    cluster = make_cluster("--nodes", "1", "--shards", "2")
+    backup_path = str(tmp_path / "backup")
+    cluster.run_client_command("set", "login:1", "server", "1")
+    cluster.run_client_command("set", "login:2", "server", "1")
+    cluster.run_client_command("set-expiry", "login:2", str(time_to_live_ms))
+    cluster.run_client_command("backup", backup_path)
+    if difference_count > 0:
+        cluster.run_client_command("delete-prefix", "login:2")
+    while "login:2" in cluster.run_client_command("scan"):
+        time.sleep(0.1)
+    with shift_clocks(cluster.environment, set_offset(tmp_path / "offset", offset)):
+        output = cluster.run_client_command("restore", backup_path, "--prefix=login:", "--dry-run")
+    assert f"of which {difference_count} differ" in output
 
 
 def test_no_transaction_that_starts_after_deadline_finds_locked_record(config_path):
