@@ -130,6 +130,7 @@ Status run_feed(AdminClient& admin, ClusterMap map, ChangeFeed& feed, bool follo
   using std::chrono::steady_clock;
   auto available_time = steady_clock::now();
   auto cursor_time = available_time;
+  auto decision_time = available_time;
   ProgressPrinter print_warning;
   Status last_error;
   while (is_stop_requested == 0) {
@@ -151,6 +152,14 @@ Status run_feed(AdminClient& admin, ClusterMap map, ChangeFeed& feed, bool follo
         return error;
       }
       print_warning("tandemkv: " + error.message);
+    }
+    if (const std::optional<ShardId> locked_shard = feed.find_undecided_shard(); !locked_shard) {
+      decision_time = now;
+    } else if (now - decision_time > max_outage + 4 * admin.get_config().settings.lock_timeout) {
+      return make_error(ErrorCode::Unavailable,
+                        "shard {} has an undecided transaction, whose writes may be missing; "
+                        "`tandemkv status` lists the shards that do not serve",
+                        *locked_shard);
     }
     if (now - cursor_time >= cursor_interval) {
       cursor_time = now;

@@ -20,8 +20,11 @@ ChangeFeed::ChangeFeed(ChangeFilter filter, const std::vector<ChangeCursor>& cur
 }
 
 void ChangeFeed::set_cursor(ShardFeed& shard, ChangeCursor cursor) {
-  std::erase_if(shard.gaps,
-                [&](const auto& item) { return item.second.end_index <= cursor.next_index; });
+  // The gap of a search by time says nothing about a search by index.
+  const bool is_time_resolved = shard.cursor.next_index == 0 && cursor.next_index != 0;
+  std::erase_if(shard.gaps, [&](const auto& item) {
+    return is_time_resolved || item.second.end_index <= cursor.next_index;
+  });
   shard.cursor = std::move(cursor);
 }
 
@@ -44,7 +47,9 @@ NodeId ChangeFeed::choose_source(ShardFeed& shard, const std::vector<NodeId>& re
   COVER_BRANCH("Y3_gap_reported");
   const auto [node, gap] = *std::ranges::min_element(
       shard.gaps, {}, [](const auto& item) { return item.second.end_index; });
-  handle_gap_(shard.cursor.shard, gap);
+  if (gap.end_time_ms == 0 || gap.end_time_ms >= filter_.start_time_ms) {
+    handle_gap_(shard.cursor.shard, gap);
+  }
   set_cursor(shard, {shard.cursor.shard, gap.end_index});
   return node;
 }
@@ -63,15 +68,26 @@ std::map<NodeId, ChangeQuery> ChangeFeed::make_queries(
   return queries;
 }
 
+// Y5. The log of a later term can have a replayed write at a later index.
+void ChangeFeed::update_last_index(ShardFeed& shard, const ShardProgress& progress,
+                                   const std::vector<LeaderProgress>& leaders) {
+  const auto item = std::ranges::find(leaders, progress.cursor.shard, &LeaderProgress::shard);
+  const LeaderProgress leader = item == leaders.end() ? LeaderProgress() : *item;
+  if (std::exchange(shard.leader_term, leader.term) != leader.term) {
+    shard.contact_index = progress.last_index;
+    shard.last_index = UINT64_MAX;
+  }
+  if (leader.first_lock_index == 0 || leader.first_lock_index > shard.contact_index) {
+    shard.last_index = std::min(shard.last_index, progress.last_index);
+  }
+}
+
 void ChangeFeed::advance_shard(ShardFeed& shard, const ShardProgress& progress) {
   const NodeId node = std::exchange(shard.source, NodeId::None);
   const bool has_more = progress.cursor.next_index <= progress.commit_index;
   has_progress_ |= has_more && !shard.gaps.contains(node);
   shard.leader = progress.leader;
   if (progress.leader == node) {
-    if (!follows_log_) {
-      shard.last_index = std::min(shard.last_index, progress.last_index);
-    }
     if (progress.gap.end_index == 0) {
       shard.is_unavailable = false;
       shard.exhausted_nodes.clear();
@@ -79,7 +95,11 @@ void ChangeFeed::advance_shard(ShardFeed& shard, const ShardProgress& progress) 
   } else if (!has_more) {
     shard.exhausted_nodes.insert(node);
   }
-  set_cursor(shard, progress.cursor);
+  // Y3: another replica may find the start time beyond the gap.
+  if (const bool has_write = std::exchange(shard.has_round_write, false);
+      has_write || shard.cursor.next_index != 0 || progress.gap.end_index == 0) {
+    set_cursor(shard, progress.cursor);
+  }
   if (progress.gap.end_index != 0) {
     shard.gaps[node] = progress.gap;
   }
@@ -94,10 +114,15 @@ void ChangeFeed::handle_reply(NodeId node, std::string_view body) {
     for (Decoder writes(page.writes); !writes.is_at_end();) {
       writes(write);
       CHECK_INVARIANT(writes.is_ok(), "node {} has sent a malformed write", node);
+      shards_.at(write.shard).has_round_write = true;
       handle_write_(write);
     }
     for (const ShardProgress& progress : page.shards) {
-      advance_shard(shards_.at(progress.cursor.shard), progress);
+      ShardFeed& shard = shards_.at(progress.cursor.shard);
+      if (progress.leader == node && !follows_log_) {
+        update_last_index(shard, progress, page.leaders);
+      }
+      advance_shard(shard, progress);
     }
   }
   for (auto& [id, shard] : shards_) {
@@ -110,6 +135,15 @@ void ChangeFeed::handle_reply(NodeId node, std::string_view body) {
 std::optional<ShardId> ChangeFeed::find_unavailable_shard() const {
   for (const auto& [id, shard] : shards_) {
     if (shard.is_unavailable && shard.cursor.next_index <= shard.last_index) {
+      return id;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<ShardId> ChangeFeed::find_undecided_shard() const {
+  for (const auto& [id, shard] : shards_) {
+    if (shard.contact_index != 0 && shard.last_index == UINT64_MAX) {
       return id;
     }
   }

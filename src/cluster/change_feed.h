@@ -17,7 +17,8 @@ class ChangeFeed {
   using WriteHandler = std::function<void(const LoggedWrite&)>;
   using GapHandler = std::function<void(ShardId, const HistoryGap&)>;
 
-  // Without follows_log, each shard ends with the log that its leader has at the first contact.
+  // Without follows_log, each shard ends with the log that its leader has at the first contact,
+  // and the decisions of the transactions that are prepared in it (Y5).
   ChangeFeed(ChangeFilter filter, const std::vector<ChangeCursor>& cursors, bool follows_log,
              WriteHandler handle_write, GapHandler handle_gap);
 
@@ -31,6 +32,8 @@ class ChangeFeed {
   // Returns a shard whose replicas have all been tried since its leader last sent a page without
   // a gap.
   [[nodiscard]] std::optional<ShardId> find_unavailable_shard() const;
+  // Returns a shard that cannot end before the decision of a transaction.
+  [[nodiscard]] std::optional<ShardId> find_undecided_shard() const;
   // They cover exactly what the handlers have received.
   [[nodiscard]] std::vector<ChangeCursor> list_cursors() const;
 
@@ -40,6 +43,9 @@ class ChangeFeed {
     NodeId source = NodeId::None;  // In this round.
     NodeId leader = NodeId::None;
     LogIndex last_index = UINT64_MAX;
+    Term leader_term = Term::None;
+    LogIndex contact_index = 0;  // The leader's last index at the first contact in leader_term.
+    bool has_round_write = false;
     std::map<NodeId, HistoryGap> gaps;  // Of the replicas that lack the next entry.
     std::set<NodeId> exhausted_nodes;   // They did not answer, or have nothing more.
     bool is_unavailable = false;
@@ -47,6 +53,8 @@ class ChangeFeed {
 
   NodeId choose_source(ShardFeed& shard, const std::vector<NodeId>& replicas);
   void advance_shard(ShardFeed& shard, const ShardProgress& progress);
+  static void update_last_index(ShardFeed& shard, const ShardProgress& progress,
+                                const std::vector<LeaderProgress>& leaders);
   static void set_cursor(ShardFeed& shard, ChangeCursor cursor);
 
   const ChangeFilter filter_;

@@ -79,11 +79,26 @@ struct ShardProgress {
   }
 };
 
-struct ChangePage {
-  std::vector<ShardProgress> shards;  // Those of the query of which the node has a replica.
-  std::string_view writes;            // Encoded LoggedWrites, in the order of each shard's log.
+// Y5. Of a shard that the sender leads.
+struct LeaderProgress {
+  ShardId shard{};
+  Term term = Term::None;
+  LogIndex first_lock_index = 0;  // Of the undecided prepares that change a selected key, or 0.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.shards, self.writes); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.term, self.first_lock_index);
+  }
+};
+
+struct ChangePage {
+  std::vector<ShardProgress> shards;    // Those of the query of which the node has a replica.
+  std::string_view writes;              // Encoded LoggedWrites, in the order of each shard's log.
+  std::vector<LeaderProgress> leaders;  // Empty from release 0.3.0.
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shards, self.writes);
+    visit.visit_added(self.leaders);
+  }
 };
 
 }  // namespace tandemkv

@@ -25,6 +25,20 @@ bool is_selected(const ChangeFilter& filter, std::string_view key) {
          !is_internal_record(key) && !is_idempotency_record(key);
 }
 
+// Y5.
+LogIndex find_first_lock_index(const LockTable& locks, const ChangeFilter& filter) {
+  LogIndex first_index = 0;
+  for (const auto& item : locks.get_items()) {
+    const Lock& lock = item.second;
+    if (first_index == 0 || lock.index < first_index) {
+      visit_effects(lock.prepared_effects, [&](const Effect& effect, bool is_new_record) {
+        first_index = is_new_record && is_selected(filter, effect.key) ? lock.index : first_index;
+      });
+    }
+  }
+  return first_index;
+}
+
 }  // namespace
 
 std::string HistoryReader::make_hint(const ChangeCursor& cursor, const ScanStart& start) const {
@@ -50,7 +64,10 @@ HistoryReader::ShardScan HistoryReader::make_scan(const Replica& replica, Change
   if (cursor.next_index > raft.get_log().get_last_index()) {
     start.boundary = wal_.get_durable_end();
   } else if (entry != index.rend()) {
-    start = {entry->boundary, get_last_index(*entry) + 1};
+    // A later snapshot may have replaced pending entries by ones that were written after that time.
+    const bool has_same_log = entry->log_ends[to_integer(cursor.shard)].generation ==
+                              replica.get_state().get_generation();
+    start = {entry->boundary, has_same_log ? get_last_index(*entry) + 1 : 1};
   }
   ScanStart hinted_start;
   Decoder(cursor.hint)(hinted_start);
@@ -87,6 +104,11 @@ Status HistoryReader::add_query(ChangeQuery query, PageCallback callback) {
     if (const Replica* const replica = replicas_.find_replica(cursor.shard);
         replica != nullptr && replica->get_raft_state().get_commit_index() > 0) {
       job.scans[cursor.shard] = make_scan(*replica, cursor, job.filter.start_time_ms);
+      if (const ShardLeader* const leader = replica->get_leader()) {
+        job.leaders.push_back(
+            {cursor.shard, replica->get_raft_state().get_term(),
+             find_first_lock_index(leader->get_latest().get_locks(), job.filter)});
+      }
     }
   }
   jobs_.push_back(std::move(job));
@@ -240,7 +262,7 @@ void HistoryReader::finish_at_wal_end(ShardScan& scan, std::int64_t time_ms) {
 void HistoryReader::finish_job() {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
-  ChangePage page{.writes = job.writes.get_view()};
+  ChangePage page{.writes = job.writes.get_view(), .leaders = std::move(job.leaders)};
   for (auto& [shard, scan] : job.scans) {
     scan.cursor.hint = make_hint(scan.cursor, scan.start);
     page.shards.push_back(std::move(scan));

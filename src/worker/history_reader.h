@@ -52,6 +52,7 @@ class HistoryReader {
     BatchNumber batch = 0;  // Once it is durable, the WAL has the committed entries of scans.
     PageCallback callback;
     ByteBuffer writes;
+    std::vector<LeaderProgress> leaders;
   };
 
   [[nodiscard]] std::string make_hint(const ChangeCursor& cursor, const ScanStart& start) const;

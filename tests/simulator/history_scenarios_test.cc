@@ -164,6 +164,74 @@ TEST_F(HistoryScenario, GivesPartsOfTransactionOneId) {
   EXPECT_NE(transactions_[0], transactions_[2]);
 }
 
+TEST_F(HistoryScenario, WaitsForDecisionOfAcknowledgedTransaction) {
+  options_.shard_count = 2;
+  start_cluster();
+  const TestSession session = open_session();
+  filter_messages<ClientRequest>(FilterAction::Drop, [&](const Envelope& envelope,
+                                                         const auto& request) {
+    return envelope.source == &session.get_host() && request.kind == RequestKind::CommitTransaction;
+  });
+  ASSERT_TRUE(
+      execute_request(session,
+                      make_set(Strong, "item", "a").set_field(get_key(second_shard), "item", "a"))
+          .is_ok());
+  session.client->crash_process(Failure::ProcessCrash);
+
+  EXPECT_THAT(read_history(), ElementsAre("a"));
+}
+
+TEST_F(HistoryScenario, ReportsNoGapIfFollowersReachStartTime) {
+  options_.settings.leader_return_delay = 500ms;
+  options_.settings.history_retention = 10s;
+  options_.settings.retained_wal_bytes = 0;
+  start_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  for (int second = 0; second < 15; ++second) {
+    write_value("owner", "old");
+    run_for(1s);
+  }
+  const std::int64_t time_ms = leader.get_process().get_wall_time_ms();
+  write_value("owner", "before");
+  run_for(2s);
+  leader.stop_process(Failure::PowerLoss);
+  leader.get_storage().wipe_disk();
+  leader.start_process();
+  wait_until("the first leader leads again", [&] { return leader.is_serving(first_shard); });
+  write_value("owner", "after");
+
+  cursors_ = {{first_shard}};
+  EXPECT_THAT(read_history({.start_time_ms = time_ms}), ElementsAre("before", "after"));
+}
+
+TEST_F(HistoryScenario, SelectsByTimeAtReplicaWhosePendingEntriesSnapshotReplaced) {
+  options_.settings.leader_return_delay = 500ms;
+  options_.settings.retained_wal_bytes = 0;
+  options_.settings.retained_log_bytes = 0;
+  start_cluster();
+  const TestSession session = open_session();
+  SimulatedNode& leader = wait_for_leader();
+  for (SimulatedNode* follower : get_followers()) {
+    get_network().block_both_routes(leader.get_host(), follower->get_host());
+  }
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_TRUE(execute_request(session, make_set(Causal, "owner", "lost")).is_ok());
+  }
+  leader.request_checkpoint();
+  run_for(3s);
+  const std::int64_t time_ms = leader.get_process().get_wall_time_ms();
+  write_value("owner", "missed");
+  run_for(3s);
+  const std::uint32_t generation = leader.find_replica(first_shard)->get_state().get_generation();
+  get_network().end_faults();
+  wait_until("the first leader leads again", [&] { return leader.is_serving(first_shard); });
+  ASSERT_NE(leader.find_replica(first_shard)->get_state().get_generation(), generation);
+  write_value("owner", "after");
+
+  cursors_ = {{first_shard}};
+  EXPECT_THAT(read_history({.start_time_ms = time_ms}), ElementsAre("missed", "after"));
+}
+
 TEST_F(HistoryScenario, ReportsGapOnlyIfStartPrecedesRetention) {
   options_.settings.history_retention = 10s;
   start_cluster();
