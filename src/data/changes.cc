@@ -95,13 +95,18 @@ class EffectDescriber {
                           element.substr(element.empty() ? 0 : 1),
                           decode_list_header(value).length});
     } else if (is_collection(value)) {
-      if (item_effects_.empty() && decode_collection_header(value).item_count == 0) {
-        changes_.push_back({ChangeKind::TrimList, field});  // A list was created empty.
-      }
+      const std::size_t previous_change_count = changes_.size();
       for (const Effect& effect : item_effects_) {
         if (const std::optional<ChangeView> change = describe_item(effect, field, value)) {
           changes_.push_back(*change);
         }
+      }
+      // A list was created empty, or only its sequence numbers have changed.
+      if (changes_.size() == previous_change_count && value.starts_with(numbered_list_value_tag)) {
+        changes_.push_back({ChangeKind::TrimList,
+                            field,
+                            {},
+                            static_cast<std::int64_t>(decode_collection_header(value).item_count)});
       }
     } else if (!value.empty()) {
       changes_.push_back({ChangeKind::Set, field, value.substr(1)});

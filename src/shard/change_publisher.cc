@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/instrumentation.h"
+#include "common/keys.h"
 #include "shard/messages.h"
 
 namespace tandemkv {
@@ -47,7 +48,8 @@ ChangePublisher::ChangePublisher(const ShardEnvironment& environment, const Raft
       term_(leader.get_term()),
       memory_(environment.memory_budget.reserve_bytes(MemoryPool::Subscriptions, 0)),
       published_index_(raft.get_commit_index()),
-      examined_index_(published_index_) {
+      examined_index_(published_index_),
+      announced_members_(raft.get_last_view().position, get_link_change_time()) {
   extend_retention();
 }
 
@@ -187,7 +189,28 @@ void ChangePublisher::end_stream(Stream& stream) {
   erase_stream(stream);
 }
 
+// Z3. A client takes the index before that of any notice as its resume index, and cannot subscribe
+// to this key.
+void ChangePublisher::announce_progress() {
+  for (const auto& [connection, stream] : streams_) {
+    if (stream.state == StreamState::Live && has_output_capacity(stream, 0, {})) {
+      environment_.transport.send_message(
+          connection, ChangeNotice{raft_.get_shard(), term_, Epoch::None, published_index_ + 1,
+                                   result_record_prefix});
+    }
+  }
+}
+
+Instant ChangePublisher::get_link_change_time() const {
+  Instant time;
+  for (const Member& member : raft_.get_last_view().members) {
+    time = std::max(time, environment_.peers.get_peer(member.node).change_time);
+  }
+  return time;
+}
+
 void ChangePublisher::end_streams() {
+  announce_progress();
   for (const auto& [connection, stream] : streams_) {
     environment_.transport.send_message(connection, ChangeNotice{raft_.get_shard(), term_});
   }
@@ -325,6 +348,12 @@ std::size_t ChangePublisher::run_slice(std::size_t max_work) {
 void ChangePublisher::run_timers() {
   if (!lagging_streams_.empty()) {
     environment_.work_scheduler.schedule_slice(raft_.get_shard());
+  }
+  // Z3: a member that is new or has restarted retains no earlier entry.
+  if (const std::pair members(raft_.get_last_view().position, get_link_change_time());
+      std::exchange(announced_members_, members) != members) {
+    extend_retention();
+    announce_progress();
   }
   const Instant now = environment_.clock.get_time();
   if (now < next_retention_time_) {

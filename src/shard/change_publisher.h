@@ -81,6 +81,10 @@ class ChangePublisher {
   void send_notice(Stream& stream, LogIndex index, std::string_view frame, Pass& pass);
   [[nodiscard]] Duration get_renewal_interval() const;
   void extend_retention();
+  // Raises the resume index of each live stream to published_index_.
+  void announce_progress();
+  // Returns the last time at which the link to a member went up or down.
+  [[nodiscard]] Instant get_link_change_time() const;
 
   const ShardEnvironment& environment_;
   const RaftState& raft_;
@@ -97,6 +101,7 @@ class ChangePublisher {
   absl::btree_map<ConnectionId, Stream*> lagging_streams_;
   EntryChangeReader change_reader_;
   Instant next_retention_time_;
+  std::pair<Position, Instant> announced_members_;  // The view and get_link_change_time.
 };
 
 }  // namespace tandemkv

@@ -120,6 +120,26 @@ TEST_F(SubscriptionScenario, DescribesChangesOfCollections) {
                   "trim_list log", "remove_element log, set_element log=f", "trim_list mail"));
 }
 
+TEST_F(SubscriptionScenario, ReportsChangeOfNextSequenceNumber) {
+  start_cluster();
+  SimulatedClient* const client = open_session().client;
+  const TestSession session{client, client->open_unrecorded_session()};
+  run_write(session, Request().push_back(get_key(), "mail", "a").push_back(get_key(), "mail", "b"));
+  run_for(50ms);
+  std::vector<Change> changes;
+  client->subscribe_key(
+      get_key(), [&](const Notification& notification) { changes = notification.changes; },
+      /*is_recorded=*/false);
+  run_for(50ms);
+
+  run_write(session, Request().add_operation(
+                         {OperationKind::SetNextSequenceNumber, get_key(), "mail", {}, 7}));
+  run_for(50ms);
+
+  EXPECT_THAT(changes, ElementsAre(Change{ChangeKind::TrimList, "mail", {}, 2}));
+  client->crash_process(Failure::ProcessCrash);
+}
+
 TEST_F(SubscriptionScenario, CommitsOnlyWritesToSubscribedKeysBeforeTheBatchWindowEnds) {
   options_.settings.batch_window = 100ms;
   start_cluster();
@@ -240,6 +260,54 @@ TEST_F(SubscriptionScenario, ResumesQuietKeyAtNewLeaderWithoutGap) {
 
   EXPECT_THAT(take_lines(lines, 4),
               ElementsAre("set owner=a", "set owner=b", "set owner=c", "set owner=d"));
+}
+
+// The subscriber's last renewal precedes the restart of the next leader.
+class RestartedSuccessorScenario : public SubscriptionScenario {
+ protected:
+  void restart_successor() {
+    options_.replica_count = 3;
+    start_cluster();
+    lines_ = subscribe_key(open_session(), get_key());
+    leader_ = &wait_for_leader();
+    SimulatedNode& successor = *get_followers().front();
+    filter_requests(FilterAction::Drop, RequestKind::Subscribe, leader_);
+    const TestSession writer = open_session();
+    for (int count = 0; count < 3; ++count) {
+      run_write(writer, Request().increment_field("other", "count", 1));
+      run_for(20ms);
+    }
+    successor.request_checkpoint();
+    run_for(200ms);
+    successor.stop_process(Failure::ProcessCrash);
+    successor.start_process();
+    for (int count = 0; count < 10; ++count) {
+      run_write(writer, Request().increment_field("other", "count", 1));
+      run_for(20ms);
+    }
+    ASSERT_GT(get_log(successor).get_base_index(), 0);
+    restrict_elections(&successor);
+  }
+
+  Lines lines_;
+  SimulatedNode* leader_ = nullptr;
+};
+
+TEST_F(RestartedSuccessorScenario, ResumesWithoutGapAfterCrashOfLeader) {
+  restart_successor();
+  leader_->stop_process(Failure::ProcessCrash);
+  write_value("owner", "a");
+
+  EXPECT_THAT(take_lines(lines_, 1), ElementsAre("set owner=a"));
+}
+
+TEST_F(RestartedSuccessorScenario, ResumesWithoutGapAfterShutdownOfLeader) {
+  restart_successor();
+  leader_->begin_shutdown();
+  wait_until("the leader has stopped", [&] { return !leader_->is_running(); });
+  write_value("owner", "a");
+
+  EXPECT_THAT(take_lines(lines_, 1), ElementsAre("set owner=a"));
 }
 
 TEST_F(SubscriptionScenario, ResumesInsideEntryWithoutGapOrRepeat) {
