@@ -33,7 +33,7 @@ bool visit_field_cell(OperationContext& context, std::string_view name, std::str
     totals.absent_field_count += workspace.reserve_work(1) ? 1 : 0;
     return !workspace.is_interrupted();
   }
-  if (totals.scanned_field_count >= max_scanned_field_count && !context.is_replay) {
+  if (totals.scanned_field_count >= max_scanned_field_count) {
     context.fail_at_size_limit(fmt::format(
         "prefix {} of key {} exceeds the limit of {} fields per request; use longer prefixes",
         quote_bytes(context.field_cell_name.substr(1)), quote_bytes(context.operation->key),

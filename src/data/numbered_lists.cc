@@ -86,7 +86,7 @@ void remove_elements(OperationContext& context) {
   for (; progress.visited_count < progress.old_item_count &&
          (max_count == 0 || list->count_removed_items() < max_count);
        ++progress.visited_count, ++context.totals.scanned_field_count) {
-    if (context.totals.scanned_field_count >= max_scanned_field_count && !context.is_replay) {
+    if (context.totals.scanned_field_count >= max_scanned_field_count) {
       return context.fail_at_size_limit(fmt::format(
           "the search in field {} of key {} exceeds the limit of {} elements per request",
           quote_bytes(operation.field), quote_bytes(operation.key), max_scanned_field_count));

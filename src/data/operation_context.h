@@ -81,8 +81,8 @@ struct OperationContext {
   ResultBuilder result;
   RequestTotals totals;
   std::int64_t time_ms = 0;  // A time to live counts from it.
-  // A replay fails at no limit on the size of records, since its first execution may have found
-  // them smaller (F2).
+  // F2: a replay fails at no limit on cells that the result does not depend on, since its first
+  // execution may have found fewer of them.
   bool is_replay = false;
   // Q2: returns true if every replica can read the cells of collections. Null stands for true.
   const std::function<bool()>* permits_collections = nullptr;

@@ -37,6 +37,19 @@ TEST_F(EvaluatorTest, NamesTheFieldOfATypeErrorOrOverflow) {
   EXPECT_EQ(read_field("large"), std::to_string(INT64_MAX));
 }
 
+TEST_F(EvaluatorTest, LimitsScannedFieldsInReplay) {
+  constexpr std::size_t field_count = 1024;
+  store_fields(field_count, "1");
+  Request request;
+  for (std::size_t count = 0; count <= max_scanned_field_count; count += field_count) {
+    request.count_prefix("key", "");
+  }
+  is_replay_ = true;
+
+  EXPECT_EQ(run_request(request.set_field("other", "f", "1")).status.code,
+            ErrorCode::InvalidArgument);
+}
+
 TEST_F(EvaluatorTest, LimitsTheDeletedFieldsThatOneRequestVisits) {
   Request writes;
   Request counts;

@@ -178,6 +178,21 @@ TEST_F(RollbackTest, NamesEarlierTermOfAllVoters) {
   EXPECT_THAT((*reply)->status.message, testing::HasSubstr("an earlier copy"));
 }
 
+TEST_F(RollbackTest, ReportsInterruptedWriteAsIndeterminate) {
+  const PendingReply reply = submit_request(make_write(Consistency::Strong, 0).set_timeout(30s));
+  info.term = Term{2};
+  info.view = {Term{2}, 50};
+  while (!get_code(reply)) {
+    for (const ReceivedRequest& write : take_requests(RequestKind::StrongWrite)) {
+      send_reply(write, {.kind = ReplyKind::Interrupted});
+    }
+    advance_time(10ms);
+  }
+
+  EXPECT_EQ(get_code(reply), ErrorCode::Indeterminate);
+  EXPECT_THAT((*reply)->status.message, testing::HasSubstr("an earlier copy"));
+}
+
 TEST_F(RollbackTest, NamesEarlierViewInSameTerm) {
   info.view.index = 50;
   run_strong_read();
