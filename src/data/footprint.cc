@@ -146,6 +146,36 @@ std::string encode_footprint(Operations operations) {
   return footprint;
 }
 
+std::vector<Operation> add_record_reads(Operations operations) {
+  std::vector<Operation> result;
+  result.reserve(operations.size() + 1);
+  std::string_view last_mutated_key;
+  for (const Operation& operation : operations) {
+    result.push_back(operation);
+    if (operation.is_mutation() && operation.key != last_mutated_key) {
+      last_mutated_key = operation.key;
+      result.push_back({OperationKind::GetPrefix, operation.key});
+    }
+  }
+  return result;
+}
+
+std::string encode_lock_footprint(Operations operations) {
+  std::vector<Operation> footprint = add_record_reads(operations);
+  if (std::string encoded_footprint = encode_footprint(footprint);
+      footprint.size() <= max_operation_count && encoded_footprint.size() <= max_request_bytes) {
+    return encoded_footprint;
+  }
+  // The reads do not fit in a valid list, so the lock also excludes the readers of other fields.
+  footprint.assign(operations.begin(), operations.end());
+  for (Operation& operation : footprint) {
+    if (operation.is_mutation()) {
+      operation = {OperationKind::DeleteRecord, operation.key};
+    }
+  }
+  return encode_footprint(footprint);
+}
+
 Status check_strong_only_fields(Operations operations, std::span<const std::string> patterns) {
   for (const Operation& operation : operations) {
     if (!operation.is_mutation()) {

@@ -2,6 +2,7 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
 #include "tandemkv/status.h"
 #include "wire/operations.h"
@@ -22,6 +23,13 @@ bool has_conflict(Operations left, Operations right);
 
 // Returns an encoded list without values that has the same conflicts and records as operations.
 std::string encode_footprint(Operations operations);
+
+// T9: returns operations, and a read of each record that they mutate. The result also conflicts
+// with the mutations of those records' other fields.
+std::vector<Operation> add_record_reads(Operations operations);
+
+// T9: returns a valid encoded list that has at least the conflicts of add_record_reads(operations).
+std::string encode_lock_footprint(Operations operations);
 
 // Returns InvalidArgument if a mutation could touch a field that matches one of patterns.
 Status check_strong_only_fields(Operations operations, std::span<const std::string> patterns);

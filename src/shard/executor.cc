@@ -150,24 +150,35 @@ std::string_view Executor::encode_detail(const auto& detail) {
   return environment_.scratch.encoded_detail.get_view();
 }
 
+// The reads are for a lock without them, which a leader of release 0.3.0 or earlier has granted.
+const TransactionId* Executor::find_blocking_lock(Operations operations) const {
+  const LockTable& locks = latest_.get_locks();
+  return locks.is_empty() ? nullptr : locks.find_conflict(add_record_reads(operations));
+}
+
 std::optional<Evaluation> Executor::find_transaction_conflict(const ClientRequest& request,
                                                               BoundOperations bound,
-                                                              std::int64_t time_ms,
+                                                              std::int64_t time_ms, bool is_replay,
                                                               bool has_queued) {
   const bool is_prepare = request.kind == RequestKind::Prepare;
+  if (!is_prepare && request.participants.empty()) {
+    return std::nullopt;
+  }
+  // T9: the part may have completed under the leader that granted a lock without record reads.
+  const TransactionId* const transaction = is_replay
+                                               ? latest_.get_locks().find_conflict(bound.operations)
+                                               : find_blocking_lock(bound.operations);
   // T7: parts of transactions that waited for each other's locks could deadlock.
-  if ((is_prepare || !request.participants.empty()) &&
-      (latest_.get_locks().find_conflict(bound.operations) != nullptr ||
-       follows_deadline(bound.records, time_ms) ||
-       (is_prepare && !has_queued &&
-        lock_intents_.blocks_prepare(request, bound.operations, environment_.clock.get_time())))) {
+  if (transaction != nullptr || follows_deadline(bound.records, time_ms) ||
+      (is_prepare && !has_queued &&
+       lock_intents_.blocks_prepare(request, bound.operations, environment_.clock.get_time()))) {
     return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
   }
   return std::nullopt;
 }
 
 void Executor::append_write(const ClientRequest& request, Operations operations,
-                            const Evaluation& evaluation, bool is_replay) {
+                            const Evaluation& evaluation, bool is_replay, bool locks_only_fields) {
   const bool is_prepare = request.kind == RequestKind::Prepare;
   Entry entry{.id = request.id,
               .watermark = is_replay ? 0 : request.watermark,
@@ -183,10 +194,11 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
   const Epoch epoch = is_replay ? request.epoch : Epoch::None;
   if (is_prepare) {
     entry.kind = EntryKind::Prepare;
-    entry.detail =
-        encode_detail(PrepareDetail{request.transactions.front(), encode_footprint(operations),
-                                    std::exchange(entry.effects, {}), list_other_parts(request),
-                                    request.collects_outcomes, epoch, shared_outcome});
+    const std::string footprint =
+        locks_only_fields ? encode_footprint(operations) : encode_lock_footprint(operations);
+    entry.detail = encode_detail(
+        PrepareDetail{request.transactions.front(), footprint, std::exchange(entry.effects, {}),
+                      list_other_parts(request), request.collects_outcomes, epoch, shared_outcome});
   } else if (request.kind != RequestKind::CausalWrite) {
     entry.kind = EntryKind::StrongWrite;
     entry.detail = encode_detail(StrongWriteDetail{epoch, request.participants, shared_outcome});

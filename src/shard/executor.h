@@ -68,14 +68,16 @@ class Executor {
     return versions_.get_watched_version_count() +
            (is_latest_state ? 0 : cache_.get_watched_write_count());
   }
+  // T3, T9: returns a transaction whose lock conflicts with a new write, or null.
+  [[nodiscard]] const TransactionId* find_blocking_lock(Operations operations) const;
   // Returns the outcome Conflict if request is a prepare or a decider's part, and meets a lock or a
   // deadline at or before time_ms. LockIntents do not apply to a prepare that has_queued.
   std::optional<Evaluation> find_transaction_conflict(const ClientRequest& request,
                                                       BoundOperations bound, std::int64_t time_ms,
-                                                      bool has_queued = false);
+                                                      bool is_replay, bool has_queued = false);
   // Precondition: request.id is new, and evaluation is that of the latest state.
   void append_write(const ClientRequest& request, Operations operations,
-                    const Evaluation& evaluation, bool is_replay);
+                    const Evaluation& evaluation, bool is_replay, bool locks_only_fields = false);
   // Precondition: the latest state has the transaction's lock.
   void execute_decision(const ClientRequest& decision);
   void append_entry(const Entry& entry);

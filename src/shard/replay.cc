@@ -22,6 +22,7 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
       const auto request = decode_trusted<ClientRequest>(encoded_request);
       copies_by_id[request.id].emplace_back(request.witness_time_ms, encoded_request);
     }
+    collect_overlapping_ids(vote);
   }
   // S2, S3: a request completes early only after the view's leader has recorded it durably.
   const auto leader_vote = std::ranges::find_if(votes, [&](const Vote& vote) {
@@ -40,6 +41,30 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
         incomplete_ids_.insert(id);
       }
       epoch_ = std::max(epoch_, decode_trusted<ClientRequest>(requests_.back()).epoch);
+    }
+  }
+}
+
+// T9. Only a witness of release 0.3.0 or earlier holds a prepare and such a mutation. The latter
+// may have completed, so the prepare's lock must not exclude it. Two requests that reach the
+// threshold without a common voter are both incomplete (S3).
+void Replay::collect_overlapping_ids(const Vote& vote) {
+  std::map<std::string_view, RequestId> first_writers;  // By key.
+  for (const std::string& encoded_request : vote.witness_records) {
+    const auto request = decode_trusted<ClientRequest>(encoded_request);
+    // A restarted witness can also hold records that it had dropped.
+    if (is_logged(request)) {
+      continue;
+    }
+    decode_trusted_operations(request.operations, operations_);
+    for (const Operation& operation : operations_) {
+      if (!operation.is_mutation()) {
+        continue;
+      }
+      if (const RequestId& id = first_writers.try_emplace(operation.key, request.id).first->second;
+          id != request.id) {
+        overlapping_ids_.insert({id, request.id});
+      }
     }
   }
 }
@@ -125,7 +150,8 @@ std::size_t Replay::run_slice(std::size_t max_work) {
     const ClientRequest request = open_request(requests_.front());
     Evaluation evaluation = evaluator_->get_evaluation();
     limit_shared_result(request, evaluation);
-    executor_.append_write(request, operations_, evaluation, /*is_replay=*/true);
+    executor_.append_write(request, operations_, evaluation, /*is_replay=*/true,
+                           /*locks_only_fields=*/overlapping_ids_.contains(request.id));
     evaluator_.reset();
   }
   pins_.release_records();
@@ -144,7 +170,7 @@ bool Replay::begin_request(const std::string& encoded_request) {
   }
   ++environment_.counters.replayed_writes;
   if (const std::optional<Evaluation> conflict = executor_.find_transaction_conflict(
-          request, {operations_, records_}, request.witness_time_ms)) {
+          request, {operations_, records_}, request.witness_time_ms, /*is_replay=*/true)) {
     executor_.append_write(request, operations_, *conflict, /*is_replay=*/true);
     return false;
   }

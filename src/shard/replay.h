@@ -27,6 +27,7 @@ class Replay {
   [[nodiscard]] bool is_complete() const { return !callback_; }
 
  private:
+  void collect_overlapping_ids(const Vote& vote);
   // Fills operations_ and records_.
   ClientRequest open_request(const std::string& encoded_request);
   [[nodiscard]] bool is_logged(const ClientRequest& request) const;
@@ -40,6 +41,8 @@ class Replay {
   Executor& executor_;
   std::deque<std::string> requests_;    // That have not been replayed.
   std::set<RequestId> incomplete_ids_;  // Of those, the ones that no client can have completed.
+  // T9: the requests that one voter holds together with another mutation of the same record.
+  std::set<RequestId> overlapping_ids_;
   Epoch epoch_ = Epoch::None;
   RecordPins pins_;
   bool is_loading_ = false;

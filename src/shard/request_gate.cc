@@ -8,11 +8,13 @@
 namespace tandemkv {
 namespace {
 
-// Returns the hash of a cell for which operations meet a lock, if one of the first few does.
-std::optional<std::uint64_t> hash_locked_cell(const LockTable& locks, Operations operations) {
+// Returns the hash of a cell for which operations meet a lock, if one of the first few does. The
+// mutations of one record have one hash (T9).
+std::optional<std::uint64_t> hash_locked_cell(const Executor& executor, Operations operations) {
   for (const Operation& operation : operations.first(std::min<std::size_t>(operations.size(), 8))) {
-    if (locks.find_conflict({&operation, 1}) != nullptr) {
-      return hash_bytes(encode_to_string(operation.key, operation.field));
+    if (executor.find_blocking_lock({&operation, 1}) != nullptr) {
+      return operation.is_mutation() ? hash_bytes(operation.key)
+                                     : hash_bytes(encode_to_string(operation.key, operation.field));
     }
   }
   return std::nullopt;
@@ -106,8 +108,7 @@ Waiter* RequestGate::suspend_for_lock(Attempt& attempt) {
   }
   queues_.begin_lock_wait(*waiter, attempt.request);
   if (attempt.request.kind == RequestKind::Prepare) {
-    const std::optional<std::uint64_t> cell_hash =
-        hash_locked_cell(executor_.get_latest().get_locks(), attempt.operations);
+    const std::optional<std::uint64_t> cell_hash = hash_locked_cell(executor_, attempt.operations);
     if (cell_hash && queues_.follow_rival(*waiter, *cell_hash)) {
       COVER_BRANCH("T7_prepare_follows_rival");
       // Its rival may have arrived later, and must not wait for it.
@@ -121,7 +122,7 @@ Waiter* RequestGate::suspend_for_lock(Attempt& attempt) {
 void RequestGate::await_lock(Attempt& attempt, const TransactionId& transaction) {
   COVER_BRANCH("T3_request_waits_for_lock");
   if (Waiter* waiter = suspend_for_lock(attempt)) {
-    // The outage of another shard must not stop the transactions on the waiter's other fields.
+    // The outage of another shard must not stop the transactions on the waiter's other records.
     if (executor_.is_lock_overdue(transaction)) {
       queues_.revoke_precedence(*waiter);
     } else {
@@ -241,7 +242,7 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
   // T3: overlapping locks would otherwise starve the preceding request.
   if (attempt.request.kind == RequestKind::Prepare) {
     if (const WaiterId preceding_id =
-            queues_.find_preceding_waiter(attempt.waiter, attempt.operations)) {
+            queues_.find_preceding_waiter(attempt.waiter, add_record_reads(attempt.operations))) {
       if (!attempt.request.waits_for_lock) {
         return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
       }

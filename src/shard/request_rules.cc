@@ -256,15 +256,15 @@ void RequestRules::run_write(Attempt& attempt) {
     COVER_BRANCH("T7_waiter_disconnected");
     return;
   }
-  // T3: the lock's transaction has voted on the present values.
+  // T3, T9: the lock's transaction has voted on the present values, and may have committed.
   if (waits_for_locks(request)) {
-    if (const TransactionId* transaction = latest_.get_locks().find_conflict(attempt.operations)) {
+    if (const TransactionId* transaction = executor_.find_blocking_lock(attempt.operations)) {
       gate_.await_lock(attempt, *transaction);
       return;
     }
   }
   std::optional<Evaluation> conflict = executor_.find_transaction_conflict(
-      request, attempt.get_bound_operations(), attempt.time.latest_ms,
+      request, attempt.get_bound_operations(), attempt.time.latest_ms, /*is_replay=*/false,
       /*has_queued=*/request.waits_for_lock && attempt.waiter != nullptr);
   std::optional<Evaluation> result = conflict ? conflict : gate_.evaluate_attempt(attempt);
   if (!result) {

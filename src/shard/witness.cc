@@ -14,6 +14,13 @@ namespace {
 constexpr std::size_t max_witness_bytes = 4 * mebibyte;
 constexpr std::size_t max_records_per_key = 32;
 
+// S6: a witness of an earlier level accepts writes to different fields of one record.
+constexpr std::uint32_t record_order_feature_level = 3;
+
+bool is_transaction_part(const ClientRequest& request) {
+  return !request.transactions.empty() || !request.participants.empty();
+}
+
 }  // namespace
 
 // A record of an earlier view is in the candidate's log if it ever completed.
@@ -61,11 +68,27 @@ SlowReason Witness::check_footprint(const ClientRequest& request, Operations ope
       })) {
     return SlowReason::WitnessConflict;
   }
-  if (records_.find_conflict(operations) != nullptr) {
+  if (has_conflicting_record(request, operations)) {
     COVER_BRANCH("witness_conflict");
     return SlowReason::WitnessConflict;
   }
   return SlowReason::None;
+}
+
+// S1, S6. A replay follows the order of the ids, and a client allocates the id of a write that is
+// no part of a transaction when it sends that write.
+bool Witness::has_conflicting_record(const ClientRequest& request, Operations operations) const {
+  if (records_.is_empty()) {
+    return false;
+  }
+  bool has_unordered_write = false;
+  records_.visit_conflicts(
+      add_record_reads(operations), [&](const RequestId& id, const WitnessRecord& record) {
+        has_unordered_write = id.client != request.id.client || is_transaction_part(request) ||
+                              is_transaction_part(decode_trusted<ClientRequest>(record.request));
+        return !has_unordered_write;
+      });
+  return has_unordered_write || records_.find_conflict(operations) != nullptr;
 }
 
 SlowReason Witness::record_request(const ClientRequest& request, Operations operations,
@@ -73,6 +96,9 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
                                    const ControlState& committed) {
   if (const SlowReason reason = check_stamp(request, replica); reason != SlowReason::None) {
     return reason;
+  }
+  if (fast_index != 0 && replica.get_common_feature_level() < record_order_feature_level) {
+    return SlowReason::OldView;
   }
   // Q2: a vote could carry the record to a candidate that cannot decode it.
   if (!committed.has_extensions() && has_collection_operation(operations) &&

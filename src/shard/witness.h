@@ -53,6 +53,8 @@ class Witness final : public VoteRecordSource {
                                        const RaftState& replica) const;
   [[nodiscard]] SlowReason check_footprint(const ClientRequest& request,
                                            Operations operations) const;
+  [[nodiscard]] bool has_conflicting_record(const ClientRequest& request,
+                                            Operations operations) const;
   void add_record(const ClientRequest& request, Operations operations,
                   std::string_view encoded_request, Instant report_time, LogIndex fast_index);
 

@@ -2,6 +2,6 @@
 
 namespace tandemkv {
 
-std::uint32_t get_feature_level() { return 2; }
+std::uint32_t get_feature_level() { return 3; }
 
 }  // namespace tandemkv

@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 
+#include "simulator/request_generator.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -48,6 +49,11 @@ class ContentionScenario : public ScenarioTest {
       sale.increment_field(get_key(shard), "sold", 1);
     }
     return sale;
+  }
+
+  // A second record of the first shard.
+  [[nodiscard]] std::string get_other_key() const {
+    return make_shard_key("other", first_shard, options_.shard_count);
   }
 
   std::vector<SimulatedClient*> clients_;
@@ -185,11 +191,13 @@ TEST_F(ContentionScenario, RequestBehindUnresolvableLockBlocksNoTransaction) {
   });
   submit_request(session, make_sale({first_shard, second_shard}).set_timeout(1min));
   run_for(4 * options_.settings.lock_timeout);
-  const PendingReply read = submit_request({clients_[1], clients_[1]->open_unrecorded_session()},
-                                           Request().get_record(get_key()));
+  const PendingReply read =
+      submit_request({clients_[1], clients_[1]->open_unrecorded_session()},
+                     Request().get_record(get_key()).get_record(get_other_key()));
   run_for(100ms);
 
-  const Request trade = make_set(Consistency::Strong, "other", "1")
+  const Request trade = Request()
+                            .set_field(get_other_key(), "other", "1")
                             .set_field(get_key(third_shard), "other", "1")
                             .set_decider(get_key(third_shard))
                             .set_conflict_retry(false);
@@ -206,11 +214,13 @@ TEST_F(ContentionScenario, RequestLosesPrecedenceWhenItsLockBecomesUnresolvable)
   submit_request({clients_[0], clients_[0]->open_unrecorded_session()},
                  make_sale({first_shard, second_shard}).set_timeout(1min));
   run_for(100ms);
-  const PendingReply read = submit_request({clients_[1], clients_[1]->open_unrecorded_session()},
-                                           Request().get_record(get_key()).set_timeout(1min));
+  const PendingReply read =
+      submit_request({clients_[1], clients_[1]->open_unrecorded_session()},
+                     Request().get_record(get_key()).get_record(get_other_key()).set_timeout(1min));
   run_for(4 * options_.settings.lock_timeout);
 
-  const Request trade = make_set(Consistency::Strong, "other", "1")
+  const Request trade = Request()
+                            .set_field(get_other_key(), "other", "1")
                             .set_field(get_key(third_shard), "other", "1")
                             .set_decider(get_key(third_shard))
                             .set_conflict_retry(false);

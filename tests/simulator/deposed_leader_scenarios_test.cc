@@ -1,4 +1,5 @@
 #include "simulator/environment/frame_description.h"
+#include "simulator/request_generator.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -226,7 +227,8 @@ TEST_P(DeposedParticipantScenario, DoesNotExposeValueFromBeforeDiscardedTrade) {
   old_leader.get_process().set_clock_rate(0);
   run_for(5ms);
   // The write puts the reader's snapshot after any decision in the deposed leader's log.
-  ASSERT_TRUE(execute_request(reader, make_set(Causal, "other", "1", second_shard)).is_ok());
+  const std::string other_key = make_shard_key("other", second_shard, options_.shard_count);
+  ASSERT_TRUE(execute_request(reader, Request(Causal).set_field(other_key, "other", "1")).is_ok());
   expect_failure(reader, make_get(Causal, "item", second_shard));
   EXPECT_TRUE(old_leader.is_serving(second_shard));
 }

@@ -1,5 +1,6 @@
 // T6, and what T1 and T4 add for it.
 
+#include "simulator/request_generator.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -41,8 +42,9 @@ class ParallelCommitScenario : public ScenarioTest {
 
   // Afterward, only a kept result holds the trader's vote on shard.
   void raise_watermark(ShardId shard) {
+    const std::string key = make_shard_key("other", shard, options_.shard_count);
     ASSERT_TRUE(execute_request({trader_.client, trader_.client->open_session()},
-                                make_set(Strong, "watermark", "passed", shard))
+                                Request().set_field(key, "watermark", "passed"))
                     .is_ok());
   }
 

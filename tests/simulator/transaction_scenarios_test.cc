@@ -3,6 +3,7 @@
 #include <set>
 #include <tuple>
 
+#include "simulator/request_generator.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -193,7 +194,9 @@ TEST_P(LockScenario, HoldsCausalReadWhoseDependencyFollowsUncommittedPrepare) {
   ASSERT_TRUE(
       execute_request(trader, make_first_part().set_field(get_key(second_shard), "item", "traded"))
           .is_ok());
-  ASSERT_TRUE(execute_request(trader, make_set(Causal, "other", "later", second_shard)).is_ok());
+  const std::string other_key = make_shard_key("other", second_shard, options_.shard_count);
+  ASSERT_TRUE(
+      execute_request(trader, Request(Causal).set_field(other_key, "other", "later")).is_ok());
   const PendingReply reply = submit_request(trader, make_get(Causal, "item", second_shard));
   run_for(20ms);
   EXPECT_FALSE(reply->has_value());

@@ -17,7 +17,7 @@ namespace tandemkv {
 
 const char* get_version() { return "99.0.0"; }
 
-std::uint32_t get_feature_level() { return 3; }
+std::uint32_t get_feature_level() { return 4; }
 
 namespace {
 

@@ -66,14 +66,14 @@ def test_upgrades_under_load_without_a_failed_request():
                  for index in range(4)]
         try:
             for node_id in (1, 2, 3):
-                wait_for_nodes(cluster, versions, 2)
+                wait_for_nodes(cluster, versions, 3)
                 upgrade_node(cluster, node_id)
                 versions[node_id - 1] = "99.0.0"
                 # A client of the next release, which reaches nodes of both.
                 for index in range(12):
                     run_next(cluster, "set", f"key:{index}", "node", str(node_id),
                              "--config", cluster.config_path)
-            wait_for_nodes(cluster, versions, 3)
+            wait_for_nodes(cluster, versions, 4)
         finally:
             stop_event.set()
         assert min(load.result() for load in loads) > 0
