@@ -290,6 +290,9 @@ TandemkvClient* tandemkv_open_extended_client(const char* config, const Tandemkv
                                               const TandemkvExtendedOptions* extended_options);
 /* Fails unanswered and later requests, and closes the connections. Queued events remain. */
 void tandemkv_close_client(TandemkvClient* client);
+/* Closes client when this process calls exit, and prints as tandemkv_free_client does. client must
+ * not be freed after this call. */
+void tandemkv_close_client_at_exit(TandemkvClient* client);
 /* Closes client and frees it. Lost writes and warnings whose events were not taken go to standard
  * error. Its sessions must still be freed. Accepts NULL. */
 void tandemkv_free_client(TandemkvClient* client);

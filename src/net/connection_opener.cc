@@ -39,8 +39,10 @@ ConnectionId ConnectionOpener::open_connection(const std::string& address, Strea
   if (const std::optional<Endpoint> endpoint = parse_endpoint(address)) {
     connect_endpoint(id, *endpoint);
   } else {
-    resolver_.resolve_address(
-        address, [this, id](const Result<Endpoint>& result) { connect_endpoint(id, result); });
+    resolver_.resolve_address(address, [this, id](const Result<std::vector<Endpoint>>& result) {
+      connect_endpoint(id,
+                       result.is_ok() ? Result<Endpoint>(result->front()) : result.get_status());
+    });
   }
   return id;
 }

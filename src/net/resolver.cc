@@ -28,28 +28,30 @@ void Resolver::resolve_address(const std::string& address, Callback callback) {
   if (callbacks.size() > 1) {
     return;
   }
-  const auto post_result = [state = shared_state_, address](const Result<Endpoint>& endpoint) {
+  const auto post_result = [state = shared_state_,
+                            address](const Result<std::vector<Endpoint>>& endpoints) {
     const std::lock_guard lock(state->mutex);
     if (state->resolver != nullptr) {
-      state->resolver->loop_.post_task([state, address, endpoint] {
+      state->resolver->loop_.post_task([state, address, endpoints] {
         if (state->resolver != nullptr) {
-          state->resolver->complete_lookup(address, endpoint);
+          state->resolver->complete_lookup(address, endpoints);
         }
       });
     }
   };
   try {
-    std::thread([post_result, address] { post_result(resolve_endpoint(address)); }).detach();
+    std::thread([post_result, address] { post_result(resolve_endpoints(address)); }).detach();
   } catch (const std::system_error& error) {
     post_result(make_error(ErrorCode::Unavailable, "cannot start a thread to resolve {}: {}",
                            address, error.what()));
   }
 }
 
-void Resolver::complete_lookup(const std::string& address, const Result<Endpoint>& endpoint) {
+void Resolver::complete_lookup(const std::string& address,
+                               const Result<std::vector<Endpoint>>& endpoints) {
   const auto entry = callbacks_.extract(address);
   for (const Callback& callback : entry.mapped()) {
-    callback(endpoint);
+    callback(endpoints);
   }
 }
 

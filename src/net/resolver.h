@@ -15,7 +15,7 @@ namespace tandemkv {
 // event-loop thread. Destruction cancels the callbacks and does not wait for the lookups.
 class Resolver {
  public:
-  using Callback = std::function<void(const Result<Endpoint>&)>;
+  using Callback = std::function<void(const Result<std::vector<Endpoint>>&)>;
 
   explicit Resolver(EventLoop& loop);
   ~Resolver();
@@ -25,7 +25,7 @@ class Resolver {
  private:
   struct SharedState;
 
-  void complete_lookup(const std::string& address, const Result<Endpoint>& endpoint);
+  void complete_lookup(const std::string& address, const Result<std::vector<Endpoint>>& endpoints);
 
   EventLoop& loop_;
   std::shared_ptr<SharedState> shared_state_;

@@ -31,7 +31,7 @@ constexpr int keepalive_interval_seconds = 5;
 constexpr int unacknowledged_timeout_ms = 10000;
 constexpr rlim_t preallocated_descriptor_count = 32768;  // The table takes 8 bytes for each.
 
-Result<Endpoint> look_up_endpoint(const std::string& address, int flags) {
+Result<std::vector<Endpoint>> look_up_endpoints(const std::string& address, int flags) {
   const Result<HostPort> parts = parse_address(address);
   if (!parts.is_ok()) {
     return parts.get_status();
@@ -44,14 +44,14 @@ Result<Endpoint> look_up_endpoint(const std::string& address, int flags) {
                       ::gai_strerror(error));
   }
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(first, ::freeaddrinfo);
-  const addrinfo* choice = first;
-  while (choice != nullptr && choice->ai_family != AF_INET) {
-    choice = choice->ai_next;
+  std::vector<Endpoint> ipv4_endpoints;
+  std::vector<Endpoint> other_endpoints;
+  for (const addrinfo* item = first; item != nullptr; item = item->ai_next) {
+    Endpoint endpoint{.address_bytes = item->ai_addrlen};
+    std::memcpy(&endpoint.address, item->ai_addr, item->ai_addrlen);
+    (item->ai_family == AF_INET ? ipv4_endpoints : other_endpoints).push_back(endpoint);
   }
-  choice = choice != nullptr ? choice : first;
-  Endpoint endpoint{.address_bytes = choice->ai_addrlen};
-  std::memcpy(&endpoint.address, choice->ai_addr, choice->ai_addrlen);
-  return endpoint;
+  return ipv4_endpoints.empty() ? other_endpoints : ipv4_endpoints;
 }
 
 Result<FileDescriptor> create_socket(const Endpoint& endpoint) {
@@ -90,13 +90,25 @@ bool Endpoint::is_loopback() const {
   return IN6_IS_ADDR_LOOPBACK(&ipv6.sin6_addr);
 }
 
+std::string Endpoint::format_host() const {
+  std::array<char, NI_MAXHOST> host{};
+  ::getnameinfo(get_socket_address(*this), address_bytes, host.data(), host.size(), nullptr, 0,
+                NI_NUMERICHOST);
+  return host.data();
+}
+
 std::optional<Endpoint> parse_endpoint(const std::string& address) {
-  const Result<Endpoint> endpoint = look_up_endpoint(address, AI_NUMERICHOST);
-  return endpoint.is_ok() ? std::optional(*endpoint) : std::nullopt;
+  const Result<std::vector<Endpoint>> endpoints = look_up_endpoints(address, AI_NUMERICHOST);
+  return endpoints.is_ok() ? std::optional(endpoints->front()) : std::nullopt;
+}
+
+Result<std::vector<Endpoint>> resolve_endpoints(const std::string& address) {
+  return look_up_endpoints(address, 0);
 }
 
 Result<Endpoint> resolve_endpoint(const std::string& address) {
-  return look_up_endpoint(address, 0);
+  const Result<std::vector<Endpoint>> endpoints = resolve_endpoints(address);
+  return endpoints.is_ok() ? Result<Endpoint>(endpoints->front()) : endpoints.get_status();
 }
 
 Result<FileDescriptor> open_listener(const Endpoint& endpoint) {
@@ -128,13 +140,10 @@ std::uint16_t get_local_port(const FileDescriptor& socket) {
 
 std::string get_remote_host(const FileDescriptor& socket) {
   Endpoint endpoint{.address_bytes = sizeof endpoint.address};
-  std::array<char, NI_MAXHOST> host{};
-  if (::getpeername(socket.get_number(), reinterpret_cast<sockaddr*>(&endpoint.address),
-                    &endpoint.address_bytes) == 0) {
-    ::getnameinfo(get_socket_address(endpoint), endpoint.address_bytes, host.data(), host.size(),
-                  nullptr, 0, NI_NUMERICHOST);
-  }
-  return host.data();
+  return ::getpeername(socket.get_number(), reinterpret_cast<sockaddr*>(&endpoint.address),
+                       &endpoint.address_bytes) == 0
+             ? endpoint.format_host()
+             : "";
 }
 
 void disable_send_timeout(const FileDescriptor& socket) {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "runtime/file_descriptor.h"
 #include "tandemkv/status.h"
@@ -20,11 +21,14 @@ struct Endpoint {
   socklen_t address_bytes = 0;
 
   [[nodiscard]] bool is_loopback() const;
+  [[nodiscard]] std::string format_host() const;
 };
 
 // Never blocks. Returns nothing if address needs a name lookup or is malformed.
 std::optional<Endpoint> parse_endpoint(const std::string& address);
-// May block. Returns the first IPv4 address of the host, or else its first address.
+// May block. Returns the IPv4 addresses of the host, or else all of its addresses.
+Result<std::vector<Endpoint>> resolve_endpoints(const std::string& address);
+// Returns the first of those.
 Result<Endpoint> resolve_endpoint(const std::string& address);
 
 // Accepted sockets inherit the options of start_connecting from the listener.

@@ -10,9 +10,9 @@ import threading
 class CuttingProxy:
     """Forwards each new connection to target_port."""
 
-    def __init__(self, target_port):
+    def __init__(self, target_port, address=("127.0.0.1", 0)):
         self.target_port = target_port
-        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.listener = socket.create_server(address)
         self.port = self.listener.getsockname()[1]
         self.selector = selectors.DefaultSelector()
         self.selector.register(self.listener, selectors.EVENT_READ)

@@ -13,7 +13,8 @@ from types import SimpleNamespace
 import pytest
 import redis
 
-from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY, Cluster, run_cluster
+from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY, Cluster, reserve_ports, run_cluster
+from cutting_proxy import CuttingProxy
 from gateway_process import start_gateway
 from operations_support import connect_redis
 from tandemkv import Client, InvalidArgumentError, Request, UnauthorizedError, UnavailableError
@@ -163,3 +164,18 @@ def test_gateway_and_benchmark_ignore_keys_of_a_later_release(cluster: Cluster,
     with start_gateway(SimpleNamespace(config_path=path)) as gateway:
         assert redis.Redis(port=gateway.port).hset("later", "field", 1) == 1
     run_benchmark("--config", path)
+
+
+def test_every_address_of_a_name_is_tried(cluster: Cluster, tmp_path: Path) -> None:
+    unshare = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*unshare, "true"], check=False).returncode != 0:
+        pytest.skip("a private /etc/hosts needs user namespaces")
+    hosts_path = tmp_path / "hosts"
+    hosts_path.write_text("127.0.0.1 nodes.test\n127.0.0.2 nodes.test\n")
+    node_port = int(list_addresses(cluster)[0].rpartition(":")[2])
+    port = reserve_ports(1)  # Its first address refuses connections.
+    with CuttingProxy(node_port, ("127.0.0.2", port)):
+        subprocess.run([*unshare, "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"',
+                        hosts_path, "env", "RESOLV_MULTI=on", BIN_DIRECTORY / "tandemkv", "set",
+                        "--config", f"nodes.test:{port}", "--timeout-ms", "20000", "a", "b", "c"],
+                       check=True, timeout=120)

@@ -18,6 +18,8 @@ from .request import check_range, convert_timeout, encode_bytes
 
 _clients = weakref.WeakSet["ClientHandle"]()
 _process_id = os.getpid()
+_is_exiting = False
+_exiting_clients: list["ClientHandle"] = []  # These must not be freed.
 
 
 def _record_fork() -> None:
@@ -27,8 +29,11 @@ def _record_fork() -> None:
 
 
 def _finish_all_callbacks() -> None:
+    global _is_exiting
+    _is_exiting = True
     for client in tuple(_clients):
         client._finish_callbacks()
+        client._close_at_exit()
 
 
 os.register_at_fork(after_in_child=_record_fork)
@@ -156,6 +161,8 @@ class ClientHandle(NativeHandle):
         self._on_resolved = on_resolved
         self._start_event_delivery()
         _clients.add(self)
+        if _is_exiting:
+            self._close_at_exit()
 
     def format_metrics(self) -> str:
         """Return this client's metrics in the Prometheus text format."""
@@ -165,6 +172,13 @@ class ClientHandle(NativeHandle):
     def _start_event_delivery(self) -> None:
         raise NotImplementedError
 
+    def _close_at_exit(self) -> None:
+        """Wait for the causal writes after the interpreter has ended, since later exit handlers
+        and finalizers may still write."""
+        if self._addresses:
+            _exiting_clients.append(self)
+            _native.close_client_at_exit(self._get_address())
+
     def _finish_callbacks(self) -> None:
         """Write to standard error the events that may never reach their callbacks."""
         while self._addresses and self._router.route_matching_event(OUTCOME_USER_DATA, 0):
@@ -173,15 +187,20 @@ class ClientHandle(NativeHandle):
             _print_warning(_describe_outcome(event))
 
     def _report_outcome(self, event: Event) -> None:
+        result = None
         if event.kind == _native.EVENT_RESOLVED:
             if self._on_resolved is not None:
-                self._on_resolved(event.session_id, event.outcome)
+                result = self._on_resolved(event.session_id, event.outcome)
         elif event.kind == _native.EVENT_LOST_WRITES and self._on_lost_writes is not None:
-            self._on_lost_writes(event.session_id, list(event.lost_writes))
+            result = self._on_lost_writes(event.session_id, list(event.lost_writes))
         elif self._on_warning is not None:
-            self._on_warning(_describe_outcome(event))
+            result = self._on_warning(_describe_outcome(event))
         else:
             _print_warning(_describe_outcome(event))
+        if inspect.iscoroutine(result):
+            result.close()
+            _print_warning(f"a callback returned a coroutine, which is never awaited: "
+                           f"{_describe_outcome(event)}")
 
 
 class SessionHandle(NativeHandle):

@@ -91,3 +91,8 @@ take_notification = _bind_function("take_notification", c_void_p, c_void_p, c_in
 close_subscription = _bind_function("close_subscription", None, c_void_p)
 free_subscription = _bind_function("free_subscription", None, c_void_p)
 free_notification = _bind_function("free_notification", None, c_void_p)
+
+
+def close_client_at_exit(address: int) -> None:
+    """Call the C function, which only an exiting program needs."""
+    _bind_function("close_client_at_exit", None, c_void_p)(address)

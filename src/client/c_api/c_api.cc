@@ -1,4 +1,5 @@
 #include <pthread.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstdlib>
@@ -24,6 +25,7 @@ struct TandemkvClient {
   bool defers_delivery = false;
   std::shared_ptr<std::atomic<std::size_t>> notification_bytes =
       std::make_shared<std::atomic<std::size_t>>(0);
+  pid_t exit_process_id = 0;  // Set by tandemkv_close_client_at_exit.
 };
 
 struct TandemkvSubscription {
@@ -207,10 +209,9 @@ void tandemkv_close_client(TandemkvClient* client) {
   client->events->close_queue();
 }
 
-void tandemkv_free_client(TandemkvClient* client) {
-  if (client == nullptr) {
-    return;
-  }
+namespace {
+
+void close_and_print_warnings(TandemkvClient* client) {
   tandemkv_close_client(client);
   while (const std::unique_ptr<OwnedEvent> event = client->events->take_event(std::nullopt, 0)) {
     if (event->kind == TANDEMKV_EVENT_WARNING) {
@@ -220,7 +221,28 @@ void tandemkv_free_client(TandemkvClient* client) {
                                 event->lost_write_count, event->session_id));
     }
   }
-  delete client;
+}
+
+}  // namespace
+
+void tandemkv_close_client_at_exit(TandemkvClient* client) {
+  client->exit_process_id = ::getpid();
+  ::on_exit(
+      [](int /*status*/, void* argument) {
+        // A forked process inherits the handler, but not the client's thread.
+        if (auto* owner = static_cast<TandemkvClient*>(argument);
+            owner->exit_process_id == ::getpid()) {
+          close_and_print_warnings(owner);
+        }
+      },
+      client);
+}
+
+void tandemkv_free_client(TandemkvClient* client) {
+  if (client != nullptr) {
+    close_and_print_warnings(client);
+    delete client;
+  }
 }
 
 const char* tandemkv_format_metrics(TandemkvClient* client) {

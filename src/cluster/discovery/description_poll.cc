@@ -7,8 +7,10 @@
 #include <set>
 #include <utility>
 
+#include "common/address.h"
 #include "common/check.h"
 #include "common/cluster_id.h"
+#include "net/resolver.h"
 #include "net/tcp_transport.h"
 
 namespace tandemkv {
@@ -28,7 +30,7 @@ bool is_valid(const ClusterDescription& description) {
 class DescriptionPoll final : private TransportHandler {
  public:
   DescriptionPoll(const std::vector<std::string>& addresses, const Security& security)
-      : uses_tls_(security.credentials != nullptr), transport_(loop_, security) {
+      : uses_tls_(security.credentials != nullptr), transport_(loop_, security), resolver_(loop_) {
     for (const std::string& address : addresses) {
       contacts_.push_back({.address = address});
     }
@@ -84,9 +86,26 @@ class DescriptionPoll final : private TransportHandler {
           contact.retry_time <= loop_.get_time()) {
         contact.connection = transport_.open_connection(contact.address, *this);
         transport_.send_message(contact.connection, Hello{});
+        if (!parse_endpoint(contact.address)) {
+          add_further_contacts(contact.address);
+        }
         loop_.wake_up();
       }
     }
+  }
+
+  // A connection to a host name reaches only its first address, and the others may be other nodes.
+  void add_further_contacts(const std::string& address) {
+    resolver_.resolve_address(
+        address, [this, address](const Result<std::vector<Endpoint>>& result) {
+          for (std::size_t index = 1; result.is_ok() && index < result->size(); ++index) {
+            const std::string further_address =
+                format_address((*result)[index].format_host(), parse_address(address)->port);
+            if (std::ranges::count(contacts_, further_address, &Contact::address) == 0) {
+              contacts_.push_back({.address = further_address});
+            }
+          }
+        });
   }
 
   [[nodiscard]] Result<ClusterDescription> choose_description(Duration timeout) const {
@@ -159,6 +178,7 @@ class DescriptionPoll final : private TransportHandler {
   const bool uses_tls_;
   EventLoop loop_;
   TcpTransport transport_;
+  Resolver resolver_;
   std::vector<Contact> contacts_;
   std::set<ConnectionId> open_connections_;
   Instant deadline_;

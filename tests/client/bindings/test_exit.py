@@ -5,6 +5,7 @@ import os
 import pathlib
 import queue
 import select
+import signal
 import subprocess
 import sys
 import threading
@@ -148,3 +149,37 @@ def test_asyncio_close_runs_callbacks_after_the_loop_has_ended(lossy_cluster):
 def test_coroutine_function_is_no_callback(config_path):
     with pytest.raises(TypeError, match="never awaited"):
         Client(config_path, on_lost_writes=asyncio.sleep)
+
+
+def test_callback_that_returns_a_coroutine_hides_no_loss(lossy_cluster, capfd):
+    with Client(lossy_cluster.config_path, default_timeout=20,
+                on_lost_writes=lambda *loss: asyncio.sleep(0)) as client:
+        lose_writes(lossy_cluster, client, 1)
+    assert "lost causal writes [1] of session 1" in capfd.readouterr().err
+
+
+UNCLOSED_PROGRAM = """
+import atexit, sys
+@atexit.register
+def write_step():
+    client.open_session().execute_request(tandemkv.Request("causal").set_field("player", "step", 1))
+    print("written", flush=True)
+    input()
+import tandemkv
+client = tandemkv.Client(sys.argv[1], default_timeout=20,
+                         on_warning=print if sys.argv[2] == "callback" else None)
+"""
+
+
+@pytest.mark.parametrize("warning_target", ["callback", "standard_error"])
+def test_exit_without_close_warns_of_unconfirmed_writes(lossy_cluster, warning_target):
+    with subprocess.Popen(
+            [sys.executable, "-c", UNCLOSED_PROGRAM, lossy_cluster.config_path, warning_target],
+            cwd=pathlib.Path(tandemkv.__file__).parents[1], stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        assert process.stdout.readline() == "written\n"
+        lossy_cluster.signal_nodes(signal.SIGSTOP)
+        errors = process.communicate("\n")[1]
+    lossy_cluster.signal_nodes(signal.SIGCONT)
+    assert "1 causal writes that may not be committed" in errors
+    assert process.returncode == 0
