@@ -11,8 +11,11 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/replay_r
 **Fix.** The limits of `remove_items` hold in a replay too. The exemption was meant for a write that had completed, but every change of a collection writes its header (Q1).
 A fast reply therefore depends on no pending change, and its replay finds the same items.
 
-**Left.** The limits of prefix operations are still skipped in a replay, since one of them counts deleted fields in the cache, which differ between replicas.
+The same holds for the fields that prefix operations visit and the elements that `remove_elements` searches, whose limit a later review applied to replays too.
+
+**Exempt on purpose.** Two limits count cells on which the result does not depend: recently deleted fields, which differ between replicas, and the fields of a record that is deleted and used again, some of which a lost causal write may have deleted.
+A replay that failed at them could lose an acknowledged write. Without them it applies the request whole, with an entry of bounded size (X4), and its client is told so.
 
 **Cost.** None.
 
-**Test.** `CollectionTest.LimitsRemovalInReplay`.
+**Test.** `CollectionTest.LimitsRemovalInReplay` and `EvaluatorTest.LimitsScannedFieldsInReplay`.

@@ -8,8 +8,9 @@ Found by a model-labelled tester of the operator's tools.
 
 **Reproduction.** `tests/reproductions/rollback_hides_differences_of_lists.py`.
 
-**Fix.** The comparison includes each list's next sequence number, which it reads with the preview of a push. It still ignores gaps between the numbers of equal elements, and the capacity of `append_element`, which no request can read.
+**Fix.** The comparison includes each list's next sequence number, which it reads with the preview of a push. After a review it also includes the number of each element.
+It ignores the stored capacity of `append_element`, which affects no request: none can read it, and each append brings its own.
 
-**Cost.** One more read per list.
+**Cost.** Each list is read twice, and has one preview.
 
-**Test.** `test_rollback_prints_a_difference_of_sequence_numbers` in `tests/backup/test_transfers.py`.
+**Test.** `test_rollback_prints_a_difference_of_sequence_numbers` and `test_rollback_prints_a_difference_of_gaps_between_sequence_numbers` in `tests/backup/test_transfers.py`.
