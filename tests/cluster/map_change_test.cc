@@ -123,6 +123,37 @@ TEST_F(MapChangeTest, RepairsLostZoneAndRestoresSpreadWhenItReturns) {
   }
 }
 
+// Two zones cannot hold five replicas without a majority in one, but the loss of either stops a
+// shard without the repair too.
+TEST_F(MapChangeTest, RepairOfOneOfThreeZonesTakesNoReplicaFromOthersAndIsUndone) {
+  create_map({9, 1, 3, 40});
+  const ClusterMap first_map = map;
+  const std::string& lost_zone = first_map.nodes.front().zone;
+  const auto report_zone = [&](MapChangeKind kind) {
+    for (const MapNode& node : first_map.nodes) {
+      if (node.zone == lost_zone) {
+        apply_change({kind, node.id});
+      }
+    }
+    complete_all_moves();
+  };
+  const auto count_in_zone = [&](const std::vector<NodeId>& members, const std::string& zone) {
+    return std::ranges::count_if(members,
+                                 [&](NodeId node) { return map.find_node(node)->zone == zone; });
+  };
+
+  report_zone(MapChangeKind::ReportLost);
+  for (std::size_t shard = 0; shard < map.placement.size(); ++shard) {
+    for (const MapNode& node : map.nodes) {
+      EXPECT_GE(count_in_zone(map.placement[shard], node.zone),
+                node.zone == lost_zone ? 0 : count_in_zone(first_map.placement[shard], node.zone));
+    }
+  }
+  EXPECT_EQ(summarize_placement(map).max_per_zone, 3);
+  report_zone(MapChangeKind::ReportReturned);
+  EXPECT_EQ(summarize_placement(map).max_per_zone, 2);
+}
+
 TEST_F(MapChangeTest, DoesNotRepairOntoHostThatHasReplica) {
   create_map({5, 2, 1, 20});
   apply_change({MapChangeKind::ReportLost, NodeId{1}});
