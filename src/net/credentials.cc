@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 
 #include <ctime>
+#include <system_error>
+#include <thread>
 #include <utility>
 
 #include "common/files.h"
@@ -19,6 +21,16 @@ constexpr Duration poll_interval = std::chrono::seconds(1);
 constexpr Duration settle_delay = std::chrono::milliseconds(100);
 constexpr std::chrono::days expiry_warning_period{30};
 
+// Unlike a modification time or inotify, the contents show every way of replacing the files.
+std::uint64_t hash_files(const std::filesystem::path& directory) {
+  std::string contents;
+  for (const char* name : {"ca.crt", "tls.crt", "tls.key"}) {
+    const Result<std::string> text = read_file(directory / name, mebibyte);
+    contents += text.is_ok() ? *text : text.get_status().message;
+  }
+  return hash_bytes(contents);
+}
+
 }  // namespace
 
 Credentials::Credentials(std::filesystem::path directory, WarningHandler warning_handler)
@@ -32,7 +44,7 @@ Result<std::shared_ptr<Credentials>> Credentials::open_directory(
   std::error_code ignored_error;
   std::shared_ptr<Credentials> credentials(new Credentials(
       std::filesystem::current_path(ignored_error) / directory, std::move(warning_handler)));
-  credentials->loaded_hash_ = credentials->hash_files();
+  credentials->loaded_hash_ = hash_files(credentials->directory_);
   const auto context = TlsContext::load_directory(directory);
   if (!context.is_ok()) {
     return context.get_status();
@@ -41,14 +53,16 @@ Result<std::shared_ptr<Credentials>> Credentials::open_directory(
   return credentials;
 }
 
-// Unlike a modification time or inotify, the contents show every way of replacing the files.
-std::uint64_t Credentials::hash_files() const {
-  std::string contents;
-  for (const char* name : {"ca.crt", "tls.crt", "tls.key"}) {
-    const Result<std::string> text = read_file(directory_ / name, mebibyte);
-    contents += text.is_ok() ? *text : text.get_status().message;
+void Credentials::start_read() {
+  std::packaged_task task([directory = directory_] { return hash_files(directory); });
+  std::future<std::uint64_t> hash = task.get_future();
+  try {
+    std::thread(std::move(task)).detach();
+    pending_hash_ = std::move(hash);
+  } catch (const std::system_error& error) {
+    reload_error_ = make_error(ErrorCode::IoError, "cannot start a thread: {}", error.what());
+    report_new_warning();
   }
-  return hash_bytes(contents);
 }
 
 Instant Credentials::poll_files(Instant now) {
@@ -56,8 +70,20 @@ Instant Credentials::poll_files(Instant now) {
   if (now < next_poll_time_) {
     return next_poll_time_;
   }
-  next_poll_time_ = now + poll_interval;
-  const std::uint64_t previous_hash = std::exchange(polled_hash_, hash_files());
+  // open_directory has just read the files.
+  if (std::exchange(next_poll_time_, now + poll_interval) == Instant()) {
+    report_new_warning();
+    return next_poll_time_;
+  }
+  if (!pending_hash_.valid()) {
+    start_read();
+    return next_poll_time_ = now + settle_delay;
+  }
+  if (pending_hash_.wait_for(Duration::zero()) != std::future_status::ready) {
+    report_new_warning();
+    return next_poll_time_ = now + settle_delay;
+  }
+  const std::uint64_t previous_hash = std::exchange(polled_hash_, pending_hash_.get());
   if (polled_hash_ == loaded_hash_) {
     reload_error_ = {};
   } else if (polled_hash_ == previous_hash) {
@@ -71,7 +97,14 @@ Instant Credentials::poll_files(Instant now) {
 
 void Credentials::reload_files() {
   const std::lock_guard lock(mutex_);
-  const std::uint64_t hash = hash_files();
+  if (pending_hash_.valid() && pending_hash_.wait_for(settle_delay) != std::future_status::ready) {
+    warning_handler_(
+        fmt::format("cannot reload the credentials in {}: a read of them has not returned",
+                    directory_.native()));
+    return;
+  }
+  pending_hash_ = {};  // It may be of the previous files.
+  const std::uint64_t hash = hash_files(directory_);
   const auto context = TlsContext::load_directory(directory_);
   reload_error_ = context.is_ok() ? (*context)->check_replacement(*context_) : context.get_status();
   if (reload_error_.is_ok()) {

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -35,7 +36,7 @@ class Credentials {
 
   // Reloads and warns if that is due. Returns the latest time for the next call.
   Instant poll_files(Instant now);
-  // Reloads the files even if they have not changed.
+  // Reloads the files even if they have not changed, unless a read of them hangs.
   void reload_files();
   // remote describes the other side of an inbound connection that failed to authenticate.
   void record_rejection(Instant now, std::string_view remote, const Status& reason);
@@ -47,7 +48,8 @@ class Credentials {
  private:
   Credentials(std::filesystem::path directory, WarningHandler warning_handler);
 
-  [[nodiscard]] std::uint64_t hash_files() const;
+  // Starts a thread that computes pending_hash_, so that a hung file system blocks no event loop.
+  void start_read();
   void report_new_warning();
 
   const std::filesystem::path directory_;
@@ -55,8 +57,9 @@ class Credentials {
   // Guards the rest. Recursive, because the warning handler may read the metrics.
   mutable std::recursive_mutex mutex_;
   std::shared_ptr<const TlsContext> context_;
-  std::uint64_t loaded_hash_ = 0;  // Of the files that context_ is from.
-  std::uint64_t polled_hash_ = 0;  // Of the files at the last poll.
+  std::uint64_t loaded_hash_ = 0;            // Of the files that context_ is from.
+  std::uint64_t polled_hash_ = 0;            // Of the files at the last poll.
+  std::future<std::uint64_t> pending_hash_;  // Valid during a poll.
   Instant next_poll_time_;
   Status reload_error_;
   std::string reported_warning_;

@@ -1,7 +1,9 @@
 """Reload, expiry and replacement of certificates, on real processes."""
 
 import concurrent.futures
+import contextlib
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -43,6 +45,28 @@ def test_node_and_gateway_survive_signals(options, expected_line):
         read_until(gateway.process, expected_line)
         cluster.run_client_command("set", "key", "field", "value")
         assert fetch_page(gateway.metrics_address, "/health") == (200, "ok\n")
+
+
+def test_node_serves_while_a_read_of_its_credentials_hangs():
+    descriptors = []
+
+    def has_reader():
+        with contextlib.suppress(OSError):
+            descriptors.append(os.open(key_path, os.O_WRONLY | os.O_NONBLOCK))
+        return descriptors
+
+    with run_cluster("--nodes", "1", "--shards", "1", "--tls") as cluster:
+        key_path = cluster.directory / "credentials" / "peer" / "tls.key"
+        os.mkfifo(cluster.directory / "pipe")
+        (cluster.directory / "pipe").replace(key_path)
+        wait_until(has_reader)
+        try:
+            cluster.run_client_command("set", "key", "field", "value", "--timeout-ms=30000")
+            cluster.signal_nodes(signal.SIGHUP)
+            wait_until(lambda: "has not returned" in read_logs(cluster))
+        finally:
+            key_path.unlink()
+            os.close(descriptors[0])
 
 
 def test_reports_a_certificate_before_and_after_its_end_and_loads_the_renewal(tmp_path):
