@@ -10,5 +10,4 @@ view with the new boot id. That voter cannot revoke the verification of the form
 A truthful `shard vouch` while node 3 is down has the same effect.
 
 Such a voter now persists the view that the leader announces ([fix and cost](bug-former-machine-verifies-old-disk.md)). The test is
-`LaggingVoterScenario`. The case with a vouch stays a limit: the former machine and node 3 hold the same state as after a mere crash of their
-processes, and only node 2, which is down, knows better.
+`LaggingVoterScenario`. The case with a vouch has [its own file](bug-former-machine-after-vouch.md).

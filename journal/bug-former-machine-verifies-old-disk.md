@@ -30,12 +30,8 @@ persists it.
 
 ## Cost
 
-One field each in `VoteRequest`, `VoteReply`, `Append` and `HardState`. A candidate of version 0.2.0 does not send it. A leader that was paused since before the rebuild has
-not logged the later boot id, and still trusts the former machine. A machine should therefore reboot before it runs a node again
-that has run elsewhere.
-
-The same holds if an operator vouched for the new machine while a voter was down: that voter never heard of it. The reproduction
-shows this with `--vouch`.
+One field each in `VoteRequest`, `VoteReply`, `Append` and `HardState`. A candidate of version 0.2.0 does not send it. Two more cases have their own files:
+[a deposed leader](bug-former-machine-confirms-deposed-leader.md) and [a vouch](bug-former-machine-after-vouch.md).
 
 ## Test
 

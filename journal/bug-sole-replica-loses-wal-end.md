@@ -8,14 +8,15 @@ copy each made a strong read return an overwritten value.
 **Cause.** Without the marker, a lost end looks like a torn write, and no leader checks the replica.
 
 **Fix.** A sole replica stores its WAL's durable end in the node metadata: at a clean stop, with each cursor, and otherwise every 5 s between checkpoints. It refuses a WAL that ends earlier.
+That left the last seconds before a power loss unprotected, so since 0.3.1 it also writes the end of each batch to `DATA/wal-end` before it acknowledges the batch.
 
-**Cost.** While it is written to, a sole replica writes one small batch to its store every 5 s. The node metadata has one more
-field in data format 4.
+**Rejected.** An empty batch after each real one. It exposes a flipped bit, but disappears together with a zeroed end or a missing segment. For the same reason the file is not in `wal/`.
 
-**Test.** `test_sole_replica_refuses_wal_without_its_end` in `tests/identity/test_wrong_files.py`.
+**Cost.** With `replica_count = 1`, each group commit takes two synced writes in sequence, the second on the file system of the data directory itself.
+
+**Test.** `test_sole_replica_refuses_wal_without_its_end` in `tests/identity/test_wrong_files.py`, `WrongFilesScenario.SoleReplicaRefusesWalWithoutAnyAcknowledgedWrite` and `PosixWalTest.EndRecordSurvivesDamageToEitherOfItsBlocks`.
 
 **Wrong guess.** An interval of 1 s took enough from a slow store to fail `BackpressureScenario`.
 
-**Still open.** After a crash and a reboot, damage to the batches that followed the last stored end goes unnoticed. So does an
-old copy of the whole directory after a reboot. No fix exists for that: every byte that the node can read is the same as at a
+**Still open.** An old copy of the whole directory goes unnoticed after a reboot. One node cannot fix that: every byte that the node can read is the same as at a
 time when that disk was current, and it must serve then. `sole_replica_loses_wal_end_unnoticed.py` shows it as `old_disk`.

@@ -9,3 +9,7 @@ Every start appends an empty batch and moves the runtime marker, so the original
 `Worker::recover_replicas` stores an exclusion for that, and `vouch_for_disk` skips excluded replicas.
 
 Fixed: `shard vouch NODE` now revokes an exclusion that only the marker has caused, and the script passes.
+
+Without the reboot, the copy kept the boot id, so the original seemed to have lost batches of its own boot and stayed excluded for good. The marker now
+[knows each directory's position](bug-vouch-accepts-damaged-wal-end.md). The tests are `WrongFilesScenario.StartOnCopyOfSameBootCausesRevocableExclusion` and
+`test_operator_revokes_exclusion_after_start_on_recent_copy`.

@@ -7,13 +7,13 @@ the shard then lost an acknowledged write.
 
 **Cause.** A WAL with a damaged end is as short as one whose node has since run on another copy. Both gave a revocable exclusion.
 
-**Fix.** The exclusion is revocable only if no replica on the disk knows the marker's boot id, from its verification or its last
-view. Otherwise that boot has run on this disk, and the missing batches are lost.
+**Fix.** The marker keeps the last position of each WAL directory, which it identifies by device, inode and creation time. A WAL that ends before the position of
+its own directory has lost batches, and its exclusion is not revocable. That also holds if the node has since started on other files. For a directory that the marker does not
+know, the exclusion is revocable only if no replica on the disk knows the marker's boot id.
 
-**Cost.** A copy that was taken during the marker's boot is excluded until it has caught up, as in 0.2.0. Delete the markers
-before restoring a whole cluster from files.
+**Failed attempt.** Version 0.3.0 had only the last rule. It missed damage that removed every batch since the reboot, since those name the boot id.
 
-**Test.** `WrongFilesScenario.LostEndOfWalIsNoRevocableExclusion`.
+**Cost.** Files that are copied into the directory on which the node last ran count as damage if they are shorter, until they have caught up. The marker has 1 KiB more, which earlier releases ignore.
 
-**Still open.** If the damage removes every batch since the last reboot that names the boot, the exclusion is still revocable. The
-log therefore recommends `shard vouch` only for a node that has last run on another copy.
+**Test.** `WrongFilesScenario.LostEndOfWalIsNoRevocableExclusion` and `LossOfAllBatchesSinceRebootIsNoRevocableExclusion`, `PosixWalTest.TellsLostBatchesFromBatchesOfCopy`, and
+`test_vouch_skips_disk_that_has_lost_all_batches_since_its_reboot`.

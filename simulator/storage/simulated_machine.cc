@@ -62,6 +62,8 @@ void SimulatedMachine::apply_change(const DiskChange& change) {
   } else if (const auto* rename = std::get_if<SegmentRename>(&change)) {
     segments[rename->new_number] = std::move(segments.at(rename->old_number));
     segments.erase(rename->old_number);
+  } else if (const auto* record = std::get_if<EndRecordWrite>(&change)) {
+    durable.wal_end = record->end;
   } else {
     segments.erase(std::get<SegmentRemoval>(change).segment);
   }

@@ -29,6 +29,8 @@ using DamagedKeys = std::set<std::string, std::less<>>;
 
 struct DiskImage {
   std::map<SegmentNumber, std::string> segments;
+  std::uint64_t directory_id = 0;  // Change it for a copy in another directory.
+  WalBoundary wal_end;             // The end record.
   StoreContents store;
   DamagedKeys damaged_keys;
   bool has_lost_store = false;
@@ -53,7 +55,16 @@ struct SegmentRename {
 struct SegmentRemoval {
   SegmentNumber segment = 0;
 };
-using DiskChange = std::variant<BlockWrite, SegmentCreation, SegmentRename, SegmentRemoval>;
+struct EndRecordWrite {
+  WalBoundary end;
+};
+using DiskChange =
+    std::variant<BlockWrite, SegmentCreation, SegmentRename, SegmentRemoval, EndRecordWrite>;
+
+struct SimulatedMarker : WalMarker {
+  std::map<std::pair<std::uint64_t, std::uint64_t>, WalPosition>
+      directory_ends;  // By directory id and log id.
+};
 
 class SimulatedTables;
 
@@ -77,7 +88,7 @@ struct SimulatedMachine {
   SimulatedStorageOptions options;
   std::mt19937_64 random;
   DiskImage durable;
-  std::optional<WalMarker> marker;
+  std::optional<SimulatedMarker> marker;
   WalPosition last_write_end;
   std::map<DiskOperation, Duration> extra_latencies;
   bool are_writes_failing = false;

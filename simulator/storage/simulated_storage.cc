@@ -63,6 +63,14 @@ void SimulatedStorage::crash_process() {
         changes.pop_back();
       }
     }
+    // The batch was durable before the write of its end record began.
+    if (!changes.empty() && std::holds_alternative<EndRecordWrite>(changes.back())) {
+      for (const DiskChange& change : std::exchange(changes, {changes.back()})) {
+        if (!std::holds_alternative<EndRecordWrite>(change)) {
+          machine.apply_change(change);
+        }
+      }
+    }
     std::move(changes.begin(), changes.end(), std::back_inserter(machine.unsynced_changes));
   }
   crash_store(machine);
@@ -108,6 +116,8 @@ void SimulatedStorage::corrupt_wal() {
 
 void SimulatedStorage::corrupt_store() {
   ++state_loss_count_;
+  machine_->durable.segments.clear();  // The WAL is set aside with the store.
+  machine_->unsynced_changes.clear();
   machine_->durable.store.clear();
   machine_->durable.table_files = {};
   machine_->durable.interrupted_batch = nullptr;

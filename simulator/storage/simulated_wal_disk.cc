@@ -51,8 +51,22 @@ void SimulatedWalDisk::start_job(DiskQueue queue, std::function<void()> job,
       });
 }
 
+void SimulatedWalDisk::write_marker(const WalMarker& marker) {
+  SimulatedMarker& file = machine_->marker ? *machine_->marker : machine_->marker.emplace();
+  static_cast<WalMarker&>(file) = marker;
+  file.directory_ends[{machine_->durable.directory_id, marker.durable_end.log_id}] =
+      marker.durable_end.position;
+}
+
+std::optional<WalPosition> SimulatedWalDisk::read_directory_end(std::uint64_t log_id) {
+  const auto ends = machine_->marker.value_or(SimulatedMarker()).directory_ends;
+  const auto end = ends.find({machine_->durable.directory_id, log_id});
+  return end != ends.end() ? std::optional(end->second) : std::nullopt;
+}
+
 void SimulatedWalDisk::add_change(DiskChange change) {
-  is_directory_synced_ = is_directory_synced_ && std::holds_alternative<BlockWrite>(change);
+  is_directory_synced_ = is_directory_synced_ && (std::holds_alternative<BlockWrite>(change) ||
+                                                  std::holds_alternative<EndRecordWrite>(change));
   if (job_changes_ != nullptr) {
     job_changes_->push_back(std::move(change));
   } else {

@@ -35,7 +35,12 @@ class SimulatedWalDisk : public WalDisk {
   void start_job(DiskQueue queue, std::function<void()> job,
                  std::function<void()> completion) override;
   std::optional<WalMarker> read_marker() override { return machine_->marker; }
-  void write_marker(const WalMarker& marker) override { machine_->marker = marker; }
+  void write_marker(const WalMarker& marker) override;
+  std::optional<WalPosition> read_directory_end(std::uint64_t log_id) override;
+  Result<WalBoundary> read_end_record(std::uint64_t log_id) override {
+    return machine_->durable.wal_end.log_id == log_id ? machine_->durable.wal_end : WalBoundary();
+  }
+  void write_end_record(const WalBoundary& end) override { add_change(EndRecordWrite{end}); }
 
  private:
   void add_change(DiskChange change);

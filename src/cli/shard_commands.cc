@@ -20,6 +20,7 @@ struct ShardOptions {
   std::optional<std::uint32_t> entries_per_second;
   std::uint32_t duration_seconds = 600;
   bool is_confirmed = false;
+  bool is_former_machine_reset = false;
   bool is_for_all_shards = false;
 };
 
@@ -63,8 +64,9 @@ Status refuse_old_disk(const NodeStatus& node) {
 }
 
 // The boot id keeps a late request from verifying a disk that the node has got since.
-AdminCall make_vouch_call(const ClusterStatus& status, NodeId node, std::optional<ShardId> shard) {
-  AdminCall call{node, "vouch", nlohmann::json::object()};
+AdminCall make_vouch_call(const ShardOptions& options, const ClusterStatus& status, NodeId node,
+                          std::optional<ShardId> shard) {
+  AdminCall call{node, "vouch", {{"is_former_machine_reset", options.is_former_machine_reset}}};
   if (const auto item = std::ranges::find(status.nodes, node, &NodeStatus::id);
       item != status.nodes.end()) {
     call.arguments["boot_id"] = item->boot_id;
@@ -75,7 +77,8 @@ AdminCall make_vouch_call(const ClusterStatus& status, NodeId node, std::optiona
   return call;
 }
 
-Status vouch_for_waiting_shards(AdminClient& admin, const ClusterStatus& status) {
+Status vouch_for_waiting_shards(AdminClient& admin, const ShardOptions& options,
+                                const ClusterStatus& status) {
   std::vector<AdminCall> calls;
   std::size_t released_count = 0;
   std::size_t remaining_count = 0;
@@ -85,7 +88,7 @@ Status vouch_for_waiting_shards(AdminClient& admin, const ClusterStatus& status)
       ++(item.vouchable_nodes.empty() ? remaining_count : released_count);
     }
     for (const NodeId node : item.vouchable_nodes) {
-      calls.push_back(make_vouch_call(status, node, shard));
+      calls.push_back(make_vouch_call(options, status, node, shard));
     }
   }
   for (const NodeStatus& node : status.nodes) {
@@ -116,7 +119,7 @@ Status run_vouch(AdminClient& admin, const ShardOptions& options, const ClusterS
                       "--disk-is-current if none was restored from a copy");
   }
   if (options.is_for_all_shards) {
-    return vouch_for_waiting_shards(admin, status);
+    return vouch_for_waiting_shards(admin, options, status);
   }
   for (const NodeStatus& node : status.nodes) {
     if (node.id == options.node && !node.old_disk_evidence.empty()) {
@@ -124,7 +127,7 @@ Status run_vouch(AdminClient& admin, const ShardOptions& options, const ClusterS
     }
   }
   const Result<nlohmann::json> reply = admin.execute_call(make_vouch_call(
-      status, options.node,
+      options, status, options.node,
       options.shards.empty() ? std::nullopt : std::optional(options.shards.front())));
   if (reply.is_ok()) {
     fmt::print("Vouched for {} replicas of node {}. Skipped {} that are empty or damaged.\n",
@@ -234,6 +237,8 @@ void add_shard_commands(CLI::App& program) {
   vouch.add_option("NODE", options->node);
   vouch.add_flag("--disk-is-current", options->is_confirmed,
                  "The disk was not restored from a copy or a snapshot");
+  vouch.add_flag("--former-machine-is-reset", options->is_former_machine_reset,
+                 "Each machine that a node has left has since rebooted, or is gone for good");
   CLI::App& compare =
       add_command("compare", "Compare the state hashes of replicas at one log index", run_compare);
   for (CLI::App* command : {&vouch, &compare}) {

@@ -279,6 +279,13 @@ void ShardCaller::handle_reply(NodeLink& sender, const ClientReply& reply) {
   }
 }
 
+// V10. A former machine of the voter takes itself for verified until it has logged those views.
+bool ShardCaller::has_committed_views(const Call& call, const ClientReply& answer) {
+  return answer.view >= call.poll.get_view() ||
+         (call.has_leader_reply && answer.view.term == answer.term &&
+          answer.index >= call.leader_reply.commit_index);
+}
+
 void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientReply& reply) {
   if (reply.is_contended && is_witnessed(call.request.kind)) {
     witness_policy_.record_contention(call.request);
@@ -322,7 +329,7 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
       break;
     case ReplyKind::Accepted:
     case ReplyKind::ProbeAnswer:
-      if (reply.term == call.request.term) {
+      if (reply.term == call.request.term && has_committed_views(call, reply)) {
         call.poll.add_answer(sender, reply.trust, reply.time_ms);
         complete_if_confirmed(call);
       }

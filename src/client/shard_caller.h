@@ -107,6 +107,7 @@ class ShardCaller {
   void schedule_timer(Call& call, Instant time);
   void retry_later(Call& call);
 
+  static bool has_committed_views(const Call& call, const ClientReply& answer);
   void handle_call_reply(Call& call, NodeLink& sender, const ClientReply& reply);
   void handle_provisional_reply(Call& call, NodeLink& sender, const ClientReply& reply);
   void complete_if_confirmed(Call& call);

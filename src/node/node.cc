@@ -23,6 +23,7 @@ Status make_placement_error() {
 
 bool has_joined_cluster(const Replica* replica) {
   return replica->get_term() != Term::None ||
+         replica->get_raft_state().get_log().get_last_index() > 0 ||
          !replica->get_raft_state().get_hard_state().is_excluded;
 }
 
@@ -60,6 +61,7 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
                     worker_.get_replica_set()),
       identity_(id, environment.store, group_commit_, worker_.get_replica_set(), map_follower_) {
   environment.memory_budget.set_node_limits(config_.settings);
+  links_.set_machine_id(environment.machine_id);
 }
 
 Result<std::unique_ptr<Node>> Node::open_node(ClusterConfig config, NodeId id,
@@ -97,9 +99,14 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
   }
   map_follower_.follow_map(map ? decode_trusted<ClusterMap>(*map) : map_);
   const std::uint32_t stored_version = std::exchange(metadata.version, data_format_version);
-  const Result<WalCondition> condition = worker_.recover_replicas(metadata, follow_usage);
-  if (!condition.is_ok()) {
-    return condition.get_status();
+  const Result<WalRecovery> recovery = worker_.recover_replicas(metadata, follow_usage);
+  if (!recovery.is_ok()) {
+    return recovery.get_status();
+  }
+  if (recovery->has_unread_frames) {
+    return make_error(ErrorCode::IoError,
+                      "the WAL has records or cannot be read, but the record store is new; mount "
+                      "the store's volume or put it back, or empty both wal/ and store/");
   }
   if (is_placement_new && absl::c_any_of(get_replicas(), has_joined_cluster)) {
     return make_placement_error();  // The join was interrupted, or the map is unreadable.
@@ -107,14 +114,24 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
   if (Status status = worker_.get_replica_set().check_store_generations(); !status.is_ok()) {
     return status;
   }
+  // A start that is refused must return before this, which is the first change of a file.
+  const std::string wal_cursor = environment_.wal.start_writing();
+  if (Status status = worker_.finish_recovery(*recovery); !status.is_ok()) {
+    return status;
+  }
   // V3. The first checkpoint moves the cursor and stores the exclusions in one step.
-  needs_first_checkpoint_ =
-      *condition == WalCondition::Empty || *condition == WalCondition::Damaged;
+  const WalCondition condition = recovery->condition;
+  needs_first_checkpoint_ = condition == WalCondition::Empty || condition == WalCondition::Damaged;
   if (needs_first_checkpoint_) {
     worker_.request_checkpoint();
   }
   StoreBatch startup_batch;
-  if (stored_version != data_format_version || is_placement_new) {
+  // The cursor precedes the first record, so a WAL with records is never that of a new store.
+  if (condition == WalCondition::Empty) {
+    metadata.wal_cursor = wal_cursor;
+  }
+  if (stored_version != data_format_version || is_placement_new ||
+      condition == WalCondition::Empty) {
     encode_fields(startup_batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata)});
   }
   if (stored_version == legacy_data_format_version) {
@@ -122,7 +139,7 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
     worker_.request_checkpoint();  // Obsolete records are found only in the store.
   }
   identity_.recover_disk_id(DiskId{random_.draw_bits() | 1},
-                            needs_first_checkpoint_ || *condition == WalCondition::Old,
+                            needs_first_checkpoint_ || condition == WalCondition::Old,
                             startup_batch);
   identity_poll_.emplace(config_, get_id(), environment_.clock, environment_.transport, identity_,
                          worker_.get_replica_set(), random_.draw_bits());

@@ -15,6 +15,7 @@ struct NodeEnvironment {
   RecordStore& store;
   MemoryBudget& memory_budget;    // The node sets its limits. The transport may share it.
   std::uint64_t random_seed = 0;  // Must differ at every start: it yields the boot id.
+  std::uint64_t machine_id = 0;   // V10: identifies the machine's runtime marker across reboots.
 };
 
 // One process with its identity, cluster map, links and worker, without I/O or threads. The server

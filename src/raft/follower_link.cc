@@ -29,6 +29,26 @@ bool FollowerLink::is_rebuild_progressing() const {
            match_index < log_->get_base_index()));
 }
 
+void FollowerLink::set_streaming(bool is_streaming) {
+  if (std::exchange(is_streaming_, is_streaming) == is_streaming) {
+    return;
+  }
+  is_probing_ = true;
+  is_wal_skipped_ = !is_streaming;
+  if (is_streaming) {
+    COVER_BRANCH("D2_entries_beside_snapshot");
+    is_behind_log_ = false;
+    has_new_probe_ = true;
+  } else {
+    streamed_index_ = next_index_ - 1;
+  }
+}
+
+// A mismatch lowers next_index_ if the last entries were lost.
+LogIndex FollowerLink::get_min_snapshot_index() const {
+  return std::max(match_index, std::min(streamed_index_, next_index_ - 1));
+}
+
 void FollowerLink::send_header(Append& header, bool needs_reply) {
   header.needs_reply = needs_reply;
   header.sequence = 0;
@@ -125,11 +145,15 @@ void FollowerLink::handle_reply(const AppendReply& reply) {
                   "node {} acknowledges index={} of shard={} beyond last_index={}", node,
                   reply.index, reply.shard, log_->get_last_index());
   match_index = std::max(match_index, reply.index);
-  // D2: the log of a damaged follower matches all along, and only its condition ends the transfer.
-  if (is_probing_ && reply.index + 1 >= next_index_ &&
-      !(is_receiving_snapshot_ && is_damaged(condition))) {
-    is_probing_ = is_wal_skipped_ = false;
-    end_snapshot();
+  if (is_probing_ && reply.index + 1 >= next_index_) {
+    // D2: the log of a damaged follower matches all along, and only its condition ends the
+    // transfer.
+    if (!is_receiving_snapshot_ || !is_damaged(condition)) {
+      is_probing_ = is_wal_skipped_ = false;
+      end_snapshot();
+    } else if (is_streaming_) {
+      is_probing_ = is_wal_skipped_ = is_behind_log_ = false;
+    }
   }
   next_index_ = std::max(next_index_, match_index + 1);
 }

@@ -47,8 +47,17 @@ class FollowerLink {
   // The WAL lacks the next entry, so the follower needs a snapshot unless it has the base index.
   void skip_wal_entries();
 
-  // The state machine transfers snapshots. The follower gets no entries during one.
-  [[nodiscard]] bool needs_snapshot() const { return is_behind_log_ || is_receiving_snapshot_; }
+  // The state machine transfers snapshots. The follower gets no entries during one, unless it is
+  // streaming.
+  [[nodiscard]] bool needs_snapshot() const {
+    return is_behind_log_ || (is_receiving_snapshot_ && !is_streaming_);
+  }
+  // D2: the follower gets entries beside its snapshot.
+  [[nodiscard]] bool is_streaming() const { return is_streaming_; }
+  // Precondition: is_receiving_snapshot().
+  void set_streaming(bool is_streaming);
+  // D2: a snapshot replaces the follower's log, so it must cover every entry that may be there.
+  [[nodiscard]] LogIndex get_min_snapshot_index() const;
   // The link ends a transfer itself when the follower has caught up, restarted or failed.
   [[nodiscard]] bool is_receiving_snapshot() const { return is_receiving_snapshot_; }
   // The follower's log is not known to match, so match_index may be too low.
@@ -66,7 +75,10 @@ class FollowerLink {
     is_wal_skipped_ = false;
   }
   // Another transfer starts if the next probe fails.
-  void end_snapshot() { is_receiving_snapshot_ = is_behind_log_ = false; }
+  void end_snapshot() {
+    is_receiving_snapshot_ = is_behind_log_ = is_streaming_ = false;
+    streamed_index_ = 0;
+  }
 
   NodeId node;
   bool is_voter = false;
@@ -92,12 +104,14 @@ class FollowerLink {
   LogIndex next_index_;
   LogIndex sent_commit_index_ = 0;
   LogIndex previous_run_end_ = 0;  // The entries up to it have left the link's window.
+  LogIndex streamed_index_ = 0;    // The last entry that was sent beside the present snapshot.
   bool is_probing_ = false;  // No entries are sent until the follower confirms next_index_ - 1.
   bool has_new_probe_ = false;
   bool is_reply_awaited_ = true;
   bool is_wal_skipped_ = false;  // Until a probe succeeds, none goes below the base index.
   bool is_behind_log_ = false;
   bool is_receiving_snapshot_ = false;
+  bool is_streaming_ = false;
   Instant reply_time_;
   Instant contact_time_;  // Of the last message that asked for a reply.
 };

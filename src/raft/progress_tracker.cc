@@ -84,6 +84,18 @@ bool ProgressTracker::has_ready_majority_without(NodeId node) const {
   return ready_count > voter_count_ / 2;
 }
 
+bool ProgressTracker::is_needed_for_quorum(NodeId node) const {
+  QuorumCounter counter;
+  for (const FollowerLink& link : links_) {
+    if (link.is_voter && link.node != node &&
+        (link.node == environment_.node_id ||
+         (link.is_responsive() && link.gets_entries() && !link.needs_snapshot()))) {
+      counter.add_voter(get_trust(link));
+    }
+  }
+  return !counter.has_quorum(voter_count_);
+}
+
 const FollowerLink* ProgressTracker::find_link(NodeId node) const {
   const auto link = std::ranges::find(links_, node, &FollowerLink::node);
   return link == links_.end() ? nullptr : &*link;
@@ -93,6 +105,14 @@ const FollowerLink* ProgressTracker::find_link(NodeId node) const {
 // more if every voter has answered in this term since the voter's boot. So after a power loss, a
 // shard does not wait for the snapshots of a minority.
 Trust ProgressTracker::get_trust(const FollowerLink& link) const {
+  // V10. A former machine takes itself for verified until it has logged the view of a later boot.
+  if (const View& committed_view = state_.get_committed_view();
+      link.match_index < committed_view.position.index && link.trust == Trust::Verified)
+      [[unlikely]] {
+    const Member* const member = committed_view.find_member(link.node);
+    return member != nullptr && member->boot_id != link.boot_id ? Trust::Unverified
+                                                                : Trust::Verified;
+  }
   if (link.trust != Trust::Unverified) {
     return link.trust;
   }

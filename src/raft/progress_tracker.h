@@ -38,6 +38,8 @@ class ProgressTracker {
   [[nodiscard]] bool has_live_majority() const;
   // A majority of the voters is ready and undamaged, even without node.
   [[nodiscard]] bool has_ready_majority_without(NodeId node) const;
+  // The other voters that take entries are no quorum.
+  [[nodiscard]] bool is_needed_for_quorum(NodeId node) const;
   // W3: writes that add data are refused.
   [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
   // What the smallest disk can take of this node's pending entries.

@@ -27,6 +27,7 @@ struct HardState {
   // V4: only the runtime marker has caused the exclusion, so an operator can vouch for the replica.
   bool is_exclusion_revocable = false;
   View announced_view;  // V10: the latest that a leader has announced before the log had it.
+  std::uint64_t verified_machine_id = 0;  // V10: where the replica was last verified. 0 if unknown.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.voted_node, self.voted_boot_id, self.epoch, self.is_excluded,
@@ -35,6 +36,7 @@ struct HardState {
     visit.visit_added(self.store_generation);
     visit.visit_added(self.is_exclusion_revocable);
     visit.visit_added(self.announced_view);
+    visit.visit_added(self.verified_machine_id);
   }
 };
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/utsname.h>
 #include <sys/vfs.h>
 
 #include <cerrno>
@@ -112,6 +113,16 @@ Result<std::filesystem::path> prepare_marker_path(std::filesystem::path runtime_
     rename(old_path, path);
   }
   return path;
+}
+
+// Machines can share a host name, and containers often have no /etc/machine-id.
+std::uint64_t compute_machine_id(const std::filesystem::path& marker_path) {
+  struct utsname names = {};
+  ::uname(&names);
+  const Result<std::string> system_id = read_file("/etc/machine-id", 4096);
+  return hash_bytes(fmt::format("{}\n{}\n{}", names.nodename, system_id.is_ok() ? *system_id : "",
+                                weakly_canonical(marker_path).native())) |
+         1;
 }
 
 }  // namespace tandemkv

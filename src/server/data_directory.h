@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string_view>
@@ -29,5 +30,8 @@ Result<std::filesystem::path> prepare_marker_path(std::filesystem::path runtime_
                                                   const std::filesystem::path& data_directory,
                                                   std::string_view identity,
                                                   std::string_view address);
+
+// V10. Is the same after a reboot, and differs where a start would use another marker file.
+std::uint64_t compute_machine_id(const std::filesystem::path& marker_path);
 
 }  // namespace tandemkv

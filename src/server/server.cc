@@ -39,6 +39,7 @@ struct Storage {
   FileSystems file_systems;
   std::unique_ptr<Wal> wal;
   std::unique_ptr<RecordStore> store;
+  std::uint64_t machine_id = 0;
 };
 
 Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& options,
@@ -78,12 +79,14 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
                              .marker_file = *marker_path,
                              .segment_bytes = config.settings.wal_segment_bytes,
                              .disk_space = file_systems.wal.get(),
-                             .accepts_damage = config.replica_count > 1},
+                             .accepts_damage = config.replica_count > 1,
+                             .end_file = options.data_directory / "wal-end"},
                             loop);
   if (!wal.is_ok()) {
     return wal.get_status();
   }
-  return Storage{std::move(*lock), std::move(file_systems), std::move(*wal), std::move(*store)};
+  return Storage{std::move(*lock), std::move(file_systems), std::move(*wal), std::move(*store),
+                 compute_machine_id(*marker_path)};
 }
 
 HttpEndpoint::Page make_health_page(const Node& node, const Security& security) {
@@ -185,10 +188,11 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   }
   loop.update_time();
   HeapReserve heap_reserve(loop, config.settings);
-  const Result<std::unique_ptr<Node>> node = Node::open_node(
-      std::move(node_config), options.node_id,
-      {loop, transport, *storage->wal, *storage->store, memory_budget, make_random_seed()},
-      std::bind_front(&HeapReserve::follow_usage, &heap_reserve));
+  const Result<std::unique_ptr<Node>> node =
+      Node::open_node(std::move(node_config), options.node_id,
+                      {loop, transport, *storage->wal, *storage->store, memory_budget,
+                       make_random_seed(), storage->machine_id},
+                      std::bind_front(&HeapReserve::follow_usage, &heap_reserve));
   if (!node.is_ok()) {
     return node.get_status();
   }

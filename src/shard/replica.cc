@@ -263,7 +263,9 @@ void Replica::handle_request(ConnectionId connection, const ClientRequest& reque
   if (request.kind == RequestKind::Witness) {
     handle_witness_request(connection, request, operations);
   } else if (request.kind == RequestKind::Probe) {
-    environment_.transport.send_message(connection, make_reply(ReplyKind::ProbeAnswer, request));
+    ClientReply answer = make_reply(ReplyKind::ProbeAnswer, request);
+    answer.index = get_raft_state().get_log().get_last_index();
+    environment_.transport.send_message(connection, answer);
   } else if (leader_ && is_own_term) {
     ++request_count_;
     leader_->handle_request(connection, request, encoded_request, operations);

@@ -83,7 +83,8 @@ void SnapshotSender::read_next_chunk() {
   if (cell_read_time_ || has_last_chunk_ || has_failed_) {
     return;
   }
-  is_metadata_final_ |= !next_key_ && snapshot_index_ >= scan_base_index_ && is_metadata_usable();
+  const bool may_finish = !next_key_ && !is_receiver_streaming();
+  is_metadata_final_ |= may_finish && snapshot_index_ >= scan_base_index_ && is_metadata_usable();
   while (!updates_.empty() && can_send_update(updates_.front()) &&
          chunks_.size() <= max_window_size) {
     ByteBuffer chunk;
@@ -105,7 +106,7 @@ void SnapshotSender::read_next_chunk() {
     if (first_store_batch_ <= environment_.cache_account.durable_store_batch) {
       read_cells();
     }
-  } else if (is_metadata_final_ && is_metadata_usable()) {
+  } else if (may_finish && is_metadata_final_ && is_metadata_usable()) {
     chunks_.emplace_back();
     has_last_chunk_ = true;
   }
@@ -137,11 +138,21 @@ void SnapshotSender::read_cells() {
       });
 }
 
-// D2: the snapshot replaces the receiver's log, so it must cover the entries that it has
-// acknowledged.
+bool SnapshotSender::is_receiver_streaming() const {
+  const FollowerLink* const link = progress_.find_link(receiver_);
+  return link != nullptr && link->is_streaming();
+}
+
+bool SnapshotSender::has_copied_cells() const {
+  return !next_key_ && !cell_read_time_ &&
+         (!is_receiver_streaming() ||
+          (chunks_.empty() && updates_.empty() &&
+           environment_.work_scheduler.may_run(Activity::Snapshot, /*is_urgent=*/true)));
+}
+
 LogIndex SnapshotSender::get_min_snapshot_index() const {
   const FollowerLink* const link = progress_.find_link(receiver_);
-  return std::max<LogIndex>(link == nullptr ? 0 : link->match_index, 1);
+  return std::max<LogIndex>(link == nullptr ? 0 : link->get_min_snapshot_index(), 1);
 }
 
 bool SnapshotSender::is_metadata_usable() const {
@@ -256,8 +267,9 @@ bool SnapshotSender::run_timers() {
   }
   // Frequent checkpoints keep updates_ short, and leave the receiver time to install the last one.
   const Log& log = raft_.get_log();
+  const LogIndex min_index = is_receiver_streaming() ? 0 : get_min_snapshot_index();
   if (!is_metadata_final_ &&
-      (state_.get_checkpoint_index() < std::max(log.get_base_index(), get_min_snapshot_index()) ||
+      (state_.get_checkpoint_index() < std::max(log.get_base_index(), min_index) ||
        log.get_byte_count(state_.get_checkpoint_index(), raft_.get_commit_index()) >
            environment_.settings.retained_log_bytes / 4)) {
     environment_.checkpoint_signals.request_checkpoint();

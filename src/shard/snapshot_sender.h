@@ -36,6 +36,8 @@ class SnapshotSender {
   // The snapshot's index once the receiver has taken the last chunk, or else 0.
   [[nodiscard]] LogIndex get_delivered_index() const;
   [[nodiscard]] bool has_hung_read() const;
+  // D2: only the last checkpoint remains, for which a streaming receiver must stop taking entries.
+  [[nodiscard]] bool has_copied_cells() const;
 
  private:
   // Cells that a checkpoint has written.
@@ -45,6 +47,7 @@ class SnapshotSender {
   };
 
   [[nodiscard]] bool can_send_update(const Update& update) const;
+  [[nodiscard]] bool is_receiver_streaming() const;
   [[nodiscard]] LogIndex get_min_snapshot_index() const;
   // The receiver can install metadata_, and this node has all later entries.
   [[nodiscard]] bool is_metadata_usable() const;

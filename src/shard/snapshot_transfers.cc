@@ -40,7 +40,7 @@ void SnapshotTransfers::handle_written_cells(std::string_view pairs) {
 }
 
 bool SnapshotTransfers::needs_transfer(const FollowerLink& link) const {
-  // D2. A damaged follower gets no entries meanwhile, so no other is rebuilt at the same time.
+  // D2. A damaged follower may get no entries meanwhile, so no other is rebuilt at the same time.
   return !link.is_receiving_snapshot() && !link.is_suspended &&
          (link.needs_snapshot() || (is_damaged(link.condition) && !link.is_probing() &&
                                     leader_.is_serving() && senders_.empty()));
@@ -54,6 +54,9 @@ void SnapshotTransfers::run_timers() {
     link.rebuild.snapshot_index = sender.get_snapshot_index();
     if (is_alive(node) && !sender.run_timers()) {
       link.end_snapshot();
+    } else {
+      link.set_streaming(is_damaged(link.condition) && !sender.has_copied_cells() &&
+                         leader_.get_progress().is_needed_for_quorum(node));
     }
   }
   remove_ended_senders();

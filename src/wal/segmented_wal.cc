@@ -1,6 +1,7 @@
 #include "wal/segmented_wal.h"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "common/check.h"
@@ -30,22 +31,51 @@ Result<WalRecovery> SegmentedWal::recover_frames(
     std::string_view cursor, WalPosition min_end, BootId fresh_boot_id,
     const std::function<void(std::string_view)>& handle_frame) {
   end_ = {.log_id = to_integer(fresh_boot_id)};
-  Result<WalRecovery> recovery = cursor.empty()
-                                     ? WalRecovery{WalCondition::Empty, fresh_boot_id}
-                                     : replay_batches(cursor, min_end, fresh_boot_id, handle_frame);
-  if (!recovery.is_ok()) {
-    return recovery;
+  Result<WalRecovery> recovery =
+      cursor.empty() ? WalRecovery{.boot_id = fresh_boot_id, .has_unread_frames = has_any_frames()}
+                     : replay_batches(cursor, min_end, fresh_boot_id, handle_frame);
+  if (recovery.is_ok()) {
+    condition_ = recovery->condition;
+    boot_id_ = recovery->boot_id;
   }
-  const bool starts_chain = cursor.empty() || recovery->condition == WalCondition::Damaged;
+  return recovery;
+}
+
+// Without a log id, no checksum can be verified. Only empty batches precede a segment's first
+// frame.
+bool SegmentedWal::has_any_frames() {
+  const std::span<char> block = reserve_blocks(staging_buffer_, block_bytes_, block_bytes_);
+  for (const auto& [segment, byte_count] : pool_.get_segments()) {
+    for (std::uint32_t offset = 0; offset < byte_count; offset += block_bytes_) {
+      if (!disk_.read_blocks({segment, offset}, block)) {
+        return true;
+      }
+      FragmentHeader header;
+      std::memcpy(&header, block.data(), sizeof header);
+      if (header.magic != FragmentHeader().magic || header.version != wal_format_version) {
+        break;
+      }
+      if (header.payload_bytes > 0) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+std::string SegmentedWal::start_writing() {
+  const bool starts_chain =
+      condition_ == WalCondition::Empty || condition_ == WalCondition::Damaged;
   if (starts_chain) {  // In a new segment, which leaves the old contents intact.
     end_.position = pool_.append_segment(end_.position.segment);
-    end_.checksum = to_integer(fresh_boot_id);
+    end_.checksum = to_integer(boot_id_);
   }
-  pool_.set_live_range(cursor.empty() ? end_.position : decode_cursor(cursor).position,
+  const WalBoundary start = starts_chain ? end_ : recovery_start_;
+  pool_.set_live_range((condition_ == WalCondition::Empty ? end_ : recovery_start_).position,
                        end_.position);
   // The marker is the only evidence against an old WAL until the caller's exclusions are durable.
   // So neither the marker nor the WAL's end moves before their batch.
-  const bool is_old = recovery->condition == WalCondition::Old;
+  const bool is_old = condition_ == WalCondition::Old;
   if (!is_old) {
     // This overwrites the header of a torn tail. Otherwise a later torn write could supply the
     // missing blocks and restore a batch that this recovery has reported as absent.
@@ -56,13 +86,12 @@ Result<WalRecovery> SegmentedWal::recover_frames(
     // without the marker, even if one of them is corrupted.
     write_empty_batch();
   }
-  boot_id_ = recovery->boot_id;
   durable_end_ = end_;
   if (!is_old) {
     disk_.write_marker({end_, boot_id_});
   }
   start_pending_jobs();
-  return recovery;
+  return encode_cursor(start);
 }
 
 Result<WalRecovery> SegmentedWal::replay_batches(
@@ -72,7 +101,13 @@ Result<WalRecovery> SegmentedWal::replay_batches(
     return status;
   }
   const WalBoundary start = decode_cursor(cursor);
-  end_ = durable_end_ = start;
+  end_ = durable_end_ = recovery_start_ = start;
+  const Result<WalBoundary> end_record =
+      accepts_damage_ ? WalBoundary() : disk_.read_end_record(start.log_id);
+  if (!end_record.is_ok()) {
+    return end_record.get_status();
+  }
+  bool contains_end_record = end_record->position <= start.position;
   const std::optional<WalMarker> marker = disk_.read_marker();
   WalReader reader(disk_, pool_.get_segments(), end_, recovery_readahead_bytes);
   reader.enable_prefetching();
@@ -89,6 +124,7 @@ Result<WalRecovery> SegmentedWal::replay_batches(
     end_ = durable_end_ = reader.get_end();
     has_cursor_batch = true;
     contains_marker |= marker && marker->durable_end == end_;
+    contains_end_record |= *end_record == end_;
   }
   const bool has_later_batch = reader.has_later_batch();
   if (!reader.get_status().is_ok()) {
@@ -113,6 +149,13 @@ Result<WalRecovery> SegmentedWal::replay_batches(
                       "on; {}",
                       end_.position.offset, end_.position.segment, remedy);
   }
+  if (!contains_end_record) {
+    return make_error(ErrorCode::IoError,
+                      "the WAL is corrupt, incomplete or an old copy: it lacks the write at offset "
+                      "{} of segment {} that the file wal-end notes; {}. To accept these files, "
+                      "delete wal-end",
+                      end_record->position.offset, end_record->position.segment, remedy);
+  }
   if (has_later_batch) {
     return WalRecovery{WalCondition::Damaged, fresh_boot_id};
   }
@@ -128,19 +171,23 @@ Result<WalRecovery> SegmentedWal::replay_batches(
   // A marker of another log, or one that this WAL has passed, was left by a start on other files,
   // and does not tell which files are newer. Only a sole replica cannot leave that to a leader.
   const WalPosition max_ignored_marker = accepts_damage_ ? end_.position : start.position;
-  if (!marker || marker->durable_end.log_id != start.log_id ||
-      marker->durable_end.position <= max_ignored_marker) {
+  const bool is_marker_ignored = !marker || marker->durable_end.log_id != start.log_id ||
+                                 marker->durable_end.position <= max_ignored_marker;
+  const std::optional<WalPosition> directory_end = disk_.read_directory_end(start.log_id);
+  const bool has_lost_batches = marker && directory_end && end_.position < *directory_end;
+  if (is_marker_ignored && !has_lost_batches) {
     return WalRecovery{WalCondition::Unknown, fresh_boot_id};
   }
   if (accepts_damage_) {
-    return WalRecovery{WalCondition::Old, fresh_boot_id, marker->boot_id};
+    return WalRecovery{WalCondition::Old, fresh_boot_id, marker->boot_id,
+                       directory_end ? std::optional(has_lost_batches) : std::nullopt};
   }
+  const WalPosition missing = has_lost_batches ? *directory_end : marker->durable_end.position;
   return make_error(ErrorCode::IoError,
                     "the WAL is corrupt, incomplete or an old copy: it lacks the write at offset "
                     "{} of segment {} that the runtime marker notes; {}. To accept these files, "
                     "delete the marker",
-                    marker->durable_end.position.offset, marker->durable_end.position.segment,
-                    remedy);
+                    missing.offset, missing.segment, remedy);
 }
 
 bool SegmentedWal::rewrite_blocks(WalPosition start, WalPosition end) {
@@ -295,6 +342,10 @@ void SegmentedWal::write_fragments() {
           blocks.subspan(fragment->position.offset - start.offset, get_bytes(*fragment)));
     }
     disk_.write_blocks(start, {blocks.data(), blocks.size()});
+  }
+  // No leader would notice that the last batches are gone, and they would look like a torn write.
+  if (!accepts_damage_) {
+    disk_.write_end_record(end_);
   }
   closed_buffer_.clear_contents();
   if (closed_buffer_.get_capacity() > max_retained_buffer_bytes) {

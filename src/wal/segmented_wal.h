@@ -15,13 +15,15 @@ namespace tandemkv {
 // The WAL of the server and of the simulator. See docs/disk-format.md.
 class SegmentedWal final : public Wal {
  public:
-  // Without accepts_damage, recovery fails and writes nothing instead of returning Old or Damaged.
+  // Without accepts_damage, recovery fails instead of returning Old or Damaged, and a batch is
+  // durable only with its end record.
   SegmentedWal(std::unique_ptr<WalDisk> disk, std::size_t max_segment_bytes,
                bool accepts_damage = true);
 
   Result<WalRecovery> recover_frames(
       std::string_view cursor, WalPosition min_end, BootId fresh_boot_id,
       const std::function<void(std::string_view)>& handle_frame) override;
+  std::string start_writing() override;
   ByteBuffer& get_open_buffer() override { return open_buffer_; }
   [[nodiscard]] BatchNumber get_open_batch() const override { return open_batch_; }
   [[nodiscard]] BatchNumber get_durable_batch() const override { return durable_batch_; }
@@ -49,6 +51,8 @@ class SegmentedWal final : public Wal {
   Result<WalRecovery> replay_batches(std::string_view cursor, WalPosition min_end,
                                      BootId fresh_boot_id,
                                      const std::function<void(std::string_view)>& handle_frame);
+  // Blocks. Also true if a read fails.
+  [[nodiscard]] bool has_any_frames();
   // Blocks. Returns false if a read fails.
   [[nodiscard]] bool rewrite_blocks(WalPosition start, WalPosition end);
   // Blocks.
@@ -68,6 +72,8 @@ class SegmentedWal final : public Wal {
   const std::uint32_t block_bytes_;
   const bool accepts_damage_;
   BootId boot_id_ = BootId::None;
+  WalCondition condition_ = WalCondition::Empty;
+  WalBoundary recovery_start_;
   ByteBuffer open_buffer_;
   BatchNumber open_batch_ = 1;
   BatchNumber durable_batch_ = 0;

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -28,6 +29,10 @@ struct WalRecovery {
   WalCondition condition = WalCondition::Empty;
   BootId boot_id = BootId::None;         // The marker's if Current, or else fresh_boot_id.
   BootId marker_boot_id = BootId::None;  // Only if Old.
+  // Only if Old: whether the WAL lacks a batch that was written to its own directory. Unset if the
+  // marker does not know the directory.
+  std::optional<bool> has_lost_batches;
+  bool has_unread_frames = false;  // Only if Empty: the segments have frames of some log.
 };
 
 // Consecutive batches whose checksums are verified.
@@ -38,23 +43,25 @@ struct WalSlice {
 };
 
 // The write-ahead log that all shards of a node share: a sequence of atomic batches of frames
-// (wire/frame.h). Used on the event-loop thread, which it never blocks after recover_frames.
+// (wire/frame.h). Used on the event-loop thread, which it never blocks after start_writing.
 // After an I/O error no further batch becomes durable and the process stops.
 class Wal {
  public:
   virtual ~Wal() = default;
 
   // Call once, first. Passes the payload of every frame from cursor on to handle_frame, up to the
-  // end or the first damage, and makes those frames durable. cursor is empty, from
-  // start_checkpoint, or a durable end that a batch follows. After Empty or Damaged, new batches
-  // are reachable only from a new cursor, and recovery from the given cursor keeps giving the same
-  // condition until release_segments. After Old, the marker stays unchanged until the first batch
-  // is durable. Fails, and writes nothing, if cursor or a fragment has another format version, if
-  // a read fails, if the files are incomplete or not those of cursor, or if the batches end before
-  // min_end.
+  // end or the first damage, makes those frames durable, and changes no file. cursor is empty, from
+  // start_writing or start_checkpoint, or a durable end that a batch follows. Fails if cursor or a
+  // fragment has another format version, if a read fails, if the files are incomplete or not those
+  // of cursor, or if the batches end before min_end.
   virtual Result<WalRecovery> recover_frames(
       std::string_view cursor, WalPosition min_end, BootId fresh_boot_id,
       const std::function<void(std::string_view)>& handle_frame) = 0;
+  // Call once, after recover_frames has succeeded. Returns a valid cursor that precedes the new
+  // batches. After Empty or Damaged, they are not reachable from the recovered cursor, which keeps
+  // giving the same condition until release_segments. After Old, the marker stays unchanged until
+  // the first batch is durable.
+  virtual std::string start_writing() = 0;
 
   // The contents of the open batch, to which the caller appends whole frames.
   virtual ByteBuffer& get_open_buffer() = 0;

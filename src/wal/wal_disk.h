@@ -70,6 +70,15 @@ class WalDisk {
   // Neither blocks. A write is atomic and survives the process but not a reboot.
   virtual std::optional<WalMarker> read_marker() = 0;
   virtual void write_marker(const WalMarker& marker) = 0;
+  // The position of the last marker of log_id that was written for this directory, as opposed to a
+  // copy of it.
+  virtual std::optional<WalPosition> read_directory_end(std::uint64_t log_id) = 0;
+
+  // V4: the end record is a durable end that is stored outside the WAL's directory. An interrupted
+  // write leaves the previous one. A read that finds none of log_id returns an unset boundary.
+  virtual Result<WalBoundary> read_end_record(std::uint64_t log_id) = 0;
+  // Durable on return.
+  virtual void write_end_record(const WalBoundary& end) = 0;
 };
 
 }  // namespace tandemkv

@@ -46,7 +46,7 @@ class ReplicaSet {
   [[nodiscard]] std::size_t get_log_bytes() const { return log_bytes_; }
   // Trims committed entries until the logs fit into retained_log_bytes.
   void trim_logs();
-  // V11: fails if the store is older than the WAL. Call after the recovery and its exclusions.
+  // V11: fails if the store is older than the WAL. Call after the WAL has been read.
   Status check_store_generations();
   // W6: deletes what the transfers of an earlier process have left. Call after the recovery.
   void delete_partial_snapshots();

@@ -17,7 +17,8 @@ constexpr Duration max_retry_delay = std::chrono::hours(1);
 
 bool can_take_part(const Replica& replica, const FollowerLink& link) {
   return link.node == replica.get_raft_state().get_leader_node() ||
-         (link.is_responsive() && !link.needs_snapshot() && link.gets_entries());
+         (link.is_responsive() && !link.needs_snapshot() && !link.is_streaming() &&
+          link.gets_entries());
 }
 
 std::string describe_conflict(const ScrubReplies& replies) {

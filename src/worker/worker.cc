@@ -64,8 +64,8 @@ Worker::Worker(const WorkerEnvironment& environment)
                           std::bind_front(&ScrubWorker::handle_frozen_shard, &scrub_worker_));
 }
 
-Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata,
-                                              const UsageListener& follow_usage) {
+Result<WalRecovery> Worker::recover_replicas(NodeMetadata metadata,
+                                             const UsageListener& follow_usage) {
   RecordStore& store = environment_.store;
   for (ShardId shard{}; shard <= config_.get_metadata_shard(); shard = get_successor(shard)) {
     if (const std::optional<std::string> stored = store.read_value(get_shard_metadata_key(shard))) {
@@ -92,59 +92,59 @@ Result<WalCondition> Worker::recover_replicas(NodeMetadata metadata,
       }
     }
   };
-  const Result<WalRecovery> recovery =
-      wal_.recover_frames(metadata.wal_cursor, metadata.min_wal_end,
-                          BootId{environment_.random.draw_bits() | 1}, recover_record);
-  if (!recovery.is_ok()) {
-    return recovery.get_status();
-  }
-  if (recovery->condition == WalCondition::Damaged) {
+  checkpointer_.set_metadata(metadata);
+  return wal_.recover_frames(metadata.wal_cursor, metadata.min_wal_end,
+                             BootId{environment_.random.draw_bits() | 1}, recover_record);
+}
+
+Status Worker::finish_recovery(const WalRecovery& recovery) {
+  RecordStore& store = environment_.store;
+  if (recovery.condition == WalCondition::Damaged) {
     wal_history_.set_index({});  // New batches do not continue the old ones.
   }
   wal_history_.discard_beyond_end();
   wal_history_.follow_wal();
-  environment_.peers.set_boot_id(recovery->boot_id);
-  checkpointer_.set_metadata(std::move(metadata));
+  environment_.peers.set_boot_id(recovery.boot_id);
   for (Replica* replica : replicas_.get_replicas()) {
     replica->get_state().apply_entries();
     replica->get_integrity().read_from_store();
     replica->get_raft().finish_recovery();
   }
-  // A start that is refused must return before this, which deletes the store's unused files.
   if (Status status = store.start_writing(); !status.is_ok()) {
     return status;
   }
   replicas_.delete_partial_snapshots();
-  if (recovery->condition == WalCondition::Damaged || store.has_lost_contents()) {
+  if (recovery.condition == WalCondition::Damaged || store.has_lost_contents()) {
     COVER_BRANCH("V3_damaged_disk");
     spdlog::warn("node {} has a corrupt or old disk; its replicas catch up before they count",
                  environment_.node_id);
     for (Replica* replica : replicas_.get_replicas()) {
       replica->get_raft().exclude_damaged_disk();
     }
-  } else if (recovery->condition == WalCondition::Old) {
+  } else if (recovery.condition == WalCondition::Old) {
     COVER_BRANCH("V4_old_disk");
-    // A boot that has run on this disk has written the missing batches here, so they are lost.
-    const bool has_lost_batches =
+    // If the marker does not know the directory, that may be a copy of one that has lost batches.
+    const bool has_lost_batches = recovery.has_lost_batches.value_or(
         absl::c_any_of(replicas_.get_replicas(), [&](const Replica* replica) {
           const RaftState& state = replica->get_raft_state();
           const Member* const member = state.get_last_view().find_member(environment_.node_id);
-          return state.get_hard_state().verified_boot_id == recovery->marker_boot_id ||
-                 (member != nullptr && member->boot_id == recovery->marker_boot_id);
-        });
+          return state.get_hard_state().verified_boot_id == recovery.marker_boot_id ||
+                 (member != nullptr && member->boot_id == recovery.marker_boot_id);
+        }));
     spdlog::warn(
         "node {} has a corrupt or old disk, whose WAL ends before the runtime marker; its replicas "
         "catch up before they count. If no shard serves, start the node on its current disk{}",
         environment_.node_id,
-        has_lost_batches ? ""
-                         : ". If this is that disk, and the node has last run on another copy, run "
-                           "`tandemkv shard vouch NODE --disk-is-current`");
+        has_lost_batches
+            ? ""
+            : ". If this is that disk, and the node has since acknowledged no write on "
+              "another copy, run `tandemkv shard vouch NODE --disk-is-current`");
     for (Replica* replica : replicas_.get_replicas()) {
       Raft& raft = replica->get_raft();
       has_lost_batches ? raft.exclude_damaged_disk() : raft.exclude_old_disk();
     }
   }
-  return recovery->condition;
+  return {};
 }
 
 bool Worker::send_commit_notice(ConnectionId connection, const CommitNotice& write) {

@@ -40,9 +40,11 @@ class Worker {
 
   explicit Worker(const WorkerEnvironment& environment);
 
-  // Rebuilds the replicas from the store and the WAL. Checkpoints then store metadata, with a new
-  // cursor.
-  Result<WalCondition> recover_replicas(NodeMetadata metadata, const UsageListener& follow_usage);
+  // Rebuilds the replicas from the store and the WAL, and changes no file. Checkpoints then store
+  // metadata, with a new cursor.
+  Result<WalRecovery> recover_replicas(NodeMetadata metadata, const UsageListener& follow_usage);
+  // Call once the WAL has started writing. Starts the store's writes, and excludes a bad disk (V3).
+  Status finish_recovery(const WalRecovery& recovery);
   // The memory of the cache and the logs.
   [[nodiscard]] std::size_t count_used_bytes() const {
     return cache_account_.total_bytes + replicas_.get_log_bytes();

@@ -140,17 +140,20 @@ def test_start_on_other_directory_leaves_current_disk_usable(cluster, name):
     expect_coins(cluster, 150)
 
 
-def test_operator_revokes_exclusion_after_start_on_recent_copy(cluster):
+@pytest.mark.parametrize("is_rebooted", [True, False])
+def test_operator_revokes_exclusion_after_start_on_recent_copy(cluster, is_rebooted):
     def exchange_directories():
         for node_id in MAJORITY:
             exchange_paths(cluster.get_data_directory(node_id),
                            cluster.directory / f"copy-{node_id}")
 
     copy_directories(cluster, MAJORITY, "copy")
-    cluster.clear_markers()
+    if is_rebooted:
+        cluster.clear_markers()
     exchange_directories()
-    cluster.spawn_nodes(*MAJORITY)
-    cluster.kill_nodes(*MAJORITY)
+    for node_id in MAJORITY:  # In turn, so that they acknowledge nothing.
+        cluster.spawn_nodes(node_id)
+        cluster.kill_nodes(node_id)
     exchange_directories()
     cluster.spawn_nodes(1, 2, 3)
     assert "remain unavailable" in cluster.get_error("shard", "vouch", "--all", "--disk-is-current")
@@ -158,6 +161,63 @@ def test_operator_revokes_exclusion_after_start_on_recent_copy(cluster):
     for node_id in MAJORITY:
         cluster.run_client_command("shard", "vouch", str(node_id), "--disk-is-current")
     expect_coins(cluster, 150)
+
+
+def test_vouch_skips_disk_that_has_lost_all_batches_since_its_reboot():
+    with prepare_cluster(shard_count=1) as cluster:
+        cluster.create_cluster(1, 2, 3)
+        cluster.kill_nodes(1, 2, 3)
+        cluster.clear_markers()
+        wal_directory = cluster.get_data_directory(1) / "wal"
+        segments = {path: path.read_bytes() for path in wal_directory.glob("*.wal")}
+        cluster.spawn_nodes(1, 2, 3)
+        cluster.wait_until_healthy()
+        write_coins(cluster, 150)
+        cluster.kill_nodes(1, 2, 3)
+        for path in wal_directory.glob("*.wal"):
+            path.write_bytes(segments.get(path, bytes(path.stat().st_size)))
+        cluster.spawn_nodes(1)
+
+        assert cluster.run_client_command("shard", "vouch", "1", "--disk-is-current").startswith(
+            "Vouched for 0 replicas")
+        cluster.spawn_nodes(2, 3)
+        expect_coins(cluster, 150)
+
+
+def test_vouch_refuses_moved_node_until_its_former_machine_is_reset(cluster):
+    former_environment = cluster.environment
+    cluster.environment = former_environment | {
+        "TANDEMKV_RUNTIME_DIRECTORY": str(cluster.runtime_directory / "new-machine")}
+    cluster.spawn_nodes(1)
+    cluster.environment = former_environment
+    cluster.spawn_nodes(2)
+    wait_until(lambda: cluster.get_status()["shards"][0]["vouchable_nodes"] == [1])
+    for target in ("1", "--all"):
+        assert "--former-machine-is-reset" in cluster.get_error(
+            "shard", "vouch", target, "--disk-is-current")
+    assert cluster.get_status()["shards"][0]["vouchable_nodes"] == [1]
+
+    cluster.run_client_command(
+        "shard", "vouch", "1", "--disk-is-current", "--former-machine-is-reset")
+    assert cluster.run_client_command("get", "player", "coins", "--timeout-ms=30000") == "150\n"
+
+
+def test_refusal_of_old_store_changes_no_file():
+    with prepare_cluster(shard_count=1) as cluster:
+        cluster.create_cluster(1, 2, 3)
+        cluster.declare_nodes(4)
+        cluster.spawn_nodes(4)
+        wait_until(lambda: "now belongs to" in (cluster.directory / "node-4.log").read_text())
+        cluster.kill_nodes(4)
+        copy_directories(cluster, [4], "old")
+        write_coins(cluster, 150)
+        cluster.spawn_nodes(4)
+        cluster.run_client_command("node", "replace", "1", "4")
+        cluster.kill_nodes(4)
+        shutil.copytree(cluster.directory / "old-4" / "store",
+                        cluster.get_data_directory(4) / "store", dirs_exist_ok=True)
+
+        expect_refusal(cluster, 4, "store/ is older than wal/")
 
 
 def test_marker_follows_data_directory_to_other_path(cluster):
@@ -176,15 +236,18 @@ def test_marker_follows_data_directory_to_other_path(cluster):
     assert "has a corrupt or old disk" in (cluster.directory / "node-1.log").read_text()
 
 
-def test_sole_replica_refuses_wal_without_its_end():
+@pytest.mark.parametrize("is_planned_stop", [True, False])
+def test_sole_replica_refuses_wal_without_its_end(is_planned_stop):
     value = b"last value"
     with prepare_cluster(1, 1, shard_count=1) as cluster:
         cluster.create_cluster(1)
         directory = cluster.get_data_directory(1)
         cluster.run_client_command("set", "player", "coins", value)
         write_coins(cluster, 150)
-        cluster.processes[1].terminate()
-        cluster.processes[1].wait()
+        if is_planned_stop:
+            cluster.processes[1].terminate()
+            cluster.processes[1].wait()
+            (directory / "wal-end").unlink()  # The record store has the end too.
         cluster.kill_nodes(1)
         cluster.clear_markers()
         shutil.copytree(directory / "wal", cluster.directory / "wal")

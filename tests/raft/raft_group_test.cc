@@ -27,6 +27,7 @@ struct ManualWal final : Wal {
                                      const std::function<void(std::string_view)>&) override {
     return WalRecovery{};
   }
+  std::string start_writing() override { return {}; }
   ByteBuffer& get_open_buffer() override { return buffer; }
   [[nodiscard]] BatchNumber get_open_batch() const override { return open_batch; }
   [[nodiscard]] BatchNumber get_durable_batch() const override { return durable_batch; }

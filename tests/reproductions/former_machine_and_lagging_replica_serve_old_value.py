@@ -52,7 +52,11 @@ with MembershipCluster(
     cluster.wait_until_listening(1, 2)
     if USES_VOUCH:
         time.sleep(1)
-        cluster.require_command("shard", "vouch", "--all", "--disk-is-current")
+        arguments = ["shard", "vouch", "--all", "--disk-is-current"]
+        if (result := cluster.run_command(*arguments)).returncode != 0:
+            assert "--former-machine-is-reset" in result.stderr, result.stderr
+            cluster.clear_runtime_directory(1)  # That of the former machine.
+            cluster.require_command(*arguments, "--former-machine-is-reset")
     if IS_CONTROL:
         if USES_VOUCH:
             cluster.start_nodes(3)

@@ -215,6 +215,42 @@ TEST_F(DamageScenario, RebuildKeepsEntryThatIsAcknowledgedDuringItsCheckpoint) {
   EXPECT_GE(follower.get_raft_state(first_shard).get_log().get_last_index(), last_index);
 }
 
+// The parameter tells whether the other follower fails before the rebuild starts, or during it.
+class NeededFollowerScenario : public DamageScenario, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(FailureTimes, NeededFollowerScenario, testing::Bool());
+
+TEST_P(NeededFollowerScenario, CommitsWritesDuringRebuild) {
+  options_.settings.snapshot_chunk_bytes = 1000;
+  options_.settings.snapshot_bytes_per_second = 4000;
+  start_with_cold_record();
+  for (int index = 0; index < 40; ++index) {
+    write_value("~" + std::to_string(index), std::string(1000, 'x'));
+  }
+  const std::vector<SimulatedNode*> followers = get_followers();
+  const TestSession session = open_session(/*use_witnesses=*/false);
+  const auto chunk_count =
+      count_messages<SnapshotChunk>([](const Envelope&, const auto&) { return true; });
+  if (GetParam()) {
+    followers[1]->stop_process(Failure::ProcessCrash);
+  }
+  damage_owner(*followers[0]);
+  append_marker();
+  wait_until("the rebuild has started", [&] { return *chunk_count > 0; });
+  followers[1]->stop_process(Failure::ProcessCrash);
+  int write_count = 0;
+  for (; followers[0]->get_counters().installed_snapshots == 0; ++write_count) {
+    ASSERT_LT(write_count, 300);
+    ASSERT_TRUE(execute_request(
+                    session, make_set(Strong, "coins", std::to_string(write_count)).set_timeout(2s))
+                    .is_ok());
+    run_for(200ms);
+  }
+
+  EXPECT_GT(write_count, 20);
+  wait_for_condition(*followers[0], CellCondition::Unconfirmed);
+}
+
 TEST_F(DamageScenario, DamageInUnusedGenerationKeepsPartlyReceivedSnapshot) {
   options_.settings.checkpoint_batch_bytes = 1;
   start_with_cold_record();

@@ -135,6 +135,42 @@ TEST_F(FormerReplicaScenario, OldCopyOfFormerVoterDoesNotLeadMovingShard) {
   EXPECT_EQ(read_value("owner"), "new");
 }
 
+// Its grant would help to exempt old disks of the candidate's view from their suspension (V8).
+TEST_F(FormerReplicaScenario, RetiredReplicaSupportsNoCandidateThatHasMissedItsRemoval) {
+  start_cluster();
+  write_value("owner", "old");
+  get_node(3).stop_process(Failure::ProcessCrash);
+  replace_voter(get_node(1), 4);
+  replace_voter(get_node(4), 5);
+  write_value("owner", "new");
+  wait_until("it has retired",
+             [&] { return get_node(4).get_raft_state(first_shard).is_inactive(); });
+  drop_appends(first_shard, {&get_node(4)});
+  filter_messages<SnapshotChunk>(FilterAction::Drop, [](const Envelope&, const auto& chunk) {
+    return chunk.shard == first_shard;
+  });
+  change_map({MapChangeKind::UndrainNode, NodeId{4}});
+  change_map({MapChangeKind::DrainNode, NodeId{5}});
+  wait_until("it is placed again",
+             [&] { return !get_node(4).get_raft_state(first_shard).is_inactive(); });
+  for (const std::uint32_t id : {1, 2, 5}) {
+    get_node(id).stop_process(Failure::ProcessCrash);
+  }
+  const auto request_count =
+      count_messages<VoteRequest>([&](const Envelope& envelope, const auto& request) {
+        return envelope.destination == &get_node(4).get_host() && request.shard == first_shard &&
+               request.is_eligible;
+      });
+  const auto grant_count = count_messages<VoteReply>([&](const Envelope&, const auto& reply) {
+    return reply.shard == first_shard && reply.is_granted;
+  });
+  get_node(3).start_process();
+  run_for(5s);
+
+  EXPECT_GT(*request_count, 0);
+  EXPECT_EQ(*grant_count, 0);
+}
+
 class FormerMachineScenario : public ScenarioTest {
  protected:
   // Rebuilds node on another machine, and commits a write on it and the leader only. Leaves both
@@ -156,6 +192,28 @@ class FormerMachineScenario : public ScenarioTest {
     node.get_storage().restore_disk(*disk);
     node.get_storage().get_machine().marker = marker;
   }
+
+  // Moves node to another machine. The result starts it on its first machine again.
+  std::function<void()> move_to_other_machine(SimulatedNode& node) {
+    node.stop_process(Failure::ProcessCrash);
+    const auto disk = node.get_storage().copy_disk();
+    const auto marker = node.get_storage().get_machine().marker;
+    node.get_storage().lose_power();
+    node.start_process();
+    cluster_->check_convergence(20s);
+    return [&node, disk, marker] {
+      node.stop_process(Failure::ProcessCrash);
+      node.get_storage().restore_disk(*disk);
+      node.get_storage().get_machine().marker = marker;
+      node.start_process();
+    };
+  }
+
+  TestSession open_distant_session(const SimulatedNode& deposed_leader) {
+    SimulatedClient& client = cluster_->create_client({.default_timeout = 10s});
+    get_network().block_both_routes(client.get_host(), deposed_leader.get_host());
+    return {&client, client.open_session()};
+  }
 };
 
 TEST_F(FormerMachineScenario, ElectsNoLeaderWithDiskThatItsMarkerVerifies) {
@@ -173,6 +231,89 @@ TEST_F(FormerMachineScenario, ElectsNoLeaderWithDiskThatItsMarkerVerifies) {
 
   leader.start_process();
   EXPECT_EQ(read_value("owner"), "new");
+}
+
+TEST_F(FormerMachineScenario, ConfirmsNoStrongReadOfDeposedLeader) {
+  options_.replica_count = 3;
+  start_cluster();
+  write_value("owner", "old");
+  const std::vector<SimulatedNode*> followers = get_followers();
+  const auto start_former_machine = move_to_other_machine(*followers[0]);
+  const TestSession reader = open_session();
+  const Term term = followers[0]->get_raft_state(first_shard).get_term();
+  filter_messages<ShardInfo>(FilterAction::Drop, [&](const Envelope& envelope, const auto& info) {
+    return envelope.destination == &reader.get_host() && info.term > term;
+  });
+  const SimulatedNode& deposed_leader = depose_leader();
+  ASSERT_TRUE(execute_request(open_distant_session(deposed_leader),
+                              make_set(Consistency::Strong, "owner", "new"))
+                  .is_ok());
+  get_network().block_both_routes(followers[0]->get_host(), followers[1]->get_host());
+  start_former_machine();
+  const auto answer_count =
+      count_messages<ClientReply>([&](const Envelope& envelope, const auto& reply) {
+        return envelope.source == &followers[0]->get_host() &&
+               reply.kind == ReplyKind::ProbeAnswer && reply.trust == Trust::Verified;
+      });
+
+  EXPECT_FALSE(
+      execute_request(reader, make_get(Consistency::Strong, "owner").set_timeout(5s)).is_ok());
+  EXPECT_GT(*answer_count, 0);
+  EXPECT_TRUE(deposed_leader.is_serving(first_shard));
+}
+
+TEST_F(FormerMachineScenario, ConfirmsNoEpochOfDeposedLeader) {
+  options_.replica_count = 3;
+  options_.shard_count = 2;
+  start_cluster();
+  write_value("cause", "old");
+  std::vector<SimulatedNode*> followers = get_followers();
+  if (followers[0]->is_leader(second_shard)) {
+    std::swap(followers[0], followers[1]);
+  }
+  const auto start_former_machine = move_to_other_machine(*followers[0]);
+  const SimulatedNode& deposed_leader = wait_for_leader();
+  const TestSession reader = open_session();
+  freeze_route(reader);
+  // With its links up, a leader does not resign.
+  const auto isolate_replica = [&](const SimulatedNode& node) {
+    return get_network().add_filter([host = &node.get_host()](const Envelope& envelope) {
+      const auto is_of_first_shard = [](const auto& message) {
+        return message && message->shard == first_shard;
+      };
+      const bool is_lost = (envelope.source == host || envelope.destination == host) &&
+                           (is_of_first_shard(envelope.decode_message<Append>()) ||
+                            is_of_first_shard(envelope.decode_message<VoteRequest>()) ||
+                            is_of_first_shard(envelope.decode_message<VoteReply>()));
+      return is_lost ? FilterAction::Drop : FilterAction::Deliver;
+    });
+  };
+  const FilterId filter = isolate_replica(deposed_leader);
+  wait_until("another leader serves",
+             [&] { return cluster_->find_leader(first_shard) != &deposed_leader; });
+  ASSERT_NE(&deposed_leader, &wait_for_leader(second_shard));
+  const TestSession writer = open_distant_session(deposed_leader);
+  ASSERT_TRUE(execute_request(writer, make_set(Consistency::Strong, "cause", "new")).is_ok());
+  ASSERT_TRUE(execute_request(writer, make_set(Consistency::Strong, "effect", "new", second_shard))
+                  .is_ok());
+  ASSERT_EQ(execute_request(reader, make_get(Consistency::Causal, "effect", second_shard))
+                .results.at(0)
+                .value,
+            "new");
+  isolate_replica(*followers[1]);
+  // The former machine answers the deposed leader, but logs nothing.
+  filter_messages<Append>(FilterAction::Drop, [](const Envelope&, const auto& append) {
+    return append.shard == first_shard && !append.run.entries.empty();
+  });
+  start_former_machine();
+  run_for(1s);
+  get_network().remove_filter(filter);
+  run_for(3s);
+
+  EXPECT_FALSE(
+      execute_request(reader, make_get(Consistency::Causal, "cause").set_timeout(2s)).is_ok());
+  EXPECT_EQ(followers[0]->get_raft_state(first_shard).get_leader_node(), deposed_leader.get_id());
+  EXPECT_EQ(followers[0]->get_raft_state(first_shard).get_trust(), Trust::Verified);
 }
 
 // The parameter is the index of the candidate among the followers.

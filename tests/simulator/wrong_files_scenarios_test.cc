@@ -108,6 +108,83 @@ TEST_F(WrongFilesScenario, LostEndOfWalIsNoRevocableExclusion) {
   expect_current_value();
 }
 
+TEST_F(WrongFilesScenario, LossOfAllBatchesSinceRebootIsNoRevocableExclusion) {
+  prepare_disks(Failure::PowerLoss);
+  SimulatedNode& node = get_node(1);
+  for (const bool has_run_on_empty_directory : {false, true}) {
+    const DiskImage rebooted_disk = *node.get_storage().copy_disk();
+    expect_current_value();
+    node.stop_process(Failure::ProcessCrash);
+    if (has_run_on_empty_directory) {
+      node.get_storage().restore_disk({.directory_id = 1});
+      node.start_process();
+      node.stop_process(Failure::ProcessCrash);
+    }
+    node.get_storage().restore_disk(rebooted_disk);
+    node.start_process();
+
+    EXPECT_EQ(node.get_raft_state(first_shard).get_trust(), Trust::Excluded);
+    EXPECT_FALSE(node.get_raft_state(first_shard).get_hard_state().is_exclusion_revocable);
+    cluster_->check_convergence(20s);
+    node.stop_process(Failure::PowerLoss);
+  }
+}
+
+TEST_F(WrongFilesScenario, StartOnCopyOfSameBootCausesRevocableExclusion) {
+  prepare_disks(Failure::ProcessCrash);
+  SimulatedNode& node = get_node(1);
+  DiskImage copy = *node.get_storage().copy_disk();
+  copy.directory_id = 1;
+  for (const DiskImage& disk : {copy, current_disks_.at(node.get_id())}) {
+    node.get_storage().restore_disk(disk);
+    node.start_process();
+    run_for(1s);
+    EXPECT_EQ(node.get_raft_state(first_shard).get_hard_state().is_exclusion_revocable,
+              disk.directory_id == 0);
+    node.stop_process(Failure::ProcessCrash);
+  }
+  expect_current_value();
+}
+
+TEST_F(WrongFilesScenario, StoreOfInterruptedFirstStartRefusesOtherWal) {
+  prepare_disks(Failure::PowerLoss);
+  SimulatedNode& node = get_node(1);
+  for (Duration run_time{}; run_time < 10ms; run_time += 100us) {
+    node.get_storage().wipe_disk();
+    for (int start = 0; start < 2; ++start) {  // It accepts its own WAL.
+      node.start_process();
+      run_for(run_time);
+      node.stop_process(Failure::PowerLoss);
+    }
+    DiskImage disk = *node.get_storage().copy_disk();
+    disk.segments = current_disks_.at(node.get_id()).segments;
+    node.get_storage().restore_disk(disk);
+    ASSERT_FALSE(node.try_start_process().is_ok()) << "run_time=" << run_time.count();
+    ASSERT_TRUE(node.get_storage().copy_disk()->segments == disk.segments);
+  }
+  node.get_storage().restore_disk(current_disks_.at(node.get_id()));
+  expect_current_value();
+}
+
+TEST_F(WrongFilesScenario, SoleReplicaRefusesWalWithoutAnyAcknowledgedWrite) {
+  options_.replica_count = 1;
+  options_.settings.checkpoint_interval = 1h;
+  start_cluster();
+  SimulatedNode& node = get_node(1);
+  const TestSession session = open_session();
+  const auto old_disk = node.get_storage().copy_disk();
+  ASSERT_TRUE(execute_request(session, make_set(Consistency::Strong, "owner", "current")).is_ok());
+  node.stop_process(Failure::PowerLoss);
+  const auto current_disk = node.get_storage().copy_disk();
+  DiskImage disk = *current_disk;
+  disk.segments = old_disk->segments;
+  node.get_storage().restore_disk(disk);
+  ASSERT_THAT(node.try_start_process().message, testing::HasSubstr("the file wal-end"));
+
+  node.get_storage().restore_disk(*current_disk);
+  expect_current_value();
+}
+
 TEST_F(WrongFilesScenario, SoleReplicaServesOnlyFromItsCurrentDisk) {
   options_.replica_count = 1;
   prepare_disks(Failure::ProcessCrash);
@@ -142,6 +219,7 @@ TEST_F(WrongFilesScenario, SoleReplicaRefusesWalThatEndsBeforeItsStoredEnd) {
     const auto current_disk = node.get_storage().copy_disk();
     DiskImage disk = *current_disk;
     disk.segments = old_disk->segments;
+    disk.wal_end = {};
     node.get_storage().restore_disk(disk);
     ASSERT_THAT(node.try_start_process().message, testing::HasSubstr("incomplete or an old copy"));
 

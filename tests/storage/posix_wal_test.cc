@@ -15,6 +15,7 @@
 #include <iostream>
 #include <thread>
 
+#include "common/files.h"
 #include "runtime/event_loop.h"
 #include "runtime/file_operations.h"
 #include "tests/storage/exit_support.h"
@@ -154,6 +155,51 @@ TEST_F(PosixWalTest, RestoredCopyIsOldAndWipedDirectoryIsEmpty) {
   remove_all(options_.directory);
   cursor_.clear();
   EXPECT_EQ(restart_process().condition, WalCondition::Empty);
+}
+
+TEST_F(PosixWalTest, TellsLostBatchesFromBatchesOfCopy) {
+  const fs::path original = options_.directory;
+  const fs::path other = directory_.get_path() / "other";
+  const fs::path unused = directory_.get_path() / "unused";
+  wal_.reset();
+  copy(original, other);
+  copy(original, unused);
+  options_.directory = other;
+  restart_process();
+  commit_payload("second");
+  options_.directory = original;
+  EXPECT_EQ(restart_process().has_lost_batches, false);
+  options_.directory = unused;
+  EXPECT_EQ(restart_process().has_lost_batches, std::nullopt);
+
+  wal_.reset();
+  copy(unused, other, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  options_.directory = other;
+  EXPECT_EQ(restart_process().has_lost_batches, true);
+}
+
+TEST_F(PosixWalTest, EndRecordSurvivesDamageToEitherOfItsBlocks) {
+  options_.accepts_damage = false;
+  options_.end_file = directory_.get_path() / "wal-end";
+  const fs::path backup = directory_.get_path() / "backup";
+  wal_.reset();
+  copy(options_.directory, backup);
+  restart_process();
+  commit_payload("second");
+  wal_.reset();
+  remove(options_.marker_file);
+  options_.directory = backup;
+  const std::string contents = *read_file(options_.end_file, mebibyte);
+  ASSERT_EQ(contents.size(), 2 * 4096);
+  for (const std::size_t offset : {8, 4096 + 8}) {
+    std::string damaged_contents = contents;
+    damaged_contents[offset] ^= 1;
+    ASSERT_TRUE(replace_file(options_.end_file, damaged_contents).is_ok());
+    EXPECT_THAT(restart_process().status.message, HasSubstr("the file wal-end"));
+  }
+
+  remove(options_.end_file);
+  EXPECT_THAT(restart_process().payloads, ElementsAre("first"));
 }
 
 TEST_F(PosixWalTest, KeepsLiveSegmentWhoseRenameHasLeftItsOldName) {

@@ -178,7 +178,7 @@ class CachedWalDisk final : public SimulatedWalDisk {
 TEST_F(SegmentedWalTest, RecoveryWritesUnacknowledgedBatchAgain) {
   const auto machine = std::make_shared<SimulatedMachine>(
       SimulatedStorageOptions{.schedule = tasks_.get_schedule_function()});
-  machine->marker = WalMarker{wal_->get_durable_end(), BootId{1}};
+  machine->marker = SimulatedMarker{{wal_->get_durable_end(), BootId{1}}};
   const std::string payload(2 * segment_bytes, 'x');
   const WalPosition start = commit_payload(payload);
   const DiskImage cache = machine->durable = *storage_.copy_disk();

@@ -72,6 +72,9 @@ inline RecoveredWal recover_payloads(Wal& wal, std::string_view cursor, BootId f
   const Result<WalRecovery> recovery =
       wal.recover_frames(cursor, min_end, fresh_boot_id,
                          [&](std::string_view payload) { payloads.emplace_back(payload); });
+  if (recovery.is_ok()) {
+    wal.start_writing();
+  }
   return {recovery.is_ok() ? *recovery : WalRecovery(), std::move(payloads), recovery.get_status()};
 }
 

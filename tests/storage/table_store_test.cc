@@ -110,6 +110,23 @@ TEST_F(TableStoreTest, RefusesStoreUntilItsCatalogOrMetadataIsReadable) {
   }
 }
 
+TEST_F(TableStoreTest, RefusesStoreWhoseOnlyCopyOfMetadataIsTruncated) {
+  const fs::path table = list_files(".table").back();
+  const fs::path backup = directory.get_path() / "backup";
+  remove(find_file(".copy"));
+  copy_file(table, backup);
+  for (const std::uintmax_t byte_count : {std::uintmax_t{10}, std::uintmax_t{0}}) {
+    resize_file(table, byte_count);
+    EXPECT_THAT(open_store().get_status().message, HasSubstr("unreadable metadata"));
+    EXPECT_FALSE(exists(get_set_aside_path()));
+    EXPECT_EQ(file_size(table), byte_count);
+  }
+
+  rename(backup, table);
+  reopen_store();
+  EXPECT_EQ(store->read_value(node_metadata_key), "metadata");
+}
+
 TEST_F(TableStoreTest, DamageOrTruncationOfOneCatalogLosesNothing) {
   const fs::path original = directory.get_path() / "original";
   copy(options.directory, original);

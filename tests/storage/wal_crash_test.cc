@@ -1,10 +1,11 @@
 // Random writes, checkpoints and faults on the simulated disk, checked against a reference model.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <optional>
 
+#include "simulator/storage/simulated_machine.h"
 #include "tests/storage/storage_support.h"
 
 namespace tandemkv {
@@ -68,11 +69,34 @@ class WalCrashRun {
     WalPosition end;
   };
 
+  // A flipped byte may cause a refusal only where missing files would look the same.
+  void check_refusal(const RecoveredWal& recovered, const DiskImage& image) {
+    ASSERT_TRUE(is_corrupted_ || model_.is_damaged);
+    ASSERT_TRUE(storage_.copy_disk()->segments == image.segments);
+    if (recovered.status.message.starts_with("the WAL has no batch")) {
+      ASSERT_TRUE(recovered.payloads.empty());
+      ASSERT_LE(model_.durable_count, 1);
+      return;
+    }
+    ASSERT_THAT(recovered.status.message, testing::HasSubstr("incomplete or an old copy from"));
+    // The unreadable batch must reach a gap in the segment numbers.
+    const WalPosition start = wal_->get_durable_end().position;
+    std::size_t byte_count = 0;
+    for (SegmentNumber segment = start.segment; image.segments.contains(segment); ++segment) {
+      byte_count += image.segments.at(segment).size();
+    }
+    const std::size_t index = recovered.payloads.size();
+    const std::size_t payload_bytes =
+        index < model_.payloads.size() ? model_.payloads[index].size() : 0;
+    ASSERT_LE(byte_count - start.offset, 2 * (payload_bytes + simulated_block_bytes));
+  }
+
   void check_recovery() {
     const BootId fresh_boot_id{random_()};
+    const auto image = storage_.copy_disk();
     const RecoveredWal recovered = recover_payloads(*wal_, model_.cursor, fresh_boot_id);
     if (!recovered.status.is_ok()) {
-      ASSERT_TRUE(is_corrupted_ || model_.is_damaged) << recovered.status.message;
+      ASSERT_NO_FATAL_FAILURE(check_refusal(recovered, *image)) << recovered.status.message;
       storage_.crash_process();
       storage_.wipe_disk();
       model_ = {};
@@ -91,8 +115,7 @@ class WalCrashRun {
     } else if (model_.is_damaged) {
       ASSERT_EQ(recovered.condition, WalCondition::Damaged);
     } else if (is_disk_old_ && marker_) {
-      const bool is_marker_later =
-          marker_->log_id == decode_cursor(model_.cursor).log_id && marker_->position > disk_end_;
+      const bool is_marker_later = marked_ends_[decode_cursor(model_.cursor).log_id] > disk_end_;
       ASSERT_EQ(recovered.condition, is_marker_later ? WalCondition::Old : WalCondition::Unknown);
     } else if (!is_corrupted_) {
       ASSERT_EQ(recovered.condition, undamaged);
@@ -148,11 +171,13 @@ class WalCrashRun {
   void inject_fault() {
     const BatchNumber durable_batch = wal_->get_durable_batch();
     marker_ = wal_->get_durable_end();
+    marked_ends_[marker_->log_id] = marker_->position;
     storage_.crash_process();
     wal_.reset();
     if (random_() % 2 == 0) {
       storage_.lose_power();
       marker_.reset();
+      marked_ends_.clear();
     }
     const std::uint64_t fault = random_() % 16;
     if (fault == 0) {
@@ -179,7 +204,8 @@ class WalCrashRun {
   BootId boot_id_ = BootId::None;
   int boot_count_ = 0;
   std::optional<WalBoundary> marker_;
-  WalPosition disk_end_;  // If is_disk_old_.
+  std::map<std::uint64_t, WalPosition> marked_ends_;  // By log id, since the last power loss.
+  WalPosition disk_end_;                              // If is_disk_old_.
   bool is_disk_old_ = false;
   bool is_corrupted_ = false;
 };

@@ -67,7 +67,7 @@ void vouch_for_disk(Node& node, const Json& arguments, const AdminResponder& res
     responder.send_error({ErrorCode::Conflict, "has restarted since the command checked its disk"});
     return;
   }
-  std::size_t vouched_count = 0;
+  std::vector<Replica*> replicas;
   std::size_t excluded_count = 0;
   for (Replica* replica : node.get_replicas()) {
     const ShardId shard = replica->get_shard();
@@ -75,12 +75,24 @@ void vouch_for_disk(Node& node, const Json& arguments, const AdminResponder& res
       continue;
     }
     const RaftState& state = replica->get_raft_state();
-    if (state.get_trust() == Trust::Unverified || state.get_hard_state().is_exclusion_revocable) {
-      replica->get_raft().vouch_for_disk();
-      ++vouched_count;
+    if (state.get_trust() != Trust::Unverified && !state.get_hard_state().is_exclusion_revocable) {
+      excluded_count += state.get_trust() == Trust::Excluded ? 1 : 0;
+    } else if (state.has_former_machine() && !arguments.value("is_former_machine_reset", false)) {
+      // V10. With the voters that are down, that machine would be a second verified majority.
+      responder.send_error(
+          {ErrorCode::InvalidArgument,
+           "was last verified on another machine or with another runtime directory, where it could "
+           "start again and serve old values; start the missing voters, or else reboot that "
+           "machine or delete the node's marker there, and pass --former-machine-is-reset"});
+      return;
+    } else {
+      replicas.push_back(replica);
     }
-    excluded_count += state.get_trust() == Trust::Excluded ? 1 : 0;
   }
+  for (Replica* replica : replicas) {
+    replica->get_raft().vouch_for_disk();
+  }
+  const std::size_t vouched_count = replicas.size();
   spdlog::warn("an operator vouched for {} replicas of node {}", vouched_count, node.get_id());
   responder.send_json({{"vouched_count", vouched_count}, {"excluded_count", excluded_count}});
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -13,12 +14,15 @@ namespace tandemkv {
 // respect to a crash of the process.
 class MarkerFile {
  public:
-  // Creates the file if it is missing.
-  static Result<MarkerFile> open_file(const std::filesystem::path& path);
+  // Creates the file if it is missing. directory_id tells the WAL's directory from its copies.
+  static Result<MarkerFile> open_file(const std::filesystem::path& path,
+                                      std::uint64_t directory_id);
 
   // Returns nothing if the file is new or has another format version.
   [[nodiscard]] std::optional<WalMarker> read_marker() const;
   void write_marker(const WalMarker& marker);
+  // See WalDisk.
+  [[nodiscard]] std::optional<WalPosition> read_directory_end(std::uint64_t log_id) const;
 
  private:
   struct Contents;
@@ -26,9 +30,11 @@ class MarkerFile {
     void operator()(Contents* contents) const;
   };
 
-  explicit MarkerFile(Contents* contents) : contents_(contents) {}
+  MarkerFile(Contents* contents, std::uint64_t directory_id)
+      : contents_(contents), directory_id_(directory_id) {}
 
   std::unique_ptr<Contents, Unmapper> contents_;
+  std::uint64_t directory_id_;
 };
 
 }  // namespace tandemkv

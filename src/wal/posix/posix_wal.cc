@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "common/check.h"
+#include "common/checksum.h"
 #include "common/files.h"
 #include "runtime/disk_space.h"
 #include "runtime/file_operations.h"
@@ -37,6 +38,29 @@ constexpr std::size_t fill_chunk_bytes = 256 * kibibyte;
 struct alignas(block_bytes) FillChunk {
   std::array<char, fill_chunk_bytes> bytes{};
 };
+
+// The end file has two of these, which are written alternately.
+struct alignas(block_bytes) EndBlock {
+  WalBoundary end;
+  std::uint64_t checksum = 0;
+  std::array<char, block_bytes - sizeof end - sizeof checksum> padding{};
+
+  [[nodiscard]] std::uint64_t compute_end_checksum() const {
+    return compute_checksum({reinterpret_cast<const char*>(&end), sizeof end});
+  }
+};
+static_assert(sizeof(EndBlock) == block_bytes);
+
+// Differs for a copy of the directory, also if that has the same path or reuses the inode.
+Result<std::uint64_t> read_directory_id(const std::filesystem::path& directory) {
+  struct statx attributes = {};
+  if (statx(AT_FDCWD, directory.c_str(), 0, STATX_INO | STATX_BTIME, &attributes) != 0) {
+    return make_file_error("cannot examine", directory);
+  }
+  return compute_checksum(fmt::format("{} {} {} {} {}", attributes.stx_dev_major,
+                                      attributes.stx_dev_minor, attributes.stx_ino,
+                                      attributes.stx_btime.tv_sec, attributes.stx_btime.tv_nsec));
+}
 
 std::string get_segment_name(SegmentNumber segment) { return fmt::format("{:010}.wal", segment); }
 
@@ -72,6 +96,8 @@ class SegmentFile {
       enable_direct_io(file_);
     }
   }
+
+  [[nodiscard]] bool is_open() const { return file_.is_open(); }
 
   [[nodiscard]] bool write_bytes(std::size_t offset, std::string_view bytes) const {
     while (!bytes.empty()) {
@@ -145,12 +171,13 @@ class SegmentFile {
 
 class PosixWalDisk final : public WalDisk {
  public:
-  PosixWalDisk(std::filesystem::path directory, FileDescriptor lock, MarkerFile marker,
-               DiskSpace* disk_space, EventLoop& loop)
-      : directory_(std::move(directory)),
+  PosixWalDisk(const PosixWalOptions& options, FileDescriptor lock, MarkerFile marker,
+               EventLoop& loop)
+      : directory_(options.directory),
+        end_path_(options.end_file),
         lock_(std::move(lock)),
         marker_(std::move(marker)),
-        disk_space_(disk_space),
+        disk_space_(options.disk_space),
         commit_worker_(loop, wal_commit_thread_name, 1),
         maintenance_worker_(loop, "wal-segments", 1),
         read_worker_(loop, "wal-read", 1, background_nice_value) {}
@@ -268,6 +295,50 @@ class PosixWalDisk final : public WalDisk {
 
   std::optional<WalMarker> read_marker() override { return marker_.read_marker(); }
   void write_marker(const WalMarker& marker) override { marker_.write_marker(marker); }
+  std::optional<WalPosition> read_directory_end(std::uint64_t log_id) override {
+    return marker_.read_directory_end(log_id);
+  }
+
+  Result<WalBoundary> read_end_record(std::uint64_t log_id) override {
+    std::array<EndBlock, 2> blocks;
+    const FileDescriptor file(open(end_path_.c_str(), O_RDONLY | O_CLOEXEC));
+    if (file.is_open() ? pread(file.get_number(), blocks.data(), sizeof blocks, 0) < 0
+                       : errno != ENOENT) {
+      return make_file_error("cannot read", end_path_);
+    }
+    WalBoundary end;
+    for (std::size_t index = 0; index < blocks.size(); ++index) {
+      if (const EndBlock& block = blocks[index]; block.checksum == block.compute_end_checksum() &&
+                                                 block.end.log_id == log_id &&
+                                                 block.end.position > end.position) {
+        end = block.end;
+        last_end_index_ = index;
+      }
+    }
+    return end;
+  }
+
+  void write_end_record(const WalBoundary& end) override {
+    EndBlock block{end};
+    block.checksum = block.compute_end_checksum();
+    const auto write_block = [&] {
+      return end_file_->write_bytes((last_end_index_ ^ 1) * block_bytes,
+                                    {reinterpret_cast<const char*>(&block), sizeof block});
+    };
+    if (end_file_) {
+      while (!write_block() && wait_for_space()) {
+      }
+    } else {
+      while (!(end_file_.emplace(end_path_, O_WRONLY | O_CREAT | O_DSYNC).is_open() &&
+               write_block()) &&
+             wait_for_space()) {
+      }
+      if (const Status status = sync_directory_entries(end_path_.parent_path()); !status.is_ok()) {
+        exit_on_storage_error(status.message);
+      }
+    }
+    last_end_index_ ^= 1;
+  }
 
  private:
   // Returns false during destruction, when the completion of the job no longer runs.
@@ -305,6 +376,7 @@ class PosixWalDisk final : public WalDisk {
   }
 
   const std::filesystem::path directory_;
+  const std::filesystem::path end_path_;
   const FileDescriptor lock_;
   MarkerFile marker_;
   DiskSpace* const disk_space_;
@@ -312,6 +384,8 @@ class PosixWalDisk final : public WalDisk {
   std::atomic<bool> is_creation_urgent_ = false;
   std::optional<SegmentFile> open_file_;
   SegmentNumber open_segment_ = 0;
+  std::optional<SegmentFile> end_file_;
+  std::size_t last_end_index_ = 1;
   std::vector<SegmentNumber> unsynced_segments_;  // They got their names after the last sync.
   // Last, so that the jobs end before the other members are destroyed.
   WorkerPool commit_worker_;
@@ -326,13 +400,16 @@ Result<std::unique_ptr<Wal>> open_posix_wal(const PosixWalOptions& options, Even
   if (!lock.is_ok()) {
     return lock.get_status();
   }
-  Result<MarkerFile> marker = MarkerFile::open_file(options.marker_file);
+  const Result<std::uint64_t> directory_id = read_directory_id(options.directory);
+  if (!directory_id.is_ok()) {
+    return directory_id.get_status();
+  }
+  Result<MarkerFile> marker = MarkerFile::open_file(options.marker_file, *directory_id);
   if (!marker.is_ok()) {
     return marker.get_status();
   }
   return {std::make_unique<SegmentedWal>(
-      std::make_unique<PosixWalDisk>(options.directory, std::move(*lock), std::move(*marker),
-                                     options.disk_space, loop),
+      std::make_unique<PosixWalDisk>(options, std::move(*lock), std::move(*marker), loop),
       options.segment_bytes, options.accepts_damage)};
 }
 

@@ -23,6 +23,8 @@ struct PosixWalOptions {
   std::size_t segment_bytes = Settings().wal_segment_bytes;
   DiskSpace* disk_space = nullptr;  // If set, it must outlive the WAL.
   bool accepts_damage = true;       // See SegmentedWal.
+  // For the end record, without accepts_damage. Its directory must exist.
+  std::filesystem::path end_file;
 };
 
 // Locks the directory. A write waits for disk space. Any other failed write is logged and exits the

@@ -1,0 +1,16 @@
+# A former machine serves old values after a true `shard vouch`
+
+Found by a model-labelled tester in version 0.3.0, with `tests/reproductions/former_machine_serves_old_value_after_vouch.py`.
+
+**How it showed.** Node 3 of three was down. Node 1 moved to another machine with its current disk, an operator vouched for it, and the shard took writes. Later node 1 started on its former machine, and served the earlier values with node 3.
+
+**Cause.** A vouch replaces a verified boot without a majority of the others. The former machine and node 3 have the same disks, markers and messages as after a crash of their two processes, when they must serve. So no rule on their side can help: either the vouch or V4 has to yield.
+
+**Fix.** The vouch yields. The hard state records the machine on which the replica was last verified: a hash of the host name, `/etc/machine-id` and the marker's path. On the same machine, the new boot has overwritten the marker.
+On another one the node refuses the vouch, until the operator declares with `--former-machine-is-reset` that the old marker is gone. A move while the other voters are up needs no vouch.
+
+**Rejected.** A marker that expires, with a vouch that waits for that. Any bare majority would then need an operator after a longer stop of one process.
+
+**Cost.** One field in `HardState`, and so data format 5. A container that gets a new host name needs the flag although its marker is gone. Two machines with the same name, id and path count as one, and so do all machines for a disk that 0.3.1 has never run on as verified.
+
+**Test.** `test_vouch_refuses_moved_node_until_its_former_machine_is_reset` in `tests/identity/test_wrong_files.py`.
