@@ -28,7 +28,7 @@ reproductions: programs
 	  /usr/bin/python3 -B -m pytest -q -rfsX -p no:cacheprovider -n $(REPRODUCTION_JOBS) \
 	  $(REPRODUCTION_OPTIONS) tests/reproductions/test_reproductions.py
 
-known-issues: REPRODUCTION_OPTIONS = -m xfail
+known-issues: REPRODUCTION_OPTIONS = -m "xfail or regression" -o markers=regression
 known-issues: reproductions
 
 demo: programs

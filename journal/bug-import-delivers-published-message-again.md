@@ -6,6 +6,8 @@ Found by a model-labelled tester of partitions.
 
 **Cause.** `PUBLISH` sets the record `tandemkv:redis:feed:N` for 10 s (src/gateway/channel_commands.cc). Exports and backups include it, since `is_internal_record` (src/common/keys.h) does not cover it, and `ChannelHub::handle_notification` (src/gateway/channel_hub.cc) takes every `Set` on it for a message. Existing files hold such records, so the loader has to skip them.
 
-**Test.** `tests/reproductions/import_delivers_published_message_again.py`.
+**Fix.** `restore` and `import` only delete such a record. Omitting it from new files would not have covered the existing ones.
 
-**Open.**
+**Cost.** None.
+
+**Test.** `test_loading_publishes_no_message_again`, and `tests/reproductions/import_delivers_published_message_again.py`.

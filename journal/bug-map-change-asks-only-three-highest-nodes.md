@@ -6,6 +6,8 @@ Found by a model-labelled tester of partitions.
 
 **Cause.** `MapClient::request_map` (src/cluster/admin/map_client.cc) tries only three contacts, by descending map version and id, so every repeat picks the same three. It does not prefer the leader of the metadata shard.
 
-**Test.** `tests/reproductions/map_change_asks_only_three_highest_nodes.py`.
+**Fix.** Before a change, the command asks all nodes for the command count, which only a node that reaches the metadata shard can answer, and tries those first. Trying every node in turn would take minutes in a large cluster whose metadata shard is down.
 
-**Open.**
+**Cost.** One more round of calls, of up to 2 s.
+
+**Test.** `tests/reproductions/map_change_asks_only_three_highest_nodes.py`, which CI runs.

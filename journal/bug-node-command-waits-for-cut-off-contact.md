@@ -6,6 +6,8 @@ Found by a model-labelled tester of partitions.
 
 **Cause.** `execute_changes` (src/cli/node_commands.cc) polls `get_map`, which returns the contact's local copy. `MapClient::request_map` (src/cluster/admin/map_client.cc) keeps a contact as long as it answers. The contact is normally the node with the highest id. All `node` commands share this loop.
 
-**Test.** `tests/reproductions/node_command_waits_for_cut_off_contact.py`.
+**Fix.** Every 25th poll asks all nodes, and continues with the one that has the newest map. Doing so at each poll would wait 2 s for every silent node each time.
 
-**Open.**
+**Cost.** With a silent node, the command can notice the end of the moves 2 s later.
+
+**Test.** `tests/reproductions/node_command_waits_for_cut_off_contact.py`, which CI runs.

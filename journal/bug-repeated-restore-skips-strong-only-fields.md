@@ -6,6 +6,8 @@ Found by a model-labelled tester of partitions.
 
 **Cause.** `restore_strong_only_fields` (src/cli/restore_command.cc) returns early if the map already has the assignments, so it skips the wait in `set_stored_settings`. By reading, the repeat of an interrupted `restore` does the same.
 
-**Test.** `tests/reproductions/repeated_restore_skips_strong_only_fields.py`.
+**Fix.** `restore` submits the change even if it is empty, and so waits for its enforcement.
 
-**Open.**
+**Cost.** One change of the map in each restore from another cluster that has strong-only fields.
+
+**Test.** `test_repeated_restore_fails_until_each_shard_has_stored_its_settings`, and `tests/reproductions/repeated_restore_skips_strong_only_fields.py`.

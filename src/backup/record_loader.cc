@@ -6,6 +6,7 @@
 #include "backup/load_fence.h"
 #include "backup/tool_requests.h"
 #include "common/config.h"
+#include "runtime/random_seed.h"
 #include "wire/idempotency_record.h"
 #include "wire/key_scan.h"
 #include "wire/operations.h"
@@ -18,8 +19,10 @@ using enum OperationKind;
 // A request of this size delays its node's other requests by less than a millisecond.
 constexpr std::size_t batch_bytes = 128 * kibibyte;
 constexpr std::size_t max_queued_bytes = 4 * mebibyte;
-// Exceeds the encoding of an operation without its strings, plus the fence's condition.
-constexpr std::size_t max_overhead_bytes = 128;
+// The fence's condition, and two operations on the loader's field.
+constexpr std::size_t max_added_operation_count = 3;
+// Exceeds the encoding of those, plus that of an operation without its strings.
+constexpr std::size_t max_overhead_bytes = 2 * max_key_bytes + 256;
 
 // A request cannot delete more than max_deleted_cell_count cells of records that it uses again.
 // After any other error, a deletion by itself would leave its record without the new contents.
@@ -28,15 +31,18 @@ bool exceeds_deletion_limit(const Status& status) {
          status.message.ends_with("delete it in a request of its own");
 }
 
-// Returns a request for each record. A single record gets one for its deletion and one for the
-// rest.
+// Returns a request for each record. A single record gets one for its deletion, and is then
+// replaced as a whole, since another command may write it in between.
 std::vector<Request> split_request(const Request& request) {
   const std::vector<Operation> operations = request.get_operations();
   const bool has_one_record = std::ranges::find(operations.begin() + 1, operations.end(),
                                                 DeleteRecord, &Operation::kind) == operations.end();
+  if (has_one_record) {
+    return {Request().add_operation(operations.front()), request};
+  }
   std::vector<Request> requests;
   for (std::size_t index = 0; index < operations.size(); ++index) {
-    if (index == 0 || (has_one_record ? index == 1 : operations[index].kind == DeleteRecord)) {
+    if (index == 0 || operations[index].kind == DeleteRecord) {
       requests.emplace_back();
     }
     requests.back().add_operation(operations[index]);
@@ -47,7 +53,9 @@ std::vector<Request> split_request(const Request& request) {
 }  // namespace
 
 RecordLoader::RecordLoader(Client& client)
-    : client_(client), fence_keys_(make_fence_keys(client.get_shard_count())) {}
+    : client_(client),
+      fence_keys_(make_fence_keys(client.get_shard_count())),
+      loader_field_(fmt::format("tandemkv:loading:{:016x}", make_random_seed())) {}
 
 RecordLoader::~RecordLoader() {
   status_.code = ErrorCode::Unavailable;
@@ -57,12 +65,17 @@ RecordLoader::~RecordLoader() {
 }
 
 Status RecordLoader::add_operation(const Operation& operation) {
-  // The fence takes one operation of each request.
-  if (operation.kind == DeleteRecord || record_.operation_count == max_operation_count - 1 ||
-      record_.get_size() + operation.key.size() + operation.field.size() + operation.value.size() >
-          max_request_bytes - max_overhead_bytes) {
+  if (is_published_message(operation)) {
+    return status_;
+  }
+  if (operation.kind == DeleteRecord) {
     finish_record();
-    record_shard_ = &get_shard(operation.key);
+    record_key_ = operation.key;
+  } else if (record_.operation_count == max_operation_count - max_added_operation_count ||
+             record_.get_size() + operation.key.size() + operation.field.size() +
+                     operation.value.size() >
+                 max_request_bytes - max_overhead_bytes) {
+    finish_record(/*has_more_operations=*/true);
   }
   record_.request.add_operation(operation);
   ++record_.operation_count;
@@ -108,10 +121,29 @@ Status RecordLoader::invalidate_outcome(std::string_view record_key, std::int64_
   return status_;
 }
 
-void RecordLoader::finish_record() {
-  if (record_.operation_count > 0) {
-    append_operations(*record_shard_, std::exchange(record_, {}));
+// A record that takes several requests has loader_field_ until the last one. Whoever replaces the
+// record meanwhile deletes that field, and thereby cancels the rest, as if it had come later.
+void RecordLoader::finish_record(bool has_more_operations) {
+  if (record_.operation_count == 0) {
+    return;
   }
+  Batch batch = std::exchange(record_, {});
+  if (std::exchange(is_record_partial_, has_more_operations)) {
+    const std::size_t guarded_count = batch.operation_count + (has_more_operations ? 0 : 1);
+    Request request(Consistency::Strong);
+    request.add_operation({.kind = RequireExists,
+                           .key = record_key_,
+                           .field = loader_field_,
+                           .skip_count = static_cast<std::uint32_t>(guarded_count)});
+    if (!has_more_operations) {
+      request.delete_field(record_key_, loader_field_);
+    }
+    batch = {std::move(request.add_operations(batch.request)), guarded_count + 1};
+  } else if (has_more_operations) {
+    batch.request.set_field(record_key_, loader_field_, "");
+    ++batch.operation_count;
+  }
+  append_operations(get_shard(record_key_), batch);
 }
 
 RecordLoader::Shard& RecordLoader::get_shard(std::string_view key) {
@@ -194,8 +226,10 @@ void RecordLoader::handle_reply(Shard& shard, const Reply& reply) {
   if (!status.is_ok() && replacements.size() <= 1 && status_.is_ok()) {
     status_ = status;
   }
-  queued_bytes_ -=
-      replacements.empty() ? shard.requests.front().get_encoded_operations().size() : 0;
+  for (const Request& replacement : replacements) {
+    queued_bytes_ += replacement.get_encoded_operations().size();
+  }
+  queued_bytes_ -= shard.requests.front().get_encoded_operations().size();
   shard.requests.pop_front();
   shard.requests.insert(shard.requests.begin(), replacements.begin(), replacements.end());
   shard.failure_time.reset();

@@ -8,9 +8,16 @@
 #include <vector>
 
 #include "backup/record_stream.h"
+#include "common/feed_record.h"
 #include "tandemkv/client.h"
 
 namespace tandemkv {
+
+// Writing such an operation back would deliver its message again.
+inline bool is_published_message(const Operation& operation) {
+  return operation.kind != OperationKind::DeleteRecord &&
+         operation.key.starts_with(feed_record_prefix);
+}
 
 // Replaces records in a cluster with batches of strong writes, in their order within each shard.
 // A record that fits one request is replaced atomically. It repeats requests that were refused.
@@ -53,7 +60,7 @@ class RecordLoader final : public RecordSink {
     std::optional<Time> failure_time;
   };
 
-  void finish_record();
+  void finish_record(bool has_more_operations = false);
   Shard& get_shard(std::string_view key);
   // Adds all of operations to one request.
   void append_operations(Shard& shard, const Batch& operations);
@@ -66,9 +73,11 @@ class RecordLoader final : public RecordSink {
 
   Client& client_;
   const std::vector<std::string> fence_keys_;
+  const std::string loader_field_;  // Its name is random.
   std::map<std::uint32_t, Shard> shards_;
   Batch record_;  // The operations of the current record that no shard has yet.
-  Shard* record_shard_ = nullptr;
+  std::string record_key_;
+  bool is_record_partial_ = false;  // A shard has the earlier operations of the current record.
   std::size_t queued_bytes_ = 0;
   std::size_t in_flight_count_ = 0;
   Status status_;  // The first error.

@@ -114,10 +114,9 @@ void parse_numbered_list(std::string_view key, std::string_view field, element v
   const simdjson::dom::array numbers =
       has_numbers ? parse_array(value["sequence_numbers"], "sequence_numbers") : items;
   std::optional<std::int64_t> next_number;  // Absent until the list exists.
-  const auto set_next_number = [&](element text) {
-    const std::int64_t number =
-        parse_number(text, "a sequence number", next_number.value_or(-max_assigned_sequence_number),
-                     max_assigned_sequence_number);
+  const auto set_next_number = [&](element text, std::int64_t max_number) {
+    const std::int64_t number = parse_number(
+        text, "a sequence number", next_number.value_or(-max_assigned_sequence_number), max_number);
     if (std::exchange(next_number, number) != number) {
       request.set_next_sequence_number(key, field, number);
     }
@@ -126,7 +125,7 @@ void parse_numbered_list(std::string_view key, std::string_view field, element v
   auto number = numbers.begin();
   for (; item != items.end() && number != numbers.end(); ++item, ++number) {
     if (has_numbers) {
-      set_next_number(*number);
+      set_next_number(*number, max_assigned_sequence_number - 1);
     }
     request.push_back(key, field, parse_bytes(*item, "an element", max_value_bytes));
     next_number = next_number.value_or(1) + 1;
@@ -136,7 +135,7 @@ void parse_numbered_list(std::string_view key, std::string_view field, element v
                       numbers.size());
   }
   if (has_member(value, "next_sequence_number")) {
-    set_next_number(value["next_sequence_number"]);
+    set_next_number(value["next_sequence_number"], max_assigned_sequence_number);
   } else if (!next_number) {
     request.set_next_sequence_number(key, field, 1);
   }

@@ -208,7 +208,9 @@ void Rollback::add_operation(const Operation& operation) {
   if (operation.kind == OperationKind::DeleteRecord) {
     records_.insert_or_assign(std::string(operation.key), Request());
   }
-  records_.find(operation.key)->second.add_operation(operation);
+  if (!is_published_message(operation)) {
+    records_.find(operation.key)->second.add_operation(operation);
+  }
 }
 
 Status Rollback::select_keys(BackupReader& backup, const std::string& key_prefix,

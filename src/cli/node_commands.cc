@@ -153,10 +153,17 @@ class NodeCommand {
     return map_client_.change_map(updates);
   }
 
+  // The copy of a contact that is cut off from its peers no longer changes.
+  Result<ClusterMap> poll_map() {
+    constexpr std::uint64_t polls_per_contact = 25;
+    return ++poll_count_ % polls_per_contact == 0 ? map_client_.fetch_newest_map()
+                                                  : map_client_.fetch_map();
+  }
+
   Status execute_changes(const std::vector<MapChange>& changes) {
     Result<ClusterMap> map = submit_changes(changes);
     const std::uint64_t version = map.is_ok() ? map->version : 0;
-    for (ProgressPrinter report_progress; map.is_ok(); map = map_client_.fetch_map()) {
+    for (ProgressPrinter report_progress; map.is_ok(); map = poll_map()) {
       if (map->version >= version && map->moves.empty()) {
         fmt::print("No replica is moving (cluster map version {}).\n", map->version);
         if (!map->full_nodes.empty()) {
@@ -192,6 +199,7 @@ class NodeCommand {
   AdminClient& admin_;
   MapClient map_client_;
   const NodeOptions& options_;
+  std::uint64_t poll_count_ = 0;
 };
 
 void add_node_commands(CLI::App& program) {

@@ -87,7 +87,7 @@ Status check_cluster_empty(Client& client, const BackupReader& backup) {
 // The file from which the target was created may predate a `config set` in the source.
 Status restore_strong_only_fields(AdminClient& admin, const BackupSummary& summary) {
   const Result<ClusterMap> map = MapClient(admin).fetch_map();
-  if (!map.is_ok() || map->cluster_id == summary.cluster_id) {
+  if (!map.is_ok() || map->cluster_id == summary.cluster_id || summary.strong_only_fields.empty()) {
     return map.get_status();
   }
   ClusterConfig config;
@@ -101,10 +101,10 @@ Status restore_strong_only_fields(AdminClient& admin, const BackupSummary& summa
   std::erase_if(changes, [&](const std::string& change) {
     return absl::c_linear_search(map->settings.assignments, change);
   });
-  if (changes.empty()) {
-    return {};
+  if (!changes.empty()) {
+    fmt::print("Setting {}, which adds those of the backup.\n", fmt::join(changes, " "));
   }
-  fmt::print("Setting {}, which adds those of the backup.\n", fmt::join(changes, " "));
+  // Without changes it still waits until those of an earlier, failed command are enforced.
   return set_stored_settings(admin, changes).get_status();
 }
 

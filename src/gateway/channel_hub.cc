@@ -5,6 +5,7 @@
 #include <list>
 
 #include "client/client_core.h"
+#include "common/feed_record.h"
 #include "common/keys.h"
 #include "gateway/glob_pattern.h"
 #include "gateway/record_layout.h"
@@ -25,7 +26,7 @@ std::size_t get_feed_index(std::string_view topic) {
 }
 
 std::string make_feed_record(std::size_t index) {
-  return fmt::format("{}feed:{}", gateway_record_prefix, index);
+  return fmt::format("{}{}", feed_record_prefix, index);
 }
 
 }  // namespace

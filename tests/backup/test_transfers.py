@@ -322,3 +322,27 @@ def test_deletion_removes_the_deadline_of_a_record_without_fields(target, tmp_pa
     assert execute_request(target, Request().get_expiry("login:1"))[0].value is not None
     get_output(target, *(tmp_path / "backup" if word == "BACKUP" else word for word in command))
     assert execute_request(target, Request().get_expiry("login:1"))[0].value is None
+
+
+def test_import_replaces_a_record_beyond_the_limit_of_deletions(target):
+    for length in (140000, 3):
+        fields = {f"field:{index}": "value" for index in range(length)}
+        line = json.dumps({"key": "large", "fields": fields}).encode()
+        get_output(target, "import", "-", input_bytes=line)
+        assert json.loads(get_output(target, "export", "--prefix", "large"))["fields"] == fields
+
+
+@pytest.mark.parametrize("options", [["--overwrite"], ["--prefix", "tandemkv:"], None])
+def test_loading_publishes_no_message_again(target, tmp_path, options):
+    key = "tandemkv:redis:feed:1"
+    execute_request(target, Request().set_field(key, "", "message"))
+    get_output(target, "export" if options is None else "backup", tmp_path / "file")
+    get_output(target, *(["import"] if options is None else ["restore", *options]),
+               tmp_path / "file")
+    assert export_lines(target, "--prefix", key) == []
+
+
+def test_dry_run_refuses_a_sequence_number_that_no_push_assigns(target):
+    line = json.dumps({"key": "a", "fields": {"b": {"list": ["c"], "sequence_numbers": [2**62]}}})
+    assert "a sequence number" in get_error(target, "import", "--dry-run", "-",
+                                            input_bytes=line.encode())

@@ -101,3 +101,21 @@ def test_running_command_completes_beside_a_later_one(cluster, name):
     with delay_request(cluster, b"alice", *commands[name], is_killed=False):
         cluster.run_client_command("delete-prefix", "guild:")
     assert cluster.run_client_command("get", "player:1", "owner") == "alice\n"
+
+
+@pytest.mark.parametrize("later_length", [1, 10000])
+def test_running_command_adds_nothing_to_a_record_that_a_later_one_has_replaced(cluster,
+                                                                                later_length):
+    def write_list(owner, length):
+        elements = [f"{owner}:{index}" for index in range(length)]
+        path = cluster.directory / owner
+        path.write_text(json.dumps({"key": "queue", "fields": {"orders": {"list": elements}}}))
+        return path
+
+    with delay_request(cluster, b"alice:4100", "import", write_list("alice", 10000),
+                       is_killed=False):
+        cluster.run_client_command("import", write_list("bob", later_length))
+        expected_record = json.loads(cluster.run_client_command("export"))
+    assert list(expected_record["fields"]) == ["orders"]
+    assert len(expected_record["fields"]["orders"]["list"]) == later_length
+    assert json.loads(cluster.run_client_command("export")) == expected_record

@@ -15,6 +15,11 @@ from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY, reserve_ports
 
 SCRIPT_DIRECTORY = Path(__file__).parent
 KNOWN_ISSUES = tomllib.loads((SCRIPT_DIRECTORY / "known_issues.toml").read_text())
+# The fixed bugs that no other test shows. CI runs them with the known issues.
+REGRESSION_SCRIPTS = [
+    "map_change_asks_only_three_highest_nodes",
+    "node_command_waits_for_cut_off_contact",
+]
 PORT_COUNT = 200
 TIMEOUT_SECONDS = 420
 BUG_STATUS = 1
@@ -29,7 +34,8 @@ class BugReproducedError(AssertionError):
 def list_cases():
     scripts = {path.stem for path in SCRIPT_DIRECTORY.glob("*.py")
                if not path.stem.endswith("_support")} - {Path(__file__).stem, "versioned_load"}
-    marks = {}
+    marks = dict.fromkeys(REGRESSION_SCRIPTS, pytest.mark.regression)
+    assert marks.keys() <= scripts
     for issue_name, issue in KNOWN_ISSUES.items():
         for script in issue["scripts"]:
             assert script in scripts, f"known issue {issue_name} names no script: {script}"

@@ -17,6 +17,11 @@ Result<ClusterMap> MapClient::fetch_map(NodeId node) {
   return request_map({.command = "get_map"}, default_admin_timeout);
 }
 
+Result<ClusterMap> MapClient::fetch_newest_map() {
+  contact_ = NodeId::None;
+  return fetch_map();
+}
+
 Result<ClusterMap> MapClient::change_map(const std::vector<MapChange>& changes) {
   Result<ClusterMap> map = Status{ErrorCode::Conflict};
   for (int count = 0; count < max_attempt_count && map.get_status().code == ErrorCode::Conflict;
@@ -46,6 +51,14 @@ Result<ClusterMap> MapClient::request_map(AdminCall call, Duration timeout) {
     }
   }
   std::sort(contacts.rbegin(), contacts.rend());
+  if (call.command == "change_map") {
+    // A node that is cut off from the metadata shard can have the newest map too.
+    const auto counts = admin_.execute_on_all("get_command_count");
+    std::ranges::stable_partition(contacts, [&](const auto& contact) {
+      const Status& status = counts.at(contact.second).get_status();
+      return status.is_ok() || status.code == ErrorCode::InvalidArgument;  // From release 0.2.
+    });
+  }
   contacts.resize(std::min(contacts.size(), max_contact_count));
   for (const auto& [version, node] : contacts) {
     contact_ = node;

@@ -16,6 +16,8 @@ class MapClient {
   // Returns one node's copy, which may be slightly old, and is available without a majority.
   // node is the one to ask first.
   Result<ClusterMap> fetch_map(NodeId node = NodeId::None);
+  // Chooses the contact anew, which waits for every silent node.
+  Result<ClusterMap> fetch_newest_map();
   // Returns the map after the changes.
   Result<ClusterMap> change_map(const std::vector<MapChange>& changes);
 
