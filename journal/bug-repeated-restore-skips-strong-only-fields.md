@@ -10,4 +10,4 @@ Found by a model-labelled tester of partitions.
 
 **Cost.** One change of the map in each restore from another cluster that has strong-only fields.
 
-**Test.** `test_repeated_restore_fails_until_each_shard_has_stored_its_settings`, and `tests/reproductions/repeated_restore_skips_strong_only_fields.py`.
+**Test.** `tests/reproductions/repeated_restore_skips_strong_only_fields.py`, which CI runs. A test with a stalled disk instead of the partition failed earlier, at the fences.

@@ -10,23 +10,6 @@ from cluster_fixtures import run_cluster
 from operations_support import restart_with_disk_faults, wait_until
 
 
-def test_repeated_restore_fails_until_each_shard_has_stored_its_settings(tmp_path):
-    backup_path = tmp_path / "game.backup"
-    with run_cluster("--nodes=1", "--shards=1") as source:
-        source.run_client_command("config", "set", 'strong_only_fields=["coins"]')
-        source.run_client_command("backup", backup_path)
-    with run_cluster("--nodes=2", "--shards=2", "--set=replica_count=1") as cluster:
-        status = json.loads(cluster.run_client_command("status", "--json"))
-        node_id = 3 - status["metadata_shard"]["leader"]
-        restart_with_disk_faults(cluster, node_id,
-                                 TANDEMKV_WRITE_STALL_PATH=str(tmp_path / "stall"))
-        (tmp_path / "stall").touch()
-        for _ in range(2):
-            with pytest.raises(subprocess.CalledProcessError) as failure:
-                cluster.run_client_command("restore", backup_path)
-            assert f"node {node_id} has not stored it" in failure.value.stderr
-
-
 @pytest.mark.parametrize("fault", ["crash", "disk_stall"])
 def test_fails_until_the_replica_of_each_shard_has_stored_the_change(tmp_path, fault):
     def try_change():

@@ -19,6 +19,7 @@ KNOWN_ISSUES = tomllib.loads((SCRIPT_DIRECTORY / "known_issues.toml").read_text(
 REGRESSION_SCRIPTS = [
     "map_change_asks_only_three_highest_nodes",
     "node_command_waits_for_cut_off_contact",
+    "repeated_restore_skips_strong_only_fields",
 ]
 PORT_COUNT = 200
 TIMEOUT_SECONDS = 420
