@@ -74,6 +74,8 @@ void RequestRules::run_attempt(Attempt& attempt) {
       return executor_.add_closed_client(request.id.client);
     case RequestKind::Subscribe:
       return handle_subscription_(attempt);
+    case RequestKind::DeferCancellation:
+      return defer_cancellation(request);
     case RequestKind::Witness:
     case RequestKind::Probe:
       break;
@@ -457,6 +459,12 @@ void RequestRules::run_flush(Attempt& attempt) {
 void RequestRules::run_cancel(Attempt& attempt) {
   const ClientRequest& request = attempt.request;
   if (latest_.find_request(request.id).state == RequestState::New) {
+    if (const auto deferral = deferral_deadlines_.find(request.id);
+        deferral != deferral_deadlines_.end() && !request.transactions.empty() &&
+        environment_.clock.get_time() < deferral->second) {
+      replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::TimedOut});
+      return;
+    }
     if (!gate_.reserve_capacity(attempt, control_entry)) {
       return;
     }
@@ -467,6 +475,18 @@ void RequestRules::run_cancel(Attempt& attempt) {
   // R9: a cancel with a watermark only releases results, and no session waits for it.
   answer_known_request(attempt, latest_.find_request(request.id),
                        /*is_urgent=*/request.watermark == 0);
+}
+
+// T10. A deferral that is dropped or lost only costs its transaction another attempt.
+void RequestRules::defer_cancellation(const ClientRequest& request) {
+  constexpr std::size_t max_deferral_count = 256;
+  const Instant now = environment_.clock.get_time();
+  std::erase_if(deferral_deadlines_, [&](const auto& item) { return item.second <= now; });
+  if (deferral_deadlines_.size() < max_deferral_count) {
+    deferral_deadlines_.try_emplace(
+        request.id, now + std::chrono::milliseconds(
+                              std::min(request.max_lock_wait_ms, max_cancellation_deferral_ms)));
+  }
 }
 
 // T2. The reply promises that no failover can restore the lock.

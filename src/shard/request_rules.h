@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "shard/request_gate.h"
@@ -51,6 +52,7 @@ class RequestRules {
   void answer_from_result_record(Attempt& attempt, const Completion& completion);
   void run_flush(Attempt& attempt);
   void run_cancel(Attempt& attempt);
+  void defer_cancellation(const ClientRequest& request);
   void run_decision(Attempt& attempt);
   void run_confirmation(Attempt& attempt);
   void run_discard(Attempt& attempt);
@@ -68,6 +70,7 @@ class RequestRules {
   RequestGate& gate_;
   std::vector<LogIndex> completed_indexes_;  // C3: pending fast entries reported as complete.
   std::vector<LogIndex> visible_indexes_;    // Those of them that the current read sees.
+  std::map<RequestId, Instant> deferral_deadlines_;  // T10.
   std::function<void(const Attempt&)> handle_subscription_;
 };
 

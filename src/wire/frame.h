@@ -17,7 +17,8 @@ namespace tandemkv {
 inline constexpr std::size_t frame_header_bytes = sizeof(std::uint32_t);
 // Payload limits by sender. A connection is held to the first until its Hello is accepted.
 inline constexpr std::size_t max_hello_frame_bytes = 4096;
-inline constexpr std::size_t max_client_frame_bytes = max_request_bytes + 65536;
+inline constexpr std::size_t max_client_frame_bytes =
+    max_request_bytes + max_stored_outcome_bytes + 65536;
 inline constexpr std::size_t max_node_frame_bytes = std::size_t{1} << 30;
 
 // Message has a `static constexpr` enumerator `type`.

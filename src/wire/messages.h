@@ -217,10 +217,13 @@ enum class RequestKind : std::uint8_t {
   CloseClient = 14,
   // Z2: operations is a SubscriptionUpdate. Committed, with a SubscriptionResult.
   Subscribe = 15,
+  // T10: no shard may cancel id for the next max_lock_wait_ms. There is no reply.
+  DeferCancellation = 16,
 };
 
 constexpr bool has_reply(RequestKind kind) {
-  return kind != RequestKind::DiscardResults && kind != RequestKind::CloseClient;
+  return kind != RequestKind::DiscardResults && kind != RequestKind::CloseClient &&
+         kind != RequestKind::DeferCancellation;
 }
 
 // R9: a shard keeps the larger results of writes as records, and a client releases them.
@@ -228,6 +231,10 @@ inline constexpr std::size_t max_small_result_bytes = 256;
 
 // T6, I5: what all members of a transaction's shards need for lists of parts and shared results.
 inline constexpr std::uint32_t parallel_commit_feature_level = 2;
+// T10, I2: the same for DeferCancellation, and for a part above max_request_bytes.
+inline constexpr std::uint32_t large_transaction_feature_level = 3;
+// T10: suffices for the prepares and then the decider's part.
+inline constexpr std::uint32_t max_cancellation_deferral_ms = 2 * max_leader_wait_ms;
 // The lists of a transaction, and the cancellations of T4, grow with the square of this count.
 inline constexpr std::size_t max_listed_part_count = 16;
 // I5. Kept results are in the control state, which every checkpoint copies.

@@ -81,6 +81,7 @@ Status decode_operations(std::string_view encoded_operations, std::vector<Operat
   constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
   operations.clear();
   std::size_t skip_end = 0;
+  std::size_t vote_bytes = 0;  // I2: the results of other shards, which the client has added.
   for (Decoder decoder(encoded_operations); !decoder.is_at_end();) {
     const std::size_t index = operations.size();
     if (index == max_operation_count) {
@@ -97,6 +98,9 @@ Status decode_operations(std::string_view encoded_operations, std::vector<Operat
     if (operation.kind == OperationKind::ScanKeys && (index > 0 || !decoder.is_at_end())) {
       return make_error(invalid, "operation {}: a key scan must be the only operation", index);
     }
+    if (operation.kind == OperationKind::StoreOutcome) [[unlikely]] {
+      vote_bytes = std::min(operation.value.size(), max_stored_outcome_bytes);
+    }
     skip_end = std::max(skip_end, index + 1 + operation.skip_count);
   }
   if (operations.empty()) {
@@ -105,7 +109,7 @@ Status decode_operations(std::string_view encoded_operations, std::vector<Operat
   if (skip_end > operations.size()) {
     return make_error(invalid, "a skip_count reaches past operation_count={}", operations.size());
   }
-  if (encoded_operations.size() > max_request_bytes) {
+  if (encoded_operations.size() > max_request_bytes + vote_bytes) {
     return make_error(invalid, "request has {} bytes; the limit is {}", encoded_operations.size(),
                       max_request_bytes);
   }

@@ -67,6 +67,7 @@ std::string_view get_request_kind_name(RequestKind kind) {
     case RequestKind::DiscardResults:
     case RequestKind::CloseClient:
     case RequestKind::Subscribe:
+    case RequestKind::DeferCancellation:
       break;
   }
   return "control";

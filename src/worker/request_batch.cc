@@ -51,8 +51,9 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
       request.shard != config_.get_metadata_shard() || rights.is_operator || rights.is_peer
           ? validate_request(request, config_, item.operations)
           : make_error(ErrorCode::Unauthorized, "the metadata shard needs operator credentials");
-  if (!rights.is_client && item.status.is_ok() && has_operations(request.kind) &&
-      has_mutation(item.operations)) {
+  if (!rights.is_client && item.status.is_ok() &&
+      (request.kind == RequestKind::DeferCancellation ||
+       (has_operations(request.kind) && has_mutation(item.operations)))) {
     item.status = {ErrorCode::Unauthorized, "reader credentials do not permit a write"};
   }
   item.is_from_reader = !rights.is_client && !rights.is_peer;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "simulator/request_generator.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -513,7 +514,9 @@ TEST_F(ExpiryScenario, LetsNoReadShareLockOfRecordAfterItsDeadline) {
   const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
   ASSERT_TRUE(execute_request(open_session(), make_purchase()).is_ok());
   run_for(150ms);
-  const Reply purchase = execute_request(buyer, make_set(Strong, "other", "1")
+  const std::string unlocked_key = make_shard_key("other", first_shard, options_.shard_count);
+  const Reply purchase = execute_request(buyer, Request()
+                                                    .set_field(unlocked_key, "other", "1")
                                                     .require_exists(get_key(second_shard), "owner")
                                                     .set_conflict_retry(false));
   const PendingReply read = submit_request(reader, make_get(Strong, "owner", second_shard));

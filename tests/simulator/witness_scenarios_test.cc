@@ -122,14 +122,17 @@ TEST_F(WitnessScenario, RejectsRecordOfNewTermBeforeItsView) {
         return envelope.source == &witness.get_host() && reply.kind == ReplyKind::Rejected;
       });
   first_leader.start_process();
-  ASSERT_TRUE(execute_request(open_session(), make_set(Strong, "second", "2")).is_ok());
+  // Another record, since the witness would reject a write to the first one under S6.
+  ASSERT_TRUE(execute_request(open_session(), Request().set_field("other", "second", "2")).is_ok());
   run_for(2ms);
   ASSERT_EQ(*rejection_count, 1);
   second_leader.stop_process(Failure::PowerLoss);
   get_network().remove_filter(election_filter);
 
   EXPECT_EQ(read_value("first"), "1");
-  EXPECT_EQ(read_value("second"), "2");
+  EXPECT_EQ(
+      execute_request(open_session(), Request().get_field("other", "second")).results.at(0).value,
+      "2");
 }
 
 TEST_F(WitnessScenario, AppliesEachWriteOnceAfterTwoInterruptedReplays) {
