@@ -127,6 +127,8 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
   task.callback = callback ? std::move(callback) : [](const Reply& /*reply*/) {};
   task.is_admitted = false;
   task.attempts = {};
+  task.refused_parts.clear();
+  task.is_repeating_parts = false;
   task.delivery = delivery;
   if (timeout.count() <= 0 || timeout > max_request_timeout) {
     task.reply.status = make_error(ErrorCode::InvalidArgument, "timeout is {} ms; expected 1 to {}",
@@ -332,6 +334,23 @@ void SessionScheduler::start_part(Task& task, ShardId shard, std::string_view op
   }
 }
 
+// B2. The other parts may have filled the node's memory, and would do so in every attempt.
+bool SessionScheduler::repeat_refused_part(Task& task) {
+  if (task.refused_parts.empty() || !task.reply.is_ok()) {
+    return false;
+  }
+  if (context_.is_closed) {
+    task.reply.status = {ErrorCode::Unavailable, "the client was closed"};
+    return false;
+  }
+  COVER_BRANCH("B2_refused_part_repeated");
+  const RequestPart* const part = task.refused_parts.back();
+  task.refused_parts.pop_back();
+  task.is_repeating_parts = true;
+  start_part(task, part->shard, part->operations, part);
+  return true;
+}
+
 void SessionScheduler::handle_result(Task& task, const RequestPart* part,
                                      const CallResult& result) {
   if (!result.is_final) {
@@ -346,12 +365,15 @@ void SessionScheduler::handle_result(Task& task, const RequestPart* part,
   } else if (result.status.is_ok() && task.callback && task.plan.has_mutation) {
     track_write(task, result.reply);
   }
-  if (!task.plan.is_transaction()) {
+  if (part != nullptr && task.plan.kind == RequestKind::CausalRead &&
+      result.status.code == ErrorCode::Overloaded && !task.is_repeating_parts) {
+    task.refused_parts.push_back(part);
+  } else if (!task.plan.is_transaction()) {
     merge_part_result(task.plan, result,
                       part != nullptr ? part->operation_indexes : std::span<const std::uint32_t>(),
                       task.reply);
   }
-  if (--task.call_count == 0 && !retry_transaction(task)) {
+  if (--task.call_count == 0 && !repeat_refused_part(task) && !retry_transaction(task)) {
     finish_task(task);
   }
 }

@@ -64,6 +64,9 @@ class SessionScheduler final : private WriteListener {
     std::uint32_t call_count = 0;  // Calls in flight. With none, timer is scheduled.
     bool is_admitted = false;
     AttemptHistory attempts;
+    // B2: the parts of a causal read that are repeated one at a time, after all have answered.
+    std::vector<const RequestPart*> refused_parts;
+    bool is_repeating_parts = false;
     Delivery delivery = Delivery::AtCallback;
     QueuedTimer timer;
   };
@@ -100,6 +103,8 @@ class SessionScheduler final : private WriteListener {
   void start_calls(Task& task);
   void start_part(Task& task, ShardId shard, std::string_view operations, const RequestPart* part);
 
+  // Returns true if it has started a call.
+  bool repeat_refused_part(Task& task);
   void handle_result(Task& task, const RequestPart* part, const CallResult& result);
   void track_write(Task& task, const ClientReply& reply);
   bool retry_transaction(Task& task);

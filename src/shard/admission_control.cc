@@ -62,6 +62,12 @@ AdmissionControl::AdmissionControl(const Settings& settings, const Clock& clock,
 
 Verdict AdmissionControl::reserve_capacity(const Demand& demand, const Claimant& claimant) {
   if (const std::optional<RefusalReason> shortage = find_shortage(demand, claimant)) [[unlikely]] {
+    if (awaits_other_parts(*shortage, demand, claimant)) {
+      COVER_BRANCH("B2_part_waits_for_output");
+      // It has no cost, so it resumes at the next tick.
+      return FairQueue::make_item(WaitReason::Share, claimant.connection, claimant.request,
+                                  claimant.request_bytes);
+    }
     if (shortage != RefusalReason::Backlog) {
       return *shortage;
     }
@@ -73,6 +79,17 @@ Verdict AdmissionControl::reserve_capacity(const Demand& demand, const Claimant&
     return Admitted();
   }
   return charge_shares(demand, claimant);
+}
+
+// The results of a transaction's other parts would cause this shortage in every attempt.
+bool AdmissionControl::awaits_other_parts(RefusalReason shortage, const Demand& demand,
+                                          const Claimant& claimant) const {
+  const MemoryPool pool = shortage == RefusalReason::Output
+                              ? MemoryPool::Output
+                              : get_waiting_pool(0, demand.result_bytes);
+  const std::optional<TransactionId> transaction = find_transaction(claimant.request);
+  return (shortage == RefusalReason::Output || shortage == RefusalReason::ReplyQueue) &&
+         transaction && transaction == last_transactions_[to_integer(pool)];
 }
 
 // A request pays its whole cost, as far as that is known. It waits for each resource only once.
@@ -151,6 +168,10 @@ std::optional<RefusalReason> AdmissionControl::find_shortage(const Demand& deman
       return RefusalReason::Output;
     }
     new_output_.set_byte_count(new_output_.get_byte_count() + demand.result_bytes);
+    if (const std::optional<TransactionId> transaction = find_transaction(request);
+        transaction && demand.result_bytes > settings_.large_value_bytes) {
+      last_transactions_[to_integer(MemoryPool::Output)] = transaction;
+    }
   }
   return std::nullopt;
 }
@@ -256,7 +277,7 @@ std::string AdmissionControl::describe_disk_shortage() const {
 }
 
 // The request that fills a pool may exceed its limit. That includes the other parts of its
-// transaction, which would otherwise be refused in every attempt, even by an idle node.
+// transaction, up to max_reply_bytes, which even an idle node would otherwise refuse every time.
 bool AdmissionControl::admit_to_waiting_pool(const Claimant& claimant, MemoryPool pool) {
   if (claimant.held_count >= settings_.get_max_shard_waiting_requests()) {
     return false;
@@ -264,7 +285,8 @@ bool AdmissionControl::admit_to_waiting_pool(const Claimant& claimant, MemoryPoo
   std::optional<TransactionId>& last_transaction = last_transactions_[to_integer(pool)];
   const std::optional<TransactionId> transaction = find_transaction(claimant.request);
   if (budget_.is_full(pool)) {
-    return transaction && transaction == last_transaction;
+    return transaction && transaction == last_transaction &&
+           budget_.get_used_bytes(pool) < budget_.get_limit(pool) + max_reply_bytes;
   }
   last_transaction = transaction;
   return true;

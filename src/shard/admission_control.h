@@ -129,6 +129,8 @@ class AdmissionControl {
   }
   [[nodiscard]] bool has_large_entry_capacity() const;
   std::optional<RefusalReason> find_shortage(const Demand& demand, const Claimant& claimant);
+  [[nodiscard]] bool awaits_other_parts(RefusalReason shortage, const Demand& demand,
+                                        const Claimant& claimant) const;
   Verdict charge_shares(const Demand& demand, const Claimant& claimant);
   bool admit_to_waiting_pool(const Claimant& claimant, MemoryPool pool);
   [[nodiscard]] bool has_load_capacity(const ClientRequest& request) const;
@@ -144,7 +146,8 @@ class AdmissionControl {
   FairQueue& fair_queue_;
   Reservation new_output_;
   std::size_t pinned_bytes_ = 0;
-  // Of the last request that each waiting pool admitted, if that was a part of one.
+  // Of the last request that each waiting pool admitted, if that was a part of one. For Output, of
+  // the last part with a large result.
   std::array<std::optional<TransactionId>, memory_pool_count> last_transactions_;
   DiskBudget disk_budget_;
   std::int64_t disk_quota_bytes_ = INT64_MAX;

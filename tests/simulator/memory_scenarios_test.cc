@@ -119,6 +119,37 @@ TEST_F(MemoryScenario, WritesWithLargeResultsTakeTurnsWhileSmallOnesPass) {
   EXPECT_EQ(read_value("count"), "4");
 }
 
+class MultiShardResultScenario : public MemoryScenario,
+                                 public testing::WithParamInterface<Consistency> {};
+
+TEST_P(MultiShardResultScenario, IdleNodeAnswersReadWhoseResultsExceedItsOutputMemory) {
+  options_.shard_count = 4;
+  options_.replica_count = 1;
+  start_client();
+  const std::string value(100 * kibibyte, 'x');
+  Request read(GetParam());
+  for (ShardId shard{}; to_integer(shard) < options_.shard_count; shard = get_successor(shard)) {
+    write_value("save", value, shard);
+    read.get_field(get_key(shard), "save");
+  }
+  leader_->get_memory_budget().set_limit(MemoryPool::Output, value.size());
+  const FilterId filter = filter_messages<ClientReply>(
+      FilterAction::Stall, [](const Envelope&, const auto&) { return true; });
+  const PendingReply pending_reply = submit_request(session_, read);
+  run_for(30ms);
+  EXPECT_LT(leader_->get_memory_budget().get_used_bytes(MemoryPool::Output), 2 * value.size());
+  get_network().remove_filter(filter);
+
+  const Reply reply = wait_for_reply(pending_reply);
+  ASSERT_EQ(reply.status.message, "");
+  for (const OperationResult& result : reply.results) {
+    EXPECT_TRUE(result.value == value);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EachConsistency, MultiShardResultScenario,
+                         testing::Values(Causal, Strong));
+
 class LargeValueScenario : public MemoryScenario {
  protected:
   static constexpr int value_count = 200;
