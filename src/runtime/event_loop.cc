@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "runtime/file_operations.h"
 
 namespace tandemkv {
 namespace {
@@ -89,6 +90,7 @@ void EventLoop::run_iteration(Duration timeout) {
     polling_policy_.record_wait(time_ - wait_start, event_count);
   }
 
+  halt_after_storage_error();
   dispatch_events();
   is_backlogged_ = has_old_events || event_count == events_.size() || !unhandled_events_.empty();
   if (is_notified) {
@@ -102,6 +104,7 @@ void EventLoop::run_iteration(Duration timeout) {
   for (const auto& hook : work_hooks_) {
     hook_deadline_ = std::min(hook_deadline_, hook());
   }
+  halt_after_storage_error();
   for (IoHook* hook : io_hooks_) {
     hook->flush_output();
   }

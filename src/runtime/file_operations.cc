@@ -7,17 +7,41 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
+#include <chrono>
 #include <cstdlib>
 #include <set>
+#include <thread>
 
 #include "common/check.h"
 #include "common/files.h"
 #include "common/logging.h"
 
 namespace tandemkv {
+namespace {
+
+std::atomic<bool> has_storage_error = false;
+
+}  // namespace
+
+void halt_after_storage_error() {
+  while (has_storage_error) [[unlikely]] {
+      pause();
+    }
+}
+
+FileDescriptor open_storage_file(int directory, const char* path, int flags) {
+  int descriptor = -1;
+  while ((descriptor = openat(directory, path, flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) < 0 &&
+         (errno == EINTR || errno == EMFILE || errno == ENFILE || errno == ENOMEM)) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return FileDescriptor(descriptor);
+}
 
 void exit_on_storage_error(std::string_view message) {
+  has_storage_error = true;
   spdlog::critical("stopping after a storage error: {}", message);
   flush_log();
   std::_Exit(EXIT_FAILURE);

@@ -14,6 +14,12 @@ inline constexpr std::size_t max_freed_bytes = std::size_t{4} << 20;
 
 // Logs message and exits with status 1 at once, so that nothing more is acknowledged. Thread-safe.
 [[noreturn]] void exit_on_storage_error(std::string_view message);
+// Does not return once any thread has called exit_on_storage_error, which waits for the log.
+void halt_after_storage_error();
+
+// As openat, for the owner only. Waits while the process has no free descriptor, since that is not
+// an error of the storage.
+FileDescriptor open_storage_file(int directory, const char* path, int flags);
 
 // False also if directory does not exist.
 bool has_file_with_extension(const std::filesystem::path& directory, std::string_view extension);

@@ -1,17 +1,51 @@
 #include "runtime/event_loop.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
+#include <future>
+#include <mutex>
 #include <numeric>
 #include <thread>
 
+#include "runtime/file_operations.h"
 #include "runtime/polling_policy.h"
 
 namespace tandemkv {
 namespace {
 
 using namespace std::chrono_literals;
+
+// A log whose reader stalls.
+class SlowSink final : public spdlog::sinks::base_sink<std::mutex> {
+ public:
+  std::promise<void> first_message;
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& /*message*/) override {
+    first_message.set_value();
+    std::this_thread::sleep_for(200ms);
+  }
+  void flush_() override {}
+};
+
+void run_task_during_exit() {
+  const auto sink = std::make_shared<SlowSink>();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", sink));
+  const std::future<void> first_message = sink->first_message.get_future();
+  EventLoop loop;
+  std::thread([] { exit_on_storage_error("cannot write"); }).detach();
+  first_message.wait();
+  loop.post_task([] { std::_Exit(2); });
+  loop.run_until_stopped();
+}
+
+TEST(EventLoopDeathTest, RunsNothingWhileAStorageErrorIsLogged) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(run_task_during_exit(), testing::ExitedWithCode(1), "");
+}
 
 TEST(EventLoopTest, DeferredWakeUpTakesEffectAtTheDeadline) {
   EventLoop loop;

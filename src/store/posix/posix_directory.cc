@@ -6,7 +6,6 @@
 #include <cerrno>
 #include <chrono>
 #include <cstdio>
-#include <thread>
 #include <utility>
 
 #include "runtime/file_operations.h"
@@ -63,23 +62,19 @@ class PosixDirectory final : public StoreDirectory {
   PosixDirectory(std::filesystem::path path, FileDescriptor lock, DiskSpace* disk_space)
       : StoreDirectory(std::move(path)), lock_(std::move(lock)), disk_space_(disk_space) {}
 
-  // Waits while the process has no free descriptor, since that is not damage.
   std::error_code open_file(const std::string& name, FileMode mode,
                             std::unique_ptr<StoreFile>& file) override {
     const bool is_read = mode == FileMode::Read || mode == FileMode::DirectRead;
-    const int flags = O_CLOEXEC | (is_read ? O_RDONLY : O_WRONLY | O_CREAT);
-    int descriptor = -1;
-    while ((descriptor = openat(lock_.get_number(), name.c_str(), flags, S_IRUSR | S_IWUSR)) < 0) {
-      if (errno != EINTR && errno != EMFILE && errno != ENFILE && errno != ENOMEM) {
-        return get_error(descriptor);
-      }
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    FileDescriptor opened = open_storage_file(lock_.get_number(), name.c_str(),
+                                              is_read ? O_RDONLY : O_WRONLY | O_CREAT);
+    if (!opened.is_open()) {
+      return get_error(opened.get_number());
     }
     // A file system without direct I/O refuses this, and then uses the page cache.
     if (mode == FileMode::DirectRead || mode == FileMode::DirectWrite) {
-      fcntl(descriptor, F_SETFL, O_DIRECT);
+      fcntl(opened.get_number(), F_SETFL, O_DIRECT);
     }
-    file = std::make_unique<PosixFile>(FileDescriptor(descriptor));
+    file = std::make_unique<PosixFile>(std::move(opened));
     return {};
   }
 
