@@ -51,6 +51,14 @@ Result<ClusterCut> open_cluster_cut(AdminClient& admin, const ConnectionOptions&
   if (!map.is_ok()) {
     return map.get_status();
   }
+  // The reader would not compare any replica with a second one.
+  if (const std::size_t replica_count = map->placement.at(0).size();
+      admin.get_config().replica_count == 1 && replica_count > 1) {
+    return make_error(
+        ErrorCode::InvalidArgument,
+        "the configuration has replica_count = 1, but the cluster has {} replicas per shard",
+        replica_count);
+  }
   std::vector<std::unique_ptr<AdminClient>> job_clients;
   while (job_clients.size() < options.job_count) {
     auto client = AdminClient::open_cluster(admin.get_config(), connection.credentials_directory);
