@@ -244,6 +244,8 @@ RaftEvents RaftLeader::run_timers() {
     if (link.node != environment_.node_id) {
       link.send_entries(header, get_send_limit(), link.run_timers(header.epoch));
       link.send_commit_index(header);
+    } else if (link.trust == Trust::Unverified && state_.get_trust() == Trust::Verified) {
+      acknowledge_own_log();  // V7: after a vouch, no new entry may follow that would do this.
     }
   }
   if (is_serving()) {
