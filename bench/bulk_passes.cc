@@ -15,8 +15,7 @@ namespace tandemkv::bench {
 namespace {
 
 constexpr std::size_t session_count = 32;
-// A busy node paces requests with more.
-constexpr std::size_t max_batch_operation_count = 512;
+constexpr std::size_t max_batch_operation_count = 1024;
 constexpr std::size_t max_write_batch_bytes = 256 << 10;
 constexpr std::chrono::milliseconds request_timeout(10'000);
 constexpr std::chrono::milliseconds poll_timeout(5);

@@ -404,6 +404,13 @@ void FaultInjector::change_placement() {
     schedule_action(random_.draw_duration(100us, max_delay),
                     [&node, map = cluster_.get_map()] { node.set_cluster_map(map); });
   }
+  await_finished_moves();
+}
+
+void FaultInjector::await_finished_moves() {
+  if (!cluster_.complete_finished_moves()) {
+    schedule_action(10ms, [this] { await_finished_moves(); });
+  }
 }
 
 void FaultInjector::crash_node(SimulatedNode& node, Failure failure) {

@@ -62,6 +62,7 @@ class FaultInjector {
   void submit_map_change();
   void cancel_move(bool awaits_promotion, int attempt_count);
   void change_placement();
+  void await_finished_moves();
 
   void crash_node(SimulatedNode& node, Failure failure);
   // Returns false if the budget has no room for a loss of state on node.

@@ -53,11 +53,9 @@ RequestGenerator::RequestGenerator(Random& random, std::uint32_t shard_count)
       const std::string prefix = fmt::format("{}{}", is_transient ? "transient" : "account", index);
       records_by_shard_[shard].push_back(
           {make_shard_key(prefix, ShardId{shard}, shard_count), is_transient});
+      audit_.get_record(records_by_shard_[shard].back().key);
       if (!is_transient) {
-        const std::string& key = account_keys_.emplace_back(records_by_shard_[shard].back().key);
-        audit_.get_prefix(key, coins_field)
-            .get_prefix(key, item_prefix)
-            .get_prefix(key, dropped_prefix);
+        account_keys_.push_back(records_by_shard_[shard].back().key);
       }
     }
   }
@@ -341,8 +339,7 @@ Request RequestGenerator::generate_transfer(RequestType type) {
   const std::size_t item = random_.draw_index(item_count);
   const std::string item_field = fmt::format("{}{}", item_prefix, item);
   const std::int64_t amount = random_.draw_integer(1, max_amount);
-  // Always small, so that an audit fits the smallest max_waiting_bytes.
-  const std::string value = fmt::format("v{}", ++value_count_);
+  const std::string value = make_unique_value();
   Request request;
   if (type == RequestType::Drop) {
     const std::string dropped_field = fmt::format("{}{}", dropped_prefix, item);

@@ -128,6 +128,10 @@ SimulationResult run_simulation(std::uint64_t seed, bool is_tracing) {
   fault_injector.end_faults();
   workload.check_liveness(liveness_timeout);
   cluster.check_convergence(liveness_timeout);
+  if (!options.has_admin_service &&
+      !cluster.wait_until([&] { return cluster.complete_finished_moves(); }, liveness_timeout)) {
+    cluster.report_violation("liveness: a move is not complete");
+  }
   if (random.draw_boolean(0.25)) {
     workload.restart_traffic();
     cluster.run_for(2ms);

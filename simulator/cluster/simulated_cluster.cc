@@ -206,6 +206,31 @@ void SimulatedCluster::complete_moves() {
   }
 }
 
+bool SimulatedCluster::complete_finished_moves() {
+  const auto is_finished = [&](const ReplicaMove& move) {
+    SimulatedNode* const leader = find_leader(move.shard);
+    if (leader == nullptr || leader->get_node().get_cluster_map().version != map_.version) {
+      return false;
+    }
+    const RaftState& state = leader->get_raft_state(move.shard);
+    const std::vector<NodeId>& placement = map_.placement[to_integer(move.shard)];
+    // A leader whose voters are all in its term has not been deposed.
+    const auto is_current_voter = [&](const SimulatedNode& node) {
+      const Replica* const replica = node.is_running() ? node.find_replica(move.shard) : nullptr;
+      return replica != nullptr && replica->get_raft_state().get_term() == state.get_term() &&
+             state.get_last_view().has_voter(node.get_id()) &&
+             absl::c_linear_search(placement, node.get_id());
+    };
+    return !state.has_pending_view() && state.get_last_view().members.size() == placement.size() &&
+           absl::c_count_if(nodes_, is_current_voter) == std::ssize(placement);
+  };
+  if (!map_.moves.empty() && absl::c_all_of(map_.moves, is_finished)) {
+    scheduler_.write_trace("the moves of map version={} are complete", map_.version);
+    complete_moves();
+  }
+  return map_.moves.empty();
+}
+
 void SimulatedCluster::end_faults() {
   replaces_foreign_disks_ = true;
   start_vouching();

@@ -77,6 +77,8 @@ class SimulatedCluster {
   void set_placement(ShardId shard, std::vector<NodeId> placement);
   // Gives the nodes a map without moves. Precondition: every view has reached its placement.
   void complete_moves();
+  // Takes the place of the admin service's reports (V13). Returns true if no move remains.
+  bool complete_finished_moves();
   // Restores the network, the clocks and the disks, and starts every node with the latest map.
   // From then on, foreign disks are replaced, and the operator vouches.
   void end_faults();

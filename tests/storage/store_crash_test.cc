@@ -219,7 +219,7 @@ class StoreCrashTest : public testing::Test {
 TEST_F(StoreCrashTest, PowerLossKeepsAcknowledgedBatchesAndAllOrNothingOfTheNext) {
   restart_store({});
   Model model;
-  for (int step = 0; step < 30; ++step) {
+  for (int step = 0; step < 40; ++step) {
     SCOPED_TRACE("step=" + std::to_string(step));
     const Model old_model = model;
     write_random_batch(model, StoreSizes().max_block_bytes);
@@ -239,7 +239,7 @@ TEST_F(StoreCrashTest, PowerLossDuringTheStartAfterAProcessCrashKeepsAcknowledge
   for (int step = 0; step < 14; ++step) {
     SCOPED_TRACE("step=" + std::to_string(step));
     const Model old_model = model;
-    write_random_batch(model, 1000);
+    write_random_batch(model, StoreSizes().max_block_bytes);
     driver_.store.reset();
     const DiskState last_state = recorder_->get_state();
     for (const DiskState& crash_state : recorder_->take_states()) {
