@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs peak.toml alone and then beside each case of tandemkv-extreme, and compares the causal p99.
 
-Each case runs to its end. Exits 1 if another player's operation fails, if a node starts an election,
-or if its resident memory exceeds memory_bytes. The p99, whose target is 2x, is only reported.
+Each case runs to its end. Exits 1 if another player's operation fails, if a node starts an
+election, or if its resident memory exceeds memory_bytes. The p99 is only reported.
 """
 
 import argparse
