@@ -8,4 +8,4 @@ Found by a model-labelled tester of partitions.
 
 **Test.** `tests/reproductions/close_drops_writes_beyond_queue_limit.py`.
 
-**Open.**
+**Fix.** That of [the same fault behind a block with `SELECT`](bug-close-drops-writes-behind-select-block.md), whose test also sends 1,500 writes.

@@ -7,4 +7,8 @@ Found by a model-labelled tester in version 0.3.0. `tests/reproductions/imported
 **Cause.** `decode_stored_outcome` (src/client/request_plan.cc:112) passes the stored `operation_indexes` on without comparing them with `plan.operation_count`.
 `decode_result` then writes to `reply.results[index]` (src/wire/results.cc:87). `import` does not check the field.
 
-Open.
+**Fix.** A result for an index beyond the operations of the request, or a stored outcome within one, is malformed. The repeat gets `Indeterminate`.
+
+**Failed attempt.** Testing all stored indexes refused valid outcomes: a confirmed failure (T8) lists one more, which has no result.
+
+**Test.** `test_imported_outcome_with_invalid_indexes_is_an_error` in `tests/gateway/test_idempotency.py`.

@@ -65,6 +65,7 @@ Status run_gateway(const GatewayArguments& arguments) {
                      .slow_request_threshold = config.settings.slow_request_threshold,
                      .on_warning = log_warning},
                     loop, transport, make_random_seed());
+  client.set_result_budget(budget);
   gateway::Gateway gateway(config, arguments.gateway, loop, client, budget, security);
   const Result<std::uint16_t> port =
       gateway.start_listening(format_address(arguments.host, arguments.port));
@@ -73,6 +74,9 @@ Status run_gateway(const GatewayArguments& arguments) {
   }
   HttpEndpoint endpoint(loop);
   endpoint.add_page("/health", [&] {
+    if (const Status status = client.get_cluster_status(); !status.is_ok()) {
+      return HttpEndpoint::Page{503, status.message + "\n"};
+    }
     return signals.get_signal_count() > 0 ? HttpEndpoint::Page{503, "stopping\n"}
                                           : make_credentials_health_page(security);
   });

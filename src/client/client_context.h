@@ -12,6 +12,7 @@
 #include "client/timer_queue.h"
 #include "common/rate_limited_log.h"
 #include "common/types.h"
+#include "runtime/memory_budget.h"
 #include "tandemkv/client.h"
 #include "wire/messages.h"
 
@@ -41,6 +42,7 @@ struct ClientContext {
   bool is_in_node = false;  // It serves a node, and no application.
   ClientMetrics metrics;
   InterruptionHandler interruption_handler;
+  MemoryBudget* result_budget = nullptr;  // See ClientCore::set_result_budget.
 
   [[nodiscard]] Instant get_time() const { return clock.get_time(); }
 

@@ -217,6 +217,15 @@ const StrongOnlyFields& ClientCore::get_strong_only_fields() const {
   return implementation_->context.strong_only_fields;
 }
 
+void ClientCore::set_result_budget(MemoryBudget& budget) {
+  implementation_->context.result_budget = &budget;
+}
+
+Status ClientCore::get_cluster_status() const {
+  const ClientContext& context = implementation_->context;
+  return context.rollback_error.is_ok() ? context.replacement_error : context.rollback_error;
+}
+
 void ClientCore::set_node_address(NodeId node, const std::string& address) {
   implementation_->links.add_node(node, address);
 }

@@ -12,6 +12,7 @@
 #include "common/metric_list.h"
 #include "common/types.h"
 #include "net/transport.h"
+#include "runtime/memory_budget.h"
 #include "tandemkv/client.h"
 #include "wire/messages.h"
 
@@ -78,6 +79,11 @@ class ClientCore {
   void set_cluster_id(ClusterId cluster_id);
   // As a node last reported them in refusing a bounded request, or else as in the configuration.
   [[nodiscard]] const StrongOnlyFields& get_strong_only_fields() const;
+  // Transactions then reserve their partial results in MemoryPool::Transactions, and fail with
+  // Overloaded if it is full. budget must outlive this.
+  void set_result_budget(MemoryBudget& budget);
+  // N4, N6: an error if the cluster is known to have been replaced.
+  [[nodiscard]] Status get_cluster_status() const;
   void set_node_address(NodeId node, const std::string& address);
   // Closes all connections, and opens later ones on transport, which must outlive this.
   void replace_transport(Transport& transport);

@@ -38,7 +38,8 @@ std::optional<RequestPlan> plan_confirmation(const RequestPlan& plan,
                            .operation_count = plan.operation_count + 1,
                            .settings_version_bound = plan.settings_version_bound,
                            .named_decider = failure.shard,
-                           .retries_conflicts = plan.retries_conflicts};
+                           .retries_conflicts = plan.retries_conflicts,
+                           .reserves_results = plan.reserves_results};
   for (const RequestPart& part : plan.parts) {
     RequestPart new_part{.shard = part.shard, .record_hashes = part.record_hashes};
     const std::vector<Operation> operations = decode_unchecked_operations(part.operations);

@@ -51,6 +51,13 @@ std::pair<int, std::size_t> rank_outcome(const RequestPlan& plan, ErrorCode code
   return {2, 0};
 }
 
+bool returns_stored_values(const Operation& operation) {
+  using enum OperationKind;
+  const OperationKind kind = operation.kind;
+  return kind == Get || kind == GetPrefix || kind == GetListTail || kind == GetRange ||
+         kind == PopRange || kind == GetFieldRange;
+}
+
 Status check_reserved_operations(Operations operations, bool permits_reserved_keys) {
   for (const Operation& operation : operations) {
     const auto index = &operation - operations.data();
@@ -104,6 +111,10 @@ bool decode_stored_outcome(const RequestPlan& plan, std::string_view result, Rep
                               "which {}",
                               was_applied ? "was applied" : "failed");
     return true;
+  }
+  // An import can store any bytes.
+  if (std::ranges::count(parts, ErrorCode::Duplicate, &PartOutcome::outcome) > 0) {
+    return false;
   }
   COVER_BRANCH("I1_repeat");
   reply = {.used_fast_path = reply.used_fast_path, .is_repeat = true};
@@ -168,6 +179,8 @@ Status RequestPlanner::assign_shards(const Request& request, std::optional<Shard
   plan.shard = shards_.front();
   plan.has_mutation = has_mutation(operations_);
   plan.retries_conflicts = request.get_conflict_retry();
+  plan.reserves_results = has_many_shards && context_.result_budget != nullptr &&
+                          std::ranges::any_of(operations_, returns_stored_values);
   if (const std::string& decider = request.get_decider(); !decider.empty()) {
     if (std::ranges::find(shards_, get_shard(decider)) != shards_.end()) {
       plan.named_decider = get_shard(decider);

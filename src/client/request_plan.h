@@ -36,6 +36,8 @@ struct RequestPlan {
   std::uint64_t settings_version_bound = 0;  // For the ClientRequest of each part.
   std::optional<ShardId> named_decider;      // From Request::set_decider.
   bool retries_conflicts = true;
+  bool reserves_results =
+      false;  // The client has a budget, and an operation returns stored values.
   // The part of the first idempotency key is first. Empty if the request's own encoding goes to
   // shard unchanged.
   std::vector<RequestPart> parts;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/instrumentation.h"
+#include "wire/results.h"
 
 namespace tandemkv {
 namespace {
@@ -163,6 +164,9 @@ void TransactionCoordinator::handle_vote(const TransactionPointer& transaction,
   } else {
     record_contention(*transaction, part_index, result);
     merge_vote(*transaction, part_index, result);
+    if (transaction->plan.reserves_results) {
+      reserve_results(*transaction, part_index);
+    }
   }
   if (!transaction->has_vote(Vote::Awaited)) {
     advance_attempt(transaction);
@@ -213,6 +217,30 @@ void TransactionCoordinator::merge_vote(Transaction& transaction, std::size_t pa
   }
 }
 
+// An error in reply keeps the decider's part from being sent.
+void TransactionCoordinator::reserve_results(Transaction& transaction, std::size_t part_index) {
+  if (!transaction.has_vote(Vote::Awaited) && !transaction.has_vote(Vote::Unsent)) {
+    return;  // The caller gets the results now.
+  }
+  Reply& reply = transaction.reply;
+  std::size_t byte_count = transaction.reservation ? transaction.reservation->get_byte_count() : 0;
+  const std::size_t copy_count = transaction.plan.has_idempotency_key ? 2 : 1;  // See votes.
+  for (const std::uint32_t index : transaction.plan.parts[part_index].operation_indexes) {
+    byte_count +=
+        index < reply.results.size() ? copy_count * count_result_bytes(reply.results[index]) : 0;
+  }
+  if (context_.result_budget->is_full_for(MemoryPool::Transactions, byte_count) && reply.is_ok()) {
+    reply.status = {ErrorCode::Overloaded, "the memory for results of several shards is full"};
+    transaction.votes = {};
+    transaction.votes.add_vote({reply.status}, {});
+  }
+  if (!reply.is_ok()) {
+    reply.results = std::vector<OperationResult>(reply.results.size());
+  }
+  transaction.reservation = context_.result_budget->reserve_bytes(MemoryPool::Transactions,
+                                                                  reply.is_ok() ? byte_count : 0);
+}
+
 // The decisions precede the callback, so that the caller's next request finds no stale lock.
 void TransactionCoordinator::decide_attempt(const TransactionPointer& transaction) {
   const bool is_aborted = transaction->has_vote(Vote::No) || transaction->has_vote(Vote::Unsent);
@@ -223,6 +251,7 @@ void TransactionCoordinator::decide_attempt(const TransactionPointer& transactio
     return;
   }
   transaction->is_decided = true;
+  transaction->reservation.reset();
   if (!transaction->order.has_decider) {
     transaction->reply.used_fast_path =
         transaction->plan.has_mutation && transaction->fast_count == transaction->parts.size();

@@ -82,6 +82,7 @@ class TransactionCoordinator {
     CallResult result;                           // For callback, without the reply's result.
     std::optional<OperationFailure> failure;     // Of the earliest failed operation.
     std::shared_ptr<Confirmation> confirmation;  // Set if this attempt is one.
+    std::optional<Reservation> reservation;      // Of the results in reply, until the decision.
     bool has_released_keys = false;  // Its failure is from after the abort of its key's locks.
     // These three are used only with an idempotency key.
     VoteCollector votes;
@@ -112,6 +113,7 @@ class TransactionCoordinator {
                          const CallResult& result);
   static void merge_vote(Transaction& transaction, std::size_t part_index,
                          const CallResult& result);
+  void reserve_results(Transaction& transaction, std::size_t part_index);
   void decide_attempt(const TransactionPointer& transaction);
   void abort_attempt(const TransactionPointer& transaction);
   void finish_abort(const TransactionPointer& transaction);

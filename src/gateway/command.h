@@ -28,6 +28,7 @@ class ClientCore;
 namespace tandemkv::gateway {
 
 class ChannelHub;
+class ContendedRecords;
 class KeyQueues;
 class ProcedureTimers;
 class ScriptCache;
@@ -53,6 +54,7 @@ struct Environment {
   MemoryBudget& memory_budget;
   ProcedureTimers& timers;
   KeyQueues& key_queues;
+  ContendedRecords& contended_records;
   ScriptCache& script_cache;
   ScriptPool& script_pool;
   ChannelHub& channels;

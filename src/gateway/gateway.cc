@@ -37,6 +37,7 @@ Gateway::Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop&
                    budget,
                    timers_,
                    key_queues_,
+                   contended_records_,
                    script_cache_,
                    script_pool_,
                    channels_,

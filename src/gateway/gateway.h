@@ -10,6 +10,7 @@
 #include "client/client_core.h"
 #include "gateway/channel_hub.h"
 #include "gateway/connection.h"
+#include "gateway/record_lease.h"
 #include "gateway/script_cache.h"
 #include "gateway/script_pool.h"
 #include "gateway/unresolved_writes.h"
@@ -54,6 +55,7 @@ class Gateway final : private StreamHandler {
   TcpStreams streams_;
   ProcedureTimers timers_;
   KeyQueues key_queues_;
+  ContendedRecords contended_records_;
   ScriptCache script_cache_;
   ScriptPool script_pool_;
   UnresolvedWrites unresolved_writes_;

@@ -11,6 +11,9 @@
 namespace tandemkv::gateway {
 namespace {
 
+// Like the fixed memory of a connection, this is bounded by their number.
+constexpr std::size_t max_unchecked_bytes = 4 * kibibyte;
+
 Reply check_execution(Reply reply) {
   if (!reply.is_ok() && !is_rejected(reply)) {
     throw RequestFailure{reply.status};
@@ -73,6 +76,15 @@ Task<Reply> ProcedureContext::require_success(Request request) {
     throw RequestFailure{reply.status};
   }
   co_return reply;
+}
+
+Reservation ProcedureContext::reserve_bytes(std::size_t byte_count) const {
+  if (byte_count > max_unchecked_bytes &&
+      environment.memory_budget.is_full_for(MemoryPool::Transactions, byte_count)) {
+    throw CommandError{std::string(transaction_memory_error), /*is_final=*/false,
+                       /*is_transient=*/true};
+  }
+  return environment.memory_budget.reserve_bytes(MemoryPool::Transactions, byte_count);
 }
 
 Task<> ProcedureContext::wait_until(Instant deadline) {

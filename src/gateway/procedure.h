@@ -63,6 +63,10 @@ class ProcedureContext {
   // Throws RequestFailure unless the reply is Ok.
   Task<Reply> require_success(Request request);
 
+  // For data that the procedure holds during a wait. Throws CommandError if the memory for
+  // transactions is full.
+  [[nodiscard]] Reservation reserve_bytes(std::size_t byte_count) const;
+
   // Returns at deadline, or earlier after wake_up.
   Task<> wait_until(Instant deadline);
   // Ends the present wait, if there is one, from the event loop.

@@ -177,8 +177,10 @@ Task<std::string> ScriptPool::run_script(Transaction& transaction, Words message
   const Instant deadline = context.get_time() + context.environment.script_timeout;
   ConnectionState state{.database = database};
   std::exception_ptr failure;
+  Reservation reservation = context.reserve_bytes(0);  // Of a call's reply and its encoding.
   while (true) {
     message = co_await worker->exchange_messages(context, std::move(message), deadline);
+    reservation.set_byte_count(0);
     if (message.size() < 3 || message[0] != "call") {
       break;
     }
@@ -188,6 +190,7 @@ Task<std::string> ScriptPool::run_script(Transaction& transaction, Words message
     message.clear();
     try {
       std::string reply = co_await transaction.run_words(std::move(words), state, is_read_only);
+      reservation = context.reserve_bytes(2 * reply.size());
       message.push_back(std::move(reply));
     } catch (...) {
       failure = std::current_exception();  // The empty message cancels the script.

@@ -109,8 +109,7 @@ Task<> move_member(Transaction& transaction, const Words& arguments, RespWriter&
 template <Combination combination, bool stores_result>
 Task<> combine_sets(Transaction& transaction, const Words& arguments, RespWriter& writer) {
   const std::size_t first_index = stores_result ? 2 : 1;
-  MemoryBudget& budget = transaction.context.environment.memory_budget;
-  Reservation reservation = budget.reserve_bytes(MemoryPool::Transactions, 0);
+  Reservation reservation = transaction.context.reserve_bytes(0);
   Words members;
   for (std::size_t index = first_index; index < arguments.size(); ++index) {
     const RespValue reply = co_await transaction.run_command("smembers", arguments[index]);
@@ -132,10 +131,7 @@ Task<> combine_sets(Transaction& transaction, const Words& arguments, RespWriter
       throw CommandError{fmt::format("ERR the sets exceed {} bytes", max_reply_bytes)};
     }
     reservation.set_byte_count(0);
-    if (budget.is_full_for(MemoryPool::Transactions, byte_count)) {
-      throw CommandError{std::string(transaction_memory_error), /*is_final=*/false};
-    }
-    reservation.set_byte_count(byte_count);
+    reservation = transaction.context.reserve_bytes(byte_count);
   }
   if (stores_result) {
     co_await transaction.run_command("del", arguments[1]);

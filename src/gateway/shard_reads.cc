@@ -6,6 +6,7 @@
 
 #include "common/keys.h"
 #include "gateway/unresolved_writes.h"
+#include "wire/results.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -16,18 +17,8 @@ constexpr SessionId first_read_session = SessionId{1} << 61;
 // Adds the results of reply to reservation, or else replaces reply with a refusal.
 void reserve_results(const MemoryBudget& budget, Reservation& reservation, Reply& reply) {
   std::size_t byte_count = reservation.get_byte_count();
-  const auto add_elements = [&](const std::vector<std::string>& elements) {
-    for (const std::string& element : elements) {
-      byte_count += sizeof(std::string) + element.size();
-    }
-  };
   for (const OperationResult& result : reply.results) {
-    byte_count += result.value ? result.value->size() : 0;
-    add_elements(result.elements);
-    for (const Field& field : result.fields) {
-      byte_count += sizeof(Field) + field.name.size() + field.value.size();
-      add_elements(field.elements);
-    }
+    byte_count += count_result_bytes(result);
   }
   if (reply.is_ok() && budget.is_full_for(MemoryPool::Transactions, byte_count)) {
     reply = {{ErrorCode::Overloaded, "the gateway's memory for reads of several shards is full"}};

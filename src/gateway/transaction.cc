@@ -15,9 +15,20 @@ namespace {
 
 using enum OperationKind;
 
+// One conflict may be due to a single write, which a lease would not prevent.
+constexpr int max_unleased_attempt_count = 2;
+constexpr Duration min_lease_duration = std::chrono::milliseconds(100);
+
 // Such an operation cannot fail and has no result, whatever its record holds.
 bool is_blind_write(const Operation& operation) {
   return operation.kind == Set || operation.kind == DeleteRecord || operation.kind == ExpireAfter;
+}
+
+// The rest of its copies, in the procedure and in the client, have the margin of the gateway's
+// limits.
+Reservation reserve_request(const ProcedureContext& context, const Request& request,
+                            std::size_t reply_bytes = 0) {
+  return context.reserve_bytes(2 * request.get_encoded_operations().size() + reply_bytes);
 }
 
 RespValue require_result(std::string_view reply) {
@@ -29,7 +40,10 @@ RespValue require_result(std::string_view reply) {
 }
 
 // Returns nothing if another send has used the idempotency key meanwhile.
-Task<std::optional<std::string>> run_attempt(ProcedureContext& context, const Plan& plan) {
+Task<std::optional<std::string>> run_attempt(ProcedureContext& context, const Plan& plan,
+                                             const Words& leased_keys, Duration lease_duration) {
+  RecordLease lease(context);
+  co_await lease.acquire_records(leased_keys, lease_duration);
   Transaction transaction(context, plan.has_idempotency_key);
   if (plan.procedure->watched_keys) {
     for (const auto& [key, version] : plan.procedure->watched_keys->versions) {
@@ -51,7 +65,8 @@ Task<std::optional<std::string>> run_attempt(ProcedureContext& context, const Pl
     writer.write_error(plan.format_error(error.text));
   }
   Request claim = make_claim(plan, reply.get_view(), has_failed);
-  const bool is_committed = co_await transaction.commit_writes(std::move(claim));
+  const bool is_committed =
+      co_await transaction.commit_writes(std::move(claim), lease, reply.get_size());
   co_return is_committed ? std::optional(std::string(reply.get_view())) : std::nullopt;
 }
 
@@ -117,9 +132,17 @@ Task<RespValue> Transaction::run_command(Words words) {
   co_return require_result(reply);
 }
 
+void Transaction::throw_conflict(std::string_view key) const {
+  VersionConflict conflict{std::string(key)};
+  for (const auto& [used_key, access] : accesses_) {
+    conflict.used_keys.push_back(used_key);
+  }
+  throw std::move(conflict);
+}
+
 void Transaction::require_version(const std::string& key, const std::string& version) {
   if (version.empty()) {
-    throw VersionConflict{key};
+    throw_conflict(key);
   }
   accesses_[key].version = version;
   ++read_record_count_;
@@ -163,6 +186,7 @@ Task<Reply> Transaction::preview_request(const Request& request) {
       }
       preview.add_operations(request);
     }
+    const Reservation reservation = reserve_request(context, preview);
     reply = co_await context.read_without_locks(std::move(preview));
     if (reply.is_ok()) {
       for (std::size_t index = 0; index < keys.size(); ++index) {
@@ -176,7 +200,7 @@ Task<Reply> Transaction::preview_request(const Request& request) {
       reply.results.erase(reply.results.begin(), reply.results.end() - std::ssize(operations));
     } else if (reply.status.code == ErrorCode::ConditionFailed &&
                reply.failed_operation_index < 2 * keys.size()) {
-      throw VersionConflict{std::string(keys[reply.failed_operation_index / 2])};
+      throw_conflict(keys[reply.failed_operation_index / 2]);
     } else if (reply.failed_operation_index < first_index) {
       throw CommandError{format_status(reply.status, /*has_mutation=*/false)};
     } else if (has_unknown_version) {
@@ -235,7 +259,8 @@ void Transaction::discard_writes(std::size_t kept_count) {
   }
 }
 
-Task<bool> Transaction::commit_writes(Request claim) {
+Task<bool> Transaction::commit_writes(Request claim, const RecordLease& lease,
+                                      std::size_t reply_bytes) {
   const bool has_claim = !claim.get_encoded_operations().empty();
   const bool is_write = write_order_.size() > 0 || has_claim;
   if (!is_write && is_validated_) {
@@ -244,16 +269,27 @@ Task<bool> Transaction::commit_writes(Request claim) {
   Request request;
   request.permit_reserved_keys();
   std::vector<std::string_view> read_keys;
+  std::set<ShardId> unread_shards = lease.list_shards();
   for (const auto& [key, access] : accesses_) {
     if (!access.version.empty()) {
-      request.add_operation({RequireVersion, key, {}, access.version});
+      request.add_operation({RequireVersion, key, {}, access.version, lease.get_id()});
       read_keys.push_back(key);
+      unread_shards.erase(get_key_shard(key, context.environment.config.shard_count));
+    }
+  }
+  // A part with only blind writes must name the lease too.
+  for (const auto& [key, access] : accesses_) {
+    if (access.operation_count > 0 &&
+        unread_shards.erase(get_key_shard(key, context.environment.config.shard_count)) > 0) {
+      request.add_operation({GetVersion, key, {}, {}, lease.get_id()});
     }
   }
   request.add_operations(claim);
   for (const auto& [key, access] : accesses_) {
     request.add_operations(access.writes);
   }
+  reservation_.set_byte_count(0);
+  const Reservation reservation = reserve_request(context, request, reply_bytes);
   // If no version has changed, all records were as read when the validation began.
   Task<Reply> execution = is_write
                               ? context.execute_request(std::move(request), !has_idempotency_key_)
@@ -263,7 +299,7 @@ Task<bool> Transaction::commit_writes(Request claim) {
     throw RequestFailure{reply.status};
   }
   if (!reply.is_ok() && reply.failed_operation_index < read_keys.size()) {
-    throw VersionConflict{std::string(read_keys[reply.failed_operation_index])};
+    throw_conflict(read_keys[reply.failed_operation_index]);
   }
   co_return reply.is_ok();
 }
@@ -274,12 +310,16 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
   co_await entry.wait_for_turn();
   const Duration timeout = context.environment.script_timeout;
   bool has_watched_key_changed = false;
+  ContendedRecords& contended_records = context.environment.contended_records;
+  Words leased_keys = contended_records.select_records(plan.procedure->keys, context.get_time());
+  Duration lease_duration = min_lease_duration;
+  int conflict_count = 0;
   for (const Instant deadline = context.get_time() + timeout; context.get_time() < deadline;) {
     const Instant start_time = context.get_time();
     try {
       std::optional<std::string> reply = co_await find_stored_reply(context, plan);
       if (!reply) {
-        reply = co_await run_attempt(context, plan);
+        reply = co_await run_attempt(context, plan, leased_keys, lease_duration);
       }
       if (reply) {
         co_return std::move(*reply);
@@ -290,6 +330,13 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
         has_watched_key_changed = true;
         break;
       }
+      if (++conflict_count >= max_unleased_attempt_count) {
+        lease_duration = std::max(lease_duration, 4 * (context.get_time() - start_time));
+        leased_keys.insert(leased_keys.end(), conflict.used_keys.begin(), conflict.used_keys.end());
+        std::ranges::sort(leased_keys);
+        leased_keys.erase(std::unique(leased_keys.begin(), leased_keys.end()), leased_keys.end());
+        contended_records.add_records(conflict.used_keys, context.get_time());
+      }
     } catch (const RequestFailure& failure) {
       if (failure.status.code == ErrorCode::Unavailable ||
           failure.status.code == ErrorCode::Indeterminate) {
@@ -297,7 +344,8 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
       }
       throw;
     }
-    // Without this delay, a gateway that has won once stays one round trip ahead of the others.
+    // Without this delay, a gateway that has won once stays one round trip ahead of the others on a
+    // leader that grants no leases.
     const Duration duration = context.get_time() - start_time;
     co_await context.wait_until(context.get_time() + duration * (random() % 100) / 100);
   }

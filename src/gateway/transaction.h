@@ -4,6 +4,7 @@
 #include <string>
 
 #include "gateway/procedure.h"
+#include "gateway/record_lease.h"
 #include "gateway/resp_value.h"
 
 namespace tandemkv::gateway {
@@ -16,6 +17,7 @@ class Transaction {
   // Thrown when a record that the attempt has read has changed.
   struct VersionConflict {
     std::string key;
+    Words used_keys;  // Of all records that the attempt has read or written.
   };
 
   Transaction(ProcedureContext& context, bool has_idempotency_key);
@@ -48,8 +50,8 @@ class Transaction {
   // Keeps the first kept_count operations.
   void discard_writes(std::size_t kept_count = 0);
   // Applies the writes together with the operations of claim. Returns false, with no effect, if a
-  // condition of claim is false.
-  Task<bool> commit_writes(Request claim);
+  // condition of claim is false. The caller holds reply_bytes meanwhile.
+  Task<bool> commit_writes(Request claim, const RecordLease& lease, std::size_t reply_bytes);
 
   ProcedureContext& context;
 
@@ -61,6 +63,7 @@ class Transaction {
   };
   using Accesses = std::map<std::string, Access, std::less<>>;
 
+  [[noreturn]] void throw_conflict(std::string_view key) const;
   Task<Reply> preview_request(const Request& request);
   void add_writes(const Plan& plan, Results results);
 

@@ -24,8 +24,11 @@ Task<> run_parts(Transaction& transaction, const std::vector<Plan>& parts, bool 
   if (!is_combined) {
     writer.write_array_header(parts.size());
   }
+  std::size_t byte_count = 0;
   for (const Plan& part : parts) {
+    const Reservation reservation = transaction.context.reserve_bytes(byte_count);
     const std::string reply = co_await transaction.run_plan(part);
+    byte_count += reply.size();
     if (reply.starts_with('-')) {
       throw CommandError{parse_resp_value(reply).text};
     }

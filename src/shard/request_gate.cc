@@ -238,7 +238,57 @@ bool RequestGate::open_records_for_write(Attempt& attempt) {
   return false;
 }
 
+// G4. No request fails for a lease: it passes one after half of its timeout.
+bool RequestGate::await_lease(Attempt& attempt, LeaseId lease) {
+  constexpr Duration tick_margin = std::chrono::milliseconds(40);
+  const Instant now = environment_.clock.get_time();
+  const Instant arrival_time = attempt.waiter != nullptr ? attempt.waiter->arrival_time : now;
+  const std::chrono::milliseconds timeout(std::min(attempt.request.timeout_ms, max_leader_wait_ms));
+  if (now + tick_margin >= arrival_time + timeout / 2 ||
+      sliced_requests_.has_turn(attempt.waiter)) {
+    return false;
+  }
+  if (Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.begin_lock_wait(*waiter, attempt.request);
+    queues_.revoke_precedence(*waiter);  // It would stop the prepare of the lease's holder.
+    queues_.lease_queue.emplace(std::pair(lease, attempt.request.kind == RequestKind::StrongRead),
+                                waiter->id);
+  }
+  return true;
+}
+
+bool RequestGate::update_lease(Attempt& attempt) {
+  const Operation& operation = attempt.operations.front();
+  const Instant now = environment_.clock.get_time();
+  if (operation.value.empty()) {
+    queues_.release_lease(operation.integer);
+  } else if (const LeaseId lease = queues_.leases.find_other_lease(attempt.operations, now)) {
+    return !await_lease(attempt, lease);
+  } else {
+    queues_.leases.add_lease(operation.integer, attempt.operations, now);
+  }
+  return true;
+}
+
 std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPoint point) {
+  const ClientRequest& request = attempt.request;
+  if (request.kind == RequestKind::StrongRead) {
+    if (const Operation& first = attempt.operations.front();
+        first.kind == OperationKind::GetVersion && first.integer != 0 && !update_lease(attempt)) {
+      return std::nullopt;
+    }
+  } else if (!queues_.leases.is_empty() && request.kind != RequestKind::CausalRead &&
+             !request.is_read_only) [[unlikely]] {
+    const LeaseId lease =
+        queues_.leases.find_other_lease(attempt.operations, environment_.clock.get_time());
+    // T7: the holder of the lease may need a record that this transaction has locked.
+    if (lease != 0 && !waits_for_locks(request)) {
+      return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
+    }
+    if (lease != 0 && await_lease(attempt, lease)) {
+      return std::nullopt;
+    }
+  }
   // T3: overlapping locks would otherwise starve the preceding request.
   if (attempt.request.kind == RequestKind::Prepare) {
     if (const WaiterId preceding_id =

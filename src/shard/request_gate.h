@@ -89,6 +89,10 @@ class RequestGate {
   void await_capacity(Attempt& attempt, FairQueue::Item item);
   // For the end of the waiter that WaitQueues::find_preceding_waiter has returned.
   void await_preceding_waiter(Attempt& attempt, WaiterId preceding_id);
+  // Returns false if the attempt must pass lease instead.
+  bool await_lease(Attempt& attempt, LeaseId lease);
+  // G4: for a read that acquires or releases a lease.
+  bool update_lease(Attempt& attempt);
   void await_turn(Attempt& attempt, std::string_view key);
   void await_first_loads(Attempt& attempt, std::size_t record_count);
   void await_records(Attempt& attempt, std::vector<CellLoad> loads = {});

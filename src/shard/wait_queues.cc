@@ -122,6 +122,14 @@ void WaitQueues::wake_lock_queue(const TransactionId& transaction) {
   lock_queue.erase(begin, end);
 }
 
+void WaitQueues::release_lease(LeaseId id) {
+  leases.remove_lease(id);
+  const auto begin = lease_queue.lower_bound({id, false});
+  const auto end = lease_queue.upper_bound({id, true});
+  std::for_each(begin, end, [&](const auto& item) { ready_queue.push_back(item.second); });
+  lease_queue.erase(begin, end);
+}
+
 void WaitQueues::wake_time_queue(const TimeBounds& time) {
   const auto wake_range = [&](auto begin, auto end) {
     std::for_each(begin, end, [&](const auto& item) { ready_queue.push_back(item.second); });
@@ -153,6 +161,12 @@ Waiter* WaitQueues::pop_waiter(std::deque<WaiterId>& queue) {
 }
 
 void WaitQueues::expire_waiters(const std::function<void(const Waiter&)>& handle_timeout) {
+  if (!leases.is_empty()) {
+    leases.remove_expired_leases(clock_.get_time());
+  }
+  for (const auto& [lease, id] : std::exchange(lease_queue, {})) {
+    ready_queue.push_back(id);
+  }
   if (waiters_.empty()) {
     deadlines_ = {};
   }

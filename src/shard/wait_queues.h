@@ -18,6 +18,7 @@
 #include "runtime/memory_budget.h"
 #include "shard/cluster_clock.h"
 #include "shard/fair_queue.h"
+#include "shard/record_leases.h"
 #include "store/cell_cache.h"
 #include "wire/messages.h"
 
@@ -98,12 +99,14 @@ class WaitQueues {
   void wake_admission_queue();
   void wake_commit_queue(LogIndex commit_index);
   void wake_lock_queue(const TransactionId& transaction);
+  void release_lease(LeaseId id);
   void wake_time_queue(const TimeBounds& time);
   void wake_confirmation_queue(const ClusterClock& cluster_clock);
 
   // Removes ids from queue until one names a waiter. Returns null if none does.
   Waiter* pop_waiter(std::deque<WaiterId>& queue);
-  // Calls handle_timeout for each waiter that is past its deadline, and erases it.
+  // Calls handle_timeout for each waiter that is past its deadline, and erases it. Moves those that
+  // wait for a lease to the ready queue.
   void expire_waiters(const std::function<void(const Waiter&)>& handle_timeout);
 
   std::deque<WaiterId> ready_queue;
@@ -115,6 +118,9 @@ class WaitQueues {
   // X3: by the deadline that is within the time bounds, or 0 to wait for precise bounds.
   absl::btree_multimap<std::int64_t, WaiterId> time_queue;
   absl::btree_map<std::int64_t, WaiterId> confirmation_queue;  // X7: by sample_sequence.
+  // G4: by the lease, and then with the writes before the requests for the next lease.
+  absl::btree_multimap<std::pair<LeaseId, bool>, WaiterId> lease_queue;
+  RecordLeases leases;
 
  private:
   using Deadline = std::pair<Instant, WaiterId>;

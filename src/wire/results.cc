@@ -78,6 +78,9 @@ bool decode_result(ErrorCode outcome, std::string_view result,
     }
     const std::size_t index =
         operation_indexes.empty() ? item.operation_index : operation_indexes[item.operation_index];
+    if (index >= reply.results.size()) {
+      return false;
+    }
     if (item.kind == ResultItemKind::Failure) {
       reply.failed_operation_index = index;
       reply.status.message = fmt::format(
@@ -89,6 +92,24 @@ bool decode_result(ErrorCode outcome, std::string_view result,
     }
   }
   return true;
+}
+
+std::size_t count_result_bytes(const OperationResult& result) {
+  std::size_t byte_count = result.value ? result.value->size() : 0;
+  const auto add_elements = [&](const std::vector<std::string>& elements) {
+    for (const std::string& element : elements) {
+      byte_count += sizeof(std::string) + element.size();
+    }
+  };
+  add_elements(result.elements);
+  for (const Field& field : result.fields) {
+    byte_count += sizeof(Field) + field.name.size() + field.value.size();
+    add_elements(field.elements);
+  }
+  for (const CollectionItem& item : result.items) {
+    byte_count += sizeof(CollectionItem) + item.value.size();
+  }
+  return byte_count;
 }
 
 }  // namespace tandemkv

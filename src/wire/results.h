@@ -46,4 +46,7 @@ struct ResultItem {
 [[nodiscard]] bool decode_result(ErrorCode outcome, std::string_view result,
                                  std::span<const std::uint32_t> operation_indexes, Reply& reply);
 
+// The memory that result has allocated.
+std::size_t count_result_bytes(const OperationResult& result);
+
 }  // namespace tandemkv

@@ -1,3 +1,5 @@
+import base64
+import json
 import re
 import subprocess
 import time
@@ -127,3 +129,19 @@ def test_block_with_one_key_twice_is_refused(connection, key, prefix, command):
     commands = [line.format(key=key) for line in (*prefix, "MULTI", payment, payment, "EXEC")]
     assert "twice" in connection.run_pipeline(*commands)[-1]
     assert connection.run_command(f"HGET {key} coins") is None
+
+
+def test_imported_outcome_with_invalid_indexes_is_an_error(cluster, connection, key, tmp_path):
+    command = f"APPLY ID {{{key}}}:order INCREMENT {key} coins 5"
+    assert connection.run_command(command) == [5]
+    records = cluster.run_client_command("export", "--prefix", "idempotency:v2:").splitlines()
+    record = json.loads(next(line for line in records if key in line))
+    outcome = base64.b64decode(record["fields"]["outcome"]["base64"])
+    # A varint fingerprint precedes the count of the indexes, each of which has one byte.
+    start = next(index for index, byte in enumerate(outcome) if byte < 0x80) + 2
+    count = outcome[start - 1]
+    outcome = outcome[:start] + b"\xff\xff\xff\xff\x07" * count + outcome[start + count:]
+    record["fields"]["outcome"] = {"base64": base64.b64encode(outcome).decode()}
+    (tmp_path / "records.jsonl").write_text(json.dumps(record))
+    cluster.run_client_command("import", tmp_path / "records.jsonl")
+    assert str(connection.run_command(command)).startswith("INDETERMINATE")

@@ -145,3 +145,44 @@ def test_set_combinations_count_toward_the_memory_of_transactions(cluster):
             if holder.run_pipeline("MULTI", ["SET", "save", VALUE])[-1] != "QUEUED":
                 break
         assert str(connection.run_command("SDIFF members members")).startswith("OOM")
+
+
+@pytest.fixture(scope="module")
+def save_keys(cluster):
+    """Their values total 96 MiB, on all shards."""
+    keys = [f"save:{index}" for index in range(96)]
+    with start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection:
+        for save_key in keys:
+            assert connection.run_command(["SET", save_key, VALUE[:MEBIBYTE]]) == "OK"
+    return keys
+
+
+@pytest.mark.parametrize("first_commands", [[], ["APPLY ID order"], ["SINTER empty"]],
+                         ids=["plain", "keyed", "procedure"])
+def test_block_whose_results_exceed_their_memory_has_no_effect(cluster, save_keys, key,
+                                                               first_commands):
+    with start_gateway(cluster) as gateway:
+        with RespConnection(gateway.port) as connection:
+            reply = connection.run_pipeline("MULTI", *first_commands, f"INCR {key}",
+                                            *(f"GET {name}" for name in save_keys), "EXEC")[-1]
+        assert isinstance(reply, str) and "memory for" in reply
+        with RespConnection(gateway.port) as connection:
+            assert connection.run_command(f"EXISTS {key}") == 0
+            replies = connection.run_pipeline("MULTI", f"INCR {key}",
+                                              *(f"GET {name}" for name in save_keys[:8]), "EXEC")
+            assert replies[-1] == [1, *[VALUE[:MEBIBYTE]] * 8]
+
+
+@pytest.mark.parametrize("command", [
+    "MGET " + " ".join(f"save:{index}" for index in range(8)),
+    ["EVAL", "return #redis.call('GET', KEYS[1])", 1, "save:0"],
+    ["EVAL", "return redis.call('LREM', KEYS[1], 0, ARGV[1])", 1, "list", "x" * 200_000],
+], ids=["strong_read", "reply_of_script", "preview"])
+def test_held_data_counts_toward_the_memory_of_transactions(cluster, save_keys, command):
+    with (start_gateway(cluster) as gateway, contextlib.ExitStack() as stack,
+          RespConnection(gateway.port) as connection):
+        for _ in range(100):
+            holder = stack.enter_context(RespConnection(gateway.port))
+            if holder.run_pipeline("MULTI", ["SET", "save", VALUE])[-1] != "QUEUED":
+                break
+        assert "memory for" in str(connection.run_command(command))[:200]

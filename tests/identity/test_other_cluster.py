@@ -1,6 +1,10 @@
 """Disks, clients, session tokens and backups of another cluster with the same configuration."""
 
+import urllib.error
+import urllib.request
+
 import pytest
+from cluster_fixtures import reserve_ports
 from gateway_process import start_gateway
 from manual_cluster import prepare_cluster, wait_until
 from resp_connection import RespConnection
@@ -68,8 +72,10 @@ def test_running_clients_and_old_tokens_get_the_cause():
     with prepare_cluster() as cluster:
         cluster.create_cluster(1, 2, 3)
         old_id = cluster.get_status()["cluster_id"]
+        metrics_address = f"127.0.0.1:{reserve_ports(1)}"
         with (Client(cluster.config_path, default_timeout=30) as client,
-              start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection):
+              start_gateway(cluster, "--metrics-address", metrics_address) as gateway,
+              RespConnection(gateway.port) as connection):
             session = client.open_session()
             session.execute_request(Request("causal").set_field("a", "b", "c"))
             token = session.export_token()
@@ -87,6 +93,9 @@ def test_running_clients_and_old_tokens_get_the_cause():
                         old_session.execute_request(Request("causal").set_field(key, "b", "c"))
             for command in ("HGET a b", "HINCRBY a coins 1"):
                 assert "was replaced" in connection.run_pipeline(command)[0]
+            with pytest.raises(urllib.error.HTTPError, match="503"):
+                urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+                    f"http://{metrics_address}/health", timeout=60)
 
         cluster.remove_cluster_id()
         cause = f"token belongs to cluster {old_id}"

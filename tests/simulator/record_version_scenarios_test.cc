@@ -1,4 +1,4 @@
-// G1 to G3, on which the gateway's scripts and WATCH rest.
+// G1 to G4, on which the gateway's scripts and WATCH rest.
 
 #include "data/record_versions.h"
 #include "tests/simulator/scenario_fixture.h"
@@ -35,6 +35,20 @@ class RecordVersionScenario : public ScenarioTest {
         session_, make_request(RequireVersion, version).set_field(get_record(), "coins", "1"));
   }
 
+  // An empty duration_ms releases the lease.
+  Request make_lease_request(std::int64_t id, std::string_view duration_ms) {
+    return Request().permit_reserved_keys().add_operation(
+        {GetVersion, get_record(), {}, duration_ms, id});
+  }
+
+  std::string acquire_lease(std::int64_t id) {
+    return execute_request(session_, make_lease_request(id, "1000")).results.at(0).value.value();
+  }
+
+  Request make_increment(std::chrono::milliseconds timeout) {
+    return Request().increment_field(get_record(), "coins", 1).set_timeout(timeout);
+  }
+
   TestSession session_;
 };
 
@@ -60,6 +74,35 @@ TEST_F(RecordVersionScenario, IsNotAcceptedByAnotherLeader) {
   wait_for_leader().stop_process(Failure::PowerLoss);
   wait_for_leader();
   EXPECT_NE(read_version(), version);
+}
+
+TEST_F(RecordVersionScenario, LeaseAdmitsItsHolderThenTheWritesThenTheNextLease) {
+  const TestSession rival = open_unrecorded_session();
+  const TestSession writer = open_unrecorded_session();
+  execute_request(rival, make_request(GetVersion));
+  execute_request(writer, make_increment(10s));
+  const std::string version = acquire_lease(1);
+  const PendingReply rival_lease =
+      submit_request(rival, make_lease_request(2, "1000").set_timeout(10s));
+  run_for(100ms);
+  const PendingReply write = submit_request(writer, make_increment(10s));
+  run_for(100ms);
+  EXPECT_TRUE(
+      execute_request(session_, Request()
+                                    .permit_reserved_keys()
+                                    .add_operation({RequireVersion, get_record(), {}, version, 1})
+                                    .set_field(get_record(), "coins", "10"))
+          .is_ok());
+  execute_request(session_, make_lease_request(1, ""));
+  EXPECT_EQ(wait_for_reply(write).results.at(0).value, "11");
+  EXPECT_EQ(wait_for_reply(rival_lease).results.at(0).value, read_version());
+}
+
+TEST_F(RecordVersionScenario, AbandonedLeaseFailsNoWrite) {
+  for (const std::chrono::milliseconds timeout : {400ms, 10000ms}) {
+    acquire_lease(1);
+    EXPECT_TRUE(execute_request(session_, make_increment(timeout)).is_ok());
+  }
 }
 
 TEST(RecordVersionsTest, NeverMissesAWriteAfterOtherRecordsWereRead) {

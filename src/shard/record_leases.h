@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+
+#include "common/types.h"
+#include "wire/operations.h"
+
+namespace tandemkv {
+
+// The `integer` of a GetVersion or RequireVersion. 0 is none.
+using LeaseId = std::int64_t;
+
+// G4: the records on which a gateway's optimistic transaction has its turn. Only a leader keeps
+// this state. Safety does not depend on it, since that transaction tests the records' versions.
+class RecordLeases {
+ public:
+  // Returns the lease that operations name.
+  static LeaseId find_named_lease(Operations operations);
+
+  [[nodiscard]] bool is_empty() const { return leases_.empty(); }
+  // Returns a lease on a record of operations, other than the one that they name.
+  [[nodiscard]] LeaseId find_other_lease(Operations operations, Instant now) const;
+  // Leases each record for the milliseconds in the `value` of its operation.
+  void add_lease(LeaseId id, Operations operations, Instant now);
+  void remove_lease(LeaseId id);
+  void remove_expired_leases(Instant now);
+
+ private:
+  struct Lease {
+    LeaseId id = 0;
+    Instant deadline;
+  };
+
+  absl::flat_hash_map<std::uint64_t, Lease> leases_;  // By the hash of a key.
+};
+
+}  // namespace tandemkv
