@@ -1,15 +1,26 @@
-# A new client or an empty node can take another cluster for its own
+# A new client or an empty node could take another cluster for its own
 
-Found by a model-labelled review. Open.
+Found by a model-labelled review.
 
-**Symptom.** All replicas of a shard start on the disks of another cluster that was created from the same file, while the right nodes are down. A new client reads the other cluster's values.
+**Symptom.** All replicas of a shard start on the disks of another cluster that was created from the same file, while the right nodes are down. A new client reads the other cluster's values, and an empty node joins it.
 
-**Cause.** A new client or an empty node knows only the file or the addresses, which are the same for both clusters.
+**Cause.** They knew only the file or the addresses, which were the same for both clusters.
 
-**Why it stays.** Every message that they receive is the same as if the other cluster were the right one and its remaining nodes were down. In that case the shard has a majority and must serve.
-Waiting for a majority of all nodes would refuse it after ordinary crashes, and still accept a whole second cluster, which looks like a deliberate re-creation.
-Only knowledge from outside decides: another `name` or another certificate authority for each cluster, which nodes and clients already check.
+**Fix (N7).** `cluster create` writes the id into the file, and replaces it at a re-creation. A client or command with that file accepts no other cluster.
+A node expects the id of its file, or else the one that it had earlier in this boot, which it keeps in its runtime directory. While empty it joins no other running cluster.
+On another cluster's disk it serves no client that lacks an id. So one of the three suffices: the client's file, the nodes' files, or machines that have not rebooted.
+
+| Rejected | Reason |
+|---|---|
+| An id that `configure` draws | Both clusters are created from that one file |
+| A second file beside the configuration | Nobody would copy it |
+| Refuse to start on the other disk | After a re-creation, a node with an outdated copy of the file would stay down, although its peers and most clients know better |
+| Wait for a majority of all nodes | It refuses shards that have their majority, and accepts a whole second cluster |
+
+**Still open:** no file has the key, and the machines have rebooted. No running process has then seen the right cluster, and every input equals that of the case in which the other cluster is the right one. No rule can separate the two.
 
 **Wrong guess.** That foreign nodes also serve when the right ones run but share no shard with them. They ask the configured nodes at their start, so they do not.
 
-**Tests.** `tests/identity/test_foreign_shard.py` has both cases. The one with the right nodes down is expected to fail.
+**Cost.** After a re-creation the file must be copied again. Nodes and operator commands before 0.3.1 refuse a file with the key, so it is written only if every node accepts it.
+
+**Tests.** `tests/identity/test_foreign_shard.py`, in which the open case is expected to fail, and `test_replacement_updates_the_id_in_the_file_and_on_added_nodes`.

@@ -18,8 +18,7 @@ smaller advance of its two clocks if they differ by more than 250 ms.
 | Fill the set of a large cluster with the next node ids | The first version. A model-labelled tester found that one zone was then the majority of its neighbors' clocks: its loss failed 10 to 15% of the keyed writes, and its wrong clocks deleted records. The set is now balanced over zones (`ClockPeersTest`) |
 | All clocks of a large cluster | Every node would need a link to every other |
 
-**Not fixable.** The only node of a cluster that boots with a clock 25 hours ahead has the same inputs as one that was off for 25 hours, whose records must expire.
-Its clock is the majority. The same holds for a suspension of that node, which cannot be told from a jump of its wall clock.
+**Not covered.** A suspension of the only node of a cluster looks like a jump of its wall clock. Its start is in [another file](bug-lone-node-starts-with-wrong-clock.md).
 
 **Cost.** Requests that depend on the time fail while a majority of the machines is down, even on a shard that has its majority. Clusters of up to 15 machines keep a link between all of them.
 

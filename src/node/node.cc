@@ -68,8 +68,12 @@ Result<std::unique_ptr<Node>> Node::open_node(ClusterConfig config, NodeId id,
                                               NodeEnvironment environment,
                                               const Worker::UsageListener& follow_usage) {
   const std::optional<std::string> stored = environment.store.read_value(node_metadata_key);
-  if (NodeMetadata metadata; stored && decode_fields(*stored, metadata) &&
-                             environment.store.read_value(cluster_map_store_key)) {
+  const std::optional<std::string> map = environment.store.read_value(cluster_map_store_key);
+  if (NodeMetadata metadata; stored && decode_fields(*stored, metadata) && map) {
+    // Release 0.2 has stored them only in the map.
+    if (metadata.founder_hosts.empty()) {
+      metadata.founder_hosts = list_founder_hosts(config, decode_trusted<ClusterMap>(*map));
+    }
     restore_founder_hosts(metadata.founder_hosts, metadata.placement_hash, config);
   }
   std::unique_ptr<Node> node(new Node(std::move(config), id, environment));

@@ -55,6 +55,7 @@ class Node {
   [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
   [[nodiscard]] Instant get_time() const { return environment_.clock.get_time(); }
   [[nodiscard]] const ClusterClock& get_cluster_clock() const { return cluster_clock_; }
+  [[nodiscard]] ClusterClock& get_cluster_clock() { return cluster_clock_; }
   [[nodiscard]] RandomSource& get_random() { return random_; }
   [[nodiscard]] Transport& get_transport() { return environment_.transport; }
   [[nodiscard]] const GroupCommit& get_group_commit() const { return group_commit_; }
@@ -67,6 +68,7 @@ class Node {
   [[nodiscard]] ClientCore& get_client() { return client_; }
   [[nodiscard]] NodeIdentity& get_identity() { return identity_; }
   [[nodiscard]] const NodeIdentity& get_identity() const { return identity_; }
+  [[nodiscard]] const IdentityPoll& get_identity_poll() const { return *identity_poll_; }
   [[nodiscard]] InboundConnections& get_connections() { return *connections_; }
   [[nodiscard]] std::size_t get_connection_count() const {
     return connections_->get_connection_count();

@@ -18,6 +18,8 @@
 #include "runtime/disk_space.h"
 #include "runtime/event_loop.h"
 #include "runtime/random_seed.h"
+#include "server/clock_keeper.h"
+#include "server/cluster_id_file.h"
 #include "server/data_directory.h"
 #include "server/founder_lookup.h"
 #include "server/heap_reserve.h"
@@ -40,6 +42,7 @@ struct Storage {
   std::unique_ptr<Wal> wal;
   std::unique_ptr<RecordStore> store;
   std::uint64_t machine_id = 0;
+  std::filesystem::path marker_path;
 };
 
 Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& options,
@@ -85,8 +88,8 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   if (!wal.is_ok()) {
     return wal.get_status();
   }
-  return Storage{std::move(*lock), std::move(file_systems), std::move(*wal), std::move(*store),
-                 compute_machine_id(*marker_path)};
+  return Storage{std::move(*lock),  std::move(file_systems),          std::move(*wal),
+                 std::move(*store), compute_machine_id(*marker_path), *marker_path};
 }
 
 HttpEndpoint::Page make_health_page(const Node& node, const Security& security) {
@@ -182,7 +185,12 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   // Recovery precedes the DiskLimiter's first tick, and would otherwise create spare segments for
   // twice the recovered bytes.
   storage->wal->limit_spare_bytes(storage->file_systems.wal->get_budget().get_max_wal_bytes());
+  const auto get_runtime_path = [&](const char* extension) {
+    return std::filesystem::path(storage->marker_path).replace_extension(extension);
+  };
   ClusterConfig node_config = config;
+  ClusterIdFile cluster_id_file(get_runtime_path(".cluster"));
+  cluster_id_file.complete_config(node_config);
   if (!storage->store->read_value(cluster_map_store_key)) {
     fetch_founder_hosts(*security, node_config);
   }
@@ -209,7 +217,18 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
     responder.send_json(monitor.get_usage());
   });
   ObsoleteRecordRemover record_remover(**node);
+  admin.get_map_controller().is_shard_converted =
+      std::bind_front(&ObsoleteRecordRemover::is_shard_converted, &record_remover);
+  ClockKeeper clock_keeper(get_runtime_path(".clock"), (*node)->get_cluster_clock(), loop,
+                           [] { return read_clock(CLOCK_BOOTTIME); });
+  if ((*node)->has_cluster()) {
+    clock_keeper.recover_time();
+  }
   loop.add_work_hook([&] {
+    if (!(*node)->get_identity_poll().has_foreign_disk()) {
+      cluster_id_file.store_cluster_id((*node)->get_identity().get_chosen_cluster_id());
+    }
+    clock_keeper.run_pending_work();
     record_remover.run_pending_work();
     heap_reserve.follow_usage((*node)->get_worker().count_used_bytes());
     const Instant admin_time = admin.run_pending_work();

@@ -50,7 +50,7 @@ def test_foreign_nodes_ask_the_others_before_they_serve(cluster):
 
 
 @pytest.mark.parametrize("id_holder", [
-    "client", "nodes",
+    "client", "nodes", "runtime_directories",
     pytest.param(None, marks=pytest.mark.xfail(
         raises=ForeignValueError, reason="Nothing that is up has seen the right cluster"))])
 def test_foreign_nodes_serve_no_new_client_while_the_others_are_down(cluster, id_holder):
@@ -68,7 +68,7 @@ def test_foreign_nodes_serve_no_new_client_while_the_others_are_down(cluster, id
     read_value(cluster)
 
 
-@pytest.mark.parametrize("id_holder", ["configuration"])
+@pytest.mark.parametrize("id_holder", ["configuration", "runtime_directory"])
 def test_empty_node_waits_for_its_own_cluster(cluster, id_holder):
     config_text = cluster.config_path.read_text()
     cluster.remove_cluster_id()

@@ -10,6 +10,27 @@ from tandemkv import Client, Request
 KEYS = [f"offer:{index}" for index in range(40)]
 
 
+def test_only_node_ignores_a_jump_across_restarts_until_its_file_is_deleted():
+    with prepare_cluster(1, 1) as cluster:
+        offset_path = set_offset(cluster.directory / "offset", "+0")
+        cluster.create_cluster(1)
+        with Client(cluster.config_path, default_timeout=90) as client:
+            client.open_session().execute_request(
+                Request().set_field("offer", "price", 1).set_expiry("offer", 86400))
+        wait_until(lambda: list(cluster.runtime_directory.glob("*.clock")))
+        set_offset(offset_path, "+25h")
+
+        for expected_value in (b"1", b"1", None):
+            cluster.kill_nodes(1)
+            if expected_value is None:
+                next(cluster.runtime_directory.glob("*.clock")).unlink()
+            with shift_clocks(cluster.environment, offset_path):
+                cluster.spawn_nodes(1)
+            with Client(cluster.config_path, default_timeout=90) as client:
+                reply = client.open_session().execute_request(Request().get_field("offer", "price"))
+            assert reply.results[0].value == expected_value
+
+
 @pytest.mark.parametrize("hosts, replica_count", [("aaaabc", 3), ("aaaabc", 1), ("aab", 3)])
 def test_wrong_clock_of_a_machine_with_most_nodes_expires_nothing(hosts, replica_count):
     with prepare_cluster(len(hosts), replica_count, shard_count=8) as cluster:
