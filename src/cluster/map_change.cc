@@ -37,6 +37,11 @@ Status drain_node(ClusterMap& map, NodeId node, const MapNode& successor) {
   if (successor.id == node) {
     return make_error(ErrorCode::InvalidArgument, "node {} cannot replace itself", node);
   }
+  if (const Evacuation* evacuation = map.find_evacuation(successor.id);
+      evacuation != nullptr && evacuation->reason == EvacuationReason::Drained) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "node {0} is drained; run `tandemkv node undrain {0}`", successor.id);
+  }
   if (successor.id != NodeId::None) {
     add_node(map, successor);
   }

@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 from manual_cluster import prepare_cluster, wait_until
+from test_upgrade import extract_archive
 
 
 def edit_config(cluster, old_text, new_text):
@@ -45,6 +46,16 @@ def test_founder_without_host_moves_to_another_machine():
         restart_nodes(cluster)
         cluster.wait_until_healthy()
         assert cluster.run_client_command("get", "item", "owner") == "ada\n"
+
+
+def test_founders_move_before_their_upgrade():
+    with prepare_cluster(name="released") as cluster:
+        extract_archive(cluster.directory, "0.2.0")
+        for node_id in (1, 2):
+            edit_config(cluster, get_address(cluster, node_id),
+                        get_address(cluster, node_id, "LOCALHOST"))
+        cluster.spawn_nodes(1, 2, 3)
+        cluster.wait_until_healthy()
 
 
 def test_new_node_takes_an_address_that_others_have_vacated():
@@ -120,6 +131,7 @@ def test_addition_of_a_drained_node_names_the_remedy():
         cluster.create_cluster(1, 2, 3, 4)
         cluster.run_client_command("node", "drain", "4")
         assert "node undrain 4" in cluster.get_error("node", "add", "4")
+        assert "node undrain 4" in cluster.get_error("node", "replace", "1", "4")
 
 
 def test_configure_refuses_overlapping_ports(tmp_path):

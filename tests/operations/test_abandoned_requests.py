@@ -10,7 +10,7 @@ import pytest
 
 from cluster_fixtures import BIN_DIRECTORY, run_cluster
 from cutting_proxy import CuttingProxy
-from operations_support import wait_until
+from operations_support import read_logs, wait_until
 
 
 @pytest.fixture
@@ -57,6 +57,13 @@ def test_config_set_does_not_revert_a_later_one(cluster, later_value):
         cluster.run_client_command("config", "set", f"strong_only_fields={later_value}")
     value = cluster.run_client_command("config", "get", "strong_only_fields")
     assert json.loads(value) == json.loads(later_value)
+
+
+def test_throttle_does_not_follow_its_later_end(cluster):
+    with delay_request(cluster, b"entries_per_second", "shard", "throttle", "0", "0"):
+        cluster.run_client_command("shard", "throttle", "0")
+    wait_until(lambda: read_logs(cluster).count('operator command "throttle"') == 2)
+    assert "another throttle command" in read_logs(cluster)
 
 
 def test_concurrent_config_sets_all_complete(cluster):

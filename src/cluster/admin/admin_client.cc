@@ -181,11 +181,24 @@ Status AdminClient::throttle_replication(ShardId shard,
                                     {"entries_per_second", entries_per_second.value_or(0)},
                                     {"duration_us", entries_per_second ? duration.count() : 0}};
   Status status = make_error(ErrorCode::Unavailable, "no leader of shard {} answers", shard);
-  for (const auto& [node, reply] : execute_on_all("throttle", arguments)) {
+  std::vector<AdminCall> calls;
+  for (const auto& [node, reply] : execute_on_all("get_throttle_fence", {{"shard", shard}})) {
+    if (reply.is_ok()) {
+      calls.emplace_back(AdminCall{node, "throttle", arguments}).arguments.update(*reply);
+    } else if (const ErrorCode code = reply.get_status().code;
+               code == ErrorCode::InvalidArgument || code == ErrorCode::Unauthorized) {
+      // A node before release 0.3.1 lacks the first command. A refusal is logged under the second.
+      calls.push_back({node, "throttle", arguments});
+    }
+  }
+  for (const Result<std::string>& reply : execute_calls(calls)) {
     if (reply.is_ok()) {
       return {};
     }
-    status = reply.get_status().code == ErrorCode::Unauthorized ? reply.get_status() : status;
+    if (const ErrorCode code = reply.get_status().code;
+        code == ErrorCode::Unauthorized || code == ErrorCode::Conflict) {
+      status = reply.get_status();
+    }
   }
   return status;
 }

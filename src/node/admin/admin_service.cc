@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
+#include <memory>
 
 #include "cluster/admin/map_json.h"
 #include "cluster/founder_hosts.h"
@@ -32,9 +34,33 @@ RaftLeader* find_leader(const Node& node, const Json& arguments, const AdminResp
   return replica->get_raft_leader();
 }
 
-void throttle_replication(Node& node, const Json& arguments, const AdminResponder& responder) {
+using ThrottleCounts = std::map<ShardId, std::uint64_t>;
+
+// Changes with each throttle command and each term, so a late request cannot undo a later one.
+std::string make_throttle_fence(const RaftLeader& leader, std::uint64_t throttle_count) {
+  return fmt::format("{}:{}", leader.get_term(), throttle_count);
+}
+
+void get_throttle_fence(Node& node, const std::shared_ptr<ThrottleCounts>& counts,
+                        const Json& arguments, const AdminResponder& responder) {
+  if (const RaftLeader* leader = find_leader(node, arguments, responder)) {
+    responder.send_json(
+        {{"fence", make_throttle_fence(*leader, (*counts)[arguments.at("shard").get<ShardId>()])}});
+  }
+}
+
+void throttle_replication(Node& node, const std::shared_ptr<ThrottleCounts>& counts,
+                          const Json& arguments, const AdminResponder& responder) {
   const Duration duration(arguments.at("duration_us").get<Duration::rep>());
   if (RaftLeader* leader = find_leader(node, arguments, responder)) {
+    std::uint64_t& count = (*counts)[arguments.at("shard").get<ShardId>()];
+    if (const std::string fence = make_throttle_fence(*leader, count);
+        arguments.value("fence", fence) != fence) {
+      responder.send_error(
+          {ErrorCode::Conflict, "another throttle command or an election has intervened"});
+      return;
+    }
+    ++count;
     leader->throttle_replication(arguments.at("entries_per_second").get<std::uint32_t>(),
                                  std::clamp(duration, Duration::zero(), max_throttle_duration));
     responder.send_json();
@@ -190,7 +216,10 @@ AdminService::AdminService(Node& node)
     }
     responder.send_json(reply);
   });
-  add_command("throttle", std::bind_front(throttle_replication, std::ref(node)));
+  const auto throttle_counts = std::make_shared<ThrottleCounts>();
+  add_command("get_throttle_fence",
+              std::bind_front(get_throttle_fence, std::ref(node), throttle_counts));
+  add_command("throttle", std::bind_front(throttle_replication, std::ref(node), throttle_counts));
   add_command("transfer_leadership", std::bind_front(transfer_leadership, std::ref(node)));
   add_command("vouch", std::bind_front(vouch_for_disk, std::ref(node)));
   add_command("rebuild", std::bind_front(rebuild_replica, std::ref(node)));

@@ -17,11 +17,12 @@ inline bool is_status_command(std::string_view command) {
 }
 
 // A backup or export repeats these many times. Its pause_writes, append_markers and
-// release_snapshots stand for them in the log, as change_map does for the last two.
+// release_snapshots stand for them in the log, as change_map and throttle do for the last three.
 inline bool is_logged_command(std::string_view command) {
-  constexpr std::array names = {
-      "hash_snapshots", "list_snapshots", "prepare_snapshots", "read_cells",        "read_changes",
-      "release_cells",  "find_snapshots", "read_transactions", "get_command_count", "sync_map"};
+  constexpr std::array names = {"hash_snapshots", "list_snapshots",    "prepare_snapshots",
+                                "read_cells",     "read_changes",      "release_cells",
+                                "find_snapshots", "read_transactions", "get_command_count",
+                                "sync_map",       "get_throttle_fence"};
   return !is_status_command(command) && !absl::c_linear_search(names, command);
 }
 
