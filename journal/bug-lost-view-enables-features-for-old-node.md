@@ -1,11 +1,19 @@
-# A lost view lets clients send parallel prepares to a shard with a node of 0.2.0
+# A lost view let clients send parallel prepares to a shard with a node of 0.2.0
 
-Found by a model-labelled tester in version 0.3.0. `tests/reproductions/lost_view_enables_features_for_old_node.py` shows it.
+Found by a model-labelled tester in version 0.3.0.
 
 **How it showed.** A shard's last member of 0.2.0 was being replaced, and the leader was killed before its followers had the view without that member.
 The next leader logged parallel prepares. The old node aborted with `cannot decode 342 bytes`, and again at its next start, with all of its other shards.
 
-**Cause.** `ShardInfoSender::send_replica_info` (src/shard/shard_info_sender.cc:26) reports the feature level of the last view, which may be pending.
-A client keeps the highest level for ever (src/client/shard_router.cc:194), and `RequestRules::run_write` does not test the level for a parallel prepare.
+**Cause.** A shard's feature level was that of its last view, which may be pending, and a client keeps the highest level for ever.
 
-Open.
+**Fix.** The members of the committed view count too. Two other paths led to the same abort:
+
+- A leader added a learner of 0.2.0 if any member had last reported that level. That member may have been upgraded since, so it must now be alive.
+- An upgraded node returned with 0.2.0 on an empty disk. Its peers now refuse its links if it had a higher level, or if a common shard has used one.
+
+**Not covered.** A node that has restarted since a peer's downgrade accepts that peer while no common shard has used a new feature. A client from before the downgrade can still use one.
+
+**Cost.** A dead node of 0.2.0 that was a shard's last one can only be replaced by an upgraded node.
+
+**Tests.** `FeatureLevelScenario`, and `tests/reproductions/lost_view_enables_features_for_old_node.py`.

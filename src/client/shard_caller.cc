@@ -309,7 +309,10 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
     case ReplyKind::Invalid:
       // R5: the settings or the credentials may have permitted an earlier attempt. A refused
       // cancellation says nothing about that attempt either.
-      if (call.has_uncertain_attempt && (call.is_cancelling || is_decisive(call.request))) {
+      // Witnesses of a later release may have recorded what their leader finds malformed.
+      if ((call.has_uncertain_attempt ||
+           (call.has_witness_records && reply.outcome == ErrorCode::InvalidArgument)) &&
+          (call.is_cancelling || is_decisive(call.request))) {
         handle_refusal(call, reply);
       } else {
         finish_call(call, {{reply.outcome, std::string(reply.result)}, reply});

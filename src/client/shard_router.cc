@@ -190,11 +190,17 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
     return;
   }
   route.outage_detector.clear_reports();
-  if (info.view == route.view) {
-    route.feature_level = std::max(route.feature_level, info.feature_level);
-  }
   const bool is_new_leader =
       info.term > route.term || (info.term == route.term && route.leader == nullptr);
+  // T6. A node of release 0.3.0 reports the level of its own view, which may be outdated. So that
+  // level counts only from a leader, and only in its term.
+  if (info.term > route.term && route.feature_level <= parallel_commit_feature_level) {
+    route.feature_level = 0;
+  }
+  if (info.view == route.view && (info.feature_level > parallel_commit_feature_level ||
+                                  (sender.node == info.leader && info.term >= route.term))) {
+    route.feature_level = std::max(route.feature_level, info.feature_level);
+  }
   if (!is_new_leader) {
     return;
   }

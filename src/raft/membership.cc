@@ -58,13 +58,13 @@ void change_one_voter(const RaftEnvironment& environment, const RaftState& state
   }
 }
 
-// The log may use every feature that all members support. One that has reported no level to this
-// process may have reported any to an earlier leader.
+// The log may use every feature that all members support. One that is not alive may have reported
+// any level to an earlier leader.
 bool can_decode_log(const RaftEnvironment& environment, const View& view, NodeId node) {
   const std::uint32_t level = environment.peers.get_peer(node).feature_level;
   return absl::c_any_of(view.members, [&](const Member& member) {
-    const std::uint32_t member_level = environment.peers.get_peer(member.node).feature_level;
-    return member_level != 0 && member_level <= level;
+    const PeerState& peer = environment.peers.get_peer(member.node);
+    return peer.is_alive && peer.feature_level != 0 && peer.feature_level <= level;
   });
 }
 

@@ -292,9 +292,14 @@ std::size_t RaftState::count_preceding_leaders() const {
 
 std::uint32_t RaftState::get_common_feature_level() const {
   std::uint32_t level = get_feature_level();
-  for (const Member& member : get_last_view().members) {
-    level = std::min(level, environment_.peers.get_peer(member.node).feature_level);
-  }
+  const auto add_members = [&](const View& view) {
+    for (const Member& member : view.members) {
+      level = std::min(level, environment_.peers.get_peer(member.node).feature_level);
+    }
+  };
+  // A failover can lose a pending view, and so bring back a member that it removes.
+  add_members(get_committed_view());
+  std::ranges::for_each(pending_views_, add_members);
   return level;
 }
 

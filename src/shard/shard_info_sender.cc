@@ -1,13 +1,27 @@
 #include "shard/shard_info_sender.h"
 
+#include <algorithm>
+
 namespace tandemkv {
+namespace {
+
+// T6. A later view than this replica's may have an older member, unless the shard has committed the
+// level. Clients of release 0.3.0 keep the highest level for ever.
+std::uint32_t get_reported_level(const RaftState& replica, bool has_committed_level) {
+  const std::uint32_t level = replica.get_common_feature_level();
+  return has_committed_level || replica.get_last_view().members.size() == 1
+             ? level
+             : std::min(level, parallel_commit_feature_level - 1);
+}
+
+}  // namespace
 
 void ShardInfoSender::send_placement(ConnectionId connection, ShardId shard) const {
   send_info(connection, {.shard = shard}, map_.placement[to_integer(shard)]);
 }
 
 void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState& replica,
-                                        ClientId client_floor) const {
+                                        ClientId client_floor, bool has_committed_level) const {
   const ShardId shard = replica.get_shard();
   if (replica.is_inactive()) {
     send_placement(connection, shard);
@@ -23,7 +37,8 @@ void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState
              .view = view.position,
              .client_floor = client_floor,
              .leaderless_ms = leaderless_ms,
-             .feature_level = view.position.is_set() ? replica.get_common_feature_level() : 0},
+             .feature_level =
+                 view.position.is_set() ? get_reported_level(replica, has_committed_level) : 0},
             view.position.is_set() ? view.get_voters() : map_.placement[to_integer(shard)]);
 }
 

@@ -5,6 +5,7 @@
 #include "common/instrumentation.h"
 #include "data/footprint.h"
 #include "raft/wal_records.h"
+#include "shard/transaction_parts.h"
 #include "wire/collection_arguments.h"
 
 namespace tandemkv {
@@ -100,8 +101,9 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   if (fast_index != 0 && replica.get_common_feature_level() < record_order_feature_level) {
     return SlowReason::OldView;
   }
-  // Q2: a vote could carry the record to a candidate that cannot decode it.
-  if (!committed.has_extensions() && has_collection_operation(operations) &&
+  // Q2, T6: a vote could carry the record to a candidate that cannot decode it.
+  if (!committed.has_extensions() &&
+      (has_collection_operation(operations) || needs_parallel_commit_level(request)) &&
       replica.get_common_feature_level() < collection_feature_level) {
     return SlowReason::OldView;
   }

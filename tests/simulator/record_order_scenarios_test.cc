@@ -55,22 +55,6 @@ class RecordOrderScenario : public ScenarioTest {
     return changed_fields_;
   }
 
-  // Replaces each Message for which modify_message returns true by its modified copy.
-  template <typename Message>
-  void rewrite_messages(auto modify_message) {
-    filter_messages<Message>(
-        FilterAction::Drop, [=, this](const Envelope& envelope, Message message) {
-          if (!modify_message(message)) {
-            return false;
-          }
-          ByteBuffer frame;
-          append_frame(frame, message);
-          std::string_view frames = frame.get_view();
-          get_network().inject_frame(envelope.connection, std::string(*take_frame(frames)));
-          return true;
-        });
-  }
-
   // Submits request from a client that then crashes. The first shard gets it only with each vote,
   // as from witnesses of release 0.3.0, which accept it beside a write to another field.
   void add_record_to_votes(const TestSession& session, Request request) {

@@ -94,6 +94,21 @@ class ScenarioTest : public testing::Test {
       return message && predicate(envelope, *message) ? action : FilterAction::Deliver;
     });
   }
+  // Replaces each Message for which modify_message returns true by its modified copy.
+  template <typename Message>
+  void rewrite_messages(auto modify_message) {
+    filter_messages<Message>(
+        FilterAction::Drop, [=, this](const Envelope& envelope, Message message) {
+          if (!modify_message(message)) {
+            return false;
+          }
+          ByteBuffer frame;
+          append_frame(frame, message);
+          std::string_view frames = frame.get_view();
+          get_network().inject_frame(envelope.connection, std::string(*take_frame(frames)));
+          return true;
+        });
+  }
   // Returns the number of later messages for which predicate(envelope, message) is true.
   template <typename Message>
   std::shared_ptr<const int> count_messages(auto predicate) {

@@ -90,6 +90,15 @@ TEST_F(StrongPathTest, CancelsUncertainWriteWhoseRetryIsInvalid) {
   EXPECT_EQ(get_code(reply), ErrorCode::Ok);
 }
 
+TEST_F(StrongPathTest, CancelsInvalidWriteThatWitnessesMayHold) {
+  const PendingReply reply = submit_request(make_write(Strong, 0));
+  send_reply(take_request(RequestKind::StrongWrite),
+             {.kind = ReplyKind::Invalid, .outcome = ErrorCode::InvalidArgument});
+  ASSERT_EQ(get_code(reply), std::nullopt);
+  send_reply(take_request(RequestKind::Cancel), {.kind = ReplyKind::Cancelled});
+  EXPECT_EQ(get_code(reply), ErrorCode::InvalidArgument);
+}
+
 TEST_F(StrongPathTest, ReportsInvalidRetryOnceItsIdIsCancelled) {
   const PendingReply reply = submit_request(make_write(Causal, 0));
   send_reply(take_request(RequestKind::CausalWrite), {.kind = ReplyKind::Interrupted});
@@ -399,6 +408,22 @@ TEST_F(TransactionTest, CommitsInParallelOnceRepliesReportFeatureLevel) {
   send_reply(take_request(RequestKind::StrongWrite), success);
   submit_request(trade);
   EXPECT_EQ(take_requests(RequestKind::Prepare).size(), 2);
+}
+
+// The view of a node of release 0.3.0 may have been outdated.
+TEST_F(TransactionTest, ForgetsFeatureLevel2OfFormerLeader) {
+  const Request trade = make_write(Strong, 0).delete_record(make_key(1));
+  const ClientReply success{.kind = ReplyKind::Committed,
+                            .feature_level = parallel_commit_feature_level};
+  submit_request(trade);
+  send_reply(take_request(RequestKind::Prepare), success);
+  send_reply(take_request(RequestKind::StrongWrite), success);
+  submit_request(make_read(Causal, 0));
+  info.term = Term{2};
+  send_reply(take_request(RequestKind::CausalRead), {.kind = ReplyKind::NotLeader});
+  advance_time(100ms);
+  submit_request(trade, 2);
+  EXPECT_EQ(take_requests(RequestKind::Prepare).size(), 1);
 }
 
 TEST_F(TransactionTest, SessionFailsEarlyDuringOutageOfUnresolvedPart) {
