@@ -10,4 +10,6 @@ A transaction succeeds if the shop's part can become its decider.
 
 **Fix.** At each tick, a leader revokes the precedence of the requests that wait for an overdue lock. That costs one lookup per awaited lock and tick.
 
+Since 0.3.1, the lock itself [stops all writes to the shop's record](bug-notifications-reorder-session-writes.md). The fix still frees the other records that the waiter reads, and the tests use such a record.
+
 **Tests.** `ContentionScenario.RequestLosesPrecedenceWhenItsLockBecomesUnresolvable`, and `tests/reproductions/waiter_spreads_outage_to_healthy_shard.py`.

@@ -130,7 +130,8 @@ Status run_feed(AdminClient& admin, ClusterMap map, ChangeFeed& feed, bool follo
   using std::chrono::steady_clock;
   auto available_time = steady_clock::now();
   auto cursor_time = available_time;
-  auto decision_time = available_time;
+  // Only the pauses between rounds count, since a slow reader of the output can block any round.
+  Duration undecided_duration{};
   ProgressPrinter print_warning;
   Status last_error;
   while (is_stop_requested == 0) {
@@ -154,8 +155,8 @@ Status run_feed(AdminClient& admin, ClusterMap map, ChangeFeed& feed, bool follo
       print_warning("tandemkv: " + error.message);
     }
     if (const std::optional<ShardId> locked_shard = feed.find_undecided_shard(); !locked_shard) {
-      decision_time = now;
-    } else if (now - decision_time > max_outage + 4 * admin.get_config().settings.lock_timeout) {
+      undecided_duration = {};
+    } else if (undecided_duration > max_outage + 4 * admin.get_config().settings.lock_timeout) {
       return make_error(ErrorCode::Unavailable,
                         "shard {} has an undecided transaction, whose writes may be missing; "
                         "`tandemkv status` lists the shards that do not serve",
@@ -171,6 +172,7 @@ Status run_feed(AdminClient& admin, ClusterMap map, ChangeFeed& feed, bool follo
     }
     if (!feed.has_progress()) {
       std::this_thread::sleep_for(poll_interval);
+      undecided_duration += poll_interval;
     }
   }
   return follows_log ? Status{} : Status{ErrorCode::Unavailable, "interrupted by a signal"};

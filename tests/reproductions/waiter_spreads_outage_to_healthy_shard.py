@@ -1,11 +1,11 @@
 """Rule T3: a request has no precedence behind a lock that T4 has failed to resolve, so the outage
-of one shard stops no transaction on unlocked fields of other shards.
+of one shard stops no transaction on unlocked records of other shards.
 
 Steps: 5 nodes, replica_count = 3, default settings. Two nodes are paused, so that a buyer's shard
-has no majority. That buyer's purchase leaves a lock on one field of a shop, whose shard serves.
-0.3 s later, one `get_record` of the shop with a timeout of 30 s begins to wait for the lock.
-From 3 s after the pause, a buyer of a serving shard buys another item, with the default timeout
-and itself as the decider, so that the shop's part is a prepare.
+has no majority. That buyer's purchase leaves a lock on a shop, whose shard serves.
+0.3 s later, one read of that shop and a second one of its shard, with a timeout of 30 s, begins to
+wait for the lock. From 3 s after the pause, a buyer of a serving shard buys in the second shop,
+with the default timeout and itself as the decider, so that the shop's part is a prepare.
 Expected: these purchases succeed.
 Got: all fail with `conflict` until 10 s after the read began. The read got precedence while the
 lock was new, and nothing revokes it once the lock is overdue. Release 0.2.0 passes.
@@ -51,10 +51,11 @@ with ThreeReplicaCluster(shard_count=SHARD_COUNT) as cluster:
     failed_buyer = find_key("player", 0, SHARD_COUNT)
     buyer = find_key("player", buyer_shard, SHARD_COUNT)
     shop = find_key("shop", shop_shard, SHARD_COUNT)
-    read = Request(timeout=30).get_record(shop)
+    other_shop = find_key("other_shop", shop_shard, SHARD_COUNT)
+    read = Request(timeout=30).get_record(shop).get_record(other_shop)
     with Client(cluster.config) as client, Client(cluster.config) as other_client:
         client.open_session().execute_request(make_purchase(failed_buyer, shop, "sword"))
-        other_client.open_session().execute_request(make_purchase(buyer, shop, "shield"))
+        other_client.open_session().execute_request(make_purchase(buyer, other_shop, "shield"))
         for node_id in paused_ids:
             cluster.nodes[node_id].send_signal(signal.SIGSTOP)
         start_time = time.monotonic()
@@ -64,7 +65,7 @@ with ThreeReplicaCluster(shard_count=SHARD_COUNT) as cluster:
         time.sleep(start_time + 3 - time.monotonic())
         outcomes, first_success_seconds = [], None
         while time.monotonic() < start_time + 11:
-            request = make_purchase(buyer, shop, "shield", decider=buyer)
+            request = make_purchase(buyer, other_shop, "shield", decider=buyer)
             outcomes.append(execute_request(other_client.open_session(), request))
             if first_success_seconds is None and "ok" in count_outcomes(outcomes[-1:]):
                 first_success_seconds = round(time.monotonic() - start_time, 1)
