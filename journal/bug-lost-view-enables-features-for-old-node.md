@@ -10,9 +10,9 @@ The next leader logged parallel prepares. The old node aborted with `cannot deco
 **Fix.** The members of the committed view count too. Two other paths led to the same abort:
 
 - A leader added a learner of 0.2.0 if any member had last reported that level. That member may have been upgraded since, so it must now be alive.
-- An upgraded node returned with 0.2.0 on an empty disk. Its peers now refuse its links if it had a higher level, or if a common shard has used one.
+- An upgraded node returned with 0.2.0 on an empty disk. The leader of a shard that has used level 2 now ignores its replies, so it gets no data and `status` lists it as silent.
 
-**Not covered.** A node that has restarted since a peer's downgrade accepts that peer while no common shard has used a new feature. A client from before the downgrade can still use one.
+**Failed attempt.** Refusing that node's links. A restarted node does not know its committed state when the link opens.
 
 **Cost.** A dead node of 0.2.0 that was a shard's last one can only be replaced by an upgraded node.
 

@@ -1,7 +1,7 @@
 """The only node of a cluster expires its records early if it restarts with its clock a day ahead.
 
 A running node ignores this jump. After a restart within one boot, the monotonic clock still shows
-that no day has passed. After a reboot nothing does (journal/bug-minority-of-clocks.md).
+that no day has passed. After a reboot nothing does.
 
 Steps: write a record with a time to live of 1 hour. Stop the node, set its wall clock a day ahead,
 and start it without a reboot. Read.
