@@ -51,7 +51,14 @@ void Executor::append_entry(const Entry& entry) {
   encoded_entry.clear_contents();
   encode_fields(encoded_entry, entry);
   const std::string_view stored_entry = leader_.append_entry(encoded_entry.get_view());
+  // No pool accounts for these buffers.
+  if (stored_entry.size() > max_unpaced_bytes) [[unlikely]] {
+    encoded_entry = {};
+  }
   add_pending_entry(entry, stored_entry, log_.get_last_index());
+  if (environment_.scratch.encoded_detail.get_size() > max_unpaced_bytes) [[unlikely]] {
+    environment_.scratch.encoded_detail = {};
+  }
 }
 
 void Executor::add_closed_client(const ClientId& client) {

@@ -333,6 +333,10 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
   SlowReason reason = find_slow_reason(
       {commit_index, request.dependency.index, evaluation.last_write_index, evaluation.outcome,
        evaluation.has_reached_size_limit, evaluation.depends_on_time || attempt.depends_on_time});
+  // A fast reply is a second copy of the result, which no pool accounts for.
+  if (reason == SlowReason::None && evaluation.result.size() > max_usual_request_bytes) {
+    reason = SlowReason::Capacity;
+  }
   if (reason == SlowReason::None) {
     reason = witness_.record_request(request, attempt.operations, index, raft_, committed_);
   }

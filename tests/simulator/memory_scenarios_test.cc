@@ -119,6 +119,20 @@ TEST_F(MemoryScenario, WritesWithLargeResultsTakeTurnsWhileSmallOnesPass) {
   EXPECT_EQ(read_value("count"), "4");
 }
 
+TEST_F(MemoryScenario, SendsLargeResultOfStrongWriteOnlyOnce) {
+  start_cluster();
+  write_value("save", std::string(2 * max_usual_request_bytes, 'x'));
+  const auto reply_count = count_messages<ClientReply>([](const Envelope&, const auto& reply) {
+    return reply.result.size() > max_usual_request_bytes;
+  });
+
+  EXPECT_TRUE(
+      execute_request(open_session(), make_set(Strong, "x", "1").get_field(get_key(), "save"))
+          .is_ok());
+  run_for(100ms);
+  EXPECT_EQ(*reply_count, 1);
+}
+
 class MultiShardResultScenario : public MemoryScenario,
                                  public testing::WithParamInterface<Consistency> {};
 
