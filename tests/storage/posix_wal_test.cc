@@ -236,6 +236,51 @@ TEST_F(PosixWalTest, RecoversLargeBatchFromRecycledSegments) {
   EXPECT_TRUE(recovered.payloads == std::vector{payload});
 }
 
+TEST_F(PosixWalTest, LeavesReleasedSegmentsToTheirOtherHardLinks) {
+  options_.segment_bytes = 16 * mebibyte;
+  restart_process();
+  std::mt19937_64 random(1);
+  for (int count = 0; count < 4; ++count) {
+    commit_payload(make_random_bytes(random, 10 * mebibyte));
+  }
+  const std::vector<std::string> payloads = restart_process().payloads;
+  const std::string old_cursor = cursor_;
+  const fs::path copy_path = directory_.get_path() / "copy";
+  fs::copy(options_.directory, copy_path,
+           fs::copy_options::create_hard_links | fs::copy_options::recursive);
+
+  std::string payload;
+  for (int cycle = 0; cycle < 12; ++cycle) {
+    cursor_ = wal_->start_checkpoint();
+    commit_payload(payload = make_random_bytes(random, 5 * mebibyte));
+    wal_->release_segments(cursor_);
+  }
+  EXPECT_TRUE(restart_process().payloads == std::vector{payload});
+  wal_ = std::move(*open_posix_wal({copy_path, directory_.get_path() / "other-marker"}, loop_));
+  // The segments that were spare have later batches too.
+  std::vector<std::string> copied_payloads =
+      recover_payloads(*wal_, old_cursor, BootId{99}).payloads;
+  copied_payloads.resize(payloads.size());
+  EXPECT_TRUE(copied_payloads == payloads);
+}
+
+TEST_F(PosixWalTest, WaitsForAFreeDescriptor) {
+  restart_process();  // It closes the segment.
+  rlimit old_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &old_limit), 0);
+  const rlimit limit = {0, old_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  append_payload(*wal_, std::string(8 * mebibyte, 'x'));
+  wal_->start_write();
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &old_limit), 0);
+
+  while (wal_->is_writing()) {
+    loop_.run_iteration();
+  }
+  EXPECT_EQ(restart_process().payloads.size(), 2);
+}
+
 TEST_F(PosixWalTest, RecoversFragmentsThatSpanPrefetchedReads) {
   options_.segment_bytes = 32 * mebibyte;
   std::vector<std::string> payloads = restart_process().payloads;

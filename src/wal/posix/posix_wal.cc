@@ -88,7 +88,7 @@ void enable_direct_io(const FileDescriptor& file) { fcntl(file.get_number(), F_S
 class SegmentFile {
  public:
   SegmentFile(std::filesystem::path path, int flags)
-      : path_(std::move(path)), file_(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
+      : path_(std::move(path)), file_(open_storage_file(AT_FDCWD, path_.c_str(), flags)) {
     if ((flags & O_CREAT) == 0) {
       check_call(file_.is_open(), "cannot open", path_);
     }
@@ -137,9 +137,10 @@ class SegmentFile {
   }
 
   void remove_gradually() const {
-    std::error_code error;
-    std::uintmax_t byte_count = file_size(path_, error);
-    check_call(!error && unlink(path_.c_str()) == 0, "cannot remove", path_);
+    check_call(unlink(path_.c_str()) == 0, "cannot remove", path_);
+    const struct stat attributes = read_attributes();
+    // A remaining name belongs to a copy of the directory.
+    std::uintmax_t byte_count = attributes.st_nlink == 0 ? attributes.st_size : 0;
     while (byte_count > max_freed_bytes) {
       byte_count -= max_freed_bytes;
       check_call(ftruncate(file_.get_number(), static_cast<off_t>(byte_count)) == 0,
@@ -158,10 +159,10 @@ class SegmentFile {
     check_call(errno == 0, "cannot drop the cached pages of", path_);
   }
 
-  [[nodiscard]] ino_t get_inode() const {
+  [[nodiscard]] struct stat read_attributes() const {
     struct stat attributes = {};
     check_call(fstat(file_.get_number(), &attributes) == 0, "cannot examine", path_);
-    return attributes.st_ino;
+    return attributes;
   }
 
  private:
@@ -209,7 +210,7 @@ class PosixWalDisk final : public WalDisk {
       file.drop_cached_pages();
       // A power loss can keep both names of a recycled segment. The lower one was released.
       if (const SegmentNumber old_number =
-              std::exchange(segments_by_inode[file.get_inode()], segment);
+              std::exchange(segments_by_inode[file.read_attributes().st_ino], segment);
           old_number != 0) {
         remove_name(get_path(old_number));
         segments.erase(old_number);
@@ -222,7 +223,7 @@ class PosixWalDisk final : public WalDisk {
   // Direct, since readahead beside a direct write could leave a stale page in the cache.
   bool read_blocks(WalPosition position, std::span<char> blocks) override {
     const std::filesystem::path path = get_path(position.segment);
-    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    const FileDescriptor file = open_storage_file(AT_FDCWD, path.c_str(), O_RDONLY);
     ssize_t byte_count = -1;
     if (file.is_open()) {
       enable_direct_io(file);
@@ -265,7 +266,19 @@ class PosixWalDisk final : public WalDisk {
   }
 
   void rename_segment(SegmentNumber old_number, SegmentNumber new_number) override {
-    rename_file(get_path(old_number), get_path(new_number));
+    std::filesystem::path path = get_path(old_number);
+    if (const struct stat attributes = SegmentFile(path, O_RDONLY).read_attributes();
+        attributes.st_nlink > 1) {
+      // The other name belongs to a copy of the directory, whose batches must stay.
+      remove_name(std::exchange(path, get_temporary_path()));
+      while (!create_temporary_file().allocate_space(attributes.st_size / block_bytes * block_bytes,
+                                                     is_creation_urgent_)) {
+        if (!wait_for_space()) {
+          return;
+        }
+      }
+    }
+    rename_file(path, get_path(new_number));
     unsynced_segments_.push_back(new_number);
   }
 
