@@ -74,12 +74,18 @@ void MapStore::refresh_map(Consistency consistency, Callback callback) {
       const std::optional<std::string>& shards = reply.results[7].value;
       ClusterMap map = node_.get_cluster_map();
       MapLayout layout{map};
-      CHECK_INVARIANT(decode_fields(*reply.results[1].value, layout) &&
-                          (!nodes || decode_fields(*nodes, map.nodes)) &&
-                          (!full_nodes || decode_fields(*full_nodes, map.full_nodes)) &&
-                          (!shards || decode_fields(*shards, map.unconverted_shards)),
-                      "cannot decode the successor of cluster map version={}",
-                      node_.get_cluster_map().version);
+      // An operator's credentials permit any write to the record, and every node reads it.
+      if (!decode_fields(*reply.results[1].value, layout) ||
+          (nodes && !decode_fields(*nodes, map.nodes)) ||
+          (full_nodes && !decode_fields(*full_nodes, map.full_nodes)) ||
+          (shards && !decode_fields(*shards, map.unconverted_shards)) ||
+          map.placement.size() != node_.get_config().shard_count + 1) {
+        callback(make_error(
+            ErrorCode::IoError,
+            "record {} of the metadata shard is no valid cluster map, so version={} stays in use",
+            map_key, node_.get_cluster_map().version));
+        return;
+      }
       node_.set_cluster_map(std::move(map));
     }
     callback(reply.status);
