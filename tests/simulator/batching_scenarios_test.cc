@@ -36,6 +36,21 @@ TEST_F(BatchingScenario, SpacesWalWritesUnderConcurrentRequests) {
             SimulatedNode::normal_disk_latency * 8 / 10);
 }
 
+TEST_F(BatchingScenario, SpacesNoWalWritesWithoutPacingInterval) {
+  options_.settings.pacing_interval = {};
+  start_cluster();
+  EXPECT_LT(measure_write_interval(open_session(), wait_for_leader(), Strong, 50us),
+            SimulatedNode::normal_disk_latency * 7 / 10);
+}
+
+TEST_F(BatchingScenario, PacingIntervalLimitsTheSpacingOfWalWrites) {
+  options_.settings.pacing_interval = SimulatedNode::normal_disk_latency * 7 / 10;
+  start_cluster();
+  const Duration interval = measure_write_interval(open_session(), wait_for_leader(), Strong, 50us);
+  EXPECT_GE(interval, options_.settings.pacing_interval);
+  EXPECT_LT(interval, options_.settings.pacing_interval * 13 / 10);
+}
+
 TEST_F(BatchingScenario, StartsTheWalWriteOfALoneRequestAtOnce) {
   options_.replica_count = 1;
   start_cluster();

@@ -72,6 +72,23 @@ class RebuildLimitScenario : public ScenarioTest {
   }
 };
 
+TEST_F(RebuildLimitScenario, UrgentChunkReservesItsReceiverForTheFailureTimeout) {
+  options_.replica_count = 3;
+  SimulatedNode& follower = outdate_follower();
+  for (SimulatedNode* other : get_followers()) {
+    if (other != &follower) {
+      other->stop_process(Failure::ProcessCrash);
+    }
+  }
+  interrupt_transfer(follower);
+  const WorkScheduler& scheduler = follower.get_node().get_worker().get_work_scheduler();
+
+  run_for(options_.settings.failure_timeout * 3 / 4);
+  EXPECT_FALSE(scheduler.may_run(Activity::Reception));
+  run_for(options_.settings.failure_timeout / 2);
+  EXPECT_TRUE(scheduler.may_run(Activity::Reception));
+}
+
 TEST_F(RebuildLimitScenario, DeletesOldCopyIfSnapshotDoesNotFitBesideIt) {
   SimulatedNode& follower = outdate_follower();
   follower.set_disk_capacity(full_free_bytes + shard_bytes * 3 / 2);
