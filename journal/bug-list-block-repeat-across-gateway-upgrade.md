@@ -7,4 +7,4 @@ Its repeat on a gateway of 0.3.0 got `DUPLICATE` instead of the first reply. The
 
 **Cause.** `compute_fingerprint` (src/client/idempotency.cc:90) hashes the native operations, and 0.3.0 translates these commands into other ones.
 
-Open.
+Another tester found [the same fault](bug-keyed-list-command-differs-across-upgrade.md), whose file has the outcome.

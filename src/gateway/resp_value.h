@@ -5,6 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "gateway/resp_writer.h"
+
 namespace tandemkv::gateway {
 
 // A parsed reply.
@@ -30,8 +32,11 @@ struct RespValue {
   std::vector<RespValue> elements;  // A map's keys and values alternate.
 };
 
-// Removes one reply from the start of input. Precondition: a RespWriter wrote input.
-RespValue take_resp_value(std::string_view& input);
+// Removes one reply from the start of input. Throws std::logic_error unless a RespWriter could have
+// written it.
+RespValue take_resp_value(std::string_view& input, int depth = 0);
 inline RespValue parse_resp_value(std::string_view input) { return take_resp_value(input); }
+
+void write_resp_value(const RespValue& value, RespWriter& writer);
 
 }  // namespace tandemkv::gateway

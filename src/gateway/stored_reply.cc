@@ -1,6 +1,9 @@
 #include "gateway/stored_reply.h"
 
+#include <stdexcept>
+
 #include "client/idempotency.h"
+#include "gateway/resp_value.h"
 #include "wire/codec.h"
 #include "wire/idempotency_record.h"
 
@@ -8,8 +11,20 @@ namespace tandemkv::gateway {
 namespace {
 
 // This name is a stored format.
-std::string make_reply_field(const Plan& plan) {
-  return fmt::format("resp{}:{:016x}", to_integer(plan.protocol), plan.procedure->fingerprint);
+std::string make_reply_field(const Plan& plan, Protocol protocol) {
+  return fmt::format("resp{}:{:016x}", to_integer(protocol), plan.procedure->fingerprint);
+}
+
+// An import can store any bytes as reply.
+std::string convert_reply(std::string_view reply, Protocol protocol) {
+  ByteBuffer output;
+  RespWriter writer(output, protocol);
+  try {
+    write_resp_value(parse_resp_value(reply), writer);
+  } catch (const std::logic_error&) {
+    throw RequestFailure{{ErrorCode::Indeterminate, "the stored reply is malformed"}};
+  }
+  return std::string(output.get_view());
 }
 
 bool was_applied(std::string_view outcome) {
@@ -32,7 +47,11 @@ Task<std::optional<std::string>> find_stored_reply(ProcedureContext& context, co
   for (const IdempotencyKey& key : keys) {
     const std::string record = make_idempotency_record_key(key.key);
     Request request;
-    request.get_field(record, outcome_field).get_field(record, make_reply_field(plan));
+    const Protocol other_protocol =
+        plan.protocol == Protocol::Resp2 ? Protocol::Resp3 : Protocol::Resp2;
+    request.get_field(record, outcome_field)
+        .get_field(record, make_reply_field(plan, plan.protocol))
+        .get_field(record, make_reply_field(plan, other_protocol));
     const Reply reply = co_await context.require_success(std::move(request));
     if (!reply.results[0].value) {
       continue;
@@ -41,13 +60,16 @@ Task<std::optional<std::string>> find_stored_reply(ProcedureContext& context, co
       throw RequestFailure{{ErrorCode::Indeterminate, std::string(replaced_effects_message)}};
     }
     const bool is_applied = was_applied(*reply.results[0].value);
-    if (!reply.results[1].value) {
+    if (!reply.results[1].value && !reply.results[2].value) {
       throw CommandError{
           fmt::format("{} the idempotency key belongs to a different command, which {}",
                       is_applied ? "DUPLICATE" : "ERR", is_applied ? "was applied" : "failed")};
     }
     if (is_applied && plan.refuses_repeat) {
       throw CommandError{"DUPLICATE this command was already applied"};
+    }
+    if (!reply.results[1].value) {
+      co_return convert_reply(*reply.results[2].value, plan.protocol);
     }
     co_return reply.results[1].value;
   }
@@ -72,7 +94,7 @@ Request make_claim(const Plan& plan, std::string_view reply, bool has_failed) {
     const std::string record = make_idempotency_record_key(key.key);
     claim.set_field(record, outcome_field, outcome).set_expiry(record, key.time_to_live);
     if (&key == keys.data()) {
-      claim.set_field(record, make_reply_field(plan), reply);
+      claim.set_field(record, make_reply_field(plan, plan.protocol), reply);
     }
   }
   return claim;

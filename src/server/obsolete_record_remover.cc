@@ -15,6 +15,8 @@ namespace {
 constexpr Duration search_interval = std::chrono::seconds(1);
 // The keys of this many bytes of cells fit in one request.
 constexpr std::size_t max_scanned_bytes = 8 * kibibyte;
+// Of the records that a gateway of release 0.2 writes.
+constexpr std::chrono::milliseconds max_gateway_time_to_live = std::chrono::hours(24);
 
 }  // namespace
 
@@ -146,6 +148,13 @@ void ObsoleteRecordRemover::update_records(ShardId shard, std::string_view pairs
     const std::string key = get_record_key(pair.key);
     const std::optional<std::string_view> idempotency_key = parse_version_1_record_key(key);
     if (key.starts_with(obsolete_record_prefix) && deleted_keys.insert(key).second) {
+      // A gateway that is down needs its records when it returns. Those expire by themselves.
+      request.add_operation({OperationKind::RequireTimeToLiveAtLeast,
+                             key,
+                             {},
+                             {},
+                             max_gateway_time_to_live.count() + 1,
+                             /*skip_count=*/1});
       request.delete_record(key);
       has_operation = true;
     } else if (idempotency_key &&

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 import signal
 import threading
 import time
@@ -22,6 +23,7 @@ class IncrementLoad:
         # Half of the loops share a key.
         self.keys = [f"{key_prefix}:{max(index, 9)}" for index in range(20)]
         self.sums = [[] for _ in self.keys]
+        self.errors = []
         self.stop_requested = threading.Event()
 
     def run_loop(self, run_commands, index):
@@ -32,6 +34,7 @@ class IncrementLoad:
             command = f"APPLY ID {{{key}}}:{index}:{number} INCREMENT {key} coins 1"
             while is_error(reply := run_commands(command)):
                 assert time.monotonic() < deadline, reply
+                self.errors.append(reply)
                 time.sleep(0.02)
             self.sums[index] += reply
 
@@ -105,3 +108,5 @@ def test_proxy_cuts_connections(default_gateway, run_load):
             wait_until(lambda: proxy.dropped_count == 2 * len(load.keys))
             proxy.cut_connections(*sides)
             load.wait_for_replies()
+    # The cluster is healthy, so no error may be the gateway's, which starts with its code.
+    assert not [error for error in load.errors if re.match("error [A-Z]{3,} ", error)]

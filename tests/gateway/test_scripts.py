@@ -191,3 +191,14 @@ def test_script_workers_draw_different_random_numbers(cluster):
                 ["EVAL", "return {math.random(2^30), math.random(2^30)}", 0])
 
     assert draw_numbers() != draw_numbers()
+
+
+def test_repeat_in_the_other_protocol_gets_the_first_reply(connection, other_connection, key):
+    other_connection.run_command("HELLO 3")
+    script = "return {redis.call('INCR', KEYS[1]), false, 'text', {ok='OK'}}"
+    for count, connections in enumerate([(connection, other_connection),
+                                         (other_connection, connection)], 1):
+        command = ["APPLY", "ID", f"{key}:{count}", "EVAL", script, 1, key]
+        for sender in connections:
+            null = None if sender is connection else Ellipsis
+            assert sender.run_command(command) == [count, null, b"text", "OK"]
