@@ -1,0 +1,11 @@
+# A rollback reports every list of `append_element` as different
+
+Found by a model-labelled tester of the order of writes.
+
+**Symptom.** Right after a backup, `restore --key chat --dry-run` prints `replace "chat"` and "sequence number at index 0: 0 -> 1" for an unchanged list. Release 0.3.0 prints no difference.
+
+**Cause.** The preview of a push also succeeds on such a list, so `read_summary` (src/backup/rollback.cc) takes its sequence numbers from `read_members`, which gives 0. `summarize_operations` numbers the saved elements from 1.
+
+**Test.** `tests/reproductions/rollback_reports_unchanged_capped_list.py`.
+
+**Open.**
