@@ -6,6 +6,8 @@ Found by a model-labelled tester of the order of writes.
 
 **Cause.** `RecordLoader::finish_record` (src/backup/record_loader.cc) skips the remaining requests of a record once its own field is gone, and takes that for a replacement. The gateway also deletes the record when a pop or a removal empties its collection (`add_empty_record_deletion`, src/gateway/collections.cc). The loader does not notice the skip. `import` uses the same code.
 
-**Test.** `tests/reproductions/consumer_cancels_restore_of_large_list.py`.
+**Fix.** The condition no longer skips: the command fails, and names the key.
 
-**Open.**
+**Cost.** A list of more than one request cannot be restored while a consumer keeps emptying it. The loader cannot tell that deletion from one that is meant to stay.
+
+**Test.** `test_import_fails_if_a_client_deletes_a_partly_loaded_record`, and `tests/reproductions/consumer_cancels_restore_of_large_list.py`.

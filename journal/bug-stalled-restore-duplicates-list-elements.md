@@ -6,7 +6,9 @@ Found by a model-labelled tester of partitions.
 
 **Cause.** A record beyond one request is loaded as `DeleteRecord` and pushes in several requests. When `RecordLoader::handle_reply` (src/backup/record_loader.cc) finds its fence raised, it reads the counter again and repeats only the current request, although the other command may have replaced the record since. It would have to restart at the record's `DeleteRecord`, or fail.
 
-**Fix.** The first request of such a record also sets a field with a random name, each later one is skipped unless that field exists, and the last deletes it. Whoever replaces the record meanwhile deletes the field, so the result is that of the earlier command finishing first. A record whose deletion needed a request of its own had the same gap; its second request now deletes it again.
+**Fix.** The first request of such a record also sets a field with a random name, each later one requires that field, and the last deletes it. Whoever replaces the record meanwhile deletes the field, so the overtaken command fails and names the key. A record whose deletion needed a request of its own had the same gap; its second request now deletes it again.
+
+**Failed attempt.** The overtaken command first skipped the rest and succeeded. That lost data: bug-consumer-cancels-restore-of-large-list.md.
 
 **Rejected, by reading.** Restarting the record at a raised fence: two commands that have both read the highest counter interleave with no fence event. Raising the counter at each such event: the jobs of one `restore` into another shard count would fence each other without end.
 

@@ -50,6 +50,12 @@ std::vector<Request> split_request(const Request& request) {
   return requests;
 }
 
+Status describe_interference(const Request& request, std::size_t operation_index) {
+  return make_error(ErrorCode::Conflict,
+                    "another command or client deleted or replaced key {} while it was loaded",
+                    quote_bytes(request.get_operations().at(operation_index).key));
+}
+
 }  // namespace
 
 RecordLoader::RecordLoader(Client& client)
@@ -121,24 +127,21 @@ Status RecordLoader::invalidate_outcome(std::string_view record_key, std::int64_
   return status_;
 }
 
-// A record that takes several requests has loader_field_ until the last one. Whoever replaces the
-// record meanwhile deletes that field, and thereby cancels the rest, as if it had come later.
+// A record that takes several requests has loader_field_ until the last one. Whoever deletes or
+// replaces the record meanwhile deletes that field, so the next request fails.
 void RecordLoader::finish_record(bool has_more_operations) {
   if (record_.operation_count == 0) {
     return;
   }
   Batch batch = std::exchange(record_, {});
   if (std::exchange(is_record_partial_, has_more_operations)) {
-    const std::size_t guarded_count = batch.operation_count + (has_more_operations ? 0 : 1);
     Request request(Consistency::Strong);
-    request.add_operation({.kind = RequireExists,
-                           .key = record_key_,
-                           .field = loader_field_,
-                           .skip_count = static_cast<std::uint32_t>(guarded_count)});
+    request.require_exists(record_key_, loader_field_);
     if (!has_more_operations) {
       request.delete_field(record_key_, loader_field_);
     }
-    batch = {std::move(request.add_operations(batch.request)), guarded_count + 1};
+    batch = {std::move(request.add_operations(batch.request)),
+             batch.operation_count + (has_more_operations ? 1 : 2)};
   } else if (has_more_operations) {
     batch.request.set_field(record_key_, loader_field_, "");
     ++batch.operation_count;
@@ -212,7 +215,8 @@ void RecordLoader::handle_reply(Shard& shard, const Reply& reply) {
     shard.retry_time = now + retry_interval;
     return;
   }
-  const bool is_fenced = status.code == ErrorCode::ConditionFailed;
+  const bool is_fenced =
+      status.code == ErrorCode::ConditionFailed && reply.failed_operation_index == 0;
   if (is_fenced || (status.is_ok() && !shard.command_count)) {
     shard.command_count = is_fenced ? std::nullopt : reply.results[0].get_integer();
     shard.has_raised_fence = true;
@@ -224,7 +228,9 @@ void RecordLoader::handle_reply(Shard& shard, const Reply& reply) {
                                                 ? split_request(shard.requests.front())
                                                 : std::vector<Request>();
   if (!status.is_ok() && replacements.size() <= 1 && status_.is_ok()) {
-    status_ = status;
+    status_ = status.code == ErrorCode::ConditionFailed
+                  ? describe_interference(shard.requests.front(), reply.failed_operation_index - 1)
+                  : status;
   }
   for (const Request& replacement : replacements) {
     queued_bytes_ += replacement.get_encoded_operations().size();

@@ -20,7 +20,7 @@ def cluster():
 
 
 @contextlib.contextmanager
-def delay_request(cluster, trigger, *arguments, is_killed=True):
+def delay_request(cluster, trigger, *arguments, is_killed=True, exit_status=0):
     """Delivers the command's first request that contains trigger only after the body has run."""
     address = json.loads(cluster.run_client_command("status", "--json"))["nodes"][0]["address"]
     with CuttingProxy(int(address.split(":")[1])) as proxy:
@@ -47,7 +47,7 @@ def delay_request(cluster, trigger, *arguments, is_killed=True):
                 node_socket.settimeout(60)
                 assert node_socket.recv(1), "the node has not answered the request"
             else:
-                assert command.wait() == 0
+                assert command.wait() == exit_status
 
 
 @pytest.mark.parametrize("later_value", ['["coins"]', '["coins", "gems"]'])
@@ -120,9 +120,18 @@ def test_running_command_adds_nothing_to_a_record_that_a_later_one_has_replaced(
         return path
 
     with delay_request(cluster, b"alice:4100", "import", write_list("alice", 10000),
-                       is_killed=False):
+                       is_killed=False, exit_status=1):
         cluster.run_client_command("import", write_list("bob", later_length))
         expected_record = json.loads(cluster.run_client_command("export"))
     assert list(expected_record["fields"]) == ["orders"]
     assert len(expected_record["fields"]["orders"]["list"]) == later_length
     assert json.loads(cluster.run_client_command("export")) == expected_record
+
+
+def test_import_fails_if_a_client_deletes_a_partly_loaded_record(cluster, capfd):
+    path = cluster.directory / "lines"
+    elements = [f"job:{index}" for index in range(10000)]
+    path.write_text(json.dumps({"key": "queue", "fields": {"jobs": {"list": elements}}}))
+    with delay_request(cluster, b"job:4100", "import", path, is_killed=False, exit_status=1):
+        cluster.run_client_command("delete-record", "queue")
+    assert 'replaced key "queue" while it was loaded' in capfd.readouterr().err
