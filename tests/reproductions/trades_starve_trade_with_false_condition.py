@@ -5,7 +5,7 @@ transaction queues for its locks (docs/protocol.md, T7).
 Steps: no fault. 24 sessions trade between random pairs of 4 records on different shards, each with
 a field of its own. Meanwhile 6 sessions try trades in which the seller lacks the item.
 Expected: each of the latter fails with `ConditionFailed`, as in release 0.3.0.
-Got: many fail with `conflict` after the whole timeout of 5 s, while all other trades succeed. The
+Got: many fail with `conflict` after the whole timeout of 2 s, while all other trades succeed. The
 attempt that confirms the failure (T8) has a named decider, which does not queue for the lock.
 --control puts the false condition first, so it needs no confirmation.
 --same-field: all sessions use one field. Then release 0.3.0 fails too.
