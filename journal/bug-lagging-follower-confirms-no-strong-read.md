@@ -1,0 +1,9 @@
+# A follower that catches up no longer confirms strong reads
+
+Found by a model-labelled tester after version 0.3.0, with `tests/reproductions/lagging_follower_confirms_no_strong_read.py`.
+
+**How it showed.** Node 3 of three missed a change of the leader, and was catching up when node 2 died. Strong reads of committed values failed, while `status` called the shard available. Version 0.3.0 served them.
+
+**Cause.** `ShardCaller::has_committed_views` discards the answer of every follower that lacks the leader's view, also if that view names the follower's own boot id.
+
+Open.
