@@ -132,7 +132,10 @@ Status start_cluster(const ClusterArguments& arguments) {
     return !resolve_stored_key(change.substr(0, change.find('='))).is_ok();
   });
   if (status.is_ok() && !changes.empty()) {
-    const auto admin = AdminClient::open_cluster(cluster->get_config());
+    // The creation may have replaced cluster_id.
+    const Result<ClusterConfig> config =
+        load_config(LocalCluster::get_config_path(arguments.directory));
+    const auto admin = config.is_ok() ? AdminClient::open_cluster(*config) : config.get_status();
     status =
         admin.is_ok() ? set_stored_settings(**admin, changes).get_status() : admin.get_status();
   }

@@ -16,6 +16,7 @@
 
 #include "cluster/admin/cluster_creator.h"
 #include "common/check.h"
+#include "common/config_file.h"
 #include "common/files.h"
 #include "common/keys.h"
 #include "net/socket.h"
@@ -205,7 +206,11 @@ Status LocalCluster::create_if_empty(Duration timeout) const {
       return {};
     }
   }
-  return create_cluster(**admin, timeout).get_status();
+  const Result<CreationOutcome> outcome = create_cluster(**admin, timeout);
+  // The name tells local clusters apart, so only `cluster create` adds the key.
+  return outcome.is_ok() && !config_.cluster_id.empty()
+             ? write_cluster_id(get_config_path(directory_), outcome->cluster_id)
+             : outcome.get_status();
 }
 
 Status LocalCluster::wait_until_serving(Duration timeout) const {

@@ -1,9 +1,11 @@
 """Only `cluster create` creates a cluster, and only on nodes that are all empty."""
 
+import shutil
 import signal
 import time
 
 import pytest
+from cluster_fixtures import run_cluster
 from manual_cluster import prepare_cluster, wait_until
 from tandemkv import Client, Request
 
@@ -67,6 +69,16 @@ def test_replacement_updates_the_id_in_the_file_and_on_added_nodes():
                 f'cluster_id = "{cluster.get_status()["cluster_id"]}"\n{first_text}')
             assert cluster.config_path.stat().st_mode & 0o777 == 0o640
             cluster.wipe_nodes(1, 2, 3, 4)
+
+
+def test_local_cluster_replaces_the_id_in_its_file():
+    with run_cluster("--nodes=1", "--shards=1") as cluster:
+        assert "Wrote cluster_id" in cluster.run_client_command("cluster", "create")
+        cluster.run_tandemkv("cluster", "stop", "--data-directory", cluster.directory)
+        shutil.rmtree(cluster.directory / "node-1" / "data")
+        cluster.run_tandemkv("cluster", "start", "--data-directory", cluster.directory,
+                             "--set=settings.lock_timeout=1s")
+        cluster.run_client_command("set", "a", "b", "c")
 
 
 def test_command_refuses_a_file_with_other_founders():
