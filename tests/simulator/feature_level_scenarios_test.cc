@@ -121,5 +121,50 @@ TEST_F(FeatureLevelScenario, ReportsNoLevelThatShardHasNotCommitted) {
   cluster_->end_faults();
 }
 
+TEST_F(FeatureLevelScenario, ClientSendsNoParallelPrepareToShardWithOldMember) {
+  start_mixed_cluster();
+  const auto parallel_count = count_messages<ClientRequest>(
+      [](const Envelope&, const auto& request) { return request.is_parallel_prepare(); });
+
+  EXPECT_TRUE(execute_request(open_session(), make_trade()).is_ok());
+  EXPECT_EQ(*parallel_count, 0);
+}
+
+TEST_F(FeatureLevelScenario, CommitsThroughDeciderIfClientHasWrongLevel) {
+  start_mixed_cluster();
+  rewrite_messages<ShardInfo>([](ShardInfo& info) {
+    info.feature_level = get_feature_level();
+    return true;
+  });
+  const auto parallel_count = count_messages<ClientRequest>(
+      [](const Envelope&, const auto& request) { return request.is_parallel_prepare(); });
+  const auto acceptance_count =
+      count_messages<ClientReply>([&](const Envelope& envelope, const auto& reply) {
+        return reply.kind == ReplyKind::Accepted && envelope.source != &get_old_node().get_host();
+      });
+  const TestSession session = open_session();
+  const FilterId filter = drop_appends();
+  const PendingReply reply = submit_request(session, make_trade());
+  run_for(50ms);
+  EXPECT_EQ(*acceptance_count, 0);
+  get_network().remove_filter(filter);
+
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  EXPECT_GT(*parallel_count, 0);
+  SimulatedClient* const client = session.client;
+  const TestSession keyed_session{client, client->open_unrecorded_session()};
+  EXPECT_TRUE(
+      execute_request(keyed_session,
+                      Request()
+                          .set_field(fmt::format("{{{}}}:1", get_key(first_shard)), "item", "1")
+                          .set_field(fmt::format("{{{}}}:1", get_key(second_shard)), "item", "1")
+                          .set_idempotency_key("order"))
+          .is_ok());
+  for (const ShardId shard : {first_shard, second_shard}) {
+    EXPECT_FALSE(
+        wait_for_leader(shard).get_replica(shard).get_leader()->get_latest().has_extensions());
+  }
+}
+
 }  // namespace
 }  // namespace tandemkv::simulator
