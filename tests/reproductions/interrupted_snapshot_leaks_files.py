@@ -21,7 +21,7 @@ import signal
 import sys
 import time
 
-from report_support import Client, Request, report_result, wait_until
+from report_support import Client, Request, fetch_metric, report_result, wait_until
 from storage_support import StorageCluster
 
 ACCOUNT_COUNT = 4000
@@ -51,6 +51,9 @@ with StorageCluster(5, 1, snapshot_bytes_per_second="20MiB", history_bytes=0) as
         time.sleep(2)
         cluster.start_nodes(1)
     cluster.require_health()
+    assert "--control" in sys.argv or fetch_metric(5, "installed_snapshots_total") == 0, (
+        "node 5 has installed a snapshot, instead of catching up from a WAL"
+    )
     with Client(cluster.config) as client:
         session = client.open_session()
         for start in range(0, ACCOUNT_COUNT, 100):

@@ -25,6 +25,7 @@ from report_support import (
     Request,
     TandemKVError,
     count_outcomes,
+    fetch_metric,
     report_result,
 )
 
@@ -62,10 +63,15 @@ with FaultCluster(node_count=3, shard_count=16 if "--control" in sys.argv else 4
     cluster.start_cluster()
     time.sleep(5)
     initial_term_sum = sum_terms(cluster)
+    initial_checkpoint_count = fetch_metric(1, "checkpoints_total")
     outcomes, success_counts = asyncio.run(run_load(cluster))
+    checkpoint_count = fetch_metric(1, "checkpoints_total") - initial_checkpoint_count
     election_count = sum_terms(cluster) - initial_term_sum
 counts = count_outcomes(outcomes)
+is_passed = election_count == 0 and set(counts) <= {"ok", "OverloadedError"}
+assert checkpoint_count > 0 or not is_passed, "no checkpoint has ended during the load"
 report_result(
-    election_count == 0 and set(counts) <= {"ok", "OverloadedError"},
-    f"{election_count} elections; {counts}; successful writes per second {success_counts}",
+    is_passed,
+    f"{election_count} elections; {checkpoint_count:.0f} checkpoints; {counts}; "
+    f"successful writes per second {success_counts}",
 )

@@ -42,7 +42,9 @@ with Cluster(3, 1, SMALL_NODE) as cluster:
     players = accounts.start_load("play", rate=write_rate, concurrency=256)
     loaded_seconds = measure_rebuild_seconds(cluster)
     is_complete = cluster.wait_until_healthy(0)
-    print(accounts.stop_load(players))
+    summary = accounts.stop_load(players)
+    print(summary)
+    assert summary["write_count"] >= write_rate * summary["seconds"] / 2, "the load was too low"
 report_result(
     is_complete and loaded_seconds <= 3 * idle_seconds,
     (

@@ -22,6 +22,7 @@ with FaultCluster(memory_bytes=None) as cluster:
         assert time.monotonic() < deadline, "no snapshot transfer started"
     cluster.set_faults(5, write_delay_us=-1)
     time.sleep(5)
+    assert fetch_metric(5, "installed_snapshots_total") < 10, "node 5 has finished its rebuild"
     cluster.start_additional_node(6)
     replace_seconds = cluster.time_command("node", "replace", 5, 6, timeout_seconds=120)
     snapshot_count = int(fetch_metric(6, "installed_snapshots_total"))

@@ -24,12 +24,15 @@ with Cluster(1, 2) as cluster, Client(cluster.config) as client:
         time.sleep(0.02)
     success_times.append(time.monotonic())
     summary = accounts.finish_load(importer)
+    checkpoint_count = cluster.get_metrics(1)["checkpoints_total"]
+assert checkpoint_count >= 2, f"the import has caused only {checkpoint_count} checkpoints"
 gaps = [later - earlier for earlier, later in zip(success_times, success_times[1:])]
 report_result(
     max(gaps) < 1,
     (
         f"the other player's longest time without a write is {max(gaps):.1f} s; "
         f"blocked for {sum(gap for gap in gaps if gap > 1):.0f} of {summary['seconds']:.0f} s; "
+        f"{checkpoint_count:.0f} checkpoints; "
         f"failure_count={failure_count}; imported {summary['written_bytes'] // 10**6} MB"
     ),
 )
