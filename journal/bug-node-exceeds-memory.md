@@ -1,0 +1,23 @@
+# Nodes exceed `memory_bytes`
+
+Found by model-labelled testers of version 0.2.0. The cause is the same each time: admission counted a request's encoded size, not what it holds.
+The peaks are those of nodes with 512 MiB.
+
+| Script in `tests/reproductions/` | Cause | Fix | Peak in MiB |
+|---|---|---|---|
+| `small_pending_writes_exceed_memory.py` | An entry of 13 bytes keeps a version, a cell and its whole record until it commits | The backlog also limits that memory, to half of the cache (B1) | 640, now about 100 |
+| `write_with_large_result_exceeds_memory.py` | A request of 40 bytes made an entry of 31 MiB, and passed as a small one | After its evaluation it waits like a large write, and is evaluated again. It gets no fast reply, and the buffers of its encoding are freed | 718, now 438 to 471 |
+| `deleting_record_loads_all_values.py` | A load kept every value, and only a turn releases cells, which a request with few cells never took | A scan of names keeps no large value. A request takes a turn after loading 2 MiB, and a turn unloads its records after loading an eighth of the cache (U3) | 558, now about 50 |
+
+The last fix also covers lookups in any order, and requests on many records.
+
+**Wrong guesses.** Admission by the entry's size alone left 589 MiB. The fast reply was a second copy of the result, in three queues that kept their capacity, as did the buffer of the entry's encoding.
+Charging versions to the pool of pending entries would have been simpler, but the log's retention and the limit for small disks read that pool as bytes of entries.
+Releasing passed cells alone would have made each retry of a slow deletion start from the beginning; truncated values keep its progress.
+
+**Cost.** During a lag, causal writes to many different records queue sooner: after about 150,000 small ones at 512 MiB.
+A strong write with a result above 128 KiB takes the slow path. A cold request that loads more than 2 MiB in several steps waits for a turn.
+
+**Not bounded.** A failover's replay cannot refuse, so it holds the results of all witness records that it repeats.
+
+**Tests.** `MemoryScenario` and `LargeValueScenario`.
