@@ -183,6 +183,8 @@ std::string describe_frame(std::string_view payload) {
       return FieldPrinter::describe_message<IdentityLookup>("IdentityLookup", body);
     case MessageType::IdentityReply:
       return FieldPrinter::describe_message<IdentityReply>("IdentityReply", body);
+    case MessageType::WalEndNotice:
+      return FieldPrinter::describe_message<WalEndNotice>("WalEndNotice", body);
     case MessageType::WarmRequest:
       return FieldPrinter::describe_message<WarmRequest>("WarmRequest", body);
     case MessageType::WarmReply:

@@ -19,6 +19,7 @@ inline constexpr std::array disk_condition_names = {"ample", "low", "full", "occ
 struct DiskState {
   DiskCondition condition = DiskCondition::Ample;
   std::uint64_t max_pending_bytes = UINT32_MAX;  // Per leader.
+  bool lacks_outcome_space = false;              // W3: for idempotency keys. Heartbeat encodes it.
 
   [[nodiscard]] bool is_full() const { return condition >= DiskCondition::Full; }
   // Of entries that a full disk can still take.

@@ -4,6 +4,7 @@
 #include "common/fitness.h"
 #include "common/stored_settings.h"
 #include "common/types.h"
+#include "wal/wal_format.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
@@ -46,6 +47,7 @@ struct Heartbeat {
   std::int64_t heard_sample_sequence = 0;  // The receiver's last sample_sequence.
   NodeLoad load;
   bool has_clock_quorum = false;
+  WalBoundary wal_end;  // V4: the durable end of the sender's WAL, only with replica_count = 1.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.hears_receiver, self.needs_link, self.is_stopping, self.requests_reply, self.epoch,
@@ -55,6 +57,7 @@ struct Heartbeat {
     visit.visit_added(self.sample_sequence, self.heard_sample_sequence);
     visit.visit_added(self.load);
     visit.visit_added(self.has_clock_quorum);
+    visit.visit_added(self.disk.lacks_outcome_space, self.wal_end);
   }
 };
 

@@ -8,6 +8,7 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/clock_peers.h"
 #include "common/config_file.h"
 
 namespace tandemkv {
@@ -20,7 +21,7 @@ constexpr std::size_t sample_size = 8;
 
 IdentityPoll::IdentityPoll(const ClusterConfig& config, NodeId node_id, const Clock& clock,
                            Transport& transport, NodeIdentity& identity, ReplicaSet& replicas,
-                           std::uint64_t random_seed)
+                           std::uint64_t random_seed, WalEndListener check_wal_end)
     : config_(config),
       node_id_(node_id),
       clock_(clock),
@@ -28,6 +29,7 @@ IdentityPoll::IdentityPoll(const ClusterConfig& config, NodeId node_id, const Cl
       identity_(identity),
       replicas_(replicas),
       random_(random_seed),
+      check_wal_end_(std::move(check_wal_end)),
       round_interval_(config.settings.tick_interval),
       announced_cluster_id_(identity.get_cluster_id()) {
   for (const NodeConfig& node : config.nodes) {
@@ -110,6 +112,14 @@ std::vector<NodeId> IdentityPoll::draw_targets() {
     }
     std::sample(nodes.begin(), nodes.end(), std::back_inserter(targets), sample_size, random_);
   }
+  // V4. These have had this node's heartbeats.
+  if (needs_wal_end()) {
+    for (const NodeId node : choose_clock_peers(replicas_.get_map(), node_id_).linked_nodes) {
+      if (contacts_.contains(node) && !absl::c_linear_search(targets, node)) {
+        targets.push_back(node);
+      }
+    }
+  }
   return targets;
 }
 
@@ -123,9 +133,9 @@ void IdentityPoll::start_round() {
     const ConnectionId connection = transport_.open_connection(contacts_[node].address, *this);
     unanswered_lookups_[connection] = hello.target = node;
     transport_.send_message(connection, hello);
-    transport_.send_message(
-        connection,
-        IdentityLookup{node_id_, config_.find_node(node_id_)->address, announced_cluster_id_});
+    transport_.send_message(connection,
+                            IdentityLookup{node_id_, config_.find_node(node_id_)->address,
+                                           announced_cluster_id_, needs_wal_end()});
   }
 }
 
@@ -174,8 +184,12 @@ const ClusterMap* IdentityPoll::choose_cluster() const {
 }
 
 void IdentityPoll::handle_frame(ConnectionId connection, std::string_view payload) {
-  const NodeId node = unanswered_lookups_.extract(connection).mapped();
   const auto type = get_frame_type<MessageType>(payload);
+  if (WalEndNotice notice; type == WalEndNotice::type && decode_frame(payload, notice)) {
+    check_wal_end_(unanswered_lookups_.at(connection), notice.wal_end);
+    return;
+  }
+  const NodeId node = unanswered_lookups_.extract(connection).mapped();
   if (Refusal refusal; type == Refusal::type && decode_frame(payload, refusal)) {
     report_error(node, refusal.message);
   } else if (IdentityReply reply; type == IdentityReply::type && decode_frame(payload, reply)) {

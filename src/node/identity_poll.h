@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <random>
 #include <string>
@@ -10,6 +11,7 @@
 #include "common/config.h"
 #include "net/transport.h"
 #include "node/node_identity.h"
+#include "wal/wal_format.h"
 
 namespace tandemkv {
 
@@ -19,9 +21,11 @@ struct IdentityLookup {
   NodeId sender = NodeId::None;
   std::string_view sender_address;
   ClusterId cluster_id = ClusterId::None;
+  bool needs_wal_end = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.sender, self.sender_address, self.cluster_id);
+    visit.visit_added(self.needs_wal_end);
   }
 };
 
@@ -32,15 +36,26 @@ struct IdentityReply {
   static void visit_fields(auto& self, auto& visit) { visit(self.map); }
 };
 
+// V4: precedes the IdentityReply if the lookup needs it.
+struct WalEndNotice {
+  static constexpr MessageType type = MessageType::WalEndNotice;
+  WalBoundary wal_end;  // The last one in a heartbeat of the lookup's sender.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.wal_end); }
+};
+
 // N2: asks a sample of the other nodes for their clusters, in rounds, and lets an empty node join
 // the one that is running. A lookup also tells its receiver the sender's cluster, so one round of
 // each node that has joined spreads a new cluster to all founders. The replies also bring
 // a restarted node the latest map without the metadata shard (V8).
 class IdentityPoll final : public TransportHandler {
  public:
+  // Receives the sender and the contents of each WalEndNotice.
+  using WalEndListener = std::function<void(NodeId, const WalBoundary&)>;
+
   IdentityPoll(const ClusterConfig& config, NodeId node_id, const Clock& clock,
                Transport& transport, NodeIdentity& identity, ReplicaSet& replicas,
-               std::uint64_t random_seed);
+               std::uint64_t random_seed, WalEndListener check_wal_end);
 
   // Call when node says, in a lookup or a Hello, that it belongs to cluster_id.
   void record_claim(NodeId node, std::string_view address, ClusterId cluster_id);
@@ -62,6 +77,9 @@ class IdentityPoll final : public TransportHandler {
     std::string last_error;
   };
 
+  [[nodiscard]] bool needs_wal_end() const {
+    return config_.replica_count == 1 && !has_finished_round_;
+  }
   [[nodiscard]] std::vector<NodeId> draw_targets();
   void start_round();
   void finish_round();
@@ -78,6 +96,7 @@ class IdentityPoll final : public TransportHandler {
   NodeIdentity& identity_;
   ReplicaSet& replicas_;
   std::mt19937_64 random_;
+  const WalEndListener check_wal_end_;
   std::map<NodeId, Contact> contacts_;
   // Of the current round.
   std::map<ConnectionId, NodeId> unanswered_lookups_;

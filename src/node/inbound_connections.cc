@@ -255,6 +255,9 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
       type == IdentityLookup::type && state.rights.is_peer && decode_frame(payload, lookup)) {
     transport_.admit_to_reserve(connection);
     identity_poll_.record_claim(lookup.sender, lookup.sender_address, lookup.cluster_id);
+    if (lookup.needs_wal_end) {
+      transport_.send_message(connection, WalEndNotice{links_.find_wal_end(lookup.sender)});
+    }
     transport_.send_message(connection, IdentityReply{has_cluster() ? map_ : ClusterMap{}});
     return true;
   }

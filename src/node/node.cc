@@ -118,6 +118,7 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
   if (Status status = worker_.get_replica_set().check_store_generations(); !status.is_ok()) {
     return status;
   }
+  recovered_wal_end_ = environment_.wal.get_durable_end();
   // A start that is refused must return before this, which is the first change of a file.
   const std::string wal_cursor = environment_.wal.start_writing();
   if (Status status = worker_.finish_recovery(*recovery); !status.is_ok()) {
@@ -146,7 +147,8 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
                             needs_first_checkpoint_ || condition == WalCondition::Old,
                             startup_batch);
   identity_poll_.emplace(config_, get_id(), environment_.clock, environment_.transport, identity_,
-                         worker_.get_replica_set(), random_.draw_bits());
+                         worker_.get_replica_set(), random_.draw_bits(),
+                         std::bind_front(&Node::check_wal_end, this));
   connections_.emplace(environment_, identity_, *identity_poll_, links_,
                        fitness_.get_reachability(), worker_);
   spdlog::info("node {} {}", get_id(),
@@ -226,6 +228,7 @@ void Node::run_timers(Duration lateness) {
       }
     }
   }
+  announce_wal_end();
   links_.run_timers(lateness);
   fitness_.run_timers(lateness);
   cluster_clock_.update_bounds();
@@ -238,6 +241,32 @@ void Node::run_timers(Duration lateness) {
   }
   if (worker_.get_damage_handler().take_node_key_damage()) {
     identity_.rewrite_stored_map();
+  }
+}
+
+// The end of a disk that may be old must not replace the evidence against it.
+void Node::announce_wal_end() {
+  const auto has_old_disk = [](const Replica* replica) {
+    return replica->get_raft_state().get_hard_state().is_exclusion_revocable;
+  };
+  if (config_.replica_count == 1 && worker_.get_replica_set().is_map_confirmed() &&
+      absl::c_none_of(get_replicas(), has_old_disk)) {
+    links_.announce_wal_end(environment_.wal.get_durable_end());
+  }
+}
+
+void Node::check_wal_end(NodeId peer, const WalBoundary& announced_end) {
+  if (announced_end.log_id != recovered_wal_end_.log_id ||
+      announced_end.position <= recovered_wal_end_.position) {
+    return;
+  }
+  spdlog::error(
+      "node {} has an old disk: node {} knows that its WAL had reached offset {} of segment {}. "
+      "Start it on its current disk, or accept the loss of the later writes with `tandemkv shard "
+      "vouch {} --disk-is-current`",
+      get_id(), peer, announced_end.position.offset, announced_end.position.segment, get_id());
+  for (Replica* replica : get_replicas()) {
+    replica->get_raft().exclude_old_disk();
   }
 }
 

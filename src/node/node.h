@@ -91,6 +91,9 @@ class Node {
   bool schedule_tick();
   void run_timers(Duration lateness);
   void spread_epoch();
+  // V4: these let other nodes notice an old disk of sole replicas.
+  void announce_wal_end();
+  void check_wal_end(NodeId peer, const WalBoundary& announced_end);
   // Returns the latest time for the next call.
   Instant resume_time_waiters();
 
@@ -110,6 +113,7 @@ class Node {
   std::optional<IdentityPoll> identity_poll_;
   std::optional<InboundConnections> connections_;
 
+  WalBoundary recovered_wal_end_;
   bool needs_first_checkpoint_ = false;
   bool is_writing_startup_batch_ = false;
   Epoch spread_epoch_ = Epoch::None;

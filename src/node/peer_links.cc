@@ -120,7 +120,8 @@ void PeerLinks::send_heartbeat(NodeId node, Link& link, bool requests_reply) {
                 link.has_confirmed_hearing ? (now + link.clock_offset.value()).count() : 0,
                 clock_.get_wall_time().count(), cluster_clock_.get_steady_time().count(), health,
                 own_state_.disk, own_state_.write_rate + 1, cluster_clock_.allocate_sequence(),
-                link.heard_sample_sequence, own_state_.load, cluster_clock_.has_quorum()});
+                link.heard_sample_sequence, own_state_.load, cluster_clock_.has_quorum(),
+                wal_end_});
 }
 
 void PeerLinks::send_heartbeats() {
@@ -263,6 +264,9 @@ void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
         std::max<std::optional<Instant>>(client_report_time_, clock_.get_time() - report_age);
   }
   link.state.disk = heartbeat.disk;
+  if (heartbeat.wal_end.log_id != 0) {
+    link.wal_end = heartbeat.wal_end;
+  }
   link.state.write_rate = heartbeat.write_rate_plus_one - 1;
   has_write_rate_notice_ |= link.state.write_rate != unlimited_write_rate;
   link.state.load = heartbeat.load;

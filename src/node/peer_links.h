@@ -55,6 +55,13 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     send_heartbeats();
   }
 
+  // V4: each node remembers the last end that a peer has announced.
+  void announce_wal_end(const WalBoundary& end) { wal_end_ = end; }
+  [[nodiscard]] WalBoundary find_wal_end(NodeId node) const {
+    const auto link = links_.find(node);
+    return link != links_.end() ? link->second.wal_end : WalBoundary();
+  }
+
   void announce_fitness(Fitness fitness, Duration disk_delay);
   [[nodiscard]] PeerSummary summarize_peers() const;
   // H4: a client cannot reach node.
@@ -127,6 +134,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     bool is_peer_at_fault = false;              // H3: the link is down, and most others are not.
     std::optional<Instant> client_report_time;  // About the peer.
     std::string last_error;
+    WalBoundary wal_end;  // Of any boot of the peer.
   };
 
   Link& get_link(NodeId node);
@@ -161,6 +169,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   Duration disk_delay_{};
   Duration loop_delay_{};
   std::optional<Instant> client_report_time_;  // About this node.
+  WalBoundary wal_end_;
   Epoch highest_epoch_ = Epoch::None;
   std::uint64_t change_count_ = 0;
   std::uint64_t spread_settings_version_ = 0;

@@ -61,7 +61,10 @@ bool Election::is_suspended_for(const std::vector<NodeId>& voters) const {
   const bool is_exempt =
       map_verdict_ == MapVerdict::Member ||
       (map_verdict_ == MapVerdict::Removed && absl::c_all_of(state_.get_placement(), is_voter));
-  return !is_exempt && state_.get_trust() != Trust::Verified;
+  // V4. Only other nodes can tell that the marker of a sole replica is that of a former machine.
+  const bool awaits_peers =
+      environment_.replica_count == 1 && map_verdict_ == MapVerdict::Unconfirmed;
+  return !is_exempt && (state_.get_trust() != Trust::Verified || awaits_peers);
 }
 
 std::vector<NodeId> Election::list_voters() const {

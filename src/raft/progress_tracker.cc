@@ -75,6 +75,9 @@ void ProgressTracker::follow_disks() {
       max_pending_bytes_ = std::min(max_pending_bytes_, peer.disk.max_pending_bytes);
     }
   }
+  lacks_outcome_space_ = is_out_of_space_ && !can_commit([&](const FollowerLink& link) {
+                           return !link.is_suspended && !get_peer(link).disk.lacks_outcome_space;
+                         });
 }
 
 bool ProgressTracker::has_ready_majority_without(NodeId node) const {
@@ -88,8 +91,8 @@ bool ProgressTracker::is_needed_for_quorum(NodeId node) const {
   QuorumCounter counter;
   for (const FollowerLink& link : links_) {
     if (link.is_voter && link.node != node &&
-        (link.node == environment_.node_id ||
-         (link.is_responsive() && link.gets_entries() && !link.needs_snapshot()))) {
+        (link.node == environment_.node_id || (link.is_responsive() && link.gets_entries() &&
+                                               !link.needs_snapshot() && !is_lagging(link)))) {
       counter.add_voter(get_trust(link));
     }
   }

@@ -38,10 +38,12 @@ class ProgressTracker {
   [[nodiscard]] bool has_live_majority() const;
   // A majority of the voters is ready and undamaged, even without node.
   [[nodiscard]] bool has_ready_majority_without(NodeId node) const;
-  // The other voters that take entries are no quorum.
+  // The other voters that keep up with the log are no quorum.
   [[nodiscard]] bool is_needed_for_quorum(NodeId node) const;
   // W3: writes that add data are refused.
   [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
+  // W3: the voters that can store another idempotency key are no majority.
+  [[nodiscard]] bool lacks_outcome_space() const { return lacks_outcome_space_; }
   // What the smallest disk can take of this node's pending entries.
   [[nodiscard]] std::uint64_t get_max_pending_bytes() const { return max_pending_bytes_; }
 
@@ -80,6 +82,7 @@ class ProgressTracker {
   std::vector<FollowerLink> links_;
   std::size_t voter_count_ = 0;
   bool is_out_of_space_ = false;
+  bool lacks_outcome_space_ = false;
   std::uint64_t max_pending_bytes_ = 0;
   LogIndex previous_tick_commit_index_ = 0;
   // The last two samples of the commit index.

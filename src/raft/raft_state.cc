@@ -45,15 +45,15 @@ void RaftState::set_trust(Trust trust) {
   hard_state.is_exclusion_revocable = false;
   hard_state.verified_boot_id =
       trust == Trust::Verified ? environment_.peers.get_own_state().boot_id : BootId::None;
-  if (trust == Trust::Verified) {
+  if (trust == Trust::Verified || hard_state.term == Term::None) {
     hard_state.verified_machine_id = environment_.peers.get_machine_id();
   }
   set_hard_state(hard_state);
 }
 
+// An earlier release has recorded no machine, so it may have been any.
 bool RaftState::has_former_machine() const {
-  return hard_state_.verified_machine_id != 0 &&
-         hard_state_.verified_machine_id != environment_.peers.get_machine_id();
+  return hard_state_.verified_machine_id != environment_.peers.get_machine_id();
 }
 
 void RaftState::vouch_for_disk() {

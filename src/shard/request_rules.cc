@@ -279,8 +279,9 @@ void RequestRules::run_write(Attempt& attempt) {
   };
   if (leader_.get_progress().is_out_of_space() && evaluation.outcome != ErrorCode::Duplicate &&
       absl::c_any_of(attempt.operations, stores_outcome) &&
-      !environment_.admission.has_space_for_outcome(evaluation.result.size() +
-                                                    request.part_outcomes.size())) {
+      (leader_.get_progress().lacks_outcome_space() ||
+       !environment_.admission.has_space_for_outcome(evaluation.result.size() +
+                                                     request.part_outcomes.size()))) {
     gate_.refuse_request(attempt.get_address(), RefusalReason::DiskFull);
     return;
   }

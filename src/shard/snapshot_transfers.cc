@@ -55,8 +55,11 @@ void SnapshotTransfers::run_timers() {
     if (is_alive(node) && !sender.run_timers()) {
       link.end_snapshot();
     } else {
-      link.set_streaming(is_damaged(link.condition) && !sender.has_copied_cells() &&
-                         leader_.get_progress().is_needed_for_quorum(node));
+      // D2. Streaming fails if the checkpoints outrun the transfer, so a repeat avoids it if it
+      // can.
+      const bool needs_entries =
+          link.rebuild.transfer_count == 1 || leader_.get_progress().is_needed_for_quorum(node);
+      link.set_streaming(is_damaged(link.condition) && !sender.has_copied_cells() && needs_entries);
     }
   }
   remove_ended_senders();

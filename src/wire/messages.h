@@ -69,6 +69,7 @@ enum class MessageType : std::uint8_t {
   // Between nodes, outside replication links; see node/identity_poll.h.
   IdentityLookup = 64,
   IdentityReply = 65,
+  WalEndNotice = 66,
 };
 
 // The first frame of the connecting side, which need not wait for an answer. There is none unless

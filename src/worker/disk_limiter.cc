@@ -47,7 +47,8 @@ void DiskLimiter::run_timers() {
   is_wal_fuller_ = condition != projected_budget.get_condition();
   const std::uint64_t wal_bytes =
       std::min(wal_budget.get_max_wal_bytes(), store_budget.get_max_wal_bytes());
-  environment_.peers.set_disk_state({condition, wal_bytes});
+  environment_.peers.set_disk_state(
+      {condition, wal_bytes, projected_budget.get_snapshot_bytes(SnapshotPriority::Urgent) <= 0});
   pacer_.set_disk_limits(condition, wal_bytes);
   wal_.limit_spare_bytes(wal_bytes);
   // A follower that catches up could exhaust its disk before its leaders hear that it is full. An

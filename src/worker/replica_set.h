@@ -34,6 +34,7 @@ class ReplicaSet {
   void follow_placement();
   // V8: call when other nodes have had the time to report a later map.
   void confirm_map();
+  [[nodiscard]] bool is_map_confirmed() const { return is_map_confirmed_; }
   [[nodiscard]] bool has_suspended_replica() const;
   void send_shard_info(ConnectionId connection, ShardId shard) const;
   [[nodiscard]] const Placement& get_initial_placement() const { return initial_placement_; }

@@ -35,7 +35,7 @@ std::vector<WalCatchUp::Receiver> WalCatchUp::collect_receivers() {
       const LogIndex index = link.get_next_index();
       const WalBoundary* const start = history_.find_start(*replica, index);
       // An empty or damaged replica needs all cells, which a snapshot reads without other shards.
-      if (start == nullptr || index == 1 || is_damaged(link.condition) ||
+      if (start == nullptr || index == 1 || (is_damaged(link.condition) && !link.is_streaming()) ||
           environment_.settings.retained_wal_bytes == 0) {
         link.skip_wal_entries();
         continue;

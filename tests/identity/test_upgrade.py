@@ -81,7 +81,9 @@ def test_upgrade_survives_interruptions(cluster):
 def test_node_that_was_down_is_upgraded_later(cluster):
     cluster.spawn_nodes(1, 2)
     # The archive has no runtime markers, as after a reboot.
-    cluster.run_client_command("shard", "vouch", "--all", "--disk-is-current")
+    arguments = ["shard", "vouch", "--all", "--disk-is-current"]
+    assert "--former-machine-is-reset" in cluster.get_error(*arguments)  # It names no machine.
+    cluster.run_client_command(*arguments, "--former-machine-is-reset")
     expect_records(cluster, "cluster")
     cluster_id = cluster.get_status()["cluster_id"]
     cluster.spawn_nodes(3)

@@ -77,7 +77,7 @@ with StorageCluster(3, 1) as cluster:
             for names in (("other", "coins"), ("player", "item"))
         ]
 
-    if "--control" not in sys.argv:
+    if not {"--control", "--without-operator"} & set(sys.argv):
         def is_conflict_reported():
             shard = cluster.get_status()["shards"][0]
             return not shard["is_available"] and "replicas differ" in shard["problem"]

@@ -215,14 +215,20 @@ TEST_F(DamageScenario, RebuildKeepsEntryThatIsAcknowledgedDuringItsCheckpoint) {
   EXPECT_GE(follower.get_raft_state(first_shard).get_log().get_last_index(), last_index);
 }
 
-// The parameter tells whether the other follower fails before the rebuild starts, or during it.
-class NeededFollowerScenario : public DamageScenario, public testing::WithParamInterface<bool> {};
+// What happens to the other follower. The last follows more writes than the log retains.
+enum class FollowerFault : std::uint8_t { EarlyCrash, Lag, LateCrash };
 
-INSTANTIATE_TEST_SUITE_P(FailureTimes, NeededFollowerScenario, testing::Bool());
+class NeededFollowerScenario : public DamageScenario,
+                               public testing::WithParamInterface<FollowerFault> {};
+
+INSTANTIATE_TEST_SUITE_P(Faults, NeededFollowerScenario,
+                         testing::Values(FollowerFault::EarlyCrash, FollowerFault::Lag,
+                                         FollowerFault::LateCrash));
 
 TEST_P(NeededFollowerScenario, CommitsWritesDuringRebuild) {
   options_.settings.snapshot_chunk_bytes = 1000;
   options_.settings.snapshot_bytes_per_second = 4000;
+  options_.settings.retained_log_bytes = 64 * kibibyte;
   start_with_cold_record();
   for (int index = 0; index < 40; ++index) {
     write_value("~" + std::to_string(index), std::string(1000, 'x'));
@@ -231,13 +237,23 @@ TEST_P(NeededFollowerScenario, CommitsWritesDuringRebuild) {
   const TestSession session = open_session(/*use_witnesses=*/false);
   const auto chunk_count =
       count_messages<SnapshotChunk>([](const Envelope&, const auto&) { return true; });
-  if (GetParam()) {
+  if (GetParam() == FollowerFault::EarlyCrash) {
     followers[1]->stop_process(Failure::ProcessCrash);
   }
   damage_owner(*followers[0]);
   append_marker();
   wait_until("the rebuild has started", [&] { return *chunk_count > 0; });
-  followers[1]->stop_process(Failure::ProcessCrash);
+  for (int count = 0; GetParam() == FollowerFault::LateCrash && count < 100; ++count) {
+    const std::string value = std::to_string(count) + std::string(1000, 'x');
+    ASSERT_TRUE(execute_request(session, make_set(Strong, "save", value)).is_ok());
+  }
+  if (GetParam() == FollowerFault::Lag) {
+    filter_messages<Append>(FilterAction::Drop, [&](const Envelope& envelope, const auto& append) {
+      return envelope.destination == &followers[1]->get_host() && !append.run.entries.empty();
+    });
+  } else {
+    followers[1]->stop_process(Failure::ProcessCrash);
+  }
   int write_count = 0;
   for (; followers[0]->get_counters().installed_snapshots == 0; ++write_count) {
     ASSERT_LT(write_count, 300);
@@ -248,7 +264,7 @@ TEST_P(NeededFollowerScenario, CommitsWritesDuringRebuild) {
   }
 
   EXPECT_GT(write_count, 20);
-  wait_for_condition(*followers[0], CellCondition::Unconfirmed);
+  wait_until("it is undamaged", [&] { return !is_damaged(get_condition(*followers[0])); });
 }
 
 TEST_F(DamageScenario, DamageInUnusedGenerationKeepsPartlyReceivedSnapshot) {

@@ -136,6 +136,25 @@ TEST_F(DiskSpaceScenario, IdempotencyKeysLeaveSpaceForDeletions) {
   EXPECT_EQ(get_error(Request(Strong).delete_record(get_key())), "");
 }
 
+TEST_F(DiskSpaceScenario, IdempotencyKeysLeaveSpaceOnDisksOfMajority) {
+  const auto get_deletion_error = [&](std::string_view idempotency_key) {
+    return get_error(
+        Request(Strong).delete_field(get_key(), "lock").set_idempotency_key(idempotency_key));
+  };
+  constexpr DiskBudget critical_disk{.free_bytes = 50 * mebibyte, .own_bytes = 950 * mebibyte};
+  const std::vector<SimulatedNode*> followers = get_followers();
+  set_disk(*followers[0], critical_disk);
+  set_disk(*followers[1], critical_disk);
+  ASSERT_FALSE(followers[0]->is_leader(first_shard) || followers[1]->is_leader(first_shard));
+  for (const char* idempotency_key : {"a", "b", "c", "d"}) {  // On either shard.
+    EXPECT_THAT(get_deletion_error(idempotency_key), HasSubstr("disk_full"));
+  }
+  EXPECT_EQ(get_error(Request(Strong).delete_record(get_key())), "");
+
+  set_disk(*followers[1], full_disk);
+  EXPECT_EQ(get_deletion_error("e"), "");
+}
+
 TEST_F(DiskSpaceScenario, FitsCheckpointsAndBacklogToSmallDiskOfFollower) {
   SimulatedNode& follower = *get_followers().front();
   set_disk(follower, {.free_bytes = 28 * mebibyte});  // It allows 4/3 MiB of each.

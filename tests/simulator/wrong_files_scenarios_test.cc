@@ -185,6 +185,36 @@ TEST_F(WrongFilesScenario, SoleReplicaRefusesWalWithoutAnyAcknowledgedWrite) {
   expect_current_value();
 }
 
+TEST_F(WrongFilesScenario, OtherNodeNoticesOldDiskOfSoleReplica) {
+  options_.replica_count = 1;
+  options_.extra_founder_count = 1;
+  start_cluster();
+  SimulatedNode& node = wait_for_leader();
+  for (const bool is_former_machine : {false, true}) {
+    write_value("owner", "old");
+    node.stop_process(Failure::ProcessCrash);
+    const auto old_disk = node.get_storage().copy_disk();
+    const auto marker = node.get_storage().get_machine().marker;
+    node.start_process();
+    write_value("owner", "current");
+    run_for(1s);
+    node.stop_process(Failure::PowerLoss);
+    const auto current_disk = node.get_storage().copy_disk();
+    for (int start = 0; start < 2; ++start) {  // The first start leaves the evidence.
+      node.get_storage().restore_disk(*old_disk);
+      node.get_storage().get_machine().marker = is_former_machine ? marker : std::nullopt;
+      node.start_process();
+      run_for(3s);
+      ASSERT_EQ(node.get_counters().won_elections, 0);
+      EXPECT_TRUE(node.get_raft_state(first_shard).get_hard_state().is_exclusion_revocable);
+      node.stop_process(Failure::PowerLoss);
+    }
+
+    node.get_storage().restore_disk(*current_disk);
+    expect_current_value();
+  }
+}
+
 TEST_F(WrongFilesScenario, SoleReplicaServesOnlyFromItsCurrentDisk) {
   options_.replica_count = 1;
   prepare_disks(Failure::ProcessCrash);

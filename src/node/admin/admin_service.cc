@@ -107,9 +107,10 @@ void vouch_for_disk(Node& node, const Json& arguments, const AdminResponder& res
       // V10. With the voters that are down, that machine would be a second verified majority.
       responder.send_error(
           {ErrorCode::InvalidArgument,
-           "was last verified on another machine or with another runtime directory, where it could "
-           "start again and serve old values; start the missing voters, or else reboot that "
-           "machine or delete the node's marker there, and pass --former-machine-is-reset"});
+           "may have been verified on another machine or with another runtime directory, where it "
+           "could start again and serve old values; start the missing voters, or else pass "
+           "--former-machine-is-reset once any such machine has rebooted or lost the node's "
+           "marker"});
       return;
     } else {
       replicas.push_back(replica);
