@@ -148,6 +148,35 @@ Status read_members(Session& session, std::string_view key, const Field& field,
   }
 }
 
+// Only a push shows the next number, and numbers the elements of append_element. After Preview it
+// has no effect.
+Status read_list(Session& session, std::string_view key, const Field& field, ItemSummary& summary) {
+  const Range first_element = Range::select_first(1);
+  Request preview;
+  preview.permit_reserved_keys()
+      .add_operation({OperationKind::Preview, key})
+      .get_range(key, field.name, first_element)
+      .push_back(key, field.name, "")
+      .get_range(key, field.name, first_element);
+  const Reply reply = execute_with_retries(session, preview);
+  if (!reply.is_ok() && reply.status.code != ErrorCode::InvalidArgument) {
+    return reply.status;
+  }
+  summary.type = FieldType::List;
+  const auto get_number = [&](std::size_t index) {
+    return reply.results[index].items.at(0).sequence_number;
+  };
+  if (!reply.is_ok() || (!reply.results[1].items.empty() && get_number(1) != get_number(3))) {
+    for (const std::string& element : field.elements) {
+      summary.add_item(FieldType::List, element);
+    }
+    return {};
+  }
+  Status status = read_members(session, key, field, summary);
+  summary.next_number = get_number(2);
+  return status;
+}
+
 Result<RecordSummary> read_summary(Session& session, std::string_view key) {
   const Reply reply = execute_with_retries(session, Request().get_record(key).get_expiry(key));
   if (reply.status.code == ErrorCode::InvalidArgument) {
@@ -162,22 +191,8 @@ Result<RecordSummary> read_summary(Session& session, std::string_view key) {
     if (field.type == FieldType::Bytes) {
       item.set_bytes(field.value);
     } else if (field.type == FieldType::List) {
-      item.type = field.type;
-      // Only a push shows the next number. After Preview it has no effect.
-      Request preview;
-      preview.permit_reserved_keys().add_operation({OperationKind::Preview, key});
-      const Reply push = execute_with_retries(session, preview.push_back(key, field.name, ""));
-      if (push.is_ok()) {
-        if (Status status = read_members(session, key, field, item); !status.is_ok()) {
-          return status;
-        }
-        item.next_number = push.results[1].items.at(0).sequence_number;
-      } else if (push.status.code == ErrorCode::InvalidArgument) {
-        for (const std::string& element : field.elements) {
-          item.add_item(field.type, element);
-        }
-      } else {
-        return push.status;
+      if (Status status = read_list(session, key, field, item); !status.is_ok()) {
+        return status;
       }
     } else if (Status status = read_members(session, key, field, item); !status.is_ok()) {
       return status;

@@ -346,3 +346,14 @@ def test_dry_run_refuses_a_sequence_number_that_no_push_assigns(target):
     line = json.dumps({"key": "a", "fields": {"b": {"list": ["c"], "sequence_numbers": [2**62]}}})
     assert "a sequence number" in get_error(target, "import", "--dry-run", "-",
                                             input_bytes=line.encode())
+
+
+def test_rollback_prints_no_difference_for_unchanged_lists(target, tmp_path):
+    request = Request().push_back("lists", "front", "a").push_front("lists", "front", "b")
+    for capacity in (1, 3):
+        for element in "abcd":
+            request.append_element("lists", f"capped:{capacity}", element, capacity)
+    execute_request(target, request)
+    get_output(target, "backup", tmp_path / "backup")
+    assert b"of which 0 differ" in get_output(target, "restore", tmp_path / "backup",
+                                              "--key=lists", "--dry-run")
