@@ -8,7 +8,7 @@ Found by a model's review of version 0.3.0, and reproduced in the simulator.
 
 **Fix.** Rule Y5. A page names the leader's term and its oldest lock on a selected key. The end is fixed once the locks of the first contact are gone, and again after a failover, whose replay can move an acknowledged write to a later index.
 
-The first version measured that wait by the clock. A tester of the fix found that a reader who paused the output for 12 s then got the error in a healthy cluster. Only the pauses between polls count now.
+The first version [failed for a slow reader](bug-slow-reader-of-history-gets-undecided-error.md).
 
 **Cost.** The command waits for those decisions, and fails after 10 s and four `lock_timeout`. A page has an added field, which 0.3.0 neither sends nor reads.
 

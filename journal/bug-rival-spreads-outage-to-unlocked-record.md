@@ -6,6 +6,8 @@ Found by a model-labelled tester of the order of writes.
 
 **Cause.** `RequestGate::suspend_for_lock` (src/shard/request_gate.cc) queues a prepare behind the last rival for its record until that rival ends. When the rival goes on to wait for an overdue lock, `await_lock` revokes its precedence, but does not release `next_rival`.
 
-**Test.** `tests/reproductions/rival_spreads_outage_to_unlocked_record.py`.
+**Fix.** A prepare that waits for an overdue lock leaves its chain, and resumes its successor. It can join a chain again once that lock is gone.
 
-**Open.**
+**Cost.** None.
+
+**Test.** `ContentionScenario.RivalBehindUnresolvableLockBlocksNoTransaction`, and `tests/reproductions/rival_spreads_outage_to_unlocked_record.py`.

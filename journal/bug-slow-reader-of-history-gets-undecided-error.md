@@ -6,6 +6,8 @@ Found by a model-labelled tester of the order of writes.
 
 **Cause.** `run_feed` (src/cli/changes_command.cc) measures the wait for a decision from the command's start, and includes the time in which `run_round` blocks on the output. It fails after one sighting of a lock, without asking the leader again. By reading, a long read from followers does the same, since a leader with a gap is not asked again.
 
-**Test.** `tests/reproductions/slow_reader_of_history_gets_undecided_error.py`.
+**Fix.** Only the pauses between two polls without progress count as the wait. The cause was [the fix for undecided transactions](bug-changes-omits-undecided-transaction.md).
 
-**Open.**
+**Cost.** None.
+
+**Test.** `tests/reproductions/slow_reader_of_history_gets_undecided_error.py`.

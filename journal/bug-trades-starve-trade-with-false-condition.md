@@ -6,6 +6,11 @@ Found by a model-labelled tester of the order of writes.
 
 **Cause.** The attempt that confirms a failure (T8) names the failed part as its decider (`plan_confirmation`, src/client/failure_confirmation.cc). If another part has a higher shard, that decider waits only in every fourth retry, and briefly (`TransactionPlanner::plan_attempt`), while the queued prepares keep the record locked. Each confirmation has a new history, so it never falls back to the order of the shards.
 
-**Test.** `tests/reproductions/trades_starve_trade_with_false_condition.py`.
+**Fix.** The highest shard decides the confirmation, so all parts queue in the order of the shards. The failed condition is inverted, so that its part votes yes and holds its lock while the others are evaluated.
+That passed the scenario, but not the script: the inverted part often only reads a field that nobody locks, and `LockIntents` refused such a prepare for as long as writers queued for the record. A prepare that is willing to queue is now exempt, since T3's precedence already protects the writers.
 
-**Open.**
+**Left.** An operation that fails with `InvalidArgument` cannot be inverted, so under such contention its transaction can still end with `Conflict`. Neither applies anything.
+
+**Cost.** None measured.
+
+**Test.** `TradesStarveNoTradeWhoseSecondConditionIsFalse` and `WritersOfOtherFieldsStarveNoReadOfSeveralShards` in `ContentionScenario`, and `tests/reproductions/trades_starve_trade_with_false_condition.py`.

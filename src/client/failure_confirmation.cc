@@ -1,5 +1,6 @@
 #include "client/failure_confirmation.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "wire/idempotency_record.h"
@@ -12,6 +13,31 @@ namespace {
 bool is_key_operation(const Operation& operation) {
   return operation.kind == OperationKind::RequireUnclaimed ||
          (operation.is_mutation() && is_idempotency_record(operation.key));
+}
+
+void append_false_condition(RequestPart& part, std::string_view key, std::size_t index) {
+  append_operation(part.operations,
+                   {.kind = OperationKind::RequireSizeAtMost, .key = key, .integer = -1});
+  part.operation_indexes.push_back(static_cast<std::uint32_t>(index));
+}
+
+// Ends part with its condition at failed_index, which now skips a false one. So the part votes yes,
+// and takes its lock, exactly if that condition is its first false one.
+void invert_condition(RequestPart& part, std::size_t failed_index, std::size_t added_index) {
+  const auto count =
+      static_cast<std::uint32_t>(std::ranges::upper_bound(part.operation_indexes, failed_index) -
+                                 part.operation_indexes.begin());
+  const std::string encoded_operations = std::exchange(part.operations, {});
+  std::vector<Operation> operations = decode_unchecked_operations(encoded_operations);
+  operations.resize(count);
+  part.operation_indexes.resize(count);
+  for (std::uint32_t position = 0; position < count; ++position) {
+    Operation& operation = operations[position];
+    operation.skip_count =
+        position + 1 == count ? 1 : std::min(operation.skip_count, count - 1 - position);
+    append_operation(part.operations, operation);
+  }
+  append_false_condition(part, operations.back().key, added_index);
 }
 
 }  // namespace
@@ -35,11 +61,12 @@ std::optional<RequestPlan> plan_confirmation(const RequestPlan& plan,
                                              const OperationFailure& failure) {
   RequestPlan confirmation{.kind = plan.kind,
                            .has_mutation = plan.has_mutation,
-                           .operation_count = plan.operation_count + 1,
+                           .operation_count = plan.operation_count + 2,
                            .settings_version_bound = plan.settings_version_bound,
                            .named_decider = failure.shard,
                            .retries_conflicts = plan.retries_conflicts,
                            .reserves_results = plan.reserves_results};
+  bool has_false_condition = false;
   for (const RequestPart& part : plan.parts) {
     RequestPart new_part{.shard = part.shard, .record_hashes = part.record_hashes};
     const std::vector<Operation> operations = decode_unchecked_operations(part.operations);
@@ -55,10 +82,8 @@ std::optional<RequestPlan> plan_confirmation(const RequestPlan& plan,
       }
     }
     if (!failed_key.empty()) {
-      append_operation(
-          new_part.operations,
-          {.kind = OperationKind::RequireSizeAtMost, .key = failed_key, .integer = -1});
-      new_part.operation_indexes.push_back(static_cast<std::uint32_t>(plan.operation_count));
+      append_false_condition(new_part, failed_key, plan.operation_count);
+      has_false_condition = failure.outcome == ErrorCode::ConditionFailed;
     }
     if (!new_part.operations.empty()) {
       confirmation.parts.push_back(std::move(new_part));
@@ -68,6 +93,15 @@ std::optional<RequestPlan> plan_confirmation(const RequestPlan& plan,
     return std::nullopt;
   }
   confirmation.shard = confirmation.parts.front().shard;
+  // T7: a decider below another part's shard cannot queue, so contention would starve it.
+  RequestPart& last_part = *std::ranges::max_element(confirmation.parts, {}, &RequestPart::shard);
+  if (has_false_condition && last_part.shard != failure.shard) {
+    invert_condition(*std::ranges::find(confirmation.parts, failure.shard, &RequestPart::shard),
+                     failure.operation_index, plan.operation_count);
+    const std::string key(decode_unchecked_operations(last_part.operations).back().key);
+    append_false_condition(last_part, key, plan.operation_count + 1);
+    confirmation.named_decider = last_part.shard;
+  }
   return confirmation;
 }
 

@@ -29,7 +29,8 @@ std::optional<OperationFailure> find_failure(const RequestPart& part, const Call
 
 // Returns the transaction that evaluates failure's part while it locks the earlier operations of
 // the other shards, or nothing if they have none. It has no idempotency key, and can never commit:
-// its last operation, whose index is plan.operation_count, is a false condition.
+// its decider's part ends with a false condition. A failure at the index plan.operation_count
+// refutes `failure`, and one at the next index confirms it.
 std::optional<RequestPlan> plan_confirmation(const RequestPlan& plan,
                                              const OperationFailure& failure);
 

@@ -63,8 +63,27 @@ void TransactionCoordinator::begin_attempt(const TransactionPointer& transaction
       transaction->parts[index].id = ids_.allocate_id(shard);
       transaction->listed_parts.push_back({shard, transaction->parts[index].id});
     }
+    transaction->start_time = context_.get_time();
+    defer_cancellation(*transaction);
   }
   advance_attempt(transaction);
+}
+
+// T10. A repeated attempt has a decider, whose part is the only one that T4 cancels.
+void TransactionCoordinator::defer_cancellation(const Transaction& transaction) {
+  const TransactionId& id = transaction.listed_parts.front();
+  const Duration duration = std::min<Duration>(
+      {transaction.history.cancellation_deferral, transaction.deadline - transaction.start_time,
+       std::chrono::milliseconds(max_cancellation_deferral_ms)});
+  if (duration > Duration::zero() &&
+      router_.get_route(id.decider).feature_level >= large_transaction_feature_level) {
+    caller_.start_call(
+        {.kind = RequestKind::DeferCancellation,
+         .shard = id.decider,
+         .id = id.request,
+         .max_lock_wait_ms = static_cast<std::uint32_t>(duration / std::chrono::milliseconds(1))},
+        transaction.deadline, nullptr);
+  }
 }
 
 // Precondition: no vote is awaited.
@@ -78,7 +97,9 @@ void TransactionCoordinator::advance_attempt(const TransactionPointer& transacti
     if (context_.is_closed) {
       reply.status = {ErrorCode::Unavailable, "the client was closed"};
     } else if (sent_count == prepare_count && transaction->plan.has_idempotency_key) {
-      reply.status = transaction->votes.enforce_size_limit(transaction->plan);
+      reply.status = transaction->votes.enforce_size_limit(
+          transaction->plan,
+          router_.get_route(transaction->plan.parts.front().shard).feature_level);
     }
   }
   if (sent_count == part_count || !reply.is_ok() || transaction->has_vote(Vote::No)) {
@@ -176,7 +197,9 @@ void TransactionCoordinator::handle_vote(const TransactionPointer& transaction,
 void TransactionCoordinator::record_contention(Transaction& transaction, std::size_t part_index,
                                                const CallResult& result) {
   const RequestPart& part = transaction.plan.parts[part_index];
-  if (result.reply.outcome == ErrorCode::Conflict && !result.reply.result.empty()) {
+  if (result.status.code == ErrorCode::Conflict && result.reply.kind == ReplyKind::Cancelled) {
+    transaction.history.cancellation_deferral = 2 * (context_.get_time() - transaction.start_time);
+  } else if (result.reply.outcome == ErrorCode::Conflict && !result.reply.result.empty()) {
     transaction.history.has_large_result = true;
   } else if (result.reply.outcome == ErrorCode::Conflict ||
              (result.status.code == ErrorCode::Conflict &&
@@ -326,9 +349,10 @@ void TransactionCoordinator::confirm_failure(const TransactionPointer& transacti
   }
   COVER_BRANCH("T8_failure_confirmed");
   transaction->has_released_keys = true;
-  const auto confirmation = std::make_shared<Confirmation>(
-      Confirmation{.plan = std::move(*plan),
-                   .history = {.conflict_count = transaction->history.conflict_count}});
+  const auto confirmation = std::make_shared<Confirmation>(Confirmation{
+      .plan = std::move(*plan),
+      .history = {.conflict_count = transaction->history.conflict_count,
+                  .cancellation_deferral = transaction->history.cancellation_deferral}});
   confirmation->reply.results.resize(confirmation->plan.operation_count);
   const auto attempt = std::make_shared<Transaction>(Transaction{
       {confirmation->plan, confirmation->reply, confirmation->history, transaction->deadline},
@@ -341,9 +365,12 @@ void TransactionCoordinator::confirm_failure(const TransactionPointer& transacti
 
 void TransactionCoordinator::handle_confirmation(const TransactionPointer& transaction,
                                                  Confirmation& confirmation) {
+  transaction->history.cancellation_deferral = confirmation.history.cancellation_deferral;
   if (!confirmation.failure) {
     CHECK_INVARIANT(!confirmation.reply.is_ok(), "the confirmation of a failure has no error");
     replace_failure(transaction, {confirmation.reply.status});
+  } else if (confirmation.failure->operation_index > transaction->plan.operation_count) {
+    replace_failure(transaction, transaction->failure->get_vote());
   } else if (confirmation.failure->operation_index > transaction->failure->operation_index) {
     COVER_BRANCH("T8_failure_not_repeated");
     replace_failure(transaction, {{ErrorCode::Conflict, "its records changed during its votes"}});

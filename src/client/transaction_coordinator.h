@@ -69,6 +69,7 @@ class TransactionCoordinator {
   struct Transaction : TransactionAttempt {
     CallCallback callback;
     AttemptPlan order;
+    Instant start_time;                  // When its first part was sent.
     absl::InlinedVector<Part, 4> parts;  // As in plan.
     // The parts that keep their results (T4): the decider's, or all. The first is the transaction's
     // id.
@@ -105,6 +106,7 @@ class TransactionCoordinator {
 
   void await_leaders(const TransactionPointer& transaction);
   void begin_attempt(const TransactionPointer& transaction);
+  void defer_cancellation(const Transaction& transaction);
   void advance_attempt(const TransactionPointer& transaction);
   void send_part(const TransactionPointer& transaction, std::size_t position);
   void handle_vote(const TransactionPointer& transaction, std::size_t part_index,

@@ -14,6 +14,7 @@ struct AttemptHistory {
   std::uint32_t conflict_count = 0;
   bool has_large_result = false;     // I5: a part could not share its result.
   bool may_have_deadlocked = false;  // The decider's part had a conflict after others had queued.
+  Duration cancellation_deferral{};  // T10: 0 unless T4 has cancelled an attempt.
 };
 
 // The order in which one attempt sends its parts: the queued ones singly, then all other prepares

@@ -71,7 +71,8 @@ class Executor {
   // T3, T9: returns a transaction whose lock conflicts with a new write, or null.
   [[nodiscard]] const TransactionId* find_blocking_lock(Operations operations) const;
   // Returns the outcome Conflict if request is a prepare or a decider's part, and meets a lock or a
-  // deadline at or before time_ms. LockIntents do not apply to a prepare that has_queued.
+  // deadline at or before time_ms. LockIntents do not apply to a prepare that has_queued,
+  // even if it met no lock.
   std::optional<Evaluation> find_transaction_conflict(const ClientRequest& request,
                                                       BoundOperations bound, std::int64_t time_ms,
                                                       bool is_replay, bool has_queued = false);

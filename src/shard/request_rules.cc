@@ -267,7 +267,7 @@ void RequestRules::run_write(Attempt& attempt) {
   }
   std::optional<Evaluation> conflict = executor_.find_transaction_conflict(
       request, attempt.get_bound_operations(), attempt.time.latest_ms, /*is_replay=*/false,
-      /*has_queued=*/request.waits_for_lock && attempt.waiter != nullptr);
+      /*has_queued=*/request.waits_for_lock);
   std::optional<Evaluation> result = conflict ? conflict : gate_.evaluate_attempt(attempt);
   if (!result) {
     return;

@@ -213,8 +213,9 @@ void ShardLeader::run_timers() {
     const bool is_overdue = executor_.get_latest().get_locks().find_item(item->first) != nullptr &&
                             executor_.is_lock_overdue(item->first);
     for (; is_overdue && item != end; ++item) {
-      if (const Waiter* waiter = queues_.find_waiter(item->second)) {
+      if (Waiter* waiter = queues_.find_waiter(item->second)) {
         queues_.revoke_precedence(*waiter);
+        queues_.release_rival(*waiter);
       }
     }
     item = end;

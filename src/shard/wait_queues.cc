@@ -37,11 +37,7 @@ void WaitQueues::erase_waiter(WaiterId id) {
   if (const std::optional<TransactionId>& transaction = waiter->second.transaction) {
     prepares_.erase({*transaction, id});
   }
-  if (waiter->second.next_rival != 0) {
-    ready_queue.push_back(waiter->second.next_rival);
-  } else if (const std::optional<std::uint64_t> hash = waiter->second.contended_cell_hash) {
-    last_rivals_.erase(*hash);
-  }
+  release_rival(waiter->second);
   revoke_precedence(waiter->second);
   waiters_.erase(waiter);
 }
@@ -93,6 +89,15 @@ bool WaitQueues::follow_rival(Waiter& waiter, std::uint64_t cell_hash) {
     predecessor->next_rival = waiter.id;
   }
   return predecessor != nullptr;
+}
+
+void WaitQueues::release_rival(Waiter& waiter) {
+  const std::optional<std::uint64_t> cell_hash = std::exchange(waiter.contended_cell_hash, {});
+  if (waiter.next_rival != 0) {
+    ready_queue.push_back(std::exchange(waiter.next_rival, 0));
+  } else if (cell_hash) {
+    last_rivals_.erase(*cell_hash);
+  }
 }
 
 void WaitQueues::abort_prepares(const TransactionId& transaction) {

@@ -83,6 +83,8 @@ class WaitQueues {
   // first. Returns true if waiter, which joins at most one chain, now waits for its predecessor's
   // end.
   bool follow_rival(Waiter& waiter, std::uint64_t cell_hash);
+  // Takes waiter out of its chain, and resumes its successor.
+  void release_rival(Waiter& waiter);
   // Call before waiter joins a queue in which it waits for a lock or a rival.
   void begin_lock_wait(Waiter& waiter, const ClientRequest& request);
   // T3: until waiter is erased, no prepare that arrived after it takes a lock that conflicts with

@@ -20,6 +20,7 @@ REGRESSION_SCRIPTS = [
     "map_change_asks_only_three_highest_nodes",
     "node_command_waits_for_cut_off_contact",
     "repeated_restore_skips_strong_only_fields",
+    "slow_reader_of_history_gets_undecided_error",
 ]
 PORT_COUNT = 200
 TIMEOUT_SECONDS = 420

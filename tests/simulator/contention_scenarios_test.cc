@@ -132,6 +132,33 @@ TEST_F(ContentionScenario, ServesEveryKindOfRequestWhileLockQueueIsNeverEmpty) {
   }
 }
 
+TEST_F(ContentionScenario, TradesStarveNoTradeWhoseSecondConditionIsFalse) {
+  SimulatedClient* const client = clients_[0];
+  const Request invalid_trade = Request()
+                                    .require_at_least(get_key(second_shard), "sold", 0)
+                                    .require_at_most(get_key(), "sold", -1)
+                                    .add_operations(make_sale({first_shard, second_shard}))
+                                    .set_timeout(2s);
+  std::vector<PendingReply> trades(16);
+  PendingReply reply;
+  for (int failure_count = 0; failure_count < 10; run_for(100us)) {
+    for (PendingReply& trade : trades) {
+      if (trade == nullptr || trade->has_value()) {
+        trade = submit_request({client, client->open_unrecorded_session()},
+                               make_sale({first_shard, second_shard}));
+      }
+    }
+    if (reply != nullptr && reply->has_value()) {
+      ASSERT_EQ((*reply)->status.code, ErrorCode::ConditionFailed) << (*reply)->status.message;
+      EXPECT_EQ((*reply)->failed_operation_index, 1);
+      ++failure_count;
+    }
+    if (reply == nullptr || reply->has_value()) {
+      reply = submit_request({client, client->open_unrecorded_session()}, invalid_trade);
+    }
+  }
+}
+
 class OverlappingLockScenario : public ContentionScenario {
  protected:
   // Expects that request succeeds while 32 sessions repeat make_transaction(number), whose locks on
@@ -205,6 +232,49 @@ TEST_F(ContentionScenario, RequestBehindUnresolvableLockBlocksNoTransaction) {
       execute_request({clients_[2], clients_[2]->open_unrecorded_session()}, trade).status.message,
       "");
   EXPECT_FALSE(read->has_value());
+}
+
+TEST_F(ContentionScenario, RivalBehindUnresolvableLockBlocksNoTransaction) {
+  filter_messages<ClientRequest>(FilterAction::Drop, [](const Envelope&, const auto& request) {
+    return request.shard == second_shard;
+  });
+  submit_request({clients_[0], clients_[0]->open_unrecorded_session()},
+                 make_sale({first_shard, second_shard}).set_timeout(1min));
+  run_for(4 * options_.settings.lock_timeout);
+  const auto make_trade = [&](std::size_t /*number*/) {
+    return make_sale({third_shard}).increment_field(get_other_key(), "sold", 1).set_timeout(1s);
+  };
+  run_rivals(32, make_trade);  // The clients now queue for both records.
+
+  for (int round = 0; round < 8; ++round) {
+    // It joins the queue of the other record, and then waits for the unresolvable lock.
+    cluster_->get_scheduler().schedule_action(2ms, [=, this] {
+      submit_request({clients_[1], clients_[1]->open_unrecorded_session()},
+                     make_trade(0).increment_field(get_key(), "sold", 1).set_timeout(5s));
+    });
+    run_rivals(32, make_trade);
+  }
+}
+
+TEST_F(ContentionScenario, WritersOfOtherFieldsStarveNoReadOfSeveralShards) {
+  const TestSession reader{clients_[0], clients_[0]->open_unrecorded_session()};
+  const Request read = make_get(Consistency::Strong, "name")
+                           .get_field(get_key(second_shard), "name")
+                           .set_timeout(1s);
+  std::vector<PendingReply> trades(16);
+  PendingReply reply;
+  for (int step = 0; reply == nullptr || !reply->has_value(); ++step, run_for(100us)) {
+    for (std::size_t index = 0; index < trades.size(); ++index) {
+      if (PendingReply& trade = trades[index]; trade == nullptr || trade->has_value()) {
+        trade = submit_request({clients_[1], clients_[1]->open_unrecorded_session()},
+                               make_sale({index % 2 == 0 ? first_shard : second_shard, third_shard})
+                                   .set_decider(get_key(third_shard)));
+      }
+    }
+    reply = step == 1000 ? submit_request(reader, read) : reply;
+  }
+
+  EXPECT_EQ((*reply)->status.message, "");
 }
 
 TEST_F(ContentionScenario, RequestLosesPrecedenceWhenItsLockBecomesUnresolvable) {

@@ -53,6 +53,17 @@ def test_large_results_are_stored_or_refused_without_effect(session, tag):
     assert size == 7 * MEBIBYTE
 
 
+@pytest.mark.parametrize("tag", ["{source}", "{0}", "{1}"])
+def test_results_of_other_shards_do_not_count_toward_request_size(session, tag):
+    session.execute_request(Request().set_field("source", "data", b"x" * (3 * MEBIBYTE)))
+    request = (Request().set_field(tag, "first", bytes(8 * MEBIBYTE))
+               .set_field(tag, "second", bytes(7 * MEBIBYTE)).get_field("source", "data")
+               .set_idempotency_key(tag + "large"))
+    for is_repeat in (False, True):
+        reply = session.execute_request(request)
+        assert (reply.is_repeat, len(reply.results[2].value)) == (is_repeat, 3 * MEBIBYTE)
+
+
 @pytest.mark.parametrize("invalid_request, expected_message", [
     (Request().set_idempotency_key(""), "has 0 bytes"),
     (Request().set_idempotency_key("k" * 257), "has 257 bytes"),
