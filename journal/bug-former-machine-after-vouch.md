@@ -6,11 +6,15 @@ Found by a model-labelled tester in version 0.3.0, with `tests/reproductions/for
 
 **Cause.** A vouch replaces a verified boot without a majority of the others. The former machine and node 3 have the same disks, markers and messages as after a crash of their two processes, when they must serve. So no rule on their side can help: either the vouch or V4 has to yield.
 
-**Fix.** The vouch yields. The hard state records the machine on which the replica was last verified: a hash of the host name, `/etc/machine-id` and the marker's path. On the same machine, the new boot has overwritten the marker.
+**Fix.** The vouch yields. The hard state records the machine on which the replica was last verified: a hash of the host name, `/etc/machine-id`, the addresses of the network devices and the marker's path. On the same machine, the new boot has overwritten the marker.
 On another one the node refuses the vouch, until the operator declares with `--former-machine-is-reset` that the old marker is gone. A move while the other voters are up needs no vouch.
 
 **Rejected.** A marker that expires, with a vouch that waits for that. Any bare majority would then need an operator after a longer stop of one process.
 
-**Cost.** One field in `HardState`, and so data format 5. A container that gets a new host name needs the flag although its marker is gone. Two machines with the same name, id and path count as one, and so do all machines for a disk that 0.3.1 has never run on as verified.
+**Failed attempt.** The first version accepted a disk that an earlier release had verified, and had no network devices in the hash. A model-labelled tester moved a node during its upgrade, and to a cloned machine.
+
+**Cost.** One field in `HardState`, and so data format 5. A node that has not moved needs the flag too if its host name has changed, or if 0.3.1 has not verified it yet.
+
+**Still open.** A machine that is equal in all of these looks like the same one after a reboot. Only refusing every vouch would close that. `vouch_misses_former_machine.py` shows it.
 
 **Test.** `test_vouch_refuses_moved_node_until_its_former_machine_is_reset` in `tests/identity/test_wrong_files.py`.

@@ -10,8 +10,9 @@ Found by a model-labelled review of V10, and reproduced in the simulator.
 
 A leader that was paused since before the move needs no further rule. A majority without it has verified the new machine, so its quorum takes a second former machine, and the node that moved last had entered the later term before it moved.
 
-**Failed attempt.** Requiring the read's view alone stopped all strong reads while a view was pending, which `ReplayRuleScenario.RejectsRecordAtUnverifiedWitness` showed.
+**Failed attempt.** Requiring the read's view alone stopped all strong reads while a view was pending, which `ReplayRuleScenario.RejectsRecordAtUnverifiedWitness` showed. A model-labelled tester then found that a follower
+which had missed an election confirmed no read until it had caught up. Appends now tell such a follower that the views name its boot id, and it answers as if it had them.
 
-**Cost.** While a view is pending, a strong read can need a second round of probes, 20 ms later. Clients of earlier releases lack the rule.
+**Cost.** While a view is pending, a strong read can need a second round of probes, 20 ms later. `Append` has one more field. Clients of earlier releases lack the rule, and with a node of an earlier release a follower must log the view first.
 
 **Test.** `FormerMachineScenario.ConfirmsNoStrongReadOfDeposedLeader` and `ConfirmsNoEpochOfDeposedLeader`.

@@ -6,10 +6,12 @@ Found by a model-labelled tester in version 0.2.0, with `tests/reproductions/dam
 
 **Cause.** A snapshot replaces the follower's log, so it must cover all of it. The leader ensured that by sending no entries during the transfer.
 
-**Fix.** While the other voters are no quorum, the follower gets entries beside the snapshot, also if that begins during the transfer. They pause only once all cells have arrived, for one checkpoint and the installation.
+**Fix.** The follower gets entries beside the snapshot. They pause only once all cells have arrived, for one checkpoint and the installation.
+
+**Failed attempt.** Sending entries only while the other voters are no quorum. A model-labelled tester stopped the writes by restarting a dead node, which counted although it was far behind, and by killing one after the follower had fallen behind the log.
 
 **Rejected.** Postponing the rebuild. A damaged follower is not ready, so no repair could promote a replacement for the dead nodes.
 
-**Cost.** Writes still wait for that last checkpoint. If checkpoints outrun the transfer, it starts again instead of stopping the writes.
+**Cost.** Writes still wait for that last checkpoint. If checkpoints outrun the transfer, it starts again, and then without entries unless the quorum needs the follower.
 
 **Test.** `NeededFollowerScenario.CommitsWritesDuringRebuild`.

@@ -18,5 +18,10 @@ That left the last seconds before a power loss unprotected, so since 0.3.1 it al
 
 **Wrong guess.** An interval of 1 s took enough from a slow store to fail `BackpressureScenario`.
 
-**Still open.** An old copy of the whole directory goes unnoticed after a reboot. One node cannot fix that: every byte that the node can read is the same as at a
-time when that disk was current, and it must serve then. `sole_replica_loses_wal_end_unnoticed.py` shows it as `old_disk`.
+**An old copy of the whole directory.** After a reboot, one node cannot notice it: every byte that it can read is the same as at a time when that disk was current, and it must serve then.
+Other nodes can. A sole replica's heartbeats carry the end of its WAL, and before it stands for election it asks its peers for the last one that they heard. A later end excludes it, until an operator vouches.
+That delays a start by one round of lookups, at most twice `failure_timeout`. The end first went into `IdentityReply`, whose map ends with optional fields and so misread it; it has a message of its own.
+The test is `WrongFilesScenario.OtherNodeNoticesOldDiskOfSoleReplica`.
+
+**Still open.** The old copy goes unnoticed in a cluster of one node, if its peers have restarted too or do not answer, or if it is younger than the last heartbeat. Closing that would make each write and each start wait for
+another node, which is replication. `sole_replica_loses_wal_end_unnoticed.py` shows it as `old_disk`.

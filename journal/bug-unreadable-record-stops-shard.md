@@ -20,4 +20,5 @@ no message changes.
 `SoleReplicaServesDespiteUnreadableRecordOfLoggedWrite` and `ReplayOmitsNoCompleteWriteToUnreadableRecord`.
 
 **Still open.** The shard stays down if a write may have completed and no replica can read its record, or if all replicas restart
-before one has omitted the request. Omitting it then could lose an acknowledged write.
+before one has omitted the request. Omitting it then could lose an acknowledged write, and serving the other records first would take a new kind of log entry that defers its replay. That was not attempted.
+`unreadable_record_of_pending_write_stops_shard.py` shows it.
