@@ -1,6 +1,8 @@
 #include "shard/expiry_scanner.h"
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
 #include "common/instrumentation.h"
 #include "data/cells.h"
@@ -89,19 +91,47 @@ void ExpiryScanner::start_scan() {
   is_reading_ = true;
   environment_.work_scheduler.charge_activity(Activity::Expiry, records_per_scan);
   KeyRange range = get_prefix_range(executor_.get_cache().get_generation_prefix() + expiry_section);
-  range.begin = std::max(range.begin, next_scan_key_);
-  environment_.store.scan_range(
-      std::move(range), deadline_scan_bytes, nullptr,
-      [this, lifetime = std::weak_ptr(lifetime_)](const Result<ScanResult>& result) {
-        if (lifetime.expired()) {
-          return;
-        }
-        is_reading_ = false;
-        if (result.is_ok()) {
-          collect_expired_keys(*result);
-          environment_.work_scheduler.schedule_slice(shard_);
-        }
-      });
+  range.begin =
+      std::max(range.begin + (damage_search_ ? damage_search_->probe_key : ""), next_scan_key_);
+  environment_.store.scan_range(range, deadline_scan_bytes, nullptr,
+                                [this, scan_key = range.begin, lifetime = std::weak_ptr(lifetime_)](
+                                    const Result<ScanResult>& result) {
+                                  if (lifetime.expired()) {
+                                    return;
+                                  }
+                                  is_reading_ = false;
+                                  if (result.is_ok() && !damage_search_) {
+                                    collect_expired_keys(*result);
+                                  } else {
+                                    continue_damage_search(result.is_ok(), scan_key);
+                                  }
+                                  environment_.work_scheduler.schedule_slice(shard_);
+                                });
+}
+
+// A scan fails if it starts before the end of the damage. Each probe sets the next bit of the key,
+// and keeps it if it fails. The records of the failed scan expire only when they are accessed.
+void ExpiryScanner::continue_damage_search(bool is_readable, std::string scan_key) {
+  DamageSearch& search = damage_search_ ? *damage_search_ : damage_search_.emplace();
+  const auto flip_bit = [&](std::size_t index) {
+    char& byte = search.probe_key[index / 8];
+    byte = static_cast<char>(byte ^ (0x80 >> (index % 8)));
+  };
+  if (is_readable) {
+    flip_bit(search.bit_count - 1);
+    search.readable_key = std::move(scan_key);
+  }
+  if (search.bit_count < 8 * DamageSearch::key_bytes) {
+    flip_bit(search.bit_count++);
+    return;
+  }
+  next_scan_key_ = std::move(search.readable_key);
+  damage_search_.reset();
+  pause_scans(environment_.settings.checkpoint_interval / 8);
+}
+
+void ExpiryScanner::pause_scans(Duration duration) {
+  next_scan_time_ = environment_.clock.get_time() + environment_.random.add_jitter(duration);
 }
 
 void ExpiryScanner::collect_expired_keys(const ScanResult& result) {
@@ -126,7 +156,7 @@ void ExpiryScanner::collect_expired_keys(const ScanResult& result) {
     pause = scale_duration(4 * tick + environment_.work_scheduler.charge_activity(
                                           Activity::IdleScan, scale_duration(tick).count()));
   }
-  next_scan_time_ = environment_.clock.get_time() + environment_.random.add_jitter(pause);
+  pause_scans(pause);
 }
 
 // The index lists a deleted or renewed record until the next checkpoint. The cache has those.
@@ -155,15 +185,22 @@ std::size_t ExpiryScanner::load_next_records() {
 void ExpiryScanner::load_records(const std::vector<Record*>& records, std::vector<CellLoad> loads) {
   is_reading_ = true;
   pins_.release_records();
-  executor_.load_records(records, std::move(loads), pins_, [this, records](bool is_loaded) {
-    is_reading_ = false;
-    if (is_loaded) {
-      expired_records_ = records;
-      environment_.work_scheduler.schedule_slice(shard_);
-    } else {
-      pins_.release_records();
-    }
-  });
+  const bool needs_only_deadlines = loads.empty();
+  executor_.load_records(
+      records, std::move(loads), pins_, [this, records, needs_only_deadlines](bool is_loaded) {
+        is_reading_ = false;
+        // D1: an unreadable record must not keep the others of its batch.
+        std::ranges::copy_if(
+            records, std::back_inserter(expired_records_), [&](const Record* record) {
+              return is_loaded || (needs_only_deadlines &&
+                                   executor_.get_cache().is_loaded(*record, deadline_cell_name));
+            });
+        if (!expired_records_.empty() || is_loaded) {
+          environment_.work_scheduler.schedule_slice(shard_);
+        } else {
+          pins_.release_records();
+        }
+      });
 }
 
 std::size_t ExpiryScanner::expire_records(std::size_t max_work) {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,9 +32,20 @@ class ExpiryScanner {
   void cancel_check(std::string_view key);
 
  private:
+  // D1: a binary search for the first key from which the index is readable again.
+  struct DamageSearch {
+    static constexpr std::size_t key_bytes = 64;
+
+    std::string probe_key = std::string(key_bytes, '\0');  // Without the index's prefix.
+    std::size_t bit_count = 0;  // The bits of probe_key that have been probed.
+    std::string readable_key;   // The store key of the last successful probe.
+  };
+
   [[nodiscard]] bool has_due_check() const;
   void finish_check(const Record& record);
   void start_scan();
+  void continue_damage_search(bool is_readable, std::string scan_key);
+  void pause_scans(Duration duration);
   void collect_expired_keys(const ScanResult& result);
   std::size_t load_next_records();
   void load_records(const std::vector<Record*>& records, std::vector<CellLoad> loads);
@@ -45,6 +57,7 @@ class ExpiryScanner {
   bool is_reading_ = false;
   Instant next_scan_time_;
   std::string next_scan_key_;
+  std::optional<DamageSearch> damage_search_;
   std::vector<std::string> expired_keys_;  // Of the last scan, as far as they are not loaded.
   std::vector<Record*> expired_records_;   // Loaded and pinned.
   RecordPins pins_;

@@ -151,8 +151,12 @@ std::size_t ShardLeader::run_slice(std::size_t max_work) {
 }
 
 bool ShardLeader::is_expiry_due() const {
+  // D1: no rebuild will follow, and the reads that succeed are right.
+  const bool is_unreadable_sole_replica =
+      raft_.get_condition() == CellCondition::Unreadable && environment_.replica_count == 1;
   return expiry_scanner_.is_due() && leader_.is_serving() && !leader_.is_paused() &&
-         !is_damaged(raft_.get_condition()) && get_hash_conflict().empty();
+         (!is_damaged(raft_.get_condition()) || is_unreadable_sole_replica) &&
+         get_hash_conflict().empty();
 }
 
 void ShardLeader::handle_commit() {
