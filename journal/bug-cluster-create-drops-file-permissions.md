@@ -6,4 +6,6 @@ Found by a model-labelled tester in the fixes for 0.3.1. `tests/reproductions/cl
 
 **Cause.** `write_cluster_id` replaces the file, and only then restores its mode and owner. It copies no ACL.
 
-Open.
+**Fix.** The command leaves a file alone whose owner or ACL it could not keep, and prints the line to add. Writing in place would keep both, but a crash could tear the file.
+
+**Test.** The script, which is a regression test.

@@ -6,4 +6,6 @@ Found by a model-labelled tester in the fixes for 0.3.1. `tests/reproductions/in
 
 **Cause.** The command writes the new id only at its end, and `create_cluster` refuses a cluster that differs from the file.
 
-Open.
+**Fix.** The command deletes the old id once it has seen that every node is empty, before it creates anything. Writing the new id then would be wrong if a concurrent command wins.
+
+**Test.** `test_interrupted_replacement_can_be_repeated`.

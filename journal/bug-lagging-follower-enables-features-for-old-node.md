@@ -11,7 +11,7 @@ failed with `the transaction of a request of kind=9 is malformed`. Its seller wa
 | An upgraded leader or witness accepted them without testing the level | The witness rejects them. The leader votes `conflict` as for a result that is too large to share, after which clients of 0.3.0 too retry in the old form |
 | A leader of 0.2.0 answered Invalid, which the client took for a no vote, although a witness had the prepare. The next leader replayed it, and committed | After `InvalidArgument`, the client cancels a request that it has sent to witnesses |
 
-Level 3 needs no such rule, since only a leader tests it, for its own views.
+Level 3 changes no entry. A leader tests it for its own views, and a client takes it only from the leader, for its term.
 
 **Wrong guess.** That the committed view's level suffices, as for [a lost view](bug-lost-view-enables-features-for-old-node.md). A follower's committed view can be outdated too, and so can that of a deposed leader.
 

@@ -7,4 +7,6 @@ Found by a model-labelled tester in the fixes for 0.3.1. `tests/reproductions/re
 
 **Cause.** `can_decode_log` adds a learner only if a live member has its feature level or a lower one.
 
-Open.
+**Fix.** Level 3 changes no entry or snapshot, so any node of level 2 is added. A shard's level can therefore fall from 3 to 2, and a client trusts level 3 only in the term of the leader that reported it. The fault came with the fix for [a lost view](bug-lost-view-enables-features-for-old-node.md).
+
+**Test.** `FeatureLevelScenario.AddsLearnerOfLevel2WhileOnlyMemberOfThatLevelIsDown`.

@@ -6,4 +6,6 @@ Found by a model-labelled tester in the fixes for 0.3.1. `tests/reproductions/re
 
 **Cause.** `ClockKeeper` stops writing its file while the wall clock is wrong. At the restart, `estimate_elapsed_time` takes the smaller advance of the wall clock for a jump of the uptime.
 
-Open.
+**Fix.** The file also has the wall time, and is written while that is wrong. A suspension that the running node has ignored is added to the stored time.
+
+**Test.** `ClockKeeperTest.RestartIgnoresBackwardJumpThatIsOlderThanItsSize`.

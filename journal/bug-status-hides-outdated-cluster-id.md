@@ -6,4 +6,6 @@ Found by a model-labelled tester in the fixes for 0.3.1. `tests/reproductions/st
 
 **Cause.** `IdentityPoll` compares the ids only at a start, and only the log shows the result.
 
-Open.
+**Fix.** `status` lists such a node under `Wrong cluster ids`, and `--check` fails, so a rolling restart stops at the first one. A node whose marker was deleted also forgets its cluster, as after a reboot.
+
+**Test.** `tests/identity/test_foreign_shard.py`.

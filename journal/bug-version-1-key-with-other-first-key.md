@@ -14,7 +14,7 @@ The bug remained until the scan reached a key, which took up to two checkpoints.
 A leader waits for the replay of its witness records and for the old release's prepared transactions, requests a checkpoint, scans, and reports its shard.
 Key scans list the old records only if their prefix asks for them.
 
-**Cost.** After the upgrade from 0.1.0, keyed requests get `overloaded` until every shard has had a leader and converted its keys. `status --check` waits for that.
+**Cost.** After the upgrade from 0.1.0, keyed requests get `overloaded` until every shard has had a leader and converted its keys. `status --check` waits for that. A tester measured about 60 s for 480,000 keys on four loaded cores.
 A cluster that 0.2.0 or 0.3.0 has upgraded has only the first fix, and its old keys end a day after that upgrade.
 
 **Test.** `tests/identity/test_version_1_keys.py`, on a data directory that 0.1.0 wrote. The wait for prepared transactions has no test.

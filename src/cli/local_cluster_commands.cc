@@ -2,6 +2,7 @@
 #include <memory>
 #include <numeric>
 #include <optional>
+#include <tuple>
 
 #include "cli/admin_support.h"
 #include "cluster/admin/cluster_creator.h"
@@ -132,7 +133,7 @@ Status start_cluster(const ClusterArguments& arguments) {
     return !resolve_stored_key(change.substr(0, change.find('='))).is_ok();
   });
   if (status.is_ok() && !changes.empty()) {
-    // The creation may have replaced cluster_id.
+    // The creation may have deleted cluster_id.
     const Result<ClusterConfig> config =
         load_config(LocalCluster::get_config_path(arguments.directory));
     const auto admin = config.is_ok() ? AdminClient::open_cluster(*config) : config.get_status();
@@ -170,7 +171,10 @@ void add_create_command(CLI::App& family) {
   CLI::App& command = add_admin_command(
       family, "create", "Create the cluster on started, empty nodes; safe to repeat",
       [timeout_seconds](AdminClient& admin, const ConnectionOptions& options) {
-        const auto outcome = create_cluster(admin, std::chrono::seconds(*timeout_seconds));
+        const auto outcome = create_cluster(admin, std::chrono::seconds(*timeout_seconds), [&] {
+          // record_cluster_id reports a file that cannot be written.
+          std::ignore = write_cluster_id(options.config_path, ClusterId::None);
+        });
         if (outcome.is_ok() && outcome->is_new) {
           fmt::print("Created {}.\n", describe_cluster(outcome->cluster_id));
         } else if (outcome.is_ok()) {

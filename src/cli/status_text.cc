@@ -186,6 +186,8 @@ std::string format_status(const ClusterStatus& status) {
                     static_cast<double>(key.busy_us_per_second) / 1e4, key.shard, key.key));
   }
   std::string text = format_summary(status) + format_scrub_line(status);
+  append_section(text, "Wrong cluster ids",
+                 list_node_problems(status, &NodeStatus::identity_problem));
   append_section(text, "Wrong clocks", list_node_problems(status, &NodeStatus::clock_problem));
   append_section(text, "Unfit to lead", list_node_problems(status, &NodeStatus::fitness_problem));
   append_section(text, "Saturated nodes", list_node_problems(status, &NodeStatus::load_problem));

@@ -192,14 +192,19 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   route.outage_detector.clear_reports();
   const bool is_new_leader =
       info.term > route.term || (info.term == route.term && route.leader == nullptr);
-  // T6. A node of release 0.3.0 reports the level of its own view, which may be outdated. So that
-  // level counts only from a leader, and only in its term.
-  if (info.term > route.term && route.feature_level <= parallel_commit_feature_level) {
-    route.feature_level = 0;
+  // T6. A level counts only from a leader, and only in its term. A later one than 2 also shows that
+  // the shard has committed level 2, which a node of release 0.3.0 reports without that.
+  const auto get_committed_level = [](std::uint32_t level) {
+    return level > parallel_commit_feature_level ? parallel_commit_feature_level : 0;
+  };
+  if (info.term > route.term) {
+    route.feature_level = get_committed_level(route.feature_level);
   }
-  if (info.view == route.view && (info.feature_level > parallel_commit_feature_level ||
-                                  (sender.node == info.leader && info.term >= route.term))) {
-    route.feature_level = std::max(route.feature_level, info.feature_level);
+  if (info.view == route.view) {
+    const bool is_from_leader = sender.node == info.leader && info.term >= route.term;
+    route.feature_level =
+        std::max(route.feature_level,
+                 is_from_leader ? info.feature_level : get_committed_level(info.feature_level));
   }
   if (!is_new_leader) {
     return;

@@ -6,6 +6,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <toml++/toml.h>
 #include <unistd.h>
 
@@ -489,6 +490,13 @@ Status write_cluster_id(const std::filesystem::path& path, ClusterId cluster_id)
   if (!S_ISREG(attributes.st_mode)) {
     return make_error(ErrorCode::InvalidArgument, "{} is not a regular file", path.native());
   }
+  if (::getxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0 ||
+      (::geteuid() != 0 &&
+       (attributes.st_uid != ::geteuid() ||
+        (attributes.st_gid != ::getegid() && ::group_member(attributes.st_gid) == 0)))) {
+    return make_error(ErrorCode::IoError, "a replacement of {} would lose its owner or its ACL",
+                      path.native());
+  }
   Result<std::string> text = read_file(path, max_config_bytes);
   if (Status status = text.is_ok() ? parse_config(*text).get_status() : text.get_status();
       !status.is_ok()) {
@@ -505,7 +513,9 @@ Status write_cluster_id(const std::filesystem::path& path, ClusterId cluster_id)
     position = lines.erase(lines.begin() + value->source().begin.line - 1,
                            lines.begin() + value->source().end.line);
   }
-  lines.insert(position, fmt::format("cluster_id = \"{}\"", format_cluster_id(cluster_id)));
+  if (cluster_id != ClusterId::None) {
+    lines.insert(position, fmt::format("cluster_id = \"{}\"", format_cluster_id(cluster_id)));
+  }
   const std::filesystem::path target = canonical(path);
   Status status = replace_file(target, absl::StrJoin(lines, "\n"), attributes.st_mode & ALLPERMS);
   if (status.is_ok() && (::chmod(target.c_str(), attributes.st_mode & ALLPERMS) != 0 ||

@@ -29,7 +29,7 @@ Status write_config(const std::filesystem::path& path, const ClusterConfig& conf
 
 // None if config has no cluster_id.
 ClusterId get_configured_cluster_id(const ClusterConfig& config);
-// Sets cluster_id in the file atomically, and keeps its other lines.
+// Sets cluster_id in the file atomically, and keeps its other lines. None deletes the key.
 Status write_cluster_id(const std::filesystem::path& path, ClusterId cluster_id);
 
 // Returns KEY=VALUE for every key but the nodes, with one spelling for each value.

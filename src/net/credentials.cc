@@ -19,6 +19,7 @@ constexpr Duration poll_interval = std::chrono::seconds(1);
 // Changed files are loaded once they have been stable for this long, so not in the middle of a
 // copy.
 constexpr Duration settle_delay = std::chrono::milliseconds(100);
+constexpr Duration read_warning_delay = std::chrono::seconds(10);
 constexpr std::chrono::days expiry_warning_period{30};
 
 // Unlike a modification time or inotify, the contents show every way of replacing the files.
@@ -77,9 +78,13 @@ Instant Credentials::poll_files(Instant now) {
   }
   if (!pending_hash_.valid()) {
     start_read();
+    read_start_time_ = now;
     return next_poll_time_ = now + settle_delay;
   }
   if (pending_hash_.wait_for(Duration::zero()) != std::future_status::ready) {
+    if (now - read_start_time_ >= read_warning_delay) {
+      reload_error_ = {ErrorCode::IoError, "a read of the files hangs"};
+    }
     report_new_warning();
     return next_poll_time_ = now + settle_delay;
   }

@@ -60,6 +60,7 @@ class Credentials {
   std::uint64_t loaded_hash_ = 0;            // Of the files that context_ is from.
   std::uint64_t polled_hash_ = 0;            // Of the files at the last poll.
   std::future<std::uint64_t> pending_hash_;  // Valid during a poll.
+  Instant read_start_time_;
   Instant next_poll_time_;
   Status reload_error_;
   std::string reported_warning_;

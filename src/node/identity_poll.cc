@@ -40,9 +40,14 @@ IdentityPoll::IdentityPoll(const ClusterConfig& config, NodeId node_id, const Cl
   has_foreign_disk_ =
       identity.get_cluster_id() > ClusterId::Legacy && is_unexpected(identity.get_cluster_id());
   if (has_foreign_disk_) {
-    spdlog::error("node {} serves no client without a cluster_id: {}", node_id,
-                  describe_unexpected_cluster(identity.get_cluster_id()));
+    spdlog::error("node {}: {}", node_id, describe_problem());
   }
+}
+
+std::string IdentityPoll::describe_problem() const {
+  return has_foreign_disk_ ? "it serves no client without a cluster_id, since " +
+                                 describe_unexpected_cluster(identity_.get_cluster_id())
+                           : "";
 }
 
 bool IdentityPoll::is_unexpected(ClusterId cluster_id) const {

@@ -65,6 +65,8 @@ class IdentityPoll final : public TransportHandler {
   [[nodiscard]] bool may_serve_new_clients() const;
   // N7: the node has started on a disk of another cluster than the expected one.
   [[nodiscard]] bool has_foreign_disk() const { return has_foreign_disk_; }
+  // Empty unless has_foreign_disk().
+  [[nodiscard]] std::string describe_problem() const;
 
   void handle_open(ConnectionId /*connection*/) override {}
   void handle_frame(ConnectionId connection, std::string_view payload) override;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "common/files.h"
 #include "wire/codec.h"
 
@@ -22,11 +24,12 @@ void ClockKeeper::recover_time() {
   clock_.refresh_time();
   std::int64_t time_us = 0;
   std::int64_t uptime_us = 0;
-  if (bytes.is_ok() && decode_fields(*bytes, time_us, uptime_us)) {
+  std::int64_t wall_time_us = 0;
+  if (bytes.is_ok() && decode_fields(*bytes, time_us, uptime_us, wall_time_us)) {
     const Duration time(time_us);
     cluster_clock_.set_steady_time(
-        time +
-        estimate_elapsed_time(read_uptime_() - Duration(uptime_us), clock_.get_wall_time() - time));
+        time + estimate_elapsed_time(read_uptime_() - Duration(uptime_us),
+                                     clock_.get_wall_time() - Duration(wall_time_us)));
     if (abs(cluster_clock_.get_wall_clock_error()) > max_wall_clock_error) {
       spdlog::warn("the wall clock has jumped, so the cluster time continues from {}",
                    path_.native());
@@ -47,13 +50,20 @@ void ClockKeeper::run_pending_work() {
   const Duration uptime = read_uptime_();
   is_synchronization_pending_ &= uptime < synchronization_timeout;
   cluster_clock_.set_synchronization_pending(is_synchronization_pending_);
-  // After a suspension or a jump, the earlier contents give the correct time.
-  if (is_synchronization_pending_ || !cluster_clock_.has_only_own_clock() ||
-      abs(cluster_clock_.get_wall_clock_error()) > max_wall_clock_error) {
+  if (is_synchronization_pending_ || !cluster_clock_.has_only_own_clock()) {
     return;
   }
+  // The steady time omits a suspension, which a restart then adds.
+  const Duration suspended_time = uptime - clock_.get_time().time_since_epoch();
+  if (!counted_suspension_ || abs(cluster_clock_.get_wall_clock_error()) <= max_wall_clock_error) {
+    counted_suspension_ = suspended_time;
+  }
+  const Duration time =
+      cluster_clock_.get_steady_time() +
+      std::clamp(suspended_time - *counted_suspension_, Duration::zero(),
+                 std::max(cluster_clock_.get_wall_clock_error(), Duration::zero()));
   const Status status = replace_file(
-      path_, encode_to_string(cluster_clock_.get_steady_time().count(), uptime.count()), 0600);
+      path_, encode_to_string(time.count(), uptime.count(), clock_.get_wall_time().count()), 0600);
   if (!std::exchange(has_write_error_, !status.is_ok()) && has_write_error_) {
     spdlog::warn("{}", status.message);
   }

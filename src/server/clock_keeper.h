@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <utility>
 
 #include "shard/cluster_clock.h"
@@ -34,6 +35,8 @@ class ClockKeeper {
   const Clock& clock_;
   const std::function<Duration()> read_uptime_;
   Instant next_check_time_;
+  // The uptime minus the monotonic time, when the wall clock last agreed with the steady time.
+  std::optional<Duration> counted_suspension_;
   bool is_synchronization_pending_ = false;
   bool has_write_error_ = false;
 };

@@ -206,11 +206,12 @@ Status LocalCluster::create_if_empty(Duration timeout) const {
       return {};
     }
   }
-  const Result<CreationOutcome> outcome = create_cluster(**admin, timeout);
   // The name tells local clusters apart, so only `cluster create` adds the key.
-  return outcome.is_ok() && !config_.cluster_id.empty()
-             ? write_cluster_id(get_config_path(directory_), outcome->cluster_id)
-             : outcome.get_status();
+  Status deletion_status;
+  const Result<CreationOutcome> outcome = create_cluster(**admin, timeout, [&] {
+    deletion_status = write_cluster_id(get_config_path(directory_), ClusterId::None);
+  });
+  return outcome.is_ok() ? deletion_status : outcome.get_status();
 }
 
 Status LocalCluster::wait_until_serving(Duration timeout) const {

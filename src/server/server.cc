@@ -63,6 +63,10 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   }
   spdlog::info("data directory {}, runtime marker {}", options.data_directory.native(),
                marker_path->native());
+  // The deletion of the marker has the effect of a reboot.
+  if (!exists(*marker_path)) {
+    remove(std::filesystem::path(*marker_path).replace_extension(".cluster"));
+  }
   FileSystems file_systems = open_file_systems(options.data_directory);
   const MemoryPlan plan(config.settings);
   auto store = open_table_store({.directory = options.data_directory / "store",

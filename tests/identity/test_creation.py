@@ -71,7 +71,21 @@ def test_replacement_updates_the_id_in_the_file_and_on_added_nodes():
             cluster.wipe_nodes(1, 2, 3, 4)
 
 
-def test_local_cluster_replaces_the_id_in_its_file():
+def test_interrupted_replacement_can_be_repeated():
+    with prepare_cluster(1, 1) as cluster:
+        cluster.create_cluster(1)
+        cluster.wipe_nodes(1)
+        cluster.spawn_nodes(1)
+        with cluster.start_command("cluster", "create", "--wait-seconds=60") as command:
+            while "now belongs" not in (cluster.directory / "node-1.log").read_text():
+                assert command.poll() in (None, 0)
+            command.kill()
+
+        assert "already belong" in cluster.run_client_command("cluster", "create")
+        assert cluster.get_status()["cluster_id"] in cluster.config_path.read_text()
+
+
+def test_local_cluster_drops_the_old_id_from_its_file():
     with run_cluster("--nodes=1", "--shards=1") as cluster:
         assert "Wrote cluster_id" in cluster.run_client_command("cluster", "create")
         cluster.run_tandemkv("cluster", "stop", "--data-directory", cluster.directory)

@@ -65,7 +65,17 @@ def test_foreign_nodes_serve_no_new_client_while_the_others_are_down(cluster, id
         cluster.config_path.write_text(config_text)
         assert "belongs to cluster" in cluster.get_error("status")
         assert "cluster_id" in cluster.get_error("cluster", "create")
+    elif id_holder:
+        assert "expects cluster" in cluster.get_status()["nodes"][0]["identity_problem"]
     read_value(cluster)
+
+
+def test_deletion_of_the_markers_permits_a_return_to_the_old_disks(cluster):
+    for path in cluster.runtime_directory.glob("*.marker"):
+        path.unlink()
+    cluster.remove_cluster_id()
+    start_foreign_leader(cluster)
+    assert cluster.run_client_command("get", "player", "coins", "--timeout-ms=60000") == "foreign\n"
 
 
 @pytest.mark.parametrize("id_holder", ["configuration", "runtime_directory"])

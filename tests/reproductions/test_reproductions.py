@@ -17,6 +17,7 @@ SCRIPT_DIRECTORY = Path(__file__).parent
 KNOWN_ISSUES = tomllib.loads((SCRIPT_DIRECTORY / "known_issues.toml").read_text())
 # The fixed bugs that no other test shows. CI runs them with the known issues.
 REGRESSION_SCRIPTS = [
+    "cluster_create_drops_file_permissions",
     "map_change_asks_only_three_highest_nodes",
     "node_command_waits_for_cut_off_contact",
     "repeated_restore_skips_strong_only_fields",

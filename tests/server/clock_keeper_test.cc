@@ -55,6 +55,15 @@ TEST_F(ClockKeeperTest, RestartsIgnoreJumpOfWallClock) {
   }
 }
 
+TEST_F(ClockKeeperTest, RestartIgnoresBackwardJumpThatIsOlderThanItsSize) {
+  start_node();
+  wall_error_ = -15s;
+  run_for(1s);
+  run_for(1h);
+  start_node();
+  expect_true_time();
+}
+
 TEST_F(ClockKeeperTest, RestartIgnoresJumpOfUptime) {
   start_node();
   uptime_ += 25h;

@@ -19,7 +19,7 @@ class FeatureLevelScenario : public ScenarioTest {
     old_node_ = placement[0][1] == placement[1][0] ? placement[0][2] : placement[0][1];
     old_nodes_ = has_old_member ? std::set{old_node_, spare_node} : std::set<NodeId>();
     rewrite_messages<Hello>([this](Hello& hello) {
-      hello.feature_level = 1;
+      hello.feature_level = old_level_;
       return old_nodes_.contains(hello.sender);
     });
     filter_messages<VoteRequest>(
@@ -54,6 +54,7 @@ class FeatureLevelScenario : public ScenarioTest {
   }
 
   static constexpr NodeId spare_node{4};
+  std::uint32_t old_level_ = 1;
   NodeId old_node_ = NodeId::None;
   std::set<NodeId> old_nodes_;
 };
@@ -82,6 +83,17 @@ TEST_F(FeatureLevelScenario, AddsNoOldLearnerBecauseOfMemberThatIsDown) {
   get_old_node().start_process();
   wait_until("the learner is added",
              [&] { return state.get_last_view().find_member(spare_node) != nullptr; });
+}
+
+TEST_F(FeatureLevelScenario, AddsLearnerOfLevel2WhileOnlyMemberOfThatLevelIsDown) {
+  old_level_ = 2;
+  start_mixed_cluster();
+  get_old_node().stop_process(Failure::ProcessCrash);
+  run_for(2s);
+  const RaftState& state = replace_old_node().get_raft_state(first_shard);
+
+  wait_until("the learner is promoted",
+             [&] { return state.get_last_view().has_voter(spare_node); });
 }
 
 TEST_F(FeatureLevelScenario, SendsNoEntryToDowngradedMember) {

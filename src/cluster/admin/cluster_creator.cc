@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "common/check.h"
 #include "common/cluster_id.h"
@@ -40,7 +41,8 @@ Status make_replacement_error(const NodesByCluster& groups) {
 
 }  // namespace
 
-Result<CreationOutcome> create_cluster(AdminClient& admin, Duration timeout) {
+Result<CreationOutcome> create_cluster(AdminClient& admin, Duration timeout,
+                                       const std::function<void()>& delete_configured_id) {
   ClusterId proposed_id = ClusterId::None;
   ClusterId expected_id = get_configured_cluster_id(admin.get_config());
   bool may_write_cluster_id = false;
@@ -69,7 +71,9 @@ Result<CreationOutcome> create_cluster(AdminClient& admin, Duration timeout) {
     } else if (const Result<ClusterMap> map =
                    plan_creation(admin.get_config(), reports, make_cluster_id(make_random_seed()));
                map.is_ok()) {
-      expected_id = ClusterId::None;  // Every node is empty, so the new cluster replaces it.
+      if (std::exchange(expected_id, ClusterId::None) != ClusterId::None) {
+        delete_configured_id();
+      }
       status = admin.send_initial_map(*map);
       if (status.is_ok() || status.code == ErrorCode::Conflict) {
         proposed_id = status.is_ok() ? map->cluster_id : proposed_id;

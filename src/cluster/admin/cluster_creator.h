@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "cluster/admin/admin_client.h"
 
 namespace tandemkv {
@@ -15,6 +17,10 @@ struct CreationOutcome {
 // existing one. Succeeds once all nodes that answer belong to one cluster, and are enough to serve
 // a shard, unless the configuration names another. Waits up to timeout for nodes to start and to
 // join. Precondition: admin has executed no command.
-Result<CreationOutcome> create_cluster(AdminClient& admin, Duration timeout);
+// Calls delete_configured_id before it replaces the cluster that the configuration names,
+// so that a repeat after an interruption accepts the new one.
+Result<CreationOutcome> create_cluster(
+    AdminClient& admin, Duration timeout,
+    const std::function<void()>& delete_configured_id = [] {});
 
 }  // namespace tandemkv

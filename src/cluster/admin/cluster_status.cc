@@ -264,6 +264,8 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
     item.request_count = report->request_count;
     item.clock_problem = report->clock_problem;
     status.is_healthy &= item.clock_problem.empty();
+    item.identity_problem = report->identity_problem;
+    status.is_healthy &= item.identity_problem.empty();
     item.fitness = report->fitness;
     item.fitness_problem = report->fitness_problem;
     status.is_healthy &= !report->is_faulty;

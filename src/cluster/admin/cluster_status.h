@@ -31,8 +31,9 @@ struct NodeStatus {
   std::string disk_problem;   // Empty while space is ample.
   std::string clock_problem;  // Empty if its clock agrees with the cluster time.
   std::string fitness;
-  std::string fitness_problem;    // Why it avoids leaderships, or empty.
-  std::string load_problem;       // Empty unless its event loop is saturated.
+  std::string fitness_problem;  // Why it avoids leaderships, or empty.
+  std::string load_problem;     // Empty unless its event loop is saturated.
+  std::string identity_problem;
   BootId boot_id = BootId::None;  // Not in the JSON form.
 };
 
@@ -81,7 +82,8 @@ struct ClusterStatus {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, id, address, zone, version, certificate_expiry_time,
                                    certificate_warning, feature_level, is_up, error, replica_count,
                                    leader_count, request_count, old_disk_evidence, clock_problem,
-                                   fitness, fitness_problem, load_problem, disk_problem)
+                                   fitness, fitness_problem, load_problem, disk_problem,
+                                   identity_problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, shard, is_available, leader, term, voters,
                                    commit_index, pending_entry_count, max_follower_lag,
                                    waiting_request_count, scrub_time_ms, problem, vouchable_nodes)

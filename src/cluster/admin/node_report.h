@@ -91,7 +91,8 @@ struct NodeReport {
   bool is_faulty = false;                 // That cause has not ended.
   std::vector<NodeId> unreachable_peers;  // They cannot tell an operator themselves.
   std::vector<NodeId> live_peers;
-  std::string load_problem;  // Empty unless its event loop is saturated.
+  std::string load_problem;      // Empty unless its event loop is saturated.
+  std::string identity_problem;  // N7: empty unless it expects another cluster.
   bool is_disk_full = false;
   std::string disk_problem;  // Empty while space is ample.
   ProcessReport process;
@@ -117,12 +118,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicaReport, shard, term, lead
                                                 hash_conflict, is_suspended, has_log_conflict,
                                                 is_exclusion_revocable)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second, busy_us_per_second)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, legacy_nodes, process, map_version,
-                                                replica_count, leader_count, leaderless_count,
-                                                pending_entry_count, request_count, clock_problem,
-                                                is_disk_full, disk_problem, fitness,
-                                                fitness_problem, is_faulty, load_problem,
-                                                unreachable_peers, hot_keys, replicas, boot_id,
-                                                unconverted_shard_count, live_peers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    NodeReport, legacy_nodes, process, map_version, replica_count, leader_count, leaderless_count,
+    pending_entry_count, request_count, clock_problem, is_disk_full, disk_problem, fitness,
+    fitness_problem, is_faulty, load_problem, unreachable_peers, hot_keys, replicas, boot_id,
+    unconverted_shard_count, live_peers, identity_problem)
 
 }  // namespace tandemkv

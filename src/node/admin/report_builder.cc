@@ -140,6 +140,7 @@ NodeReport build_node_report(const Node& node, bool is_summary) {
   report.load_problem = monitor.describe_saturation();
   report.is_faulty = is_faulty(monitor.get_fitness());
   report.unreachable_peers = node.get_links().list_unreachable_peers();
+  report.identity_problem = node.get_identity_poll().describe_problem();
   report.live_peers = node.get_links().list_live_peers();
   if (!is_summary) {
     report.hot_keys = find_hot_keys(node);
