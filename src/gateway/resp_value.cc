@@ -9,7 +9,8 @@ RespValue take_resp_value(std::string_view& input, int depth) {
   using enum RespValue::Type;
   constexpr int max_depth = 1024;
   const std::size_t line_bytes = input.find("\r\n");
-  if (line_bytes == std::string_view::npos || line_bytes == 0 || depth > max_depth) {
+  if (line_bytes == std::string_view::npos || input.find_first_of("_+-:,$*~%") != 0 ||
+      depth > max_depth) {
     throw std::invalid_argument("a reply has no header, or is nested too deeply");
   }
   RespValue value{static_cast<RespValue::Type>(input[0]),
@@ -60,8 +61,6 @@ void write_resp_value(const RespValue& value, RespWriter& writer) {
     case Map:
       writer.write_map_header(value.elements.size() / 2);
       break;
-    default:
-      throw std::invalid_argument("a reply has an unknown type");
   }
   for (const RespValue& element : value.elements) {
     write_resp_value(element, writer);
