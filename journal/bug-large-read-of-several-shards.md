@@ -11,8 +11,11 @@ An earlier fix had exempted a transaction's parts only from the pools of waiting
 **Fix.** A part of a transaction waits for a tick if the last large result of the pool belongs to the same transaction. The exemption ends at 32 MiB.
 The parts of a causal read have no common id, so the client repeats the refused ones, one at a time, after all have answered. A second refusal is final.
 
+**Regression.** The first version repeated no part once another had a false condition, and so could report a later failed operation than the first.
+A model-labelled tester showed that with `causal_read_ignores_refused_part.py`. Such a failure no longer ends the repetitions.
+
 **Rejected.** Repeating all refused parts in rounds, which evaluates a quadratic number of large results.
 
 **Cost.** Under real overload, a causal read of several shards makes one more call before it fails. Causal reads need the new client.
 
-**Test.** `MultiShardResultScenario`, and the audit of the random seeds, which again reads all records whole in one transaction.
+**Test.** `MultiShardResultScenario`, `MemoryScenario.CausalReadReportsNoFailureBehindARefusedPart`, and the audit of the random seeds, which again reads all records whole in one transaction.

@@ -336,11 +336,14 @@ void SessionScheduler::start_part(Task& task, ShardId shard, std::string_view op
 
 // B2. The other parts may have filled the node's memory, and would do so in every attempt.
 bool SessionScheduler::repeat_refused_part(Task& task) {
-  if (task.refused_parts.empty() || !task.reply.is_ok()) {
+  // A refused part may have an earlier failed operation. Any other error is final.
+  const ErrorCode code = task.reply.status.code;
+  if (task.refused_parts.empty() || (code != ErrorCode::Ok && code != ErrorCode::ConditionFailed &&
+                                     code != ErrorCode::InvalidArgument)) {
     return false;
   }
   if (context_.is_closed) {
-    task.reply.status = {ErrorCode::Unavailable, "the client was closed"};
+    task.reply = {.status = {ErrorCode::Unavailable, "the client was closed"}};
     return false;
   }
   COVER_BRANCH("B2_refused_part_repeated");

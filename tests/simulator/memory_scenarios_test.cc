@@ -164,6 +164,18 @@ TEST_P(MultiShardResultScenario, IdleNodeAnswersReadWhoseResultsExceedItsOutputM
 INSTANTIATE_TEST_SUITE_P(EachConsistency, MultiShardResultScenario,
                          testing::Values(Causal, Strong));
 
+TEST_F(MemoryScenario, CausalReadReportsNoFailureBehindARefusedPart) {
+  options_.shard_count = 2;
+  options_.replica_count = 1;
+  start_client();
+  write_value("save", std::string(100 * kibibyte, 'x'));
+  const Reservation other_output =
+      leader_->get_memory_budget().reserve_bytes(MemoryPool::Output, 1024 * mebibyte);
+
+  const Request read = make_get(Causal, "save").require_exists(get_key(second_shard), "absent");
+  EXPECT_EQ(execute_request(session_, read).status.code, ErrorCode::Overloaded);
+}
+
 class LargeValueScenario : public MemoryScenario {
  protected:
   static constexpr int value_count = 200;
