@@ -171,9 +171,24 @@ static void record_pages(int descriptor, const char* path, off_t start, off_t en
   free(bytes);
 }
 
+static void format_kept_path(ino_t inode, char* path) {
+  snprintf(path, PATH_MAX, "%s/%lu", getenv("POWER_INODE_DIRECTORY"), inode);
+}
+
+// Hides the name that keep_inode adds, which the WAL would take for that of a copy.
+int fstat(int descriptor, struct stat* attributes) {
+  if (syscall(SYS_fstat, descriptor, attributes)) return -1;
+  char path[PATH_MAX];
+  if (S_ISREG(attributes->st_mode) && read_descriptor_path(descriptor, path)) {
+    format_kept_path(attributes->st_ino, path);
+    attributes->st_nlink -= access(path, F_OK) == 0;
+  }
+  return 0;
+}
+
 static void keep_inode(const Entry* entry) {
   char path[PATH_MAX];
-  snprintf(path, sizeof path, "%s/%lu", getenv("POWER_INODE_DIRECTORY"), entry->inode);
+  format_kept_path(entry->inode, path);
   if (entry->inode && !entry->is_directory)
     syscall(SYS_linkat, AT_FDCWD, entry->path, AT_FDCWD, path, 0);
 }
