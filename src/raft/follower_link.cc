@@ -52,6 +52,7 @@ LogIndex FollowerLink::get_min_snapshot_index() const {
 void FollowerLink::send_header(Append& header, bool needs_reply) {
   header.needs_reply = needs_reply;
   header.sequence = 0;
+  set_view_boot_id(header);
   const PeerState& peer = environment_->peers.get_peer(node);
   // A header that overtakes the last run must not name it, or the mismatch would repeat the run.
   const bool overtakes_run = !is_probing_ && peer.window->has_unsent_frames(header.shard);
@@ -95,6 +96,7 @@ void FollowerLink::send_entries(Append& header, LogIndex last_index, bool needs_
 
 void FollowerLink::send_run(const PeerState& peer, Append& header, LogIndex last_index) {
   header.needs_reply = true;
+  set_view_boot_id(header);
   is_reply_awaited_ = header.is_awaited;
   if (!peer.window->has_unsent_frames(header.shard)) {
     previous_run_end_ = next_index_ - 1;

@@ -84,6 +84,8 @@ class FollowerLink {
   bool is_voter = false;
   bool is_suspended = false;    // W3: it gets no entries and no snapshot, since its disk is full.
   bool awaits_rebuild = false;  // W4: entries would only take the space that its snapshot needs.
+  // V10: the member's in the committed view and in a last view of this term, if those agree.
+  BootId view_boot_id = BootId::None;
   // These describe one boot of the member, as of its last reply.
   BootId boot_id = BootId::None;
   Trust trust = Trust::Excluded;
@@ -96,6 +98,9 @@ class FollowerLink {
 
  private:
   void send_header(Append& header, bool needs_reply);
+  void set_view_boot_id(Append& header) const {
+    header.view_boot_id = match_index < header.view_index ? view_boot_id : BootId::None;
+  }
   void handle_mismatch(const AppendReply& reply);
 
   // Pointers, so that links can move within a vector.

@@ -39,12 +39,16 @@ struct Append {
   EntryRun run;
   bool is_awaited = true;         // If false, no request waits for the reply, so it may come later.
   std::string_view pending_view;  // V10: the entry at view_index, until it has committed.
+  // V10: for a receiver that lacks that entry, its boot id if the committed view has the same.
+  BootId view_boot_id = BootId::None;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.epoch, self.commit_index, self.replicated_index,
           self.view_index, self.needs_reply, self.sequence, self.run);
     visit.visit_added(self.is_awaited);
-    visit.visit_added_if(!self.pending_view.empty(), self.pending_view);
+    const bool has_view_boot_id = self.view_boot_id != BootId::None;
+    visit.visit_added_if(!self.pending_view.empty() || has_view_boot_id, self.pending_view);
+    visit.visit_added_if(has_view_boot_id, self.view_boot_id);
   }
 };
 

@@ -20,10 +20,23 @@ void ProgressTracker::follow_view() {
     find_link(member.node)->is_voter = member.is_voter;
   }
   voter_count_ = view.get_voter_count();
+  update_view_boot_ids();
   follow_disks();
 }
 
+void ProgressTracker::update_view_boot_ids() {
+  const View& view = state_.get_last_view();
+  for (FollowerLink& link : links_) {
+    const BootId boot_id = view.find_member(link.node)->boot_id;
+    const Member* const committed = state_.get_committed_view().find_member(link.node);
+    const bool is_confirmed = view.position.term == state_.get_term() && committed != nullptr &&
+                              committed->boot_id == boot_id;
+    link.view_boot_id = is_confirmed ? boot_id : BootId::None;
+  }
+}
+
 void ProgressTracker::record_tick() {
+  update_view_boot_ids();
   previous_tick_commit_index_ = state_.get_commit_index();
   if (const Instant now = environment_.clock.get_time();
       now - sample_time_ >= environment_.settings.failure_timeout) {

@@ -72,6 +72,7 @@ class ProgressTracker {
   [[nodiscard]] bool is_snapshot_urgent(NodeId receiver) const;
 
  private:
+  void update_view_boot_ids();
   // How far the acknowledgements of link count.
   [[nodiscard]] Trust get_trust(const FollowerLink& link) const;
   template <typename Value>

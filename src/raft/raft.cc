@@ -115,6 +115,10 @@ RaftEvents Raft::handle_message(NodeId sender, const Append& message, bool has_c
     return events;
   }
   state_.raise_epoch(message.epoch);
+  if (message.view_boot_id != BootId::None &&
+      message.view_boot_id == environment_.peers.get_own_state().boot_id) [[unlikely]] {
+    state_.confirm_view({message.term, message.view_index});
+  }
   if (!has_capacity && !message.run.entries.empty()) {
     COVER_BRANCH("follower_cache_exhausted");
     return events;

@@ -38,6 +38,11 @@ class RaftState {
   void record_announced_view(View view);
   // Returns the boot id of node in the announced view if that follows last_entry, or else None.
   [[nodiscard]] BootId find_announced_boot_id(NodeId node, Position last_entry) const;
+  // V10: a leader has confirmed that no view up to this one revokes the present boot.
+  void confirm_view(Position view) { confirmed_view_ = std::max(confirmed_view_, view); }
+  [[nodiscard]] Position get_confirmed_view() const {
+    return std::max(confirmed_view_, get_last_view().position);
+  }
   void set_store_generation(std::uint32_t generation);
   void raise_epoch(Epoch epoch);
   // V7. Keeps the highest index of each of members, and none of other nodes. Returns true if that
@@ -146,6 +151,7 @@ class RaftState {
   std::vector<View> pending_views_;  // Those after commit_index_, in log order.
   View committed_view_;
   View initial_view_;
+  Position confirmed_view_;
   std::vector<NodeId> placement_;
   // The WAL batch that holds the last rise of the trust, and the trust before it.
   BatchNumber trust_batch_ = 0;

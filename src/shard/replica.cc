@@ -276,6 +276,7 @@ void Replica::handle_request(ConnectionId connection, const ClientRequest& reque
     handle_witness_request(connection, request, operations);
   } else if (request.kind == RequestKind::Probe) {
     ClientReply answer = make_reply(ReplyKind::ProbeAnswer, request);
+    answer.view = get_raft_state().get_confirmed_view();
     answer.index = get_raft_state().get_log().get_last_index();
     environment_.transport.send_message(connection, answer);
   } else if (leader_ && is_own_term) {

@@ -262,6 +262,29 @@ TEST_F(FormerMachineScenario, ConfirmsNoStrongReadOfDeposedLeader) {
   EXPECT_TRUE(deposed_leader.is_serving(first_shard));
 }
 
+TEST_F(FormerMachineScenario, FollowerThatLacksTheViewConfirmsStrongReadIfItsBootIsUnchanged) {
+  options_.replica_count = 3;
+  start_cluster();
+  write_value("owner", "old");
+  const std::vector<SimulatedNode*> followers = get_followers();
+  SimulatedNode& former_leader = wait_for_leader();
+  filter_messages<Append>(FilterAction::Drop, [&](const Envelope& envelope, const auto& append) {
+    return envelope.destination == &followers[1]->get_host() && !append.run.entries.empty();
+  });
+  former_leader.get_process().post_event([&] {
+    former_leader.find_replica(first_shard)
+        ->get_raft_leader()
+        ->transfer_leadership(followers[0]->get_id());
+  });
+  wait_until("the successor serves", [&] { return followers[0]->is_serving(first_shard); });
+  former_leader.stop_process(Failure::ProcessCrash);
+  run_for(1s);
+  ASSERT_LT(followers[1]->get_raft_state(first_shard).get_last_view().position,
+            followers[0]->get_raft_state(first_shard).get_committed_view().position);
+
+  EXPECT_EQ(read_value("owner"), "old");
+}
+
 TEST_F(FormerMachineScenario, ConfirmsNoEpochOfDeposedLeader) {
   options_.replica_count = 3;
   options_.shard_count = 2;
