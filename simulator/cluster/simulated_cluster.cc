@@ -245,6 +245,14 @@ void SimulatedCluster::end_faults() {
       node.stop_process(Failure::ProcessCrash);
     }
     restore_process(node.get_process());
+    // X1: the only node of a map ignores the correction of its clock until an operator restarts it.
+    // A spare or drained node that leads a shard needs that clock to agree with its own.
+    if (node.is_running() && nodes_.size() > 1) {
+      if (const ClusterClock& clock = node.get_node().get_cluster_clock();
+          clock.has_only_own_clock() && !clock.describe_problem().empty()) {
+        node.stop_process(Failure::ProcessCrash);
+      }
+    }
     node.get_storage().set_writes_failing(false);
     node.get_storage().clear_extra_latencies();
     node.set_disk_budget({});
