@@ -126,6 +126,9 @@ TEST_F(FormerReplicaScenario, OldCopyOfFormerVoterDoesNotLeadMovingShard) {
   filter_messages<ShardSignal>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
     return envelope.destination == &get_node(1).get_host();
   });
+  // As if its peers had restarted, and forgotten the end of its WAL (V4).
+  filter_messages<WalEndNotice>(FilterAction::Drop,
+                                [](const Envelope&, const auto&) { return true; });
   get_node(1).stop_process(Failure::PowerLoss);
   get_node(1).get_storage().restore_disk(*old_disk);
   get_node(1).start_process();
