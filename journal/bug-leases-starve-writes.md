@@ -6,4 +6,6 @@ Found by a model-labelled tester. `leases_starve_write_to_several_records.py` an
 
 **Cause.** `RequestGate::await_lease` queues a write behind one lease, while its other records are leased again. So it waits until none has a lease. A part of a transaction that may not wait fails at once, and holds back no lease either.
 
-Open.
+**Fix.** A request that waits for a lease holds back later leases on all of its records. A part of a transaction that may not wait for a lock waits for a lease for 50 ms before it fails.
+
+**Tests.** `WaitingWritePrecedesTheNextLeaseOfEachOfItsRecords` and `PartThatMayNotWaitForALockWaitsBrieflyForALease` in `RecordVersionScenario`.

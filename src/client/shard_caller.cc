@@ -12,7 +12,7 @@ namespace {
 using std::chrono::milliseconds;
 
 // A tag is the index of the call's slot plus this times the number of the slot's past attempts.
-constexpr std::uint64_t tag_generation_step = std::uint64_t{1} << 24;
+constexpr std::uint64_t tag_generation_step = std::uint64_t{1} << 32;
 constexpr std::uint64_t unused_tag = ~std::uint64_t{0};
 constexpr Duration background_server_timeout = std::chrono::seconds(5);
 // The leader's refusal, and a cancellation after it, should arrive before the deadline.

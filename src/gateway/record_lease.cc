@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <iterator>
 #include <random>
 
 #include "client/client_core.h"
@@ -40,14 +39,10 @@ void ContendedRecords::add_records(const Words& keys, Instant now) {
   }
 }
 
-Words ContendedRecords::select_records(const Words& keys, Instant now) const {
-  Words selected_keys;
-  if (now < deadline_) {
-    std::ranges::copy_if(keys, std::back_inserter(selected_keys), [&](const std::string& key) {
-      return key_hashes_.contains(hash_bytes(key));
-    });
-  }
-  return selected_keys;
+bool ContendedRecords::has_record(const Words& keys, Instant now) const {
+  return now < deadline_ && std::ranges::any_of(keys, [&](const std::string& key) {
+           return key_hashes_.contains(hash_bytes(key));
+         });
 }
 
 RecordLease::RecordLease(ProcedureContext& context) : context_(context), id_(draw_lease_id()) {}

@@ -15,7 +15,8 @@ namespace tandemkv::gateway {
 class ContendedRecords {
  public:
   void add_records(const Words& keys, Instant now);
-  [[nodiscard]] Words select_records(const Words& keys, Instant now) const;
+  // Whether one of keys is such a record.
+  [[nodiscard]] bool has_record(const Words& keys, Instant now) const;
 
  private:
   absl::flat_hash_set<std::uint64_t> key_hashes_;

@@ -311,7 +311,9 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
   const Duration timeout = context.environment.script_timeout;
   bool has_watched_key_changed = false;
   ContendedRecords& contended_records = context.environment.contended_records;
-  Words leased_keys = contended_records.select_records(plan.procedure->keys, context.get_time());
+  Words leased_keys = contended_records.has_record(plan.procedure->keys, context.get_time())
+                          ? plan.procedure->keys
+                          : Words();
   Duration lease_duration = min_lease_duration;
   int conflict_count = 0;
   for (const Instant deadline = context.get_time() + timeout; context.get_time() < deadline;) {
@@ -333,6 +335,8 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
       if (++conflict_count >= max_unleased_attempt_count) {
         lease_duration = std::max(lease_duration, 4 * (context.get_time() - start_time));
         leased_keys.insert(leased_keys.end(), conflict.used_keys.begin(), conflict.used_keys.end());
+        leased_keys.insert(leased_keys.end(), plan.procedure->keys.begin(),
+                           plan.procedure->keys.end());
         std::ranges::sort(leased_keys);
         leased_keys.erase(std::unique(leased_keys.begin(), leased_keys.end()), leased_keys.end());
         contended_records.add_records(conflict.used_keys, context.get_time());

@@ -23,15 +23,26 @@ LeaseId RecordLeases::find_named_lease(Operations operations) {
   return 0;
 }
 
+LeaseId RecordLeases::find_lease(const Operation& operation, Instant now) const {
+  const auto item = leases_.find(hash_bytes(operation.key));
+  return item != leases_.end() && now < item->second.deadline ? item->second.id : 0;
+}
+
 LeaseId RecordLeases::find_other_lease(Operations operations, Instant now) const {
   const LeaseId own_id = find_named_lease(operations);
   for (const Operation& operation : operations) {
-    if (const auto item = leases_.find(hash_bytes(operation.key));
-        item != leases_.end() && item->second.id != own_id && now < item->second.deadline) {
-      return item->second.id;
+    if (const LeaseId id = find_lease(operation, now); id != 0 && id != own_id) {
+      return id;
     }
   }
   return 0;
+}
+
+bool RecordLeases::has_own_lease(Operations operations, Instant now) const {
+  const LeaseId own_id = is_empty() ? 0 : find_named_lease(operations);
+  return own_id != 0 && std::ranges::any_of(operations, [&](const Operation& operation) {
+           return find_lease(operation, now) == own_id;
+         });
 }
 
 void RecordLeases::add_lease(LeaseId id, Operations operations, Instant now) {

@@ -22,12 +22,16 @@ class RecordLeases {
   [[nodiscard]] bool is_empty() const { return leases_.empty(); }
   // Returns a lease on a record of operations, other than the one that they name.
   [[nodiscard]] LeaseId find_other_lease(Operations operations, Instant now) const;
+  // Whether the lease that operations name covers one of their records.
+  [[nodiscard]] bool has_own_lease(Operations operations, Instant now) const;
   // Leases each record for the milliseconds in the `value` of its operation.
   void add_lease(LeaseId id, Operations operations, Instant now);
   void remove_lease(LeaseId id);
   void remove_expired_leases(Instant now);
 
  private:
+  [[nodiscard]] LeaseId find_lease(const Operation& operation, Instant now) const;
+
   struct Lease {
     LeaseId id = 0;
     Instant deadline;

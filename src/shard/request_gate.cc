@@ -37,6 +37,17 @@ bool exceeds_load_limit(const Attempt& attempt) {
              *attempt.waiter->initial_record_bytes + max_loaded_bytes;
 }
 
+// G4, T7: the holder of a lease may need a record that such a part's transaction has locked.
+// Without any wait, the part would meet one lease after another.
+bool has_exhausted_short_wait(const Attempt& attempt, Instant now) {
+  constexpr std::uint32_t min_lease_wait_ms = 50;
+  const ClientRequest& request = attempt.request;
+  return (!waits_for_locks(request) || request.max_lock_wait_ms != 0) &&
+         attempt.waiter != nullptr &&
+         now >= attempt.waiter->arrival_time + std::chrono::milliseconds(std::max(
+                                                   min_lease_wait_ms, request.max_lock_wait_ms));
+}
+
 }  // namespace
 
 void RequestGate::refuse_request(ReplyAddress address, RefusalReason reason) {
@@ -238,8 +249,8 @@ bool RequestGate::open_records_for_write(Attempt& attempt) {
   return false;
 }
 
-// G4. No request fails for a lease: it passes one after half of its timeout.
-bool RequestGate::await_lease(Attempt& attempt, LeaseId lease) {
+// G4. No request times out for a lease: it passes one after half of its timeout.
+bool RequestGate::await_lease(Attempt& attempt, LeaseId lease, Operations footprint) {
   constexpr Duration tick_margin = std::chrono::milliseconds(40);
   const Instant now = environment_.clock.get_time();
   const Instant arrival_time = attempt.waiter != nullptr ? attempt.waiter->arrival_time : now;
@@ -249,10 +260,9 @@ bool RequestGate::await_lease(Attempt& attempt, LeaseId lease) {
     return false;
   }
   if (Waiter* waiter = suspend_attempt(attempt)) {
-    queues_.begin_lock_wait(*waiter, attempt.request);
     queues_.revoke_precedence(*waiter);  // It would stop the prepare of the lease's holder.
-    queues_.lease_queue.emplace(std::pair(lease, attempt.request.kind == RequestKind::StrongRead),
-                                waiter->id);
+    queues_.add_lease_waiter(*waiter, lease, footprint,
+                             /*requests_lease=*/attempt.request.kind == RequestKind::StrongRead);
   }
   return true;
 }
@@ -262,11 +272,28 @@ bool RequestGate::update_lease(Attempt& attempt) {
   const Instant now = environment_.clock.get_time();
   if (operation.value.empty()) {
     queues_.release_lease(operation.integer);
-  } else if (const LeaseId lease = queues_.leases.find_other_lease(attempt.operations, now)) {
-    return !await_lease(attempt, lease);
-  } else {
-    queues_.leases.add_lease(operation.integer, attempt.operations, now);
+    return true;
   }
+  std::vector<Operation> writes;
+  for (const Operation& read : attempt.operations) {
+    writes.push_back({OperationKind::DeleteRecord, read.key});
+  }
+  LeaseId lease = queues_.leases.find_other_lease(attempt.operations, now);
+  lease = lease != 0 ? lease : queues_.find_awaited_lease(attempt.waiter, writes);
+  if (lease != 0) {
+    return !await_lease(attempt, lease, writes);
+  }
+  // It waits for read locks too, as a write does. Their transactions may wait for its next lease.
+  if (const TransactionId* transaction = executor_.get_latest().get_locks().find_conflict(writes);
+      transaction != nullptr && !executor_.is_lock_overdue(*transaction)) {
+    if (Waiter* waiter = suspend_for_lock(attempt)) {
+      queues_.revoke_precedence(*waiter);
+      queues_.grant_precedence(*waiter, writes);
+      queues_.lock_queue.emplace(*transaction, waiter->id);
+    }
+    return false;
+  }
+  queues_.leases.add_lease(operation.integer, attempt.operations, now);
   return true;
 }
 
@@ -277,20 +304,21 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
         first.kind == OperationKind::GetVersion && first.integer != 0 && !update_lease(attempt)) {
       return std::nullopt;
     }
-  } else if (!queues_.leases.is_empty() && request.kind != RequestKind::CausalRead &&
-             !request.is_read_only) [[unlikely]] {
+  } else if (!queues_.leases.is_empty() && request.kind != RequestKind::CausalRead) [[unlikely]] {
+    // A read-only part waits too, since the holder's commit would wait for its lock.
     const LeaseId lease =
         queues_.leases.find_other_lease(attempt.operations, environment_.clock.get_time());
-    // T7: the holder of the lease may need a record that this transaction has locked.
-    if (lease != 0 && !waits_for_locks(request)) {
+    if (lease != 0 && has_exhausted_short_wait(attempt, environment_.clock.get_time())) {
       return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
     }
-    if (lease != 0 && await_lease(attempt, lease)) {
+    if (lease != 0 && await_lease(attempt, lease, attempt.operations)) {
       return std::nullopt;
     }
   }
-  // T3: overlapping locks would otherwise starve the preceding request.
-  if (attempt.request.kind == RequestKind::Prepare) {
+  // T3: overlapping locks would otherwise starve the preceding request. That may wait for a lock
+  // whose transaction waits for a lease, so the lease's holder passes it.
+  if (attempt.request.kind == RequestKind::Prepare &&
+      !queues_.leases.has_own_lease(attempt.operations, environment_.clock.get_time())) {
     if (const WaiterId preceding_id =
             queues_.find_preceding_waiter(attempt.waiter, add_record_reads(attempt.operations))) {
       if (!attempt.request.waits_for_lock) {

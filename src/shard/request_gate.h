@@ -89,8 +89,8 @@ class RequestGate {
   void await_capacity(Attempt& attempt, FairQueue::Item item);
   // For the end of the waiter that WaitQueues::find_preceding_waiter has returned.
   void await_preceding_waiter(Attempt& attempt, WaiterId preceding_id);
-  // Returns false if the attempt must pass lease instead.
-  bool await_lease(Attempt& attempt, LeaseId lease);
+  // Returns false if the attempt must pass lease instead. No later lease conflicts with footprint.
+  bool await_lease(Attempt& attempt, LeaseId lease, Operations footprint);
   // G4: for a read that acquires or releases a lease.
   bool update_lease(Attempt& attempt);
   void await_turn(Attempt& attempt, std::string_view key);

@@ -38,6 +38,9 @@ void WaitQueues::erase_waiter(WaiterId id) {
     prepares_.erase({*transaction, id});
   }
   release_rival(waiter->second);
+  if (waiter->second.awaited_lease != 0) {
+    lease_footprints_.erase_item(id);
+  }
   revoke_precedence(waiter->second);
   waiters_.erase(waiter);
 }
@@ -51,16 +54,32 @@ void WaitQueues::begin_lock_wait(Waiter& waiter, const ClientRequest& request) {
   }
 }
 
-void WaitQueues::grant_precedence(Waiter& waiter, Operations operations) {
-  if (footprints_.find_item(waiter.id) != nullptr) {
-    return;
-  }
+WaitQueues::Footprint WaitQueues::make_footprint(Operations operations) {
   std::string footprint = encode_footprint(operations);
   constexpr std::size_t index_entry_bytes = 40;
   Reservation reservation = budget_.reserve_bytes(
       get_waiting_pool(operations.size(), footprint.size()),
       sizeof(Footprint) + footprint.size() + operations.size() * index_entry_bytes);
-  footprints_.insert_item(waiter.id, {std::move(footprint), std::move(reservation)});
+  return {std::move(footprint), std::move(reservation)};
+}
+
+void WaitQueues::grant_precedence(Waiter& waiter, Operations operations) {
+  if (footprints_.find_item(waiter.id) == nullptr) {
+    footprints_.insert_item(waiter.id, make_footprint(operations));
+  }
+}
+
+void WaitQueues::add_lease_waiter(Waiter& waiter, LeaseId lease, Operations operations,
+                                  bool requests_lease) {
+  if (std::exchange(waiter.awaited_lease, lease) == 0) {
+    lease_footprints_.insert_item(waiter.id, make_footprint(operations));
+  }
+  lease_queue.emplace(std::pair(lease, requests_lease), waiter.id);
+}
+
+LeaseId WaitQueues::find_awaited_lease(const Waiter* waiter, Operations operations) const {
+  const WaiterId earlier_id = find_earlier_waiter(lease_footprints_, waiter, operations);
+  return earlier_id != 0 ? waiters_.at(earlier_id).awaited_lease : 0;
 }
 
 void WaitQueues::revoke_precedence(const Waiter& waiter) {
@@ -71,8 +90,13 @@ void WaitQueues::revoke_precedence(const Waiter& waiter) {
 }
 
 WaiterId WaitQueues::find_preceding_waiter(const Waiter* waiter, Operations operations) const {
+  return find_earlier_waiter(footprints_, waiter, operations);
+}
+
+WaiterId WaitQueues::find_earlier_waiter(const FootprintTable<WaiterId, Footprint>& footprints,
+                                         const Waiter* waiter, Operations operations) {
   WaiterId preceding_id = 0;
-  footprints_.visit_conflicts(operations, [&](WaiterId id, const Footprint&) {
+  footprints.visit_conflicts(operations, [&](WaiterId id, const Footprint&) {
     preceding_id = waiter == nullptr || id < waiter->id ? id : 0;
     return preceding_id == 0;
   });

@@ -51,6 +51,7 @@ struct Waiter {
   // See WaitQueues::follow_rival.
   std::optional<std::uint64_t> contended_cell_hash;
   WaiterId next_rival = 0;
+  LeaseId awaited_lease = 0;
   std::optional<TransactionId> transaction;  // Set for a prepare.
   bool is_aborted = false;                   // T7: the abort of transaction has arrived.
 };
@@ -94,6 +95,11 @@ class WaitQueues {
   // Returns an earlier waiter whose precedence a prepare would violate, or 0. waiter is that of the
   // prepare, or null.
   [[nodiscard]] WaiterId find_preceding_waiter(const Waiter* waiter, Operations operations) const;
+  // G4: queues waiter for the release of lease. Until it is erased, no later request gets a lease
+  // that conflicts with operations.
+  void add_lease_waiter(Waiter& waiter, LeaseId lease, Operations operations, bool requests_lease);
+  // Returns the lease that such an earlier waiter last waited for, or 0. waiter may be null.
+  [[nodiscard]] LeaseId find_awaited_lease(const Waiter* waiter, Operations operations) const;
   // Sets is_aborted in each waiting prepare of transaction.
   void abort_prepares(const TransactionId& transaction);
 
@@ -133,6 +139,10 @@ class WaitQueues {
     [[nodiscard]] std::string_view get_operations() const { return operations; }
   };
 
+  Footprint make_footprint(Operations operations);
+  static WaiterId find_earlier_waiter(const FootprintTable<WaiterId, Footprint>& footprints,
+                                      const Waiter* waiter, Operations operations);
+
   const Clock& clock_;
   MemoryBudget& budget_;
   WaiterId last_id_ = 0;
@@ -140,7 +150,8 @@ class WaitQueues {
   absl::btree_multiset<RequestId> request_ids_;           // Of the waiters that have one.
   absl::btree_map<std::uint64_t, WaiterId> last_rivals_;  // By contended_cell_hash.
   absl::btree_set<std::pair<TransactionId, WaiterId>> prepares_;
-  FootprintTable<WaiterId, Footprint> footprints_;  // Of the waiters with precedence.
+  FootprintTable<WaiterId, Footprint> footprints_;        // Of the waiters with precedence.
+  FootprintTable<WaiterId, Footprint> lease_footprints_;  // Of those with an awaited_lease.
   std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
 };
 

@@ -1,6 +1,7 @@
 // G1 to G4, on which the gateway's scripts and WATCH rest.
 
 #include "data/record_versions.h"
+#include "simulator/request_generator.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -11,6 +12,7 @@ using enum OperationKind;
 class RecordVersionScenario : public ScenarioTest {
  protected:
   RecordVersionScenario() {
+    options_.shard_count = 2;
     start_cluster();
     session_ = open_unrecorded_session();
   }
@@ -20,7 +22,9 @@ class RecordVersionScenario : public ScenarioTest {
     return {client, client->open_unrecorded_session()};
   }
 
-  [[nodiscard]] std::string get_record() const { return get_key() + "versioned"; }
+  [[nodiscard]] std::string get_record() const {
+    return make_shard_key("versioned", first_shard, options_.shard_count);
+  }
 
   Request make_request(OperationKind kind, std::string_view value = {}) {
     return Request().permit_reserved_keys().add_operation({kind, get_record(), {}, value});
@@ -103,6 +107,90 @@ TEST_F(RecordVersionScenario, AbandonedLeaseFailsNoWrite) {
     acquire_lease(1);
     EXPECT_TRUE(execute_request(session_, make_increment(timeout)).is_ok());
   }
+}
+
+TEST_F(RecordVersionScenario, LeaseAndReadLockExcludeEachOther) {
+  const Request read = Request()
+                           .get_field(get_key(second_shard), "other")
+                           .get_field(get_record(), "coins")
+                           .set_decider(get_key(second_shard));
+  const TestSession reader = open_unrecorded_session();
+  const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+  ASSERT_TRUE(execute_request(reader, read).is_ok());
+  const PendingReply lease =
+      submit_request(session_, make_lease_request(1, "1000").set_timeout(10s));
+  run_for(200ms);
+  EXPECT_FALSE(lease->has_value());
+  get_network().remove_filter(filter);
+  EXPECT_TRUE(wait_for_reply(lease).is_ok());
+  const PendingReply next_read = submit_request(reader, read);
+  run_for(200ms);
+  EXPECT_FALSE(next_read->has_value());
+  execute_request(session_, make_lease_request(1, ""));
+  EXPECT_TRUE(wait_for_reply(next_read).is_ok());
+}
+
+TEST_F(RecordVersionScenario, LeaseHolderPassesAWriteThatWaitsForAnotherLock) {
+  const TestSession writer = open_unrecorded_session();
+  const std::string locked_key = make_shard_key("locked", first_shard, options_.shard_count);
+  const std::string decider_key = make_shard_key("decider", second_shard, options_.shard_count);
+  const std::string version = acquire_lease(1);
+  const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+  ASSERT_TRUE(execute_request(writer, Request()
+                                          .set_field(locked_key, "a", "1")
+                                          .set_field(decider_key, "a", "1")
+                                          .set_decider(decider_key))
+                  .is_ok());
+  const PendingReply write =
+      submit_request(writer, make_increment(10s).set_field(locked_key, "a", "2"));
+  run_for(50ms);
+  EXPECT_TRUE(
+      execute_request(session_, Request()
+                                    .permit_reserved_keys()
+                                    .add_operation({RequireVersion, get_record(), {}, version, 1})
+                                    .set_field(get_record(), "coins", "10")
+                                    .set_field(decider_key, "b", "1")
+                                    .set_decider(decider_key))
+          .is_ok());
+  get_network().remove_filter(filter);
+  EXPECT_EQ(wait_for_reply(write).results.at(0).value, "11");
+}
+
+TEST_F(RecordVersionScenario, WaitingWritePrecedesTheNextLeaseOfEachOfItsRecords) {
+  const TestSession rival = open_unrecorded_session();
+  const TestSession writer = open_unrecorded_session();
+  const std::string other_key = make_shard_key("other", first_shard, options_.shard_count);
+  execute_request(writer, make_increment(10s));
+  acquire_lease(1);
+  const PendingReply write =
+      submit_request(writer, make_increment(10s).set_field(other_key, "a", "1"));
+  run_for(100ms);
+  const PendingReply rival_lease =
+      submit_request(rival, Request()
+                                .permit_reserved_keys()
+                                .add_operation({GetVersion, other_key, {}, "1000", 2})
+                                .set_timeout(10s));
+  run_for(100ms);
+  execute_request(session_, make_lease_request(1, ""));
+  run_for(300ms);
+  EXPECT_TRUE(write->has_value());
+  EXPECT_TRUE(wait_for_reply(rival_lease).is_ok());
+}
+
+TEST_F(RecordVersionScenario, PartThatMayNotWaitForALockWaitsBrieflyForALease) {
+  const TestSession writer = open_unrecorded_session();
+  const std::string other_key = make_shard_key("other", second_shard, options_.shard_count);
+  const Request trade = make_increment(10s)
+                            .set_field(other_key, "a", "1")
+                            .set_decider(other_key)
+                            .set_conflict_retry(false);
+  execute_request(writer, trade);
+  acquire_lease(1);
+  EXPECT_EQ(execute_request(writer, trade).status.code, ErrorCode::Conflict);
+  const PendingReply reply = submit_request(writer, trade);
+  run_for(20ms);
+  execute_request(session_, make_lease_request(1, ""));
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
 }
 
 TEST(RecordVersionsTest, NeverMissesAWriteAfterOtherRecordsWereRead) {
