@@ -136,6 +136,7 @@ void RequestGate::await_lock(Attempt& attempt, const TransactionId& transaction)
     // The outage of another shard must not stop the transactions on the waiter's other records.
     if (executor_.is_lock_overdue(transaction)) {
       queues_.revoke_precedence(*waiter);
+      queues_.release_rival(*waiter);
     } else {
       queues_.grant_precedence(*waiter, attempt.operations);
     }
