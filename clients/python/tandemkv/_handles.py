@@ -1,10 +1,13 @@
 """Ownership of the C API's clients and sessions, common to the blocking and asyncio interfaces."""
 
 import atexit
+import functools
 import inspect
 import math
+import multiprocessing.util
 import os
 import sys
+import threading
 import weakref
 from collections.abc import Callable
 from typing import NoReturn, Self
@@ -34,6 +37,29 @@ def _finish_all_callbacks() -> None:
     for client in tuple(_clients):
         client._finish_callbacks()
         client._close_at_exit()
+
+
+def _close_clients_of_worker() -> None:
+    """A forked worker of multiprocessing ends with os._exit, which runs no exit handler. This runs
+    before it joins its other threads, which may still write."""
+    def close_clients() -> None:
+        threading.main_thread().join()
+        while threads := [thread for thread in threading.enumerate() if not thread.daemon
+                          and thread.is_alive() and thread is not threading.current_thread()]:
+            threads[0].join()
+        for client in tuple(_clients):
+            if client._addresses:
+                _native.close_client(client._get_address())
+                client._finish_callbacks()
+
+    if _clients:
+        threading.Thread(target=close_clients, daemon=False).start()
+
+
+@functools.cache
+def _register_worker_exit(process_id: int) -> None:
+    """Take effect once for each process_id."""
+    multiprocessing.util.Finalize(None, _close_clients_of_worker, exitpriority=0)
 
 
 os.register_at_fork(after_in_child=_record_fork)
@@ -161,6 +187,9 @@ class ClientHandle(NativeHandle):
         self._on_resolved = on_resolved
         self._start_event_delivery()
         _clients.add(self)
+        if (multiprocessing.parent_process() is not None
+                and multiprocessing.get_start_method(allow_none=True) != "spawn"):
+            _register_worker_exit(_process_id)
         if _is_exiting:
             self._close_at_exit()
 

@@ -183,3 +183,28 @@ def test_exit_without_close_warns_of_unconfirmed_writes(lossy_cluster, warning_t
     lossy_cluster.signal_nodes(signal.SIGCONT)
     assert "1 causal writes that may not be committed" in errors
     assert process.returncode == 0
+
+
+WORKER_PROGRAM = """
+import multiprocessing, os, sys, tandemkv
+def write_step():
+    global client
+    client = tandemkv.Client(sys.argv[1], default_timeout=20)
+    client.open_session().execute_request(tandemkv.Request("causal").set_field("player", "step", 1))
+    print("written", flush=True)
+    os.read(input_descriptor, 1)
+input_descriptor = os.dup(0)
+multiprocessing.get_context("fork").Process(target=write_step).start()
+"""
+
+
+def test_exit_of_a_forked_worker_warns_of_unconfirmed_writes(lossy_cluster):
+    with subprocess.Popen(
+            [sys.executable, "-c", WORKER_PROGRAM, lossy_cluster.config_path],
+            cwd=pathlib.Path(tandemkv.__file__).parents[1], stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        assert process.stdout.readline() == "written\n"
+        lossy_cluster.signal_nodes(signal.SIGSTOP)
+        errors = process.communicate("\n")[1]
+    lossy_cluster.signal_nodes(signal.SIGCONT)
+    assert "1 causal writes that may not be committed" in errors
