@@ -10,6 +10,8 @@ The peaks are those of nodes with 512 MiB.
 | `deleting_record_loads_all_values.py` | A load kept every value, and only a turn releases cells, which a request with few cells never took | A scan of names keeps no large value. A request takes a turn after loading 2 MiB, and a turn unloads its records after loading an eighth of the cache (U3) | 558, now about 50 |
 
 The last fix also covers lookups in any order, and requests on many records.
+At first a turn unloaded only between operations. A model-labelled tester then reached 750 MiB with one scan from the back (`backward_scan_exceeds_memory.py`).
+It now unloads after any completed step of a scan too: 62 to 79 MiB.
 
 **Wrong guesses.** Admission by the entry's size alone left 589 MiB. The fast reply was a second copy of the result, in three queues that kept their capacity, as did the buffer of the entry's encoding.
 Charging versions to the pool of pending entries would have been simpler, but the log's retention and the limit for small disks read that pool as bytes of entries.

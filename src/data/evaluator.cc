@@ -101,7 +101,7 @@ std::vector<CellLoad> Evaluator::list_missing_cells() {
   constexpr std::size_t max_lookahead_count = 16;
   std::vector<CellLoad> loads = context_.workspace.get_added_loads();
   loads.push_back(context_.workspace.get_missing_cells());
-  loads.back().needs_large_values = !scans_only_names(*context_.operation);
+  loads.back().needs_large_values &= !scans_only_names(*context_.operation);
   const std::size_t end =
       std::min(input_.operations.size(), operation_index_ + max_lookahead_count);
   for (std::uint32_t index = operation_index_ + 1; index < end; ++index) {

@@ -48,7 +48,11 @@ class Evaluator {
   SliceEnd run_slice(WorkLimit limit);
 
   [[nodiscard]] std::size_t get_slice_work() const { return context_.workspace.get_slice_work(); }
-  [[nodiscard]] std::uint32_t get_operation_index() const { return operation_index_; }
+  // The operations, and the fields and elements of scans, that no later slice visits again.
+  [[nodiscard]] std::size_t count_completed_steps() const {
+    return operation_index_ + context_.totals.scanned_field_count +
+           context_.totals.absent_field_count;
+  }
   // Of the last operation that the slice reached.
   [[nodiscard]] std::string_view get_slice_key() const { return context_.operation->key; }
   [[nodiscard]] const CellLoad& get_missing_cells() const {

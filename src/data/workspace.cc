@@ -45,6 +45,7 @@ void Workspace::require_load(Record& record, std::string_view first_name,
 void Workspace::search_last_cells(Record& record, const KeyRange& names) {
   constexpr std::size_t probe_cell_count = 256;
   require_load(record, names.begin, probe_cell_count);
+  missing_cells_.needs_large_values = false;
   for (std::size_t index = 0; index < names.begin.size(); ++index) {
     const std::string prefix = names.begin.substr(0, index);
     const int next_byte = static_cast<std::uint8_t>(names.begin[index]) + 1;
@@ -52,7 +53,8 @@ void Workspace::search_last_cells(Record& record, const KeyRange& names) {
       const int end_byte =
           names.end.starts_with(prefix) ? static_cast<std::uint8_t>(names.end[index]) : UINT8_MAX;
       for (const int byte : {next_byte, (next_byte + end_byte) / 2}) {
-        add_load({&record, prefix + static_cast<char>(byte), probe_cell_count});
+        add_load({&record, prefix + static_cast<char>(byte), probe_cell_count,
+                  /*needs_large_values=*/false});
       }
       return;
     }

@@ -51,7 +51,7 @@ std::optional<Evaluation> SlicedRequests::take_evaluation(const EvaluationInput&
   turn.reads_latest_state = reads_latest_state;
   turn.change_count = executor_.count_watched_changes(turn.reads_latest_state);
   turn.stage = Turn::Stage::Evaluating;
-  turn.unload_operation_index = 0;
+  turn.unload_step_count.reset();
   executor_.begin_evaluation(turn.evaluator, {turn.operations,
                                               turn.records,
                                               {input.point.snapshot_index, turn.completed_indexes},
@@ -129,19 +129,22 @@ void SlicedRequests::load_records(std::span<Record* const> records, RecordPins& 
                          });
 }
 
-// U3. Unloads a slice of the turn's records, and returns the work. It starts at most once per
-// operation, so an operation that needs more than the limit still completes.
+// U3. Unloads a slice of the turn's records, and returns the work. The loads of the following step
+// do not count, so a step that needs more than the limit still completes.
 std::size_t SlicedRequests::unload_records() {
   Turn& turn = *turn_;
   CellCache& cache = executor_.get_cache();
   if (turn.unloading_records.empty()) {
-    const std::uint32_t index = turn.evaluator.get_operation_index();
-    if (!has_exceeded_load_limit() || index <= turn.unload_operation_index) {
+    const std::size_t step_count = turn.evaluator.count_completed_steps();
+    if (turn.unload_step_count && step_count > *turn.unload_step_count) {
+      turn.unload_step_count.reset();
+      turn.initial_loaded_bytes = cache.get_loaded_bytes();
+    }
+    if (!has_exceeded_load_limit() || step_count == turn.unload_step_count.value_or(0)) {
       return 0;
     }
     COVER_BRANCH("U3_records_unloaded");
-    turn.initial_loaded_bytes = cache.get_loaded_bytes();
-    turn.unload_operation_index = index;
+    turn.unload_step_count = step_count;
     std::ranges::unique_copy(turn.records, std::back_inserter(turn.unloading_records));
     turn.next_unloaded_name = overflow_cell_prefix;
   }

@@ -70,11 +70,12 @@ class SlicedRequests {
     RecordPins pins;
     CellLoad
         scan_start;  // The earliest load of the present scan whose cells have not been released.
-    // CellCache::get_loaded_bytes when the turn began, or last began to unload its records.
+    // CellCache::get_loaded_bytes when the turn began, or completed its first step after unloading.
     std::uint64_t initial_loaded_bytes = 0;
-    std::uint32_t unload_operation_index = 0;  // The evaluator's operation at that time.
-    std::vector<Record*> unloading_records;    // Those that remain.
-    std::string next_unloaded_name;            // In the last of them.
+    // Evaluator::count_completed_steps when it last unloaded. Empty once that has increased.
+    std::optional<std::size_t> unload_step_count;
+    std::vector<Record*> unloading_records;  // Those that it has yet to unload.
+    std::string next_unloaded_name;          // In the last of them.
     bool reads_latest_state = false;
     std::uint64_t change_count = 0;  // When the evaluation began.
   };

@@ -221,6 +221,33 @@ TEST_F(LargeValueScenario, LookupsInAnyOrderReleaseEarlierValues) {
   EXPECT_LT(max_cache_bytes_, 5 * mebibyte);  // All values take 12.5 MiB.
 }
 
+TEST_F(LargeValueScenario, DescendingRangeReleasesSkippedFields) {
+  store_large_record();
+  Range range = Range::select_names("");
+  range.direction = Direction::Descending;
+  range.offset = value_count - 2;
+  range.limit = 1;
+  session_.id = session_.client->open_unrecorded_session();  // The checker has no field ranges.
+
+  const Reply reply = execute_measured_request(Request().get_field_range(make_key(0), "", range));
+  EXPECT_EQ(reply.results.at(0).fields.at(0).name, "1001");
+  EXPECT_LT(max_cache_bytes_, 5 * mebibyte);
+}
+
+TEST_F(LargeValueScenario, SearchFromTheBackReleasesPassedElements) {
+  start_sole_node();
+  for (int index = 0; index < value_count; ++index) {
+    execute_write(
+        Request().push_back(make_key(0), "list", std::string(value_bytes, index == 0 ? 'a' : 'x')));
+  }
+  empty_cache();
+
+  const Reply reply = execute_measured_request(
+      Request().remove_elements(make_key(0), "list", std::string(value_bytes, 'a'), -1));
+  EXPECT_EQ(reply.results.at(0).get_integer(), 1);
+  EXPECT_LT(max_cache_bytes_, 5 * mebibyte);
+}
+
 TEST_F(LargeValueScenario, DeletionOfManyRecordsReleasesTheirValues) {
   store_values([&](int index) { return make_key(index); });
   Request deletion;
