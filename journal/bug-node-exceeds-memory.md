@@ -13,6 +13,9 @@ The last fix also covers lookups in any order, and requests on many records.
 At first a turn unloaded only between operations. A model-labelled tester then reached 750 MiB with one scan from the back (`backward_scan_exceeds_memory.py`).
 It now unloads after any completed step of a scan too: 62 to 79 MiB.
 
+The same tester read each field of a record of 700 MiB after one small write, and reached 752 MiB (`reads_after_small_write_exceed_memory.py`).
+A paced checkpoint kept the record's batch open, and the record could not be evicted until that was durable. A checkpoint now stops pacing once clean records exceed the cache by a quarter: 230 MiB.
+
 **Wrong guesses.** Admission by the entry's size alone left 589 MiB. The fast reply was a second copy of the result, in three queues that kept their capacity, as did the buffer of the entry's encoding.
 Charging versions to the pool of pending entries would have been simpler, but the log's retention and the limit for small disks read that pool as bytes of entries.
 Releasing passed cells alone would have made each retry of a slow deletion start from the beginning; truncated values keep its progress.
@@ -21,5 +24,6 @@ Releasing passed cells alone would have made each retry of a slow deletion start
 A strong write with a result above 128 KiB takes the slow path. A cold request that loads more than 2 MiB in several steps waits for a turn.
 
 **Not bounded.** A failover's replay cannot refuse, so it holds the results of all witness records that it repeats.
+Loads are not held back while the store writes a record's batch, so single reads of a record above the cache can still exceed the limit if that write stalls. Neither was measured on real processes.
 
 **Tests.** `MemoryScenario` and `LargeValueScenario`.

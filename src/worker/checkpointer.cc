@@ -34,6 +34,13 @@ bool Checkpointer::run_slice(std::size_t record_count) {
   if (phase_ == Phase::Idle && !environment_.group_commit.is_writing() && is_due()) {
     start_checkpoint();
   }
+  // A record cannot be evicted between its write-back and the end of its batch, but loads fill it.
+  const CacheAccount& cache = environment_.cache_account;
+  const std::size_t max_clean_bytes = environment_.memory_budget.get_cache_limit() / 4 * 5 +
+                                      2 * environment_.settings.checkpoint_batch_bytes;
+  if (phase_ != Phase::Idle && cache.total_bytes - cache.dirty_bytes > max_clean_bytes) {
+    is_urgent_ = true;
+  }
   pacer_.update_store_urgency(
       is_awaited() || !freezes_.empty() || environment_.checkpoint_signals.has_submission_request(),
       batch_.can_submit());

@@ -248,6 +248,18 @@ TEST_F(LargeValueScenario, SearchFromTheBackReleasesPassedElements) {
   EXPECT_LT(max_cache_bytes_, 5 * mebibyte);
 }
 
+TEST_F(LargeValueScenario, PacedCheckpointDoesNotKeepARecordThatReadsFill) {
+  options_.settings.checkpoint_batch_bytes = 128 * kibibyte;
+  store_large_record();
+  execute_write(Request().increment_field(make_key(0), "version", 1));
+
+  for (int index = 0; index < value_count; ++index) {
+    execute_measured_request(Request().get_field(make_key(0), std::to_string(1000 + index)));
+    ASSERT_LT(max_cache_bytes_, 3 * mebibyte) << "index=" << index;
+    run_for(10ms);  // The store needs some milliseconds for a batch, even an urgent one.
+  }
+}
+
 TEST_F(LargeValueScenario, DeletionOfManyRecordsReleasesTheirValues) {
   store_values([&](int index) { return make_key(index); });
   Request deletion;
