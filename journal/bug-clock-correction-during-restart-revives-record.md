@@ -6,4 +6,6 @@ Found by a model-labelled tester in the fixes for 0.3.1. `tests/reproductions/cl
 
 **Cause.** Since [the fix for an old backward jump](bug-restart-of-lone-node-accepts-backward-jump.md), the `.clock` file has the wrong wall time. The wall clock then advances less than the uptime, which `estimate_elapsed_time` takes for a jump of the uptime.
 
-Open.
+**Fix.** If the stored wall time was wrong, only the uptime counts.
+
+**Test.** `ClockKeeperTest.RestartIgnoresCorrectionOfWallClockDuringDowntime`.

@@ -7,4 +7,8 @@ Found by a model-labelled tester in the fixes for 0.3.1. `tests/reproductions/le
 **Cause.** Since [the fix for a stalled repair](bug-repair-stalls-during-upgrade.md), `ShardRouter::handle_shard_info` lowers the level to 2 in each new term. A client that learns the new leader from a follower does not ask the leader,
 and only replies to parts of transactions have the level. `enforce_size_limit` runs before the decider's part is sent.
 
-Open.
+**Fix.** The size limit follows the highest level that any replica has reported.
+
+**Cost.** If a node of 0.3.0 joins that shard later and leads it, such a request fails by its timeout instead.
+
+**Test.** Only the script, which CI does not run.

@@ -197,6 +197,8 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   const auto get_committed_level = [](std::uint32_t level) {
     return level > parallel_commit_feature_level ? parallel_commit_feature_level : 0;
   };
+  route.highest_feature_level =
+      std::max({route.highest_feature_level, route.feature_level, info.feature_level});
   if (info.term > route.term) {
     route.feature_level = get_committed_level(route.feature_level);
   }

@@ -1,5 +1,6 @@
 #include "client/transaction_coordinator.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/instrumentation.h"
@@ -97,9 +98,10 @@ void TransactionCoordinator::advance_attempt(const TransactionPointer& transacti
     if (context_.is_closed) {
       reply.status = {ErrorCode::Unavailable, "the client was closed"};
     } else if (sent_count == prepare_count && transaction->plan.has_idempotency_key) {
+      // The refusal is stored, so it must not follow from a leader that has not reported yet.
+      const ShardRoute& route = router_.get_route(transaction->plan.parts.front().shard);
       reply.status = transaction->votes.enforce_size_limit(
-          transaction->plan,
-          router_.get_route(transaction->plan.parts.front().shard).feature_level);
+          transaction->plan, std::max(route.feature_level, route.highest_feature_level));
     }
   }
   if (sent_count == part_count || !reply.is_ok() || transaction->has_vote(Vote::No)) {

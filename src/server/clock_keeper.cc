@@ -27,9 +27,13 @@ void ClockKeeper::recover_time() {
   std::int64_t wall_time_us = 0;
   if (bytes.is_ok() && decode_fields(*bytes, time_us, uptime_us, wall_time_us)) {
     const Duration time(time_us);
-    cluster_clock_.set_steady_time(
-        time + estimate_elapsed_time(read_uptime_() - Duration(uptime_us),
-                                     clock_.get_wall_time() - Duration(wall_time_us)));
+    const Duration wall_time(wall_time_us);
+    const Duration uptime_advance = read_uptime_() - Duration(uptime_us);
+    // A wall clock that was wrong may have been corrected since, so it cannot check the uptime.
+    const Duration wall_advance = abs(wall_time - time) > max_wall_clock_error
+                                      ? uptime_advance
+                                      : clock_.get_wall_time() - wall_time;
+    cluster_clock_.set_steady_time(time + estimate_elapsed_time(uptime_advance, wall_advance));
     if (abs(cluster_clock_.get_wall_clock_error()) > max_wall_clock_error) {
       spdlog::warn("the wall clock has jumped, so the cluster time continues from {}",
                    path_.native());

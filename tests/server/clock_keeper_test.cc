@@ -64,6 +64,17 @@ TEST_F(ClockKeeperTest, RestartIgnoresBackwardJumpThatIsOlderThanItsSize) {
   expect_true_time();
 }
 
+TEST_F(ClockKeeperTest, RestartIgnoresCorrectionOfWallClockDuringDowntime) {
+  start_node();
+  wall_error_ = 10s;
+  run_for(1s);
+  wall_error_ = 1s;
+  true_time_ += 11s;
+  uptime_ += 11s;
+  start_node();
+  expect_true_time();
+}
+
 TEST_F(ClockKeeperTest, RestartIgnoresJumpOfUptime) {
   start_node();
   uptime_ += 25h;
