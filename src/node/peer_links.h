@@ -120,7 +120,8 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     Duration steady_round_trip{};  // All round trips since steady_time were close to it.
     Instant steady_time;
     Instant congestion_start_time;
-    Instant relapse_end_time;  // Until then, a congestion that has lasted may return.
+    Instant severe_congestion_start_time;  // Of a queueing_delay above failure_timeout.
+    Instant relapse_end_time;              // Until then, a congestion that has lasted may return.
     RoundTripMedian round_trip;
     Instant contact_time;
     Instant connect_time;

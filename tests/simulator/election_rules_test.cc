@@ -264,6 +264,21 @@ TEST_F(ElectionRuleScenario, KeepsLeaderIfLastingCongestionReturnsAfterLull) {
       followers, [](const SimulatedNode* node) { return node->is_serving(first_shard); }));
 }
 
+TEST_F(ElectionRuleScenario, KeepsLeaderIfBriefSevereCongestionReturnsAfterLull) {
+  start_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  const Term term = leader.get_raft_state(first_shard).get_hard_state().term;
+  const std::vector<SimulatedNode*> followers = get_followers();
+  for (const auto& [delay, duration] :
+       {std::pair(200ms, 400ms), {700ms, 1200ms}, {0ms, 5000ms}, {3000ms, 5000ms}}) {
+    for (const SimulatedNode* follower : followers) {
+      get_network().delay_route(leader.get_host(), follower->get_host(), delay);
+    }
+    run_for(duration);
+    ASSERT_EQ(leader.get_raft_state(first_shard).get_hard_state().term, term);
+  }
+}
+
 TEST_F(ElectionRuleScenario, KeepsLeaderOnCongestedLinksAndReplacesItOnIdleOnes) {
   start_cluster();
   const TestSession session = open_session();
