@@ -11,4 +11,4 @@ and only replies to parts of transactions have the level. `enforce_size_limit` r
 
 **Cost.** If a node of 0.3.0 joins that shard later and leads it, such a request fails by its timeout instead.
 
-**Test.** Only the script, which CI does not run.
+**Test.** `TransactionTest.KeepsSizeLimitOfKeyedRequestUntilNewLeaderReportsItsLevel`.

@@ -426,6 +426,30 @@ TEST_F(TransactionTest, ForgetsFeatureLevel2OfFormerLeader) {
   EXPECT_EQ(take_requests(RequestKind::Prepare).size(), 1);
 }
 
+TEST_F(TransactionTest, KeepsSizeLimitOfKeyedRequestUntilNewLeaderReportsItsLevel) {
+  info.feature_level = large_transaction_feature_level;
+  submit_request(make_read(Causal, 0));
+  info.term = Term{2};
+  info.feature_level = 0;
+  send_reply(take_request(RequestKind::CausalRead), {.kind = ReplyKind::NotLeader});
+  advance_time(100ms);
+  const std::string value(5 * mebibyte, 'x');
+  submit_request(Request()
+                     .set_field(make_key(0), "first", value)
+                     .set_field(make_key(0), "second", value)
+                     .set_field(make_key(0), "third", value)
+                     .get_field(make_key(1), "field")
+                     .set_decider(make_key(0))
+                     .set_idempotency_key(fmt::format("{{{}}}", make_key(0))),
+                 2);
+  const std::string result = encode_to_string(
+      ResultItem{ResultItemKind::Value, 0, {}, std::string_view(value).substr(0, 3 * mebibyte)});
+  send_reply(take_request(RequestKind::Prepare), {.kind = ReplyKind::Committed, .result = result});
+
+  EXPECT_THAT(take_requests(RequestKind::AbortTransaction), IsEmpty());
+  EXPECT_EQ(take_requests(RequestKind::StrongWrite).size(), 1);
+}
+
 TEST_F(TransactionTest, SessionFailsEarlyDuringOutageOfUnresolvedPart) {
   const ReceivedRequest decider_part = prepare_transaction();
   info.leader = NodeId::None;
