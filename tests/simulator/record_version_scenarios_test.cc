@@ -144,14 +144,16 @@ TEST_F(RecordVersionScenario, LeaseHolderPassesAWriteThatWaitsForAnotherLock) {
   const PendingReply write =
       submit_request(writer, make_increment(10s).set_field(locked_key, "a", "2"));
   run_for(50ms);
-  EXPECT_TRUE(
-      execute_request(session_, Request()
-                                    .permit_reserved_keys()
-                                    .add_operation({RequireVersion, get_record(), {}, version, 1})
-                                    .set_field(get_record(), "coins", "10")
-                                    .set_field(decider_key, "b", "1")
-                                    .set_decider(decider_key))
-          .is_ok());
+  const PendingReply commit =
+      submit_request(session_, Request()
+                                   .permit_reserved_keys()
+                                   .add_operation({RequireVersion, get_record(), {}, version, 1})
+                                   .set_field(get_record(), "coins", "10")
+                                   .set_field(decider_key, "b", "1")
+                                   .set_decider(decider_key));
+  run_for(200ms);  // The lock is not overdue yet.
+  EXPECT_TRUE(commit->has_value());
+  EXPECT_TRUE(wait_for_reply(commit).is_ok());
   get_network().remove_filter(filter);
   EXPECT_EQ(wait_for_reply(write).results.at(0).value, "11");
 }
