@@ -10,6 +10,7 @@
 A new boot has no such file. A wrong hardware clock is then corrected by NTP within seconds, so in the first minute of uptime the node follows its wall clock and answers no request that depends on it.
 
 **Still open:** a clock that is wrong a minute after the boot. The disk, the uptime and the wall clock are then the same as after a real downtime of that length, so no rule can give the right answer in both cases.
+So is a clock that is set back, by less than the downtime, while the node is stopped (`clock_set_back_while_lone_node_is_stopped.py`). That looks like a forward jump of the uptime, and the node chooses the late expiry.
 
 | Rejected | Reason |
 |---|---|

@@ -1,0 +1,30 @@
+"""The only node of a cluster adopts a clock that was set back by less than its downtime.
+
+Its inputs are those of a forward jump of the uptime, after which the records must not expire.
+
+Steps: write a record with a time to live of 5 s. Stop the node, set its wall clock back by 5 s, and
+start it 6 s later. Read.
+Expected: the record has expired. Got: it exists.
+--control: the wall clock stays correct.
+"""
+
+import signal
+import time
+
+from report_support import Client, Request, report_result
+from time_support import IS_CONTROL, ClockCluster
+
+with ClockCluster(1, 1) as cluster:
+    cluster.start_cluster()
+    with Client(cluster.config) as client:
+        client.open_session().execute_request(
+            Request().set_field("lock:1", "owner", "a").set_expiry("lock:1", 5)
+        )
+    cluster.stop_nodes(1, signal_number=signal.SIGTERM)
+    cluster.set_faults(1, clock_offset_seconds=0 if IS_CONTROL else -5)
+    time.sleep(6)
+    cluster.start_nodes(1)
+    with Client(cluster.config, default_timeout=90) as client:
+        reply = client.open_session().execute_request(Request().get_field("lock:1", "owner"))
+    owner = reply.results[0].value
+    report_result(owner is None, f"owner={owner!r}")
