@@ -6,4 +6,6 @@ Found by a model-labelled tester, by reading the fix of [large reads](bug-large-
 
 **Cause.** `SessionScheduler::handle_result` sets a refused part aside without merging its status. `repeat_refused_part` drops it once another part has failed, so `rank_outcome` never sees the refusal.
 
-**Open.** `tests/reproductions/causal_read_ignores_refused_part.py`.
+**Fix.** A failed condition no longer ends the repetitions of a refused part. [The change that caused it](bug-large-read-of-several-shards.md) has the cost and the test.
+
+**Script.** `tests/reproductions/causal_read_ignores_refused_part.py`.

@@ -10,4 +10,4 @@ Found by a model-labelled tester of partitions.
 
 **Not fixable in the gateway.** The stored outcome holds the results of the operations of 0.2.0, and only their fingerprint. Recognizing the repeat and formatting its reply would need that release's translation of every command.
 
-**Outcome.** The repeat tells whether the first send was applied, and never applies it again. The upgrade steps in CHANGELOG.md now list all such commands, and the script checks that list and those replies.
+**Outcome.** The repeat tells whether the first send was applied, and never applies it again. The upgrade steps in CHANGELOG.md now list all such commands. `list_block_repeat_across_gateway_upgrade.py` checks that list, and the script above is expected to fail.

@@ -6,4 +6,8 @@ Found by a model-labelled tester after version 0.3.0, with `tests/reproductions/
 
 **Cause.** `ShardCaller::has_committed_views` discards the answer of every follower that lacks the leader's view, also if that view names the follower's own boot id.
 
-Open.
+**Fix.** Appends tell a follower that the leader's views name its boot id, and it then confirms reads while it catches up.
+
+**Cost.** A field in Append. With a leader of an earlier release, such reads still wait for the follower.
+
+**Test.** `FormerMachineScenario.FollowerThatLacksTheViewConfirmsStrongReadIfItsBootIsUnchanged`.

@@ -6,4 +6,6 @@ Found by a model-labelled tester after version 0.3.0, with `tests/reproductions/
 
 **Cause.** A damaged follower gets no entries while the quorum does not need it, so it falls behind the log in memory. `WalCatchUp::collect_receivers` skips damaged followers, so its entries cannot start again.
 
-Open.
+**Fix.** The follower gets entries throughout its rebuild, whether or not the quorum needs it. [The first bug of this kind](bug-rebuild-of-needed-follower-stops-writes.md) has the cost.
+
+**Test.** `NeededFollowerScenario.CommitsWritesDuringRebuild`.

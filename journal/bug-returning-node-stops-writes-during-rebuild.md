@@ -6,4 +6,6 @@ Found by a model-labelled tester after version 0.3.0, with `tests/reproductions/
 
 **Cause.** `ProgressTracker::is_needed_for_quorum` counts every responsive voter that needs no snapshot, however far behind it is. So the leader stops the damaged follower's entries, and commits wait for the other one's catch-up from the WAL, which `snapshot_bytes_per_second` limits.
 
-Open.
+**Fix.** The follower gets entries throughout its rebuild, whether or not the quorum needs it. [The first bug of this kind](bug-rebuild-of-needed-follower-stops-writes.md) has the cost.
+
+**Test.** `NeededFollowerScenario.CommitsWritesDuringRebuild`.

@@ -8,4 +8,6 @@ On the intact originals, `shard vouch` skipped every replica, and no shard serve
 **Cause.** Without a reboot the copy is Current, so its start keeps the boot id, appends an empty batch and moves the marker (src/wal/segmented_wal.cc:62).
 The original then is Old, and knows the marker's boot id. `Worker::recover_replicas` takes that for lost writes (src/worker/worker.cc:128), and stores an exclusion that nothing revokes.
 
-Open.
+**Fix.** The marker [keeps a position for each WAL directory](bug-vouch-accepts-damaged-wal-end.md), which has the cost. The original has lost nothing of its own, so `shard vouch NODE` accepts it.
+
+**Test.** `PosixWalTest.TellsLostBatchesFromBatchesOfCopy`, and the script.

@@ -6,4 +6,4 @@ Found by a model-labelled tester after version 0.3.0, with `tests/reproductions/
 
 **Cause.** `RaftState::has_former_machine` is false if `verified_machine_id` is 0, as on a disk that only earlier releases have verified. It is also false if both machines have one host name, `/etc/machine-id` and marker path, as a clone of a virtual machine does. The manual and the limits of P1 name neither case.
 
-Open.
+**Narrowed.** A disk that this release has not verified needs the flag too, and the machine's identity includes its network devices. [A machine that is equal in all of these](bug-former-machine-after-vouch.md) is still open.
