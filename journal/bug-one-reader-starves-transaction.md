@@ -6,4 +6,10 @@ Found by a model-labelled tester. `tests/reproductions/one_reader_starves_transa
 
 **Cause, from reading.** If the writer has had conflicts only on the lower shard, `TransactionPlanner::choose_decider` makes that the decider. Each attempt then locks the higher record first. The reader locks the lower one and queues for the higher, so the decider meets its lock, and every fourth retry waits in a deadlock. `may_have_deadlocked` restores the order only after an attempt with a queued part, and the writer's higher part never has a conflict.
 
-Open.
+**Fix.** From its fifth retry, when a short wait has failed too, a transaction makes its highest shard the decider, whatever its conflicts were. All of its waits then follow the order of the shards.
+
+**Left.** A decider that the application names on a lower shard keeps that role unless another part has queued.
+
+**Cost.** Such a retry locks a contended record that it would have left unlocked as the decider.
+
+**Test.** `ContentionScenario.ReadersStarveNoWriterWhoseDeciderIsTheLowerShard`, which fails under the mutation `T7_keep_lower_decider`.

@@ -91,6 +91,12 @@ const RequestPart& TransactionPlanner::choose_decider(const RequestPlan& plan,
   if (plan.named_decider && !history.may_have_deadlocked) {
     return *std::ranges::find(plan.parts, *plan.named_decider, &RequestPart::shard);
   }
+  // T7: a short wait has failed too. That of the highest shard cannot deadlock.
+  if (history.conflict_count > retries_per_wait) {
+    return *std::ranges::max_element(plan.parts, {}, [](const RequestPart& item) {
+      return std::pair(!item.record_hashes.empty(), item.shard);
+    });
+  }
   std::uint32_t min_score = 1;
   if (!history.may_have_deadlocked) {
     for (const RequestPart& part : plan.parts) {

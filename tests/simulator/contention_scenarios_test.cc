@@ -256,6 +256,28 @@ TEST_F(ContentionScenario, RivalBehindUnresolvableLockBlocksNoTransaction) {
   }
 }
 
+TEST_F(ContentionScenario, ReadersStarveNoWriterWhoseDeciderIsTheLowerShard) {
+  // Only the first shard has conflicts, since the readers hold that lock while they await another.
+  const Request read = make_get(Consistency::Strong, "sold")
+                           .get_field(get_key(second_shard), "sold")
+                           .set_decider(get_key(second_shard));
+  const Request write = make_sale({first_shard, second_shard}).set_timeout(2s);
+  std::vector<PendingReply> reads(4);
+  PendingReply reply;
+  for (int write_count = 0; write_count < 50; run_for(20us)) {
+    for (PendingReply& other : reads) {
+      if (other == nullptr || other->has_value()) {
+        other = submit_request({clients_[1], clients_[1]->open_unrecorded_session()}, read);
+      }
+    }
+    if (reply == nullptr || reply->has_value()) {
+      ASSERT_EQ(reply == nullptr ? "" : (*reply)->status.message, "") << write_count;
+      reply = submit_request({clients_[0], clients_[0]->open_unrecorded_session()}, write);
+      ++write_count;
+    }
+  }
+}
+
 TEST_F(ContentionScenario, WritersOfOtherFieldsStarveNoReadOfSeveralShards) {
   const TestSession reader{clients_[0], clients_[0]->open_unrecorded_session()};
   const Request read = make_get(Consistency::Strong, "name")
