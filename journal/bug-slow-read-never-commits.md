@@ -16,6 +16,9 @@ Found by the simulator, and first blamed on its settings. A model's review noted
 | A leader cancels no request that it is evaluating | With three parts, the cancelled id is that of a decider that has not been sent |
 | Send the slow part first | Fails with two slow parts |
 
-**Cost.** A client that crashes in such a retry keeps its locks for up to 20 s. For that reason `reader` credentials cannot defer a cancellation, and their reads of several shards keep the old limit. So do clients of 0.3.0.
+**Cost.** A client that crashes in such a retry keeps its locks for up to 20 s. For that reason `reader` credentials cannot defer a cancellation. Clients of 0.3.0 keep the old limit.
+
+**Open for read-only transactions.** Their deferred locks [starved writes](bug-slow-reads-starve-write.md), since T3 takes them for those of an outage. A fix has to tell the two apart.
+`tests/reproductions/slow_read_of_several_shards_never_succeeds.py` shows it.
 
 **Test.** `SlowTransactionScenario`, with the mutation `T10_ignore_deferral` as the unfixed code.

@@ -7,4 +7,8 @@ Found by a model-labelled tester in the fixes for 0.3.1. `tests/reproductions/sl
 **Cause.** With [T10](bug-slow-read-never-commits.md), the lock of a slow read outlives T4, so it counts as overdue, and its waiters lose their precedence.
 Read-only prepares that may queue [ignore lock intents](bug-trades-starve-trade-with-false-condition.md), so nothing keeps them from overlapping.
 
-Open.
+**Fix.** A read-only transaction defers no cancellation, which undoes T10 for it.
+
+**Cost.** [Its bug](bug-slow-read-never-commits.md) is open again for such transactions. By reading, many slow transactions that write one record and read another can still starve the writers of the latter.
+
+**Test.** `SlowTransactionScenario.DefersNoCancellationOfReadOnlyTransaction`.

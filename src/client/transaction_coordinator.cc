@@ -70,13 +70,14 @@ void TransactionCoordinator::begin_attempt(const TransactionPointer& transaction
   advance_attempt(transaction);
 }
 
-// T10. A repeated attempt has a decider, whose part is the only one that T4 cancels.
+// T10. A repeated attempt has a decider, whose part is the only one that T4 cancels. The
+// overlapping locks of slow read-only transactions would starve writes, so those defer nothing.
 void TransactionCoordinator::defer_cancellation(const Transaction& transaction) {
   const TransactionId& id = transaction.listed_parts.front();
   const Duration duration = std::min<Duration>(
       {transaction.history.cancellation_deferral, transaction.deadline - transaction.start_time,
        std::chrono::milliseconds(max_cancellation_deferral_ms)});
-  if (duration > Duration::zero() &&
+  if (duration > Duration::zero() && transaction.plan.has_mutation &&
       router_.get_route(id.decider).feature_level >= large_transaction_feature_level) {
     caller_.start_call(
         {.kind = RequestKind::DeferCancellation,

@@ -65,6 +65,20 @@ TEST_F(SlowTransactionScenario, ReportsFalseConditionAfterSlowRead) {
   EXPECT_EQ(execute_request(session_, request).status.code, ErrorCode::ConditionFailed);
 }
 
+TEST_F(SlowTransactionScenario, DefersNoCancellationOfReadOnlyTransaction) {
+  const auto cancellation_count = count_requests(RequestKind::Cancel);
+  const auto deferral_count = count_requests(RequestKind::DeferCancellation);
+  Request read = make_get(Strong, "count").set_timeout(1s);
+  for (int count = 0; count < 256; ++count) {
+    read.count_prefix(get_key(second_shard), "");
+  }
+
+  execute_request(session_, read);
+
+  EXPECT_GT(*cancellation_count, 1);
+  EXPECT_EQ(*deferral_count, 0);
+}
+
 TEST_F(SlowTransactionScenario, ReleasesLocksOfClientThatCrashesAfterDeferral) {
   const auto deferral_count = count_requests(RequestKind::DeferCancellation);
   SimulatedClient* const client = open_session().client;
