@@ -6,7 +6,7 @@ The peaks are those of nodes with 512 MiB.
 | Script in `tests/reproductions/` | Cause | Fix | Peak in MiB |
 |---|---|---|---|
 | `small_pending_writes_exceed_memory.py` | An entry of 13 bytes keeps a version, a cell and its whole record until it commits | The backlog also limits that memory, to half of the cache (B1) | 640, now about 100 |
-| `write_with_large_result_exceeds_memory.py` | A request of 40 bytes made an entry of 31 MiB, and passed as a small one | After its evaluation it waits like a large write, and is evaluated again. It gets no fast reply, and the buffers of its encoding are freed | 718, now 438 to 471 |
+| `write_with_large_result_exceeds_memory.py` | A request of 40 bytes made an entry of 31 MiB, and passed as a small one | After its evaluation it waits like a large write, and is evaluated again. It gets no fast reply, and the buffers of its encoding are freed | 718, now 431 to 535 |
 | `deleting_record_loads_all_values.py` | A load kept every value, and only a turn releases cells, which a request with few cells never took | A scan of names keeps no large value. A request takes a turn after loading 2 MiB, and a turn unloads its records after loading an eighth of the cache (U3) | 558, now about 50 |
 
 The last fix also covers lookups in any order, and requests on many records.
@@ -22,6 +22,8 @@ Releasing passed cells alone would have made each retry of a slow deletion start
 
 **Cost.** During a lag, causal writes to many different records queue sooner: after about 150,000 small ones at 512 MiB.
 A strong write with a result above 128 KiB takes the slow path. A cold request that loads more than 2 MiB in several steps waits for a turn.
+
+**Still open.** Large results exceeded the limit in one of five runs. Probably a follower takes such entries from several leaders at once, which nothing limits; that was not examined.
 
 **Not bounded.** A failover's replay cannot refuse, so it holds the results of all witness records that it repeats.
 Loads are not held back while the store writes a record's batch, so single reads of a record above the cache can still exceed the limit if that write stalls. Neither was measured on real processes.
