@@ -112,7 +112,7 @@ void ExpiryScanner::start_scan() {
 // A scan fails if it starts before the end of the damage. Each probe sets the next bit of the key,
 // and keeps it if it fails. The records of the failed scan expire only when they are accessed.
 void ExpiryScanner::continue_damage_search(bool is_readable, std::string scan_key) {
-  DamageSearch& search = damage_search_ ? *damage_search_ : damage_search_.emplace();
+  DamageSearch& search = damage_search_ ? *damage_search_ : damage_search_.emplace(DamageSearch{});
   const auto flip_bit = [&](std::size_t index) {
     char& byte = search.probe_key[index / 8];
     byte = static_cast<char>(byte ^ (0x80 >> (index % 8)));

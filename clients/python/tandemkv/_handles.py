@@ -40,10 +40,9 @@ def _finish_all_callbacks() -> None:
 
 
 def _close_clients_of_worker() -> None:
-    """A forked worker of multiprocessing ends with os._exit, which runs no exit handler. This runs
-    before it joins its other threads, which may still write."""
+    """A forked worker of multiprocessing ends with os._exit, which runs no exit handler. Up to
+    Python 3.12 this runs before it joins its other threads, which may still write."""
     def close_clients() -> None:
-        threading.main_thread().join()
         while threads := [thread for thread in threading.enumerate() if not thread.daemon
                           and thread.is_alive() and thread is not threading.current_thread()]:
             threads[0].join()
@@ -52,7 +51,9 @@ def _close_clients_of_worker() -> None:
                 _native.close_client(client._get_address())
                 client._finish_callbacks()
 
-    if _clients:
+    if not threading.main_thread().is_alive():
+        close_clients()
+    elif _clients:
         threading.Thread(target=close_clients, daemon=False).start()
 
 
@@ -63,6 +64,8 @@ def _register_worker_exit(process_id: int) -> None:
 
 
 os.register_at_fork(after_in_child=_record_fork)
+# A worker of the fork server imports its modules, which may open clients, before it is a worker.
+multiprocessing.util.register_after_fork(_clients, lambda _: _register_worker_exit(os.getpid()))
 atexit.register(_finish_all_callbacks)
 
 

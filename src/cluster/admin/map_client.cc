@@ -54,7 +54,7 @@ Result<ClusterMap> MapClient::request_map(AdminCall call, Duration timeout) {
   if (call.command == "change_map") {
     // A node that is cut off from the metadata shard can have the newest map too.
     const auto counts = admin_.execute_on_all("get_command_count");
-    std::ranges::stable_partition(contacts, [&](const auto& contact) {
+    std::stable_partition(contacts.begin(), contacts.end(), [&](const auto& contact) {
       const Status& status = counts.at(contact.second).get_status();
       return status.is_ok() || status.code == ErrorCode::InvalidArgument;  // From release 0.2.
     });

@@ -208,3 +208,33 @@ def test_exit_of_a_forked_worker_warns_of_unconfirmed_writes(lossy_cluster):
         errors = process.communicate("\n")[1]
     lossy_cluster.signal_nodes(signal.SIGCONT)
     assert "1 causal writes that may not be committed" in errors
+
+
+FORK_SERVER_PROGRAM = """
+import multiprocessing, sys, tandemkv
+client = tandemkv.Client(sys.argv[1], default_timeout=20)
+def write_step():
+    client.open_session().execute_request(tandemkv.Request("causal").set_field("player", "step", 1))
+    print("written", flush=True)
+    open(sys.argv[2]).read()
+if __name__ == "__main__":
+    worker = multiprocessing.get_context("forkserver").Process(target=write_step)
+    worker.start()
+    worker.join()
+"""
+
+
+def test_exit_of_a_worker_warns_for_a_client_that_its_import_opened(lossy_cluster, tmp_path):
+    (tmp_path / "program.py").write_text(FORK_SERVER_PROGRAM)
+    os.mkfifo(tmp_path / "release")
+    with subprocess.Popen(
+            [sys.executable, tmp_path / "program.py", lossy_cluster.config_path,
+             tmp_path / "release"],
+            env={**os.environ, "PYTHONPATH": str(pathlib.Path(tandemkv.__file__).parents[1])},
+            stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        assert process.stdout.readline() == "written\n"
+        lossy_cluster.signal_nodes(signal.SIGSTOP)
+        (tmp_path / "release").write_text("")
+        errors = process.communicate()[1]
+    lossy_cluster.signal_nodes(signal.SIGCONT)
+    assert "1 causal writes that may not be committed" in errors
