@@ -8,6 +8,8 @@ Found by a model-labelled tester after version 0.3.0, with `tests/reproductions/
 
 **Fix.** Appends tell a follower that the leader's views name its boot id, and it then confirms reads while it catches up.
 
+**Flaw of that fix.** A model-labelled review found that the client could pair such a view with the end of a divergent log, and take a later view for logged. The follower now reports no index until it has logged a view of that term. No stale read was reproduced.
+
 **Cost.** A field in Append. With a leader of an earlier release, such reads still wait for the follower.
 
 **Test.** `FormerMachineScenario.FollowerThatLacksTheViewConfirmsStrongReadIfItsBootIsUnchanged`.

@@ -277,7 +277,10 @@ void Replica::handle_request(ConnectionId connection, const ClientRequest& reque
   } else if (request.kind == RequestKind::Probe) {
     ClientReply answer = make_reply(ReplyKind::ProbeAnswer, request);
     answer.view = get_raft_state().get_confirmed_view();
-    answer.index = get_raft_state().get_log().get_last_index();
+    // V10: without a view of that term, the log may diverge from the leader's.
+    if (answer.view.term == get_raft_state().get_last_view().position.term) {
+      answer.index = get_raft_state().get_log().get_last_index();
+    }
     environment_.transport.send_message(connection, answer);
   } else if (leader_ && is_own_term) {
     ++request_count_;

@@ -284,8 +284,15 @@ TEST_F(FormerMachineScenario, FollowerThatLacksTheViewConfirmsStrongReadIfItsBoo
   run_for(1s);
   ASSERT_LT(followers[1]->get_raft_state(first_shard).get_last_view().position,
             followers[0]->get_raft_state(first_shard).get_committed_view().position);
+  // Its log may diverge from the leader's, so its length must not confirm a later view.
+  const auto index_count =
+      count_messages<ClientReply>([&](const Envelope& envelope, const auto& reply) {
+        return envelope.source == &followers[1]->get_host() &&
+               reply.kind == ReplyKind::ProbeAnswer && reply.index != 0;
+      });
 
   EXPECT_EQ(read_value("owner"), "old");
+  EXPECT_EQ(*index_count, 0);
 }
 
 TEST_F(FormerMachineScenario, ConfirmsNoEpochOfDeposedLeader) {
