@@ -6,4 +6,6 @@ Found by a model-labelled tester of the fixes of memory.
 
 **Cause.** `SlicedRequests::continue_evaluation` releases passed cells only if the scan goes forwards, and `unload_records` runs at most once per operation and never during the first.
 
-**Open.** `tests/reproductions/backward_scan_exceeds_memory.py`.
+**Fix.** A turn also unloads records within one scan; [the bug of the memory limit](bug-node-exceeds-memory.md) has the details.
+
+**Test.** `LargeValueScenario.DescendingRangeReleasesSkippedFields` and `SearchFromTheBackReleasesPassedElements`, and `tests/reproductions/backward_scan_exceeds_memory.py`.

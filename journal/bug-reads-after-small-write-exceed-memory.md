@@ -6,4 +6,6 @@ Found by a model-labelled tester of the fixes of memory. Version 0.3.0 has it to
 
 **Cause, from the code and the metrics.** The reads make the dirty record large, which starts a paced checkpoint. That puts the record into its open batch and pins it until the batch is durable. The batch is too small to be due, and only a sliced request asks for its submission. Loads are admitted meanwhile, however full the cache is.
 
-**Open.** `tests/reproductions/reads_after_small_write_exceed_memory.py`.
+**Fix.** A checkpoint is no longer paced while it keeps the cache overfull; [the bug of the memory limit](bug-node-exceeds-memory.md) has the details.
+
+**Test.** `LargeValueScenario.PacedCheckpointDoesNotKeepARecordThatReadsFill`, and `tests/reproductions/reads_after_small_write_exceed_memory.py`.
