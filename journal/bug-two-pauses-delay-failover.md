@@ -5,4 +5,8 @@ Found by a model-labelled tester. In `tests/reproductions/two_pauses_delay_failo
 **Cause, by reading.** A node's first heartbeat after a pause can echo an old time, which its peers take for a queueing delay. If it is paused again before its next heartbeat, two such samples follow each other.
 `PeerLinks::measure_round_trip` (src/node/peer_links.cc) takes them for a [severe congestion](bug-brief-congestion-deposes-leader.md), and extends the link's timeouts for 15 s.
 
-Open.
+**Fix.** A silence of more than `failure_timeout` between two samples restarts the measurement.
+
+**Cost.** None.
+
+**Test.** The script, which judges a duration and is therefore not in CI. A simulator scenario with such pauses passed without the fix, and was dropped.

@@ -229,7 +229,9 @@ void PeerLinks::measure_round_trip(Link& link, const Heartbeat& heartbeat) {
   if (!is_link_congested(link)) {
     link.congestion_start_time = clock_.get_time();
   }
-  if (link.queueing_delay <= settings_.failure_timeout) {
+  // Heartbeats arrive throughout a congestion, but not during a pause.
+  const Duration silence = clock_.get_time() - std::exchange(link.sample_time, clock_.get_time());
+  if (link.queueing_delay <= settings_.failure_timeout || silence > settings_.failure_timeout) {
     link.severe_congestion_start_time = clock_.get_time();
   }
   link.round_trip.add_sample(round_trip);

@@ -121,6 +121,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     Instant steady_time;
     Instant congestion_start_time;
     Instant severe_congestion_start_time;  // Of a queueing_delay above failure_timeout.
+    Instant sample_time;                   // Of queueing_delay.
     Instant relapse_end_time;              // Until then, a congestion that has lasted may return.
     RoundTripMedian round_trip;
     Instant contact_time;
