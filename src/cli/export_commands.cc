@@ -34,8 +34,8 @@ Status export_records(RecordSource& source, std::int64_t time_ms, bool is_time_p
     }
     if (record.deadline_ms && !is_time_precise && !options.backup_paths.empty()) {
       return make_error(ErrorCode::InvalidArgument,
-                        "the backup cannot tell whether key {} had expired, since the clocks of "
-                        "the nodes disagreed; restore it, and export from that cluster",
+                        "the backup cannot tell whether key {} had expired, since the nodes did "
+                        "not know the time; restore it, and export from that cluster",
                         quote_bytes(record.key));
     }
     if (record.deadline_ms && !is_time_precise) {

@@ -83,9 +83,14 @@ std::string format_name_and_id(const std::string& name, ClusterId id) {
 }
 
 std::string describe_backup(const BackupSummary& summary) {
-  return fmt::format("{} records of cluster {} as of {:%F %T} UTC", summary.record_count,
-                     format_name_and_id(summary.cluster_name, summary.cluster_id),
-                     fmt::gmtime(static_cast<std::time_t>(summary.creation_time_ms / 1000)));
+  const std::string time_text =
+      summary.creation_time_ms == 0
+          ? "an unknown time"
+          : fmt::format("{:%F %T} UTC{}",
+                        fmt::gmtime(static_cast<std::time_t>(summary.creation_time_ms / 1000)),
+                        summary.is_time_imprecise ? " or later" : "");
+  return fmt::format("{} records of cluster {} as of {}", summary.record_count,
+                     format_name_and_id(summary.cluster_name, summary.cluster_id), time_text);
 }
 
 }  // namespace tandemkv

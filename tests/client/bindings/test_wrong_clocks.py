@@ -8,11 +8,12 @@ import time
 import urllib.request
 
 import pytest
-from cluster_fixtures import reserve_ports
+from cluster_fixtures import BIN_DIRECTORY, reserve_ports
 from fake_time import set_offset, shift_clocks
 from tandemkv import AsyncClient, Client, ConditionFailedError, Request
 
 DAY_SECONDS = 24 * 3600
+UNSHARE_TIME = ["unshare", "--map-current-user", "--time", "--fork"]
 
 
 def wait_for_clock_problems(cluster, expected_problems):
@@ -122,12 +123,35 @@ def test_export_lists_no_expired_record_while_two_clocks_disagree(make_cluster, 
         time.sleep(0.1)
 
     backup_path = str(tmp_path / "backup")
-    cluster.run_client_command("backup", backup_path)
+    assert cluster.run_client_command("backup", backup_path).endswith(" UTC or later.\n")
     with pytest.raises(subprocess.CalledProcessError) as error:
         cluster.run_client_command("export", "--backup", backup_path)
     assert 'the backup cannot tell whether key "login" had expired' in error.value.stderr
     assert "Would restore 1 records" in cluster.run_client_command(
         "restore", backup_path, "--overwrite", "--dry-run")
+
+
+@pytest.mark.skipif(subprocess.run([*UNSHARE_TIME, "true"]).returncode != 0,
+                    reason="time namespaces are unavailable")
+def test_backup_names_no_time_while_only_node_waits_for_ntp(make_cluster, tmp_path):
+    cluster = make_cluster("--nodes", "1", "--shards", "2")
+    cluster.run_client_command("set", "player:1", "coins", "5")
+    backup_path = str(tmp_path / "backup")
+    # The node waits for 60 s after the simulated boot, which a loaded machine can exceed.
+    for _ in range(3):
+        cluster.signal_nodes(signal.SIGKILL)
+        for path in cluster.runtime_directory.iterdir():
+            path.unlink()
+        uptime_seconds = int(time.clock_gettime(time.CLOCK_BOOTTIME))
+        subprocess.run([*UNSHARE_TIME, f"--boottime=-{uptime_seconds}", BIN_DIRECTORY / "tandemkv",
+                        "cluster", "start", "--data-directory", cluster.directory],
+                       env=cluster.environment, check=True)
+        output = cluster.run_client_command("backup", backup_path)
+        if "waits for NTP" in cluster.run_client_command("status"):
+            break
+        (tmp_path / "backup").unlink()
+    assert output.endswith(" as of an unknown time.\n")
+    assert " as of an unknown time" in cluster.run_tandemkv("verify-backup", backup_path)
 
 
 @pytest.mark.parametrize("offset, time_to_live_ms, difference_count",
