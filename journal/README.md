@@ -2,7 +2,8 @@
 
 One entry per design decision: the problem, the options with their numbers, and what failed. Entries
 describe the code at the time of writing; [docs/](../docs/) describes the present.
-Each file `bug-*.md` has one bug: who found it, its cause, its fix, the cost and the test.
+Each file `bug-*.md` has one bug, or a few related ones: who found it, its cause, its fix, the cost and the test. The open ones are the README's [known issues](../README.md#known-issues).
+Commit `7050c8d` combines the development of 0.3.0, so the commits that entries cite from that period are not in the repository. "Version 0.3.0" in a measurement means [such a build](../docs/performance.md#builds).
 
 ## Protocol
 

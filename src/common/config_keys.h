@@ -96,7 +96,7 @@ void visit_settings_keys(auto& settings, auto&& visit) {
   visit("witness_report_delay", settings.witness_report_delay,
         "Age at which a witness reports a record to the leader.", duration_range);
   visit("lock_timeout", settings.lock_timeout,
-        "Age of a transaction lock at which its shard asks the decider for the outcome.",
+        "Age of a transaction lock at which its shard asks the other shards for the outcome.",
         duration_range);
   visit("client_expiry", settings.client_expiry,
         "Idle time after which a shard discards a client's completion records.", duration_range);

@@ -1,8 +1,7 @@
 """Pending causal writes of many small records take a leader beyond memory_bytes.
 
 Promise (docs/configuration.md, Memory): resident memory stays within memory_bytes at any load, and
-excess requests get `overloaded` before any effect. The brief names a replication lag as a case in
-which memory must stay bounded.
+excess requests get `overloaded` before any effect. That includes a replication lag.
 
 Steps: three nodes with memory_bytes = 512MiB and one shard. `shard throttle` slows the replication
 for 40 s. Meanwhile 16 sessions import up to 3 million records, each with one field of one byte, in
