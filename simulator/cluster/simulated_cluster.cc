@@ -80,14 +80,18 @@ void SimulatedCluster::vouch_for_current_disks(SimulatedNode& node) {
             node.get_storage().get_state_loss_count()) {
       continue;
     }
-    const View* view = &state.get_last_view();
+    // The election counts the voters of the latest log that may stand.
+    const RaftState* candidate = &state;
     for (const SimulatedNode& other : nodes_) {
       if (const Replica* peer = other.find_replica(state.get_shard());
           peer != nullptr && !has_foreign_disk(other) &&
-          peer->get_raft_state().get_last_view().position > view->position) {
-        view = &peer->get_raft_state().get_last_view();
+          peer->get_raft_state().get_trust() != Trust::Excluded &&
+          peer->get_raft_state().get_log().get_last_position() >
+              candidate->get_log().get_last_position()) {
+        candidate = &peer->get_raft_state();
       }
     }
+    const View* view = &candidate->get_last_view();
     QuorumCounter quorum;
     bool has_excluded_voter = false;
     for (const NodeId id : view->get_voters()) {

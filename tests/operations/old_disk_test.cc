@@ -252,5 +252,43 @@ TEST(VouchableNodesTest, IncludesLatestLogInBareMajority) {
       testing::ElementsAre(NodeId{4}, NodeId{1}, NodeId{2}));
 }
 
+// Node 1 alone has the pending view that removes node 5, in which nodes 3, 4 and 6 are a quorum.
+TEST(VouchableNodesTest, IgnoresPendingViewOfReplicaThatCannotWin) {
+  const std::vector<NodeId> voters = {NodeId{1}, NodeId{2}, NodeId{3},
+                                      NodeId{4}, NodeId{5}, NodeId{6}};
+  const std::vector<NodeId> pending_voters = {NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4},
+                                              NodeId{6}};
+  const ClusterMap map = [&] {
+    ClusterMap result{.placement = {pending_voters}};
+    for (const NodeId node : voters) {
+      result.nodes.push_back({.id = node});
+    }
+    return result;
+  }();
+  NodeReports reports;
+  for (const NodeId node : voters) {
+    const bool is_unverified = node == NodeId{2} || node == NodeId{5};
+    reports.emplace(
+        node, NodeReport{.replicas = {{.term = Term{1},
+                                       .trust = is_unverified ? Trust::Unverified : Trust::Verified,
+                                       .commit_index = 51,
+                                       .last_index = node == NodeId{5} ? 51U : 53U,
+                                       .last_term = Term{1},
+                                       .view_index = 50,
+                                       .voters = voters}}});
+  }
+  reports.at(NodeId{1}) = NodeReport{.replicas = {{.term = Term{1},
+                                                   .trust = Trust::Excluded,
+                                                   .commit_index = 53,
+                                                   .last_index = 55,
+                                                   .last_term = Term{1},
+                                                   .view_index = 55,
+                                                   .voters = pending_voters}}};
+
+  const ShardStatus status = merge_reports(map, reports).metadata_shard;
+  EXPECT_THAT(status.vouchable_nodes, testing::ElementsAre(NodeId{2}));
+  EXPECT_THAT(status.problem, testing::HasSubstr("shard vouch --all"));
+}
+
 }  // namespace
 }  // namespace tandemkv

@@ -123,6 +123,22 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
   status.problem = problems.format_problems();
 }
 
+// The next election counts the voters of the latest log that may stand. The view of newest can be a
+// pending one that only an excluded replica or an overruled log has.
+const std::vector<NodeId>& get_election_voters(const ReplicaReport& newest,
+                                               const ReplicaReports& replicas) {
+  const ReplicaReport* candidate = nullptr;
+  for (const auto& [node, replica] : replicas) {
+    if (replica->trust != Trust::Excluded && !replica->is_suspended &&
+        replica->last_index >= newest.commit_index &&
+        (candidate == nullptr || std::tuple(replica->last_term, replica->last_index) >
+                                     std::tuple(candidate->last_term, candidate->last_index))) {
+      candidate = replica;
+    }
+  }
+  return candidate == nullptr ? newest.voters : candidate->voters;
+}
+
 ShardStatus merge_replicas(ShardId shard, const std::vector<NodeId>& placement,
                            const ReplicaReports& replicas, const OldDisks& old_disks) {
   const ReplicaReport absent{.voters = placement};
@@ -133,10 +149,11 @@ ShardStatus merge_replicas(ShardId shard, const std::vector<NodeId>& placement,
   for (const auto& [node, replica] : replicas) {
     newest = get_order(*replica) > get_order(*newest) ? replica : newest;
   }
-  ShardStatus status{.shard = shard,
-                     .term = newest->term,
-                     .voters = newest->voters,
-                     .commit_index = newest->commit_index};
+  ShardStatus status{
+      .shard = shard,
+      .term = newest->term,
+      .voters = newest->is_serving ? newest->voters : get_election_voters(*newest, replicas),
+      .commit_index = newest->commit_index};
   for (const auto& [node, replica] : replicas) {
     status.scrub_time_ms = std::max(status.scrub_time_ms, replica->scrub_time_ms);
   }
