@@ -9,16 +9,20 @@
 **Fix.** `ClockKeeper` writes the time and the machine's uptime to the runtime directory every second, while the wall clock agrees. A restart continues from there, by the rule of a running node.
 A new boot has no such file. A wrong hardware clock is then corrected by NTP within seconds, so in the first minute of uptime the node follows its wall clock and answers no request that depends on it.
 
-**Still open:** a clock that is wrong a minute after the boot. The disk, the uptime and the wall clock are then the same as after a real downtime of that length, so no rule can give the right answer in both cases.
+A clock that stays ahead looks like a real downtime of that length, so no rule can give the right answer in both cases; the node can only refuse. It writes the time to `DATA/last.clock` every minute.
+After a boot with a clock that is more than 10 minutes later, it refuses until the kernel reports a synchronized clock, the clock is corrected, or the operator deletes that file.
+
+**Still open:** a clock that is ahead by less than 10 minutes, which looks like an ordinary reboot. One machine's clock is a majority of the clocks, and no larger cluster survives a wrong majority either.
 So is a clock that is set back, by less than the downtime, while the node is stopped (`clock_set_back_while_lone_node_is_stopped.py`). That looks like a forward jump of the uptime, and the node chooses the late expiry.
 
 | Rejected | Reason |
 |---|---|
 | Do not count the downtime | Every ordinary reboot would show records after their deadline |
-| Refuse until an operator confirms the clock | It is safe. But no such node would return from a reboot by itself, to guard against a wrong majority of clocks, which no larger cluster survives either |
-| Refuse until the kernel reports a synchronized clock | The same for machines whose clock is right without that flag, as in many virtual machines |
+| Refuse after every boot until the kernel or an operator confirms the clock | It is safe. But many virtual machines have a correct clock without the kernel's flag, and none of them would return from a reboot by itself |
+| Compare with the time of the last WAL write, without a new file | An idle node has an old one, and writes under the wrong clock would confirm it for the next boot |
 
-**Cost.** Up to a minute without deadlines and idempotency keys after a boot, in clusters of one node. A restart no longer adopts a corrected clock; the operator deletes the file first.
+**Cost.** Up to a minute without deadlines and idempotency keys after a boot, in clusters of one node. A restart no longer adopts a corrected clock; the operator deletes both files first.
+Without NTP, a reboot with more than 9 minutes of downtime needs an operator. One synced write per minute, on a thread of its own.
 
-**Tests.** `ClockKeeperTest`, and `test_only_node_ignores_a_jump_across_restarts_until_its_file_is_deleted`. `restart_of_lone_node_with_wrong_clock_expires_records.py` passes;
-`reboot_of_lone_node_with_wrong_clock_expires_records.py` is expected to fail.
+**Tests.** `ClockKeeperTest`, and `test_only_node_ignores_a_jump_across_restarts_until_its_file_is_deleted`. `restart_of_lone_node_with_wrong_clock_expires_records.py` and `reboot_of_lone_node_with_wrong_clock_expires_records.py` pass;
+`reboot_of_lone_node_with_small_clock_error_expires_records.py` is expected to fail.

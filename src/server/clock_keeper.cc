@@ -11,8 +11,19 @@ namespace tandemkv {
 namespace {
 
 constexpr Duration check_interval = std::chrono::seconds(1);
+constexpr Duration durable_write_interval = std::chrono::minutes(1);
 constexpr Duration max_wall_clock_error = std::chrono::milliseconds(250);
 constexpr std::size_t max_file_bytes = 64;
+
+// An unreadable file yields 0, so that the wall clock needs a confirmation.
+std::optional<Duration> read_durable_time(const std::filesystem::path& path) {
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
+    return std::nullopt;
+  }
+  const Result<std::string> bytes = read_file(path, max_file_bytes);
+  std::int64_t time_us = 0;
+  return Duration(bytes.is_ok() && decode_fields(*bytes, time_us) ? time_us : 0);
+}
 
 }  // namespace
 
@@ -39,8 +50,56 @@ void ClockKeeper::recover_time() {
                    path_.native());
     }
   } else {
-    is_synchronization_pending_ = read_uptime_() < synchronization_timeout;
-    cluster_clock_.set_synchronization_pending(is_synchronization_pending_);
+    durable_time_ = read_durable_time(durable_path_);
+    is_synchronization_pending_ = true;
+    update_synchronization();
+    if (is_synchronization_pending_) {
+      spdlog::warn("the node answers no request that depends on the time: {}",
+                   cluster_clock_.describe_problem());
+    }
+  }
+}
+
+std::string ClockKeeper::describe_synchronization_problem() const {
+  if (durable_time_ && clock_.get_wall_time() - *durable_time_ > max_unconfirmed_downtime &&
+      !is_clock_synchronized_()) {
+    return fmt::format(
+        "its clock is {} minutes ahead of the time at which it last ran, and NTP has not "
+        "synchronized it; correct the clock, or if it is correct, delete {} and restart the node",
+        std::chrono::floor<std::chrono::minutes>(clock_.get_wall_time() - *durable_time_).count(),
+        durable_path_.native());
+  }
+  return read_uptime_() < synchronization_timeout
+             ? "it waits for NTP to set its clock, in the first minute after the boot"
+             : "";
+}
+
+void ClockKeeper::update_synchronization() {
+  std::string problem =
+      cluster_clock_.has_only_own_clock() ? describe_synchronization_problem() : "";
+  is_synchronization_pending_ = !problem.empty();
+  // The wall clock may have been corrected since the last tick.
+  if (cluster_clock_.has_only_own_clock()) {
+    cluster_clock_.set_steady_time(clock_.get_wall_time());
+  }
+  cluster_clock_.set_synchronization_problem(std::move(problem));
+}
+
+// The write has a thread of its own, since the event loop must not wait for the disk.
+void ClockKeeper::store_durable_time(Duration time) {
+  if (durable_write_.valid()) {
+    if (durable_write_.wait_for(Duration::zero()) == std::future_status::timeout) {
+      return;
+    }
+    if (const Status status = durable_write_.get(); !status.is_ok()) {
+      spdlog::warn("{}", status.message);
+    }
+  }
+  if (!durable_time_ || abs(time - *durable_time_) >= durable_write_interval) {
+    durable_time_ = time;
+    durable_write_ = std::async([path = durable_path_, bytes = encode_to_string(time.count())] {
+      return replace_file(path, bytes, 0600);
+    });
   }
 }
 
@@ -52,8 +111,9 @@ void ClockKeeper::run_pending_work() {
   clock_.refresh_time();
   next_check_time_ = clock_.get_time() + check_interval;
   const Duration uptime = read_uptime_();
-  is_synchronization_pending_ &= uptime < synchronization_timeout;
-  cluster_clock_.set_synchronization_pending(is_synchronization_pending_);
+  if (is_synchronization_pending_) {
+    update_synchronization();
+  }
   if (is_synchronization_pending_ || !cluster_clock_.has_only_own_clock()) {
     return;
   }
@@ -66,6 +126,7 @@ void ClockKeeper::run_pending_work() {
       cluster_clock_.get_steady_time() +
       std::clamp(suspended_time - *counted_suspension_, Duration::zero(),
                  std::max(cluster_clock_.get_wall_clock_error(), Duration::zero()));
+  store_durable_time(time);
   const Status status = replace_file(
       path_, encode_to_string(time.count(), uptime.count(), clock_.get_wall_time().count()), 0600);
   if (!std::exchange(has_write_error_, !status.is_ok()) && has_write_error_) {

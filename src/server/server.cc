@@ -1,6 +1,7 @@
 #include "server/server.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/timex.h>
 
 #include <algorithm>
 #include <ctime>
@@ -133,6 +134,13 @@ Duration read_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
 }
 
+// NTP clients tell the kernel when they have set the wall clock.
+bool is_clock_synchronized() {
+  timex parameters{};
+  const int state = ::adjtimex(&parameters);
+  return state >= 0 && state != TIME_ERROR;
+}
+
 // A fraction of the cost of the precise clock, which matters once per request. It ticks every few
 // ms.
 Duration read_coarse_clock() { return read_clock(CLOCK_MONOTONIC_COARSE); }
@@ -223,8 +231,10 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   ObsoleteRecordRemover record_remover(**node);
   admin.get_map_controller().is_shard_converted =
       std::bind_front(&ObsoleteRecordRemover::is_shard_converted, &record_remover);
-  ClockKeeper clock_keeper(get_runtime_path(".clock"), (*node)->get_cluster_clock(), loop,
-                           [] { return read_clock(CLOCK_BOOTTIME); });
+  ClockKeeper clock_keeper(
+      get_runtime_path(".clock"), options.data_directory / "last.clock",
+      (*node)->get_cluster_clock(), loop, [] { return read_clock(CLOCK_BOOTTIME); },
+      is_clock_synchronized);
   if ((*node)->has_cluster()) {
     clock_keeper.recover_time();
   }
@@ -232,7 +242,9 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
     if (!(*node)->get_identity_poll().has_foreign_disk()) {
       cluster_id_file.store_cluster_id((*node)->get_identity().get_chosen_cluster_id());
     }
-    clock_keeper.run_pending_work();
+    if ((*node)->has_cluster()) {
+      clock_keeper.run_pending_work();
+    }
     record_remover.run_pending_work();
     heap_reserve.follow_usage((*node)->get_worker().count_used_bytes());
     const Instant admin_time = admin.run_pending_work();

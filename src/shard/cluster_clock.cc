@@ -167,10 +167,11 @@ void ClusterClock::adjust_steady_time(std::size_t quorum_size) {
 }
 
 void ClusterClock::update_bounds() {
-  set_steady_time(is_synchronization_pending_ ? clock_.get_wall_time() : get_steady_time());
+  const bool is_synchronization_pending = !synchronization_problem_.empty();
+  set_steady_time(is_synchronization_pending ? clock_.get_wall_time() : get_steady_time());
   choose_quorum_size();
   const std::size_t quorum_size = get_quorum_size();
-  if (samples_.size() + 1 < quorum_size || is_synchronization_pending_) {
+  if (samples_.size() + 1 < quorum_size || is_synchronization_pending) {
     steady_range_.reset();
     return;
   }
@@ -256,15 +257,16 @@ Duration ClusterClock::get_wall_clock_error() const {
 }
 
 std::string ClusterClock::describe_problem() const {
-  if (is_synchronization_pending_) {
-    return "it waits for NTP to set its clock, in the first minute after the boot";
+  if (!synchronization_problem_.empty()) {
+    return synchronization_problem_;
   }
   if (const Duration error = get_wall_clock_error(); abs(error) > max_wall_clock_error) {
     return fmt::format("its clock is {:.1f} s {} the cluster time{}",
                        std::chrono::duration<double>(abs(error)).count(),
                        error > 0s ? "ahead of" : "behind",
                        has_only_own_clock() ? "; if the clock is correct, delete the node's .clock "
-                                              "file in its runtime directory, and restart the node"
+                                              "files in its runtime and data directories, and "
+                                              "restart the node"
                                             : "");
   }
   if (get_bounds().is_precise) {

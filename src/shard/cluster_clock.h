@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "common/types.h"
 
@@ -58,8 +59,11 @@ class ClusterClock {
 
   // These two are for the only node of a cluster, whose clock no peer outvotes.
   void set_steady_time(Duration time);
-  // While is_pending, the steady time follows each jump of the wall clock, and there are no bounds.
-  void set_synchronization_pending(bool is_pending) { is_synchronization_pending_ = is_pending; }
+  // Unless problem is empty, the steady time follows each jump of the wall clock, and there are no
+  // bounds.
+  void set_synchronization_problem(std::string problem) {
+    synchronization_problem_ = std::move(problem);
+  }
 
   // Call at least once per tick.
   void update_bounds();
@@ -131,7 +135,7 @@ class ClusterClock {
   Duration steady_offset_;
   bool is_confirmed_ = false;  // A majority of wall clocks has agreed since the start.
   bool is_half_quorum_ = false;
-  bool is_synchronization_pending_ = false;
+  std::string synchronization_problem_;
   std::optional<Instant> majority_loss_time_;  // Absent while the node hears a majority.
   std::int64_t stored_time_ms_ = 0;
   // The readings of the clocks at the last update_bounds.

@@ -24,6 +24,8 @@ def test_only_node_ignores_a_jump_across_restarts_until_its_file_is_deleted():
             cluster.kill_nodes(1)
             if expected_value is None:
                 next(cluster.runtime_directory.glob("*.clock")).unlink()
+                for path in cluster.directory.rglob("last.clock"):
+                    path.unlink()
             with shift_clocks(cluster.environment, offset_path):
                 cluster.spawn_nodes(1)
             with Client(cluster.config_path, default_timeout=90) as client:

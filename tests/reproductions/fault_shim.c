@@ -13,6 +13,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/timex.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -60,6 +61,12 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   if (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE)
     time->tv_sec += control->monotonic_offset_seconds;
   return result;
+}
+
+// NTP has not synchronized a clock that has an offset.
+int adjtimex(struct timex* parameters) {
+  FIND_NEXT(adjtimex);
+  return control->clock_offset_seconds != 0 ? TIME_ERROR : next(parameters);
 }
 
 time_t time(time_t* output) {

@@ -1,29 +1,13 @@
 """The only node of a cluster expires its records early if its clock stays ahead after a reboot.
 
-Its inputs are those of a real downtime (journal/bug-lone-node-starts-with-wrong-clock.md).
-
 Steps: write a record with a time to live of 1 hour. Stop the node, clear its runtime directory, set
-its wall clock a day ahead, and start it. Read.
-Expected: the record exists. Got: it does not exist.
+its wall clock a day ahead, and start it. Read. Correct the clock, and read again.
+Expected: the first read finds the record or fails, and the second finds it.
+Got in version 0.3.1: the record does not exist.
 --control: the wall clock stays correct.
 """
 
-import signal
+from report_support import DAY_SECONDS
+from time_support import check_record_survives_reboot
 
-from report_support import DAY_SECONDS, Client, Request, report_result
-from time_support import IS_CONTROL, ClockCluster
-
-with ClockCluster(1, 1) as cluster:
-    cluster.start_cluster()
-    with Client(cluster.config) as client:
-        client.open_session().execute_request(
-            Request().set_field("lock:1", "owner", "a").set_expiry("lock:1", 3600)
-        )
-    cluster.stop_nodes(1, signal_number=signal.SIGTERM)
-    cluster.clear_runtime_directory(1)
-    cluster.set_faults(1, clock_offset_seconds=0 if IS_CONTROL else DAY_SECONDS)
-    cluster.start_nodes(1)
-    with Client(cluster.config, default_timeout=90) as client:
-        reply = client.open_session().execute_request(Request().get_field("lock:1", "owner"))
-    owner = reply.results[0].value
-    report_result(owner is not None, f"owner={owner!r}")
+check_record_survives_reboot(ttl_seconds=3600, clock_offset_seconds=DAY_SECONDS)

@@ -20,6 +20,7 @@ REGRESSION_SCRIPTS = [
     "cluster_create_drops_file_permissions",
     "map_change_asks_only_three_highest_nodes",
     "node_command_waits_for_cut_off_contact",
+    "reboot_of_lone_node_with_wrong_clock_expires_records",
     "repeated_restore_skips_strong_only_fields",
     "slow_reader_of_history_gets_undecided_error",
 ]

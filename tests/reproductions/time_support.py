@@ -6,7 +6,7 @@ import signal
 import sys
 import time
 
-from report_support import FaultCluster, TandemKVError, wait_until
+from report_support import Client, FaultCluster, Request, TandemKVError, report_result, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -71,3 +71,31 @@ class ClockCluster(FaultCluster):
         time.sleep(0.2)
         for node_id in node_ids:
             self.set_faults(node_id, monotonic_offset_seconds=-stopped_seconds)
+
+
+def check_record_survives_reboot(ttl_seconds, clock_offset_seconds):
+    """Reports whether the only node of a cluster keeps a record while its clock is ahead."""
+
+    def read_owner(timeout_seconds):
+        with Client(cluster.config, default_timeout=timeout_seconds) as client:
+            reply = try_execute(client.open_session(), Request().get_field("lock:1", "owner"))
+        return reply if isinstance(reply, TandemKVError) else reply.results[0].value
+
+    with ClockCluster(1, 1) as cluster:
+        cluster.start_cluster()
+        with Client(cluster.config) as client:
+            client.open_session().execute_request(
+                Request().set_field("lock:1", "owner", "a").set_expiry("lock:1", ttl_seconds)
+            )
+        cluster.stop_nodes(1, signal_number=signal.SIGTERM)
+        cluster.clear_runtime_directory(1)
+        cluster.set_faults(1, clock_offset_seconds=0 if IS_CONTROL else clock_offset_seconds)
+        cluster.start_nodes(1)
+        assert wait_until(lambda: "1 of 1 available" in cluster.run_command("status").stdout, 60)
+        first_owner = read_owner(5)
+        cluster.set_faults(1)
+        second_owner = read_owner(90)
+        report_result(
+            first_owner is not None and second_owner == b"a",
+            f"with the wrong clock: {first_owner!r}; with the correct one: {second_owner!r}",
+        )

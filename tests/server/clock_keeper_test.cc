@@ -1,7 +1,9 @@
 #include "server/clock_keeper.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <optional>
 
 #include "tests/support/temporary_directory.h"
@@ -18,8 +20,21 @@ class ClockKeeperTest : public testing::Test, public Clock {
 
   void start_node() {
     cluster_clock_.emplace(*this, 450ms).set_sources({.clock_count = 1});
-    keeper_.emplace(path_, *cluster_clock_, *this, [this] { return uptime_; }).recover_time();
+    keeper_
+        .emplace(
+            path_, durable_path_, *cluster_clock_, *this, [this] { return uptime_; },
+            [this] { return is_synchronized_; })
+        .recover_time();
     run_for(0s);
+  }
+
+  // The node starts after the minute in which it waits for NTP.
+  void reboot_machine(std::chrono::milliseconds downtime) {
+    keeper_.reset();
+    std::filesystem::remove(path_);
+    true_time_ += downtime;
+    uptime_ = 2min;
+    start_node();
   }
 
   void run_for(std::chrono::milliseconds duration) {
@@ -37,6 +52,8 @@ class ClockKeeperTest : public testing::Test, public Clock {
 
   TemporaryDirectory directory_;
   const std::filesystem::path path_ = directory_.get_path() / "node.clock";
+  const std::filesystem::path durable_path_ = directory_.get_path() / "last.clock";
+  bool is_synchronized_ = false;
   std::chrono::milliseconds true_time_ = 1'800'000'000s;
   Duration uptime_ = 1h;
   Duration suspended_time_{};
@@ -99,6 +116,47 @@ TEST_F(ClockKeeperTest, WaitsForCorrectionOfWallClockAfterBoot) {
   EXPECT_FALSE(cluster_clock_->has_quorum());
   wall_error_ = 0s;
   run_for(40s);
+  expect_true_time();
+}
+
+TEST_F(ClockKeeperTest, WaitsAfterBootsUntilClockThatIsAheadIsCorrected) {
+  start_node();
+  wall_error_ = 1h;
+  for (int boot_count = 0; boot_count < 2; ++boot_count) {
+    reboot_machine(3min);
+    run_for(1min);
+    EXPECT_FALSE(cluster_clock_->has_quorum());
+    EXPECT_THAT(cluster_clock_->describe_problem(), testing::HasSubstr(durable_path_.native()));
+  }
+  wall_error_ = 0s;
+  run_for(1s);
+  expect_true_time();
+}
+
+TEST_F(ClockKeeperTest, AcceptsShortDowntimeAfterLongRun) {
+  start_node();
+  true_time_ += 24h;
+  uptime_ += 24h;
+  start_node();
+  reboot_machine(9min);
+  expect_true_time();
+}
+
+TEST_F(ClockKeeperTest, AcceptsLongDowntimeOnceClockIsSynchronized) {
+  start_node();
+  reboot_machine(24h);
+  EXPECT_FALSE(cluster_clock_->has_quorum());
+  is_synchronized_ = true;
+  run_for(1s);
+  expect_true_time();
+}
+
+TEST_F(ClockKeeperTest, DamagedDurableFileNeedsConfirmationByItsDeletion) {
+  std::ofstream(durable_path_).close();
+  start_node();
+  EXPECT_FALSE(cluster_clock_->has_quorum());
+  std::filesystem::remove(durable_path_);
+  start_node();
   expect_true_time();
 }
 

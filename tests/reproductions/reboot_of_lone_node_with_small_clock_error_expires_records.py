@@ -1,0 +1,14 @@
+"""The only node of a cluster expires records early if its clock is minutes ahead after a reboot.
+
+Its inputs are those of an ordinary reboot (journal/bug-lone-node-starts-with-wrong-clock.md).
+
+Steps: write a record with a time to live of 7 minutes. Stop the node, clear its runtime directory,
+set its wall clock 7 minutes ahead, and start it. Read. Correct the clock, and read again.
+Expected: the first read finds the record or fails, and the second finds it.
+Got: the record does not exist.
+--control: the wall clock stays correct.
+"""
+
+from time_support import check_record_survives_reboot
+
+check_record_survives_reboot(ttl_seconds=420, clock_offset_seconds=420)
