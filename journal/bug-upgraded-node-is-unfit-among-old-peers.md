@@ -1,0 +1,9 @@
+# An upgraded node is unfit among peers of 0.2.0 that are as short of CPU
+
+Found by a model-labelled tester in 0.3.1. `tests/reproductions/upgraded_node_is_unfit_among_old_peers.py` shows it.
+
+**How it showed.** All nodes ran on a VM whose host took half of the CPU time. The first upgraded nodes were `short_of_cpu`, "against 0%" at their peers, and `status --check` failed for the 90 s that the test waited. Busy processes on the nodes' core have the same effect.
+
+**Cause.** Nodes of 0.2.0 report no load, and `PeerLinks::summarize_peers` counts that as 0% in its medians. `is_short_of_cpu` then compares the node with peers that seem idle.
+
+**Open.**
