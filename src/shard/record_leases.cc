@@ -4,11 +4,13 @@
 #include <chrono>
 
 #include "common/keys.h"
+#include "wire/messages.h"
 
 namespace tandemkv {
 namespace {
 
-constexpr std::int64_t max_lease_ms = 1000;
+constexpr std::int64_t max_lease_ms = max_leader_wait_ms / 2;  // No request waits for longer.
+constexpr Duration max_passed_lease_duration = std::chrono::seconds(1);
 constexpr std::size_t max_record_count = 2 * max_operation_count;
 
 }  // namespace
@@ -50,7 +52,16 @@ void RecordLeases::add_lease(LeaseId id, Operations operations, Instant now) {
     const std::int64_t duration_ms =
         std::clamp<std::int64_t>(parse_integer(operation.value).value_or(0), 0, max_lease_ms);
     if (leases_.size() < max_record_count) {
-      leases_[hash_bytes(operation.key)] = {id, now + std::chrono::milliseconds(duration_ms)};
+      leases_[hash_bytes(operation.key)] = {id, now, now + std::chrono::milliseconds(duration_ms)};
+    }
+  }
+}
+
+void RecordLeases::shorten_leases(Operations operations) {
+  for (const Operation& operation : operations) {
+    if (const auto item = leases_.find(hash_bytes(operation.key)); item != leases_.end()) {
+      Lease& lease = item->second;
+      lease.deadline = std::min(lease.deadline, lease.start_time + max_passed_lease_duration);
     }
   }
 }

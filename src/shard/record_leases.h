@@ -26,6 +26,9 @@ class RecordLeases {
   [[nodiscard]] bool has_own_lease(Operations operations, Instant now) const;
   // Leases each record for the milliseconds in the `value` of its operation.
   void add_lease(LeaseId id, Operations operations, Instant now);
+  // For operations that pass a lease. Its attempt will probably fail, so it must not delay other
+  // writes for long.
+  void shorten_leases(Operations operations);
   void remove_lease(LeaseId id);
   void remove_expired_leases(Instant now);
 
@@ -34,6 +37,7 @@ class RecordLeases {
 
   struct Lease {
     LeaseId id = 0;
+    Instant start_time;
     Instant deadline;
   };
 

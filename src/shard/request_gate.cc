@@ -315,6 +315,9 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
     if (lease != 0 && await_lease(attempt, lease, attempt.operations)) {
       return std::nullopt;
     }
+    if (lease != 0) {
+      queues_.leases.shorten_leases(attempt.operations);
+    }
   }
   // T3: overlapping locks would otherwise starve the preceding request. That may wait for a lock
   // whose transaction waits for a lease, so the lease's holder passes it.

@@ -109,6 +109,22 @@ TEST_F(RecordVersionScenario, AbandonedLeaseFailsNoWrite) {
   }
 }
 
+TEST_F(RecordVersionScenario, LongLeaseDelaysAWriteWithALongTimeout) {
+  execute_request(session_, make_lease_request(1, "4000"));
+  const PendingReply write = submit_request(session_, make_increment(10s));
+  run_for(3500ms);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_TRUE(wait_for_reply(write).is_ok());
+}
+
+TEST_F(RecordVersionScenario, LongLeaseExpiresEarlyAfterAWriteHasPassedIt) {
+  execute_request(session_, make_lease_request(1, "5000"));
+  EXPECT_TRUE(execute_request(session_, make_increment(2s)).is_ok());
+  const PendingReply write = submit_request(session_, make_increment(10s));
+  run_for(1s);
+  EXPECT_TRUE(write->has_value());
+}
+
 TEST_F(RecordVersionScenario, LeaseAndReadLockExcludeEachOther) {
   const Request read = Request()
                            .get_field(get_key(second_shard), "other")
