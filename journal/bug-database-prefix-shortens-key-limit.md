@@ -1,0 +1,7 @@
+# The prefix of a database shortens the limit on keys
+
+Found by a model-labelled tester. In `tests/reproductions/database_prefix_shortens_key_limit.py`, database 1 refuses a key of 1,024 bytes.
+
+**Cause.** `Command::get_record_key` (src/gateway/command.cc) adds a prefix of 20 or 21 bytes, which counts toward the limit. docs/gateway.md does not say so.
+
+Open.
