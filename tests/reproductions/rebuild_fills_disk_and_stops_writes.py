@@ -4,6 +4,8 @@ docs/operations.md advises.
 The two other replicas are intact, so the shard must accept writes, whether or not the rebuild fits
 on the disk. Mounts tmpfs in a private mount namespace.
 """
+import contextlib
+import random
 import time
 
 from store_support import (
@@ -18,6 +20,15 @@ from stress_support import report_result
 
 DISK_MEBIBYTES, ACCOUNT_COUNT = 1024, 17_000
 
+
+def flip_bit(path):
+    with open(path, "r+b") as table_file:
+        offset = table_file.seek(table_file.seek(0, 2) * 3 // 4)
+        old_bytes = table_file.read(1)
+        table_file.seek(offset)
+        table_file.write(bytes(byte ^ 1 for byte in old_bytes))
+
+
 enter_mount_namespace()
 with SmallDiskCluster(DISK_MEBIBYTES, 3, 1, SMALL_NODE) as cluster:
     accounts = Accounts(cluster, ACCOUNT_COUNT)
@@ -28,21 +39,18 @@ with SmallDiskCluster(DISK_MEBIBYTES, 3, 1, SMALL_NODE) as cluster:
         node_id for node_id in cluster.node_ids if node_id not in cluster.get_shard_leaders()
     )
     data_directory = cluster.get_data_directory(follower)
+    assert cluster.wait_until_healthy(30)
+    disk_mebibytes = cluster.ensure_free_third(follower)
     free_mebibytes = cluster.get_free_mebibytes(follower)
     print(describe_files(cluster, follower))
-    assert (
-        cluster.wait_until_healthy(30) and free_mebibytes > DISK_MEBIBYTES / 3
-    ), f"free_mebibytes={free_mebibytes}"
-    with open(
-        max((data_directory / "store").glob("*.table"), key=lambda path: path.stat().st_size), "r+b"
-    ) as table_file:
-        # A merge may have moved the table's first blocks, which no read then visits.
-        offset = table_file.seek(table_file.seek(0, 2) * 3 // 4)
-        old_byte = table_file.read(1)[0]
-        table_file.seek(offset)
-        table_file.write(bytes([old_byte ^ 1]))
-    cluster.run_command("shard", "compare")  # Reads every block, as the daily scrub does.
-    assert "is damaged" in cluster.read_log(follower), "no read has met the flipped bit"
+    # No read visits a spare file, or the blocks that a merge has moved.
+    for _ in range(20):
+        with contextlib.suppress(FileNotFoundError):  # A merge has replaced the table.
+            flip_bit(random.choice(list((data_directory / "store").glob("*.table"))))
+        cluster.run_command("shard", "compare")  # Reads every block, as the daily scrub does.
+        if "is damaged" in cluster.read_log(follower):
+            break
+    assert "is damaged" in cluster.read_log(follower), "no read has met a flipped bit"
     results = []
     for index in range(60):
         results.append(
@@ -56,6 +64,6 @@ report_result(
     not errors,
     (
         f"{len(errors)} of 60 writes in 60 s failed; the follower had {free_mebibytes} of "
-        f"{DISK_MEBIBYTES} MiB free before the rebuild, and {final_free_mebibytes} at the end"
+        f"{disk_mebibytes} MiB free before the rebuild, and {final_free_mebibytes} at the end"
     ),
 )

@@ -174,6 +174,18 @@ class SmallDiskCluster(Cluster):
             shutil.disk_usage(data_directory).free + list_file_sizes(data_directory)["reserve"]
         ) // MEBIBYTE
 
+    def ensure_free_third(self, node_id):
+        """Enlarge the node's disk just enough for a third of it to be free. Return its size in MiB.
+
+        The sizes of the WAL and of the spare files vary between runs."""
+        data_directory = self.get_data_directory(node_id)
+        disk_mebibytes = shutil.disk_usage(data_directory).total // MEBIBYTE
+        while self.get_free_mebibytes(node_id) <= disk_mebibytes / 3:
+            disk_mebibytes += 4
+            subprocess.run(["mount", "--options-mode=ignore", "-o",
+                            f"remount,size={disk_mebibytes}m", data_directory], check=True)
+        return disk_mebibytes
+
     def __exit__(self, *_):
         for node_id in self.node_ids:
             subprocess.run(["umount", "--lazy", self.get_data_directory(node_id)])
