@@ -201,6 +201,14 @@ At `d7c57f3`, 2 of the 60,000 from 300,000 stalled: in 329219 a node's write rat
 the fault that `c53422f` fixed, which was not verified. Seed 207554 kept a removed replica in an uncommitted build, and passes at the neighboring commits.
 At `9d3b4e8`, the 100,000 seeds from 700,000 passed, in 13 minutes on an 8-core VM.
 
+Later commits have shifted these seeds, so a scenario holds each of their causes:
+
+| Seeds | Scenario |
+|---|---|
+| 840451, 924513, 2066501 | `OldMapScenario.LeaderThatCannotReadMapKeepsCompletedMove` and `ElectsLeaderAfterRebootIfCompletedMoveWasCancelled` |
+| 2161112, 500023426 | `IdentityScenario.ConvergenceIncludesReplacementOfLegacyDisk` |
+| 2203308, 2263213, 500035969 | `HarnessScenario.RemovesNoResultRecordFromReplica` |
+
 ## Sweeps of 1.7 million seeds
 
 Two sweeps of 360,000 seeds ran on earlier commits, and one of 1,008,000 at `71cf189`, on 90 cores. Four seeds failed.

@@ -217,5 +217,28 @@ TEST_F(IdentityScenario, RefusesLegacyDiskOfUpgradedNode) {
             NodeId::None);
 }
 
+// The seeds fail a minority after convergence. The operator's wipe would then be one fault too
+// many.
+TEST_F(IdentityScenario, ConvergenceIncludesReplacementOfLegacyDisk) {
+  options_.extra_founder_count = 4;
+  start_legacy_cluster();
+  // A replica would fail the check of convergence by being unverified.
+  SimulatedNode& node = *absl::c_find_if(cluster_->get_nodes(), [](const SimulatedNode& founder) {
+    return founder.get_node().get_replicas().empty();
+  });
+  const auto image = node.get_storage().copy_disk();
+  wait_for_legacy_nodes({});
+  cluster_->end_faults();
+  cluster_->check_convergence(20s);
+  swap_disk(node, *image);
+  // The operator's next round is then as far away as possible.
+  wait_until("the operator replaces the disk", [&] { return !cluster_->has_foreign_disk(node); });
+  swap_disk(node, *image);
+  ASSERT_TRUE(cluster_->has_foreign_disk(node));
+
+  cluster_->check_convergence(20s);
+  EXPECT_FALSE(cluster_->has_foreign_disk(node));
+}
+
 }  // namespace
 }  // namespace tandemkv::simulator
