@@ -9,4 +9,7 @@ Found by a model-labelled tester in the fixes for 0.3.1. `tests/reproductions/re
 
 **Fix.** Level 3 changes no entry or snapshot, so any node of level 2 is added. A shard's level can therefore fall from 3 to 2, and a client trusts level 3 only in the term of the leader that reported it. The fault came with the fix for [a lost view](bug-lost-view-enables-features-for-old-node.md).
 
-**Test.** `FeatureLevelScenario.AddsLearnerOfLevel2WhileOnlyMemberOfThatLevelIsDown`.
+A node of 0.2.0 cannot decode the log of a shard whose members are all upgraded, so that move must wait. `status` names the node to upgrade.
+The planner does not prefer an upgraded target: it decides from the cluster map alone, which holds no versions.
+
+**Test.** `FeatureLevelScenario.AddsLearnerOfLevel2WhileOnlyMemberOfThatLevelIsDown` and `StatusAdviceTest.NamesUpgradeOfTargetThatCannotDecodeTheLog`.

@@ -48,6 +48,7 @@ std::string explain_outage(const ReplicaReport& newest, const ShardStatus& statu
   QuorumCounter quorum;
   std::size_t up_count = 0;
   std::size_t excluded_count = 0;
+  std::string vouch_advice;
   for (const NodeId voter : voters) {
     const auto replica = replicas.find(voter);
     if (replica == replicas.end()) {
@@ -56,21 +57,31 @@ std::string explain_outage(const ReplicaReport& newest, const ShardStatus& statu
     }
     ++up_count;
     excluded_count += replica->second->trust == Trust::Excluded ? 1 : 0;
+    const bool is_flagged = replica->second->is_exclusion_revocable;
+    if (is_flagged && !old_disks.contains(voter)) {
+      vouch_advice += fmt::format(
+          "; `tandemkv shard vouch {} --disk-is-current` accepts the present disk of that node, "
+          "and the loss of any write that it lacks",
+          voter);
+    }
     if (replica->second->is_suspended && replica->second->trust != Trust::Excluded) {
       problems.add_node("not confirmed by the cluster map", voter);
       continue;
     }
     quorum.add_voter(replica->second->trust);
     if (replica->second->trust != Trust::Verified) {
-      problems.add_node(
-          old_disks.contains(voter) ? "old disk" : describe_trust(replica->second->trust), voter);
+      problems.add_node(is_flagged || old_disks.contains(voter)
+                            ? "old disk"
+                            : describe_trust(replica->second->trust),
+                        voter);
     }
   }
   std::string reason = "electing a leader, or the voters cannot reach each other";
   if (voters.size() - excluded_count <= voters.size() / 2) {
     reason =
         "most voters have lost their data; start them on their own disks, or restore a backup into "
-        "a new cluster, and keep the remaining disks";
+        "a new cluster, and keep the remaining disks" +
+        vouch_advice;
   } else if (up_count <= voters.size() / 2) {
     reason = fmt::format("no majority, with {} of {} voters up", up_count, voters.size());
   } else if (!quorum.has_quorum(voters.size())) {
@@ -139,6 +150,25 @@ const std::vector<NodeId>& get_election_voters(const ReplicaReport& newest,
   return candidate == nullptr ? newest.voters : candidate->voters;
 }
 
+// V9: a leader adds no learner of release 0.2 unless one of its live members has that release.
+std::string explain_stalled_move(const ClusterStatus& status, const ReplicaMove& move) {
+  const auto has_release_0_2 = [&](NodeId id) {
+    return std::ranges::any_of(status.nodes, [&](const NodeStatus& node) {
+      return node.id == id && node.version.starts_with("0.2.");
+    });
+  };
+  const ShardStatus& shard = status.get_shard(move.shard);
+  if (!shard.is_available || !has_release_0_2(move.target) ||
+      std::ranges::any_of(shard.voters, has_release_0_2)) {
+    return {};
+  }
+  return fmt::format("its move needs a later version than 0.2.0, so upgrade node {}", move.target);
+}
+
+void append_problem(ShardStatus& status, const std::string& problem) {
+  status.problem += (status.problem.empty() || problem.empty() ? "" : "; ") + problem;
+}
+
 ShardStatus merge_replicas(ShardId shard, const std::vector<NodeId>& placement,
                            const ReplicaReports& replicas, const OldDisks& old_disks) {
   const ReplicaReport absent{.voters = placement};
@@ -170,9 +200,7 @@ ShardStatus merge_replicas(ShardId shard, const std::vector<NodeId>& placement,
       conflicts.add_node("committed writes that the leader lacks, see `shard rebuild`", node);
     }
   }
-  if (const std::string text = conflicts.format_problems(); !text.empty()) {
-    status.problem += (status.problem.empty() ? "" : "; ") + text;
-  }
+  append_problem(status, conflicts.format_problems());
   return status;
 }
 
@@ -307,6 +335,9 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
         merge_replicas(ShardId{shard}, map.placement[shard], replicas[shard], old_disks));
     if (ShardStatus& item = status.shards.back(); item.problem.empty()) {
       item.problem = domains.describe_concentration(item.voters);
+    }
+    if (const ReplicaMove* const move = map.find_move(ShardId{shard})) {
+      append_problem(status.shards.back(), explain_stalled_move(status, *move));
     }
     status.is_healthy &= status.shards.back().problem.empty();
   }
