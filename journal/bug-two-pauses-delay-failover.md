@@ -9,4 +9,4 @@ Found by a model-labelled tester. In `tests/reproductions/two_pauses_delay_failo
 
 **Cost.** None.
 
-**Test.** The script, which judges a duration and is therefore not in CI. A simulator scenario with such pauses passed without the fix, and was dropped.
+**Test.** `ElectionRuleScenario.LateHeartbeatsBetweenPausesLeaveNoTimeoutExtension`. A first scenario with real pauses passed without the fix, and was dropped.

@@ -234,6 +234,9 @@ void PeerLinks::measure_round_trip(Link& link, const Heartbeat& heartbeat) {
   if (link.queueing_delay <= settings_.failure_timeout || silence > settings_.failure_timeout) {
     link.severe_congestion_start_time = clock_.get_time();
   }
+  link.congestion_duration =
+      std::min(link.congestion_duration + std::min(silence, settings_.failure_timeout),
+               clock_.get_time() - link.congestion_start_time);
   link.round_trip.add_sample(round_trip);
   link.queueing_delay = round_trip - link.min_round_trip;
   // Heartbeats that have waited for the end of a pause arrive together, and show no lasting delay.
@@ -244,7 +247,7 @@ void PeerLinks::measure_round_trip(Link& link, const Heartbeat& heartbeat) {
       std::clamp(12 * (link.queueing_delay - settings_.tick_interval), Duration(0), max_extension);
   // After a lull in an overload, the clients' backlog fills the queue before a heartbeat shows it.
   if (is_link_congested(link) &&
-      (clock_.get_time() - link.congestion_start_time > settings_.get_shard_timeout() ||
+      (link.congestion_duration > settings_.get_shard_timeout() ||
        clock_.get_time() - link.severe_congestion_start_time > settings_.failure_timeout)) {
     link.relapse_end_time = clock_.get_time() + max_congestion_duration / 2;
   }

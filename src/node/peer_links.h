@@ -120,6 +120,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     Duration steady_round_trip{};  // All round trips since steady_time were close to it.
     Instant steady_time;
     Instant congestion_start_time;
+    Duration congestion_duration{};        // Since then, with at most failure_timeout per sample.
     Instant severe_congestion_start_time;  // Of a queueing_delay above failure_timeout.
     Instant sample_time;                   // Of queueing_delay.
     Instant relapse_end_time;              // Until then, a congestion that has lasted may return.

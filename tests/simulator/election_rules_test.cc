@@ -279,6 +279,40 @@ TEST_F(ElectionRuleScenario, KeepsLeaderIfBriefSevereCongestionReturnsAfterLull)
   }
 }
 
+// A node that is paused repeatedly sends one late heartbeat between its pauses.
+TEST_F(ElectionRuleScenario, LateHeartbeatsBetweenPausesLeaveNoTimeoutExtension) {
+  start_cluster();
+  SimulatedNode& observer = wait_for_leader();
+  SimulatedNode& sender = *get_followers().front();
+  bool is_paused = false;
+  bool is_heartbeat_allowed = false;
+  filter_messages<Heartbeat>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
+    return envelope.source == &sender.get_host() && envelope.destination == &observer.get_host() &&
+           is_paused && !std::exchange(is_heartbeat_allowed, false);
+  });
+  const auto is_sender_alive = [&] {
+    return std::ranges::count(observer.get_node().get_links().list_live_peers(), sender.get_id()) >
+           0;
+  };
+  is_paused = true;
+  get_network().delay_route(observer.get_host(), sender.get_host(), 1s);
+  run_for(1500ms);
+  for (int heartbeat_count = 0; heartbeat_count < 5; ++heartbeat_count) {
+    is_heartbeat_allowed = true;
+    run_for(1s);
+    ASSERT_FALSE(is_heartbeat_allowed);
+  }
+  get_network().restore_routes();
+  run_for(1500ms);
+  is_paused = false;
+  run_for(1s);
+  ASSERT_TRUE(is_sender_alive());
+
+  sender.get_process().set_paused(true);
+  run_for(options_.settings.failure_timeout + 100ms);
+  EXPECT_FALSE(is_sender_alive());
+}
+
 TEST_F(ElectionRuleScenario, KeepsLeaderOnCongestedLinksAndReplacesItOnIdleOnes) {
   start_cluster();
   const TestSession session = open_session();
