@@ -8,8 +8,8 @@ Found by a model-labelled tester. `tests/reproductions/one_reader_starves_transa
 
 **Fix.** From its fifth retry, when a short wait has failed too, a transaction makes its highest shard the decider, whatever its conflicts were. All of its waits then follow the order of the shards.
 
-**Left.** A decider that the application names on a lower shard keeps that role unless another part has queued.
+A decider that the application names has [a rule of its own](bug-reads-starve-transaction-with-named-decider.md).
 
 **Cost.** Such a retry locks a contended record that it would have left unlocked as the decider.
 
-**Test.** `ContentionScenario.ReadersStarveNoWriterWhoseDeciderIsTheLowerShard`, which fails under the mutation `T7_keep_lower_decider`.
+**Test.** `ReadersScenario.StarveNoWriterWhoseDeciderIsTheLowerShard`, which fails under the mutation `T7_keep_lower_decider`.

@@ -7,8 +7,8 @@ Found by a model-labelled tester in the fixes for 0.3.1. `tests/reproductions/sl
 **Cause.** With [T10](bug-slow-read-never-commits.md), the lock of a slow read outlives T4, so it counts as overdue, and its waiters lose their precedence.
 Read-only prepares that may queue [ignore lock intents](bug-trades-starve-trade-with-false-condition.md), so nothing keeps them from overlapping.
 
-**Fix.** A read-only transaction defers no cancellation, which undoes T10 for it.
+**Fix.** In 0.3.1, a read-only transaction deferred no cancellation, which reopened [its bug](bug-slow-read-never-commits.md) and left that of writing transactions. Now [waiters keep their precedence](bug-slow-transactions-starve-write.md) behind any deferred lock.
 
-**Cost.** [Its bug](bug-slow-read-never-commits.md) is open again for such transactions. By reading, many slow transactions that write one record and read another can still starve the writers of the latter.
+**Cost.** A write waits for the slow reads that already hold its record.
 
-**Test.** `SlowTransactionScenario.DefersNoCancellationOfReadOnlyTransaction`.
+**Test.** `OverlappingDeferralScenario.SlowReadsStarveNoWrite`, which fails under the mutation `T10_deferred_lock_is_overdue`.

@@ -9,8 +9,8 @@ Found by a model-labelled tester of the order of writes.
 **Fix.** The highest shard decides the confirmation, so all parts queue in the order of the shards. The failed condition is inverted, so that its part votes yes and holds its lock while the others are evaluated.
 That passed the scenario, but not the script: the inverted part often only reads a field that nobody locks, and `LockIntents` refused such a prepare for as long as writers queued for the record. A prepare that is willing to queue is now exempt, since T3's precedence already protects the writers.
 
-**Left.** An operation that fails with `InvalidArgument` cannot be inverted, so under such contention its transaction can still end with `Conflict`. Neither applies anything.
+An operation that fails with `InvalidArgument` cannot be inverted, and has [another fix](bug-conflict-replaces-invalid-argument.md).
 
 **Cost.** None measured.
 
-**Test.** `TradesStarveNoTradeWhoseSecondConditionIsFalse` and `WritersOfOtherFieldsStarveNoReadOfSeveralShards` in `ContentionScenario`, and `tests/reproductions/trades_starve_trade_with_false_condition.py`.
+**Test.** `FailingTradeScenario.TradesStarveNoTradeWhoseSecondConditionIsFalse`, `ContentionScenario.WritersOfOtherFieldsStarveNoReadOfSeveralShards`, and `tests/reproductions/trades_starve_trade_with_false_condition.py`.

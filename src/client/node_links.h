@@ -30,6 +30,7 @@ struct NodeLink {
   bool has_sent_cluster_id = false;  // In the Hello, so the node has checked it.
   ClusterId cluster_id = ClusterId::None;  // Otherwise, what the node has reported.
   std::uint32_t failure_count = 0;         // Connections that ended since the node last answered.
+  std::uint32_t feature_level = 0;         // ShardInfo::sender_feature_level.
   Status last_error;
   Instant reconnect_time;
   Instant frame_time;  // Of the last frame from the node.

@@ -430,9 +430,11 @@ void ShardCaller::handle_refusal(Call& call, const ClientReply& reply) {
   const auto make_conflict = [] {
     return Status{ErrorCode::Conflict, "another transaction holds a lock"};
   };
-  if (is_control(call.request.kind) ||
-      (reply.kind == ReplyKind::TimedOut && call.request.timeout_ms > max_leader_wait_ms &&
-       call.request.max_lock_wait_ms == 0)) {
+  if (reply.is_deferred_cancellation() && !call.is_cancelling) {
+    finish_call(call, {.reply = reply});
+  } else if (is_control(call.request.kind) ||
+             (reply.kind == ReplyKind::TimedOut && call.request.timeout_ms > max_leader_wait_ms &&
+              call.request.max_lock_wait_ms == 0)) {
     retry_later(call);
   } else if (is_decisive(call.request) && call.has_uncertain_attempt) {
     COVER_BRANCH("client_cancels_refused_write");

@@ -143,6 +143,7 @@ void ShardRouter::add_call(ShardId shard) {
 
 void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   ShardRoute& route = routes_[to_integer(info.shard)];
+  sender.feature_level = info.sender_feature_level;
   if (!context_.is_in_node &&
       route.rollback_detector.add_report(sender.node, info, route.view, context_.get_time())) {
     context_.rollback_error = make_error(

@@ -65,27 +65,40 @@ void TransactionCoordinator::begin_attempt(const TransactionPointer& transaction
       transaction->listed_parts.push_back({shard, transaction->parts[index].id});
     }
     transaction->start_time = context_.get_time();
+    if (const NodeLink* leader = router_.get_route(plan.parts.front().shard).leader) {
+      transaction->first_leader_level = leader->feature_level;
+    }
+    transaction->deferral_timer.callback = [this, attempt = transaction.get()] {
+      defer_cancellation(*attempt);
+    };
     defer_cancellation(*transaction);
   }
   advance_attempt(transaction);
 }
 
-// T10. A repeated attempt has a decider, whose part is the only one that T4 cancels. The
-// overlapping locks of slow read-only transactions would starve writes, so those defer nothing.
-void TransactionCoordinator::defer_cancellation(const Transaction& transaction) {
-  const TransactionId& id = transaction.listed_parts.front();
-  const Duration duration = std::min<Duration>(
-      {transaction.history.cancellation_deferral, transaction.deadline - transaction.start_time,
-       std::chrono::milliseconds(max_cancellation_deferral_ms)});
-  if (duration > Duration::zero() && transaction.plan.has_mutation &&
-      router_.get_route(id.decider).feature_level >= large_transaction_feature_level) {
-    caller_.start_call(
-        {.kind = RequestKind::DeferCancellation,
-         .shard = id.decider,
-         .id = id.request,
-         .max_lock_wait_ms = static_cast<std::uint32_t>(duration / std::chrono::milliseconds(1))},
-        transaction.deadline, nullptr);
+// T10. A repeated attempt has a decider, whose part is the only one that T4 cancels. A leader below
+// feature level 3 answers with Invalid, for which no call waits.
+void TransactionCoordinator::defer_cancellation(Transaction& transaction) {
+  const Instant now = context_.get_time();
+  const Instant end_time =
+      std::min(transaction.deadline,
+               transaction.start_time +
+                   std::min<Duration>(transaction.history.cancellation_deferral,
+                                      std::chrono::milliseconds(max_cancellation_deferral_ms)));
+  if (now >= end_time || context_.is_closed) {
+    return;
   }
+  if (const TransactionId& id = transaction.listed_parts.front();
+      router_.get_route(id.decider).has_ready_leader()) {
+    caller_.start_call({.kind = RequestKind::DeferCancellation,
+                        .shard = id.decider,
+                        .id = id.request,
+                        .max_lock_wait_ms = static_cast<std::uint32_t>(
+                            (end_time - now) / std::chrono::milliseconds(1)),
+                        .is_renewed = true},
+                       transaction.deadline, nullptr);
+  }
+  context_.timers.schedule_at(transaction.deferral_timer, now + deferral_renewal_interval);
 }
 
 // Precondition: no vote is awaited.
@@ -102,7 +115,8 @@ void TransactionCoordinator::advance_attempt(const TransactionPointer& transacti
       // The refusal is stored, so it must not follow from a leader that has not reported yet.
       const ShardRoute& route = router_.get_route(transaction->plan.parts.front().shard);
       reply.status = transaction->votes.enforce_size_limit(
-          transaction->plan, std::max(route.feature_level, route.highest_feature_level));
+          transaction->plan, std::max({route.feature_level, route.highest_feature_level,
+                                       transaction->first_leader_level}));
     }
   }
   if (sent_count == part_count || !reply.is_ok() || transaction->has_vote(Vote::No)) {
@@ -269,6 +283,7 @@ void TransactionCoordinator::reserve_results(Transaction& transaction, std::size
 
 // The decisions precede the callback, so that the caller's next request finds no stale lock.
 void TransactionCoordinator::decide_attempt(const TransactionPointer& transaction) {
+  transaction->deferral_timer.unlink();
   const bool is_aborted = transaction->has_vote(Vote::No) || transaction->has_vote(Vote::Unsent);
   if (!is_aborted && transaction->has_vote(Vote::Cancelling)) {
     if (!std::exchange(transaction->is_indeterminate, true)) {
@@ -357,13 +372,51 @@ void TransactionCoordinator::confirm_failure(const TransactionPointer& transacti
       .history = {.conflict_count = transaction->history.conflict_count,
                   .cancellation_deferral = transaction->history.cancellation_deferral}});
   confirmation->reply.results.resize(confirmation->plan.operation_count);
+  // No lease should be held during an election, and release 0.2.0 lacks its operation.
+  const auto permits_lease = [&](const RequestPart& part) {
+    const ShardRoute& route = router_.get_route(part.shard);
+    return route.has_ready_leader() && route.feature_level >= parallel_commit_feature_level;
+  };
+  if (transaction->history.conflict_count > 0 &&
+      std::ranges::all_of(confirmation->plan.parts, permits_lease)) {
+    confirmation->leases =
+        plan_leases(confirmation->plan, static_cast<std::int64_t>(context_.random() | 1));
+  }
   const auto attempt = std::make_shared<Transaction>(Transaction{
       {confirmation->plan, confirmation->reply, confirmation->history, transaction->deadline},
       [this, transaction, confirmation](const CallResult& /*result*/) {
+        release_leases(confirmation);
         handle_confirmation(transaction, *confirmation);
       }});
   attempt->confirmation = confirmation;
-  await_leaders(attempt);
+  acquire_leases(attempt, 0);
+}
+
+// The attempt is right without its leases, so it ignores their errors.
+void TransactionCoordinator::acquire_leases(const TransactionPointer& attempt,
+                                            std::size_t lease_index) {
+  std::vector<ShardLease>& leases = attempt->confirmation->leases;
+  if (lease_index == leases.size() || context_.is_closed) {
+    leases.resize(lease_index);
+    await_leaders(attempt);
+    return;
+  }
+  caller_.start_call({.kind = RequestKind::StrongRead,
+                      .shard = leases[lease_index].shard,
+                      .operations = leases[lease_index].acquire_operations},
+                     attempt->deadline, [this, attempt, lease_index](const CallResult& /*result*/) {
+                       acquire_leases(attempt, lease_index + 1);
+                     });
+}
+
+void TransactionCoordinator::release_leases(const std::shared_ptr<Confirmation>& confirmation) {
+  for (const ShardLease& lease : confirmation->leases) {
+    caller_.start_call({.kind = RequestKind::StrongRead,
+                        .shard = lease.shard,
+                        .operations = lease.release_operations},
+                       context_.get_time() + cleanup_timeout,
+                       [confirmation](const CallResult& /*result*/) {});
+  }
 }
 
 void TransactionCoordinator::handle_confirmation(const TransactionPointer& transaction,
@@ -509,9 +562,25 @@ void TransactionCoordinator::send_decision(const TransactionPointer& transaction
            .shard = transaction->plan.parts[index].shard,
            .transactions = {transaction->listed_parts.front()},
            .part_outcomes = is_commit && index == 0 ? transaction->votes.get_successes() : ""},
-          context_.get_time() + cleanup_timeout, callback);
+          context_.get_time() + cleanup_timeout,
+          is_commit ? callback : make_abort_callback(*transaction, index));
     }
   }
+}
+
+// T7. If a named decider has timed out while this part's lock blocked another transaction, they may
+// have deadlocked. The part then queues in the next attempts, which restores the order of shards.
+CallCallback TransactionCoordinator::make_abort_callback(const Transaction& transaction,
+                                                         std::size_t part_index) {
+  if (!transaction.plan.named_decider || transaction.order.max_decider_wait_ms == 0) {
+    return nullptr;
+  }
+  return
+      [this, hashes = transaction.plan.parts[part_index].record_hashes](const CallResult& result) {
+        if (result.reply.is_contended) {
+          planner_.record_conflict({.record_hashes = hashes});
+        }
+      };
 }
 
 void TransactionCoordinator::queue_discard(const TransactionId& id) {

@@ -64,13 +64,16 @@ class TransactionCoordinator {
     Reply reply;
     AttemptHistory history;
     std::optional<OperationFailure> failure;  // That of the attempt, at its end.
+    std::vector<ShardLease> leases;
   };
 
   struct Transaction : TransactionAttempt {
     CallCallback callback;
     AttemptPlan order;
-    Instant start_time;                  // When its first part was sent.
-    absl::InlinedVector<Part, 4> parts;  // As in plan.
+    Instant start_time;                    // When its first part was sent.
+    QueuedTimer deferral_timer;            // T10: for the next renewal.
+    std::uint32_t first_leader_level = 0;  // The feature level of the first part's leader.
+    absl::InlinedVector<Part, 4> parts;    // As in plan.
     // The parts that keep their results (T4): the decider's, or all. The first is the transaction's
     // id.
     std::vector<TransactionId> listed_parts;
@@ -106,7 +109,7 @@ class TransactionCoordinator {
 
   void await_leaders(const TransactionPointer& transaction);
   void begin_attempt(const TransactionPointer& transaction);
-  void defer_cancellation(const Transaction& transaction);
+  void defer_cancellation(Transaction& transaction);
   void advance_attempt(const TransactionPointer& transaction);
   void send_part(const TransactionPointer& transaction, std::size_t position);
   void handle_vote(const TransactionPointer& transaction, std::size_t part_index,
@@ -122,6 +125,8 @@ class TransactionCoordinator {
 
   [[nodiscard]] static bool needs_confirmation(const Transaction& transaction);
   void confirm_failure(const TransactionPointer& transaction);
+  void acquire_leases(const TransactionPointer& attempt, std::size_t lease_index);
+  void release_leases(const std::shared_ptr<Confirmation>& confirmation);
   void handle_confirmation(const TransactionPointer& transaction, Confirmation& confirmation);
   static void replace_failure(const TransactionPointer& transaction, const CallResult& result);
 
@@ -130,6 +135,7 @@ class TransactionCoordinator {
   void fetch_stored_outcome(const TransactionPointer& transaction);
 
   void send_decision(const TransactionPointer& transaction, RequestKind decision);
+  CallCallback make_abort_callback(const Transaction& transaction, std::size_t part_index);
   void queue_discard(const TransactionId& id);
   void send_discards();
 

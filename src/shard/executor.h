@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "data/cells.h"
 #include "raft/raft_leader.h"
@@ -43,10 +44,15 @@ class Executor {
   [[nodiscard]] std::size_t get_pending_bytes() const { return pending_entries_.get_byte_count(); }
   [[nodiscard]] CellCache& get_cache() const { return cache_; }
   LockIntents& get_lock_intents() { return lock_intents_; }
-  // T4 has failed to resolve the locks up to index within a lock_timeout.
-  void set_overdue_lock_index(LogIndex index) { overdue_lock_index_ = index; }
+  // T4 has failed to resolve the locks up to index within a lock_timeout. Those of
+  // deferred_transactions are not overdue, since their deciders have answered (T10).
+  void set_overdue_locks(LogIndex index, std::set<TransactionId> deferred_transactions) {
+    overdue_lock_index_ = index;
+    deferred_transactions_ = std::move(deferred_transactions);
+  }
   [[nodiscard]] bool is_lock_overdue(const TransactionId& transaction) const {
-    return latest_.get_locks().find_item(transaction)->index <= overdue_lock_index_;
+    return latest_.get_locks().find_item(transaction)->index <= overdue_lock_index_ &&
+           !deferred_transactions_.contains(transaction);
   }
 
   // Fills records. Returns how many lack their deadline cell.
@@ -132,6 +138,7 @@ class Executor {
   Reservation client_table_;                                 // Of latest_.
   std::deque<std::pair<Instant, ClientId>> closed_clients_;  // Sorted by the time of closing.
   LogIndex overdue_lock_index_ = 0;
+  std::set<TransactionId> deferred_transactions_;
   LockIntents lock_intents_;
   std::map<std::string, ExpiryProgress> unfinished_expiries_;  // By key.
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

@@ -75,7 +75,8 @@ void Maintenance::run_timers() {
   const Settings& settings = environment_.settings;
   const LogIndex commit_index = raft_.get_commit_index();
   if (const LogIndex index = lock_timer_.take_old_index(now, settings.lock_timeout, commit_index)) {
-    executor_.set_overdue_lock_index(std::exchange(old_lock_index_, index));
+    executor_.set_overdue_locks(std::exchange(old_lock_index_, index),
+                                lock_resolver_.get_deferred_transactions());
     environment_.counters.lock_timeouts += lock_resolver_.resolve_locks(
         environment_, raft_.get_shard(), executor_.get_latest().get_locks(), index);
   }
@@ -117,6 +118,7 @@ void Maintenance::expire_clients() {
 
 std::size_t LockResolver::resolve_locks(const ShardEnvironment& environment, ShardId shard,
                                         const LockTable& locks, LogIndex old_index) {
+  deferred_transactions_->clear();
   std::size_t lock_count = 0;
   for (const auto& [transaction, lock] : locks.get_items()) {
     if (lock.index > old_index || !resolving_transactions_->insert(transaction).second) {
@@ -128,19 +130,22 @@ std::size_t LockResolver::resolve_locks(const ShardEnvironment& environment, Sha
     const auto resolution = std::make_shared<LockResolution>(
         LockResolution{environment, shard, transaction, lock.collects_outcomes, parts.size()});
     for (const TransactionId& part : parts) {
-      send_control_request(
-          environment,
-          {.kind = RequestKind::Cancel,
-           .shard = part.decider,
-           .id = part.request,
-           .transactions = {transaction},
-           .collects_outcomes = lock.collects_outcomes},
-          [resolution, resolving = resolving_transactions_](const ClientReply& reply) {
-            resolution->handle_answer(reply);
-            if (resolution->answer_count == resolution->part_count) {
-              resolving->erase(resolution->transaction);
-            }
-          });
+      send_control_request(environment,
+                           {.kind = RequestKind::Cancel,
+                            .shard = part.decider,
+                            .id = part.request,
+                            .transactions = {transaction},
+                            .collects_outcomes = lock.collects_outcomes},
+                           [resolution, resolving = resolving_transactions_,
+                            deferred = deferred_transactions_](const ClientReply& reply) {
+                             if (reply.is_deferred_cancellation()) {
+                               deferred->insert(resolution->transaction);
+                             }
+                             resolution->handle_answer(reply);
+                             if (resolution->answer_count == resolution->part_count) {
+                               resolving->erase(resolution->transaction);
+                             }
+                           });
     }
   }
   return lock_count;

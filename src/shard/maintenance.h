@@ -26,8 +26,14 @@ class LockResolver {
   // Resolves the locks up to old_index. Returns how many were not being resolved yet.
   std::size_t resolve_locks(const ShardEnvironment& environment, ShardId shard,
                             const LockTable& locks, LogIndex old_index);
+  // T10: those whose cancellation a decider has refused since the last call of resolve_locks.
+  [[nodiscard]] const std::set<TransactionId>& get_deferred_transactions() const {
+    return *deferred_transactions_;
+  }
 
  private:
+  std::shared_ptr<std::set<TransactionId>> deferred_transactions_ =
+      std::make_shared<std::set<TransactionId>>();
   std::shared_ptr<std::set<TransactionId>> resolving_transactions_ =
       std::make_shared<std::set<TransactionId>>();
 };

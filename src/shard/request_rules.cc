@@ -75,7 +75,7 @@ void RequestRules::run_attempt(Attempt& attempt) {
     case RequestKind::Subscribe:
       return handle_subscription_(attempt);
     case RequestKind::DeferCancellation:
-      return defer_cancellation(request);
+      return deferrals_.add_deferral(attempt.connection, request);
     case RequestKind::Witness:
     case RequestKind::Probe:
       break;
@@ -464,10 +464,9 @@ void RequestRules::run_flush(Attempt& attempt) {
 void RequestRules::run_cancel(Attempt& attempt) {
   const ClientRequest& request = attempt.request;
   if (latest_.find_request(request.id).state == RequestState::New) {
-    if (const auto deferral = deferral_deadlines_.find(request.id);
-        deferral != deferral_deadlines_.end() && !request.transactions.empty() &&
-        environment_.clock.get_time() < deferral->second) {
-      replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::TimedOut});
+    if (!request.transactions.empty() && deferrals_.is_deferred(request.id)) {
+      replies_.send_reply(attempt.get_address(),
+                          {.kind = ReplyKind::TimedOut, .outcome = ErrorCode::Conflict});
       return;
     }
     if (!gate_.reserve_capacity(attempt, control_entry)) {
@@ -482,18 +481,6 @@ void RequestRules::run_cancel(Attempt& attempt) {
                        /*is_urgent=*/request.watermark == 0);
 }
 
-// T10. A deferral that is dropped or lost only costs its transaction another attempt.
-void RequestRules::defer_cancellation(const ClientRequest& request) {
-  constexpr std::size_t max_deferral_count = 256;
-  const Instant now = environment_.clock.get_time();
-  std::erase_if(deferral_deadlines_, [&](const auto& item) { return item.second <= now; });
-  if (deferral_deadlines_.size() < max_deferral_count) {
-    deferral_deadlines_.try_emplace(
-        request.id, now + std::chrono::milliseconds(
-                              std::min(request.max_lock_wait_ms, max_cancellation_deferral_ms)));
-  }
-}
-
 // T2. The reply promises that no failover can restore the lock.
 void RequestRules::run_decision(Attempt& attempt) {
   const TransactionId& transaction = attempt.request.transactions.front();
@@ -502,15 +489,18 @@ void RequestRules::run_decision(Attempt& attempt) {
                : !gate_.reserve_capacity(attempt, held_reply)) {
     return;
   }
+  const bool is_abort = attempt.request.kind == RequestKind::AbortTransaction;
+  const bool has_blocked_part = is_abort && queues_.has_blocked_part(transaction);
   if (has_lock) {
     executor_.execute_decision(attempt.request);
     queues_.wake_lock_queue(transaction);
-  } else if (attempt.request.kind == RequestKind::AbortTransaction) {
+  } else if (is_abort) {
     queues_.abort_prepares(transaction);
   }
   // Without a lock, the prepare and its decision may both be pending, and a failover would replay
   // only the prepare. Any request that needs the decision committed expedites it.
-  replies_.queue_reply(attempt.get_address(), {.kind = ReplyKind::Committed},
+  replies_.queue_reply(attempt.get_address(),
+                       {.kind = ReplyKind::Committed, .is_contended = has_blocked_part},
                        log_.get_last_index());
 }
 

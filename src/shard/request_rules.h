@@ -1,9 +1,9 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <vector>
 
+#include "shard/cancellation_deferrals.h"
 #include "shard/request_gate.h"
 #include "shard/witness.h"
 
@@ -27,11 +27,13 @@ class RequestRules {
         queues_(queues),
         replies_(replies),
         gate_(gate),
+        deferrals_(environment.clock, environment.transport, environment.settings),
         handle_subscription_(std::move(handle_subscription)) {}
 
   // Precondition: the request is valid, and names the leader's term.
   void run_attempt(Attempt& attempt);
   void handle_commit();
+  void run_timers() { deferrals_.run_timers(); }
   // S4: a witness has held the record of id for a long time.
   void cancel_stale_record(const RequestId& id);
 
@@ -52,7 +54,6 @@ class RequestRules {
   void answer_from_result_record(Attempt& attempt, const Completion& completion);
   void run_flush(Attempt& attempt);
   void run_cancel(Attempt& attempt);
-  void defer_cancellation(const ClientRequest& request);
   void run_decision(Attempt& attempt);
   void run_confirmation(Attempt& attempt);
   void run_discard(Attempt& attempt);
@@ -70,7 +71,7 @@ class RequestRules {
   RequestGate& gate_;
   std::vector<LogIndex> completed_indexes_;  // C3: pending fast entries reported as complete.
   std::vector<LogIndex> visible_indexes_;    // Those of them that the current read sees.
-  std::map<RequestId, Instant> deferral_deadlines_;  // T10.
+  CancellationDeferrals deferrals_;
   std::function<void(const Attempt&)> handle_subscription_;
 };
 

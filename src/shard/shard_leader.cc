@@ -197,6 +197,7 @@ void ShardLeader::run_timers() {
   snapshot_transfers_.run_timers();
   sliced_requests_.run_timers();
   key_scanner_.run_timers();
+  rules_.run_timers();
   if (publisher_ && publisher_->has_streams()) {
     publisher_->run_timers();
   } else {

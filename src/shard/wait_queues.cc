@@ -11,6 +11,7 @@ Waiter& WaitQueues::add_waiter(ConnectionId connection, const ClientRequest& req
   waiter.connection = connection;
   waiter.tag = request.tag;
   waiter.request_id = request.id;
+  waiter.is_queued_part = request.waits_for_lock;
   if (request.id.sequence != 0) {
     request_ids_.insert(request.id);
   }
@@ -122,6 +123,15 @@ void WaitQueues::release_rival(Waiter& waiter) {
   } else if (cell_hash) {
     last_rivals_.erase(*cell_hash);
   }
+}
+
+bool WaitQueues::has_blocked_part(const TransactionId& transaction) const {
+  const auto [begin, end] = lock_queue.equal_range(transaction);
+  return std::any_of(begin, end, [&](const auto& item) {
+    const auto waiter = waiters_.find(item.second);
+    return waiter != waiters_.end() &&
+           (waiter->second.is_queued_part || precedence_queue.contains(item.second));
+  });
 }
 
 void WaitQueues::abort_prepares(const TransactionId& transaction) {

@@ -38,6 +38,7 @@ struct Waiter {
   // T7: set by its first wait for a lock. It applies only while is_waiting_for_lock.
   std::optional<Instant> lock_deadline;
   bool is_waiting_for_lock = false;
+  bool is_queued_part = false;            // ClientRequest::waits_for_lock.
   std::int64_t sample_sequence = 0;       // X7: allocated on its arrival.
   bool has_awaited_fast_entries = false;  // C3: a causal read waits for them only once.
   bool has_failed_load = false;           // D1: the store could not read one of its records.
@@ -100,6 +101,9 @@ class WaitQueues {
   void add_lease_waiter(Waiter& waiter, LeaseId lease, Operations operations, bool requests_lease);
   // Returns the lease that such an earlier waiter last waited for, or 0. waiter may be null.
   [[nodiscard]] LeaseId find_awaited_lease(const Waiter* waiter, Operations operations) const;
+  // T7: whether a part of another transaction waits for the lock of transaction, directly or behind
+  // a waiter with precedence.
+  [[nodiscard]] bool has_blocked_part(const TransactionId& transaction) const;
   // Sets is_aborted in each waiting prepare of transaction.
   void abort_prepares(const TransactionId& transaction);
 

@@ -172,12 +172,14 @@ struct ShardInfo {
   bool has_strong_only_fields = false;
   std::uint32_t leaderless_ms = 0;  // H6: for how long the sender's replica has known no leader.
   std::uint32_t feature_level = 0;  // The lowest among the members of view, or 0 if unknown.
+  std::uint32_t sender_feature_level = 0;  // The sender's own, or 0 before release 0.3.2.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
           self.time_ms, self.cluster_id, self.client_expiry_us, self.has_strong_only_fields,
           self.leaderless_ms);
     visit.visit_added(self.feature_level);
+    visit.visit_added(self.sender_feature_level);
   }
 };
 
@@ -200,12 +202,14 @@ enum class RequestKind : std::uint8_t {
   // Without a dependency it only flushes, and there is no reply.
   Flush = 7,
   // For id (R5, T4): Committed with the stored result, Cancelled, Forgotten or Expired. A
-  // participant names its transaction, and gets only the outcome.
+  // participant names its transaction, and gets only the outcome, or during a deferral (T10)
+  // TimedOut with the outcome Conflict.
   Cancel = 8,
   // For transactions[0] (T1): as for StrongWrite. Outcome Ok is a yes. id is the prepare's own.
   // With further transactions, the items are the ids of all parts, on distinct shards (T4, T6).
   Prepare = 9,
-  // For transactions[0] (T2): Committed once no failover can restore its lock.
+  // For transactions[0] (T2): Committed once no failover can restore its lock. After an abort,
+  // is_contended says that the lock has blocked a part of another transaction (T7).
   CommitTransaction = 10,
   AbortTransaction = 11,
   // T4: Committed, with outcome Ok if no failover can restore a lock of any of transactions,
@@ -232,10 +236,11 @@ inline constexpr std::size_t max_small_result_bytes = 256;
 
 // T6, I5: what all members of a transaction's shards need for lists of parts and shared results.
 inline constexpr std::uint32_t parallel_commit_feature_level = 2;
-// T10, I2: the same for DeferCancellation, and for a part above max_request_bytes.
+// I2: what a leader needs for a part above max_request_bytes.
 inline constexpr std::uint32_t large_transaction_feature_level = 3;
 // T10: suffices for the prepares and then the decider's part.
 inline constexpr std::uint32_t max_cancellation_deferral_ms = 2 * max_leader_wait_ms;
+inline constexpr Duration deferral_renewal_interval = std::chrono::milliseconds(100);
 // The lists of a transaction, and the cancellations of T4, grow with the square of this count.
 inline constexpr std::size_t max_listed_part_count = 16;
 // I5. Kept results are in the control state, which every checkpoint copies.
@@ -287,6 +292,8 @@ struct ClientRequest {
   std::string_view part_outcomes;
   // T7: unless it is 0, the leader replies TimedOut after it has waited this long for locks.
   std::uint32_t max_lock_wait_ms = 0;
+  // T10: the client repeats this DeferCancellation every deferral_renewal_interval.
+  bool is_renewed = false;
 
   [[nodiscard]] bool is_parallel_prepare() const {
     return kind == RequestKind::Prepare && transactions.size() > 1;
@@ -300,12 +307,13 @@ struct ClientRequest {
             self.witness_time_ms, self.waits_for_lock, self.is_read_only);
     }
     // A vote carries witness records, in which release 0.2.0 accepts no added field.
-    const bool has_outcomes =
-        self.collects_outcomes || !self.part_outcomes.empty() || self.max_lock_wait_ms != 0;
+    const bool has_outcomes = self.collects_outcomes || !self.part_outcomes.empty() ||
+                              self.max_lock_wait_ms != 0 || self.is_renewed;
     visit.visit_added_if(self.settings_version_bound != 0 || has_outcomes,
                          self.settings_version_bound);
     visit.visit_added_if(has_outcomes, self.collects_outcomes, self.part_outcomes,
                          self.max_lock_wait_ms);
+    visit.visit_added_if(self.is_renewed, self.is_renewed);
   }
 };
 
@@ -366,6 +374,11 @@ struct ClientReply {
   RefusalReason refusal_reason = RefusalReason::Unknown;  // Encoded only for Overloaded.
   // As in ShardInfo, in Fast and Committed for a part of a transaction. Otherwise 0.
   std::uint32_t feature_level = 0;
+
+  // T10: the answer to a participant's Cancel during a deferral.
+  [[nodiscard]] bool is_deferred_cancellation() const {
+    return kind == ReplyKind::TimedOut && outcome == ErrorCode::Conflict;
+  }
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.kind, self.shard, self.tag, self.term, self.epoch, self.commit_index, self.index,

@@ -132,50 +132,93 @@ TEST_F(ContentionScenario, ServesEveryKindOfRequestWhileLockQueueIsNeverEmpty) {
   }
 }
 
-TEST_F(ContentionScenario, TradesStarveNoTradeWhoseSecondConditionIsFalse) {
-  SimulatedClient* const client = clients_[0];
-  const Request invalid_trade = Request()
-                                    .require_at_least(get_key(second_shard), "sold", 0)
-                                    .require_at_most(get_key(), "sold", -1)
-                                    .add_operations(make_sale({first_shard, second_shard}))
-                                    .set_timeout(2s);
-  std::vector<PendingReply> trades(16);
-  PendingReply reply;
-  for (int failure_count = 0; failure_count < 10; run_for(100us)) {
-    for (PendingReply& trade : trades) {
-      if (trade == nullptr || trade->has_value()) {
-        trade = submit_request({client, client->open_unrecorded_session()},
-                               make_sale({first_shard, second_shard}));
+class FailingTradeScenario : public ContentionScenario {
+ protected:
+  // Expects that operation 1 of ten requests from make_trade(number) fails with code, while 16
+  // sessions repeat a sale on shards.
+  void expect_failures(const std::vector<ShardId>& shards, ErrorCode code,
+                       const std::function<Request(int)>& make_trade) {
+    SimulatedClient* const client = clients_[0];
+    std::vector<PendingReply> trades(16);
+    PendingReply reply;
+    for (int failure_count = 0; failure_count < 10; run_for(100us)) {
+      for (PendingReply& trade : trades) {
+        if (trade == nullptr || trade->has_value()) {
+          trade = submit_request({client, client->open_unrecorded_session()}, make_sale(shards));
+        }
+      }
+      if (reply != nullptr && reply->has_value()) {
+        ASSERT_EQ((*reply)->status.code, code) << (*reply)->status.message;
+        EXPECT_EQ((*reply)->failed_operation_index, 1);
+        ++failure_count;
+      }
+      if (reply == nullptr || reply->has_value()) {
+        reply = submit_request({client, client->open_unrecorded_session()},
+                               make_trade(failure_count).set_timeout(2s));
       }
     }
-    if (reply != nullptr && reply->has_value()) {
-      ASSERT_EQ((*reply)->status.code, ErrorCode::ConditionFailed) << (*reply)->status.message;
-      EXPECT_EQ((*reply)->failed_operation_index, 1);
-      ++failure_count;
-    }
-    if (reply == nullptr || reply->has_value()) {
-      reply = submit_request({client, client->open_unrecorded_session()}, invalid_trade);
-    }
   }
+
+  // Its second operation, on shard, increments a value that is no number.
+  [[nodiscard]] Request make_invalid_trade(ShardId shard) const {
+    return Request()
+        .require_at_least(get_key(third_shard), "sold", 0)
+        .increment_field(get_key(shard), "name", 1)
+        .add_operations(make_sale({shard, third_shard}));
+  }
+
+  void write_name(ShardId shard) {
+    ASSERT_TRUE(execute_request({clients_[0], clients_[0]->open_unrecorded_session()},
+                                make_set(Consistency::Strong, "name", "text", shard))
+                    .is_ok());
+  }
+};
+
+TEST_F(FailingTradeScenario, TradesStarveNoTradeWhoseSecondConditionIsFalse) {
+  expect_failures({first_shard, second_shard}, ErrorCode::ConditionFailed, [&](int /*number*/) {
+    return Request()
+        .require_at_least(get_key(second_shard), "sold", 0)
+        .require_at_most(get_key(), "sold", -1)
+        .add_operations(make_sale({first_shard, second_shard}));
+  });
+}
+
+TEST_F(FailingTradeScenario, TradesStarveNoTradeWithInvalidOperationOnLowerShard) {
+  write_name(first_shard);
+  expect_failures({first_shard, third_shard}, ErrorCode::InvalidArgument,
+                  [&](int /*number*/) { return make_invalid_trade(first_shard); });
+}
+
+TEST_F(FailingTradeScenario, StoresAndRepeatsInvalidOperationOnMiddleShard) {
+  write_name(second_shard);
+  expect_failures({first_shard, second_shard, third_shard}, ErrorCode::InvalidArgument,
+                  [&](int number) {
+                    return Request()
+                        .require_at_least(get_key(third_shard), "sold", 0)
+                        .increment_field(get_key(second_shard), "name", 1)
+                        .add_operations(make_sale({first_shard, third_shard}))
+                        .set_idempotency_key(fmt::format("order:{}", number / 2));
+                  });
 }
 
 class OverlappingLockScenario : public ContentionScenario {
  protected:
   // Expects that request succeeds while 32 sessions repeat make_transaction(number), whose locks on
-  // the first shard last 60 ms.
+  // the first shard last twice client_delay_.
   void expect_success_beside(const std::function<Request(std::size_t)>& make_transaction,
                              const Request& request) {
     const TestSession session = open_session();
     for (const SimulatedClient* client : clients_) {
       for (const SimulatedNode& node : cluster_->get_nodes()) {
-        get_network().delay_route(client->get_host(), node.get_host(), 30ms);
+        get_network().delay_route(client->get_host(), node.get_host(), client_delay_);
       }
     }
     std::vector<PendingReply> transactions(32);
     PendingReply reply;
     for (std::size_t step = 0; reply == nullptr || !reply->has_value(); ++step) {
       const std::size_t number = step % transactions.size();
-      if (PendingReply& other = transactions[number]; other == nullptr || other->has_value()) {
+      if (PendingReply& other = transactions[number];
+          other == nullptr ? step >= number * start_interval_steps_ : other->has_value()) {
         EXPECT_TRUE(other == nullptr || (*other)->is_ok());
         SimulatedClient* const client = clients_[number % clients_.size()];
         other = submit_request({client, client->open_unrecorded_session()},
@@ -192,6 +235,19 @@ class OverlappingLockScenario : public ContentionScenario {
       EXPECT_EQ(wait_for_reply(other).status.message, "");
     }
   }
+
+  Duration client_delay_ = 30ms;
+  std::size_t start_interval_steps_ = 0;  // Between the sessions' first transactions.
+};
+
+// T10: each transaction needs a deferral.
+class OverlappingDeferralScenario : public OverlappingLockScenario {
+ protected:
+  OverlappingDeferralScenario() {
+    options_.settings.lock_timeout = 10ms;
+    client_delay_ = 150ms;
+    start_interval_steps_ = 20;
+  }
 };
 
 TEST_F(OverlappingLockScenario, ReadLocksStarveNoWrite) {
@@ -200,6 +256,24 @@ TEST_F(OverlappingLockScenario, ReadLocksStarveNoWrite) {
   };
   expect_success_beside(make_read, make_set(Consistency::Strong, "price", "1"));
   expect_success_beside(make_read, make_set(Consistency::Causal, "price", "2"));
+}
+
+TEST_F(OverlappingDeferralScenario, SlowReadsStarveNoWrite) {
+  const auto make_read = [&](std::size_t /*number*/) {
+    return make_get(Consistency::Strong, "price")
+        .get_field(get_key(second_shard), "coins")
+        .set_timeout(10s);
+  };
+  expect_success_beside(make_read, make_set(Consistency::Strong, "price", "1"));
+}
+
+TEST_F(OverlappingDeferralScenario, SlowWritersOfOtherRecordsStarveNoWrite) {
+  const auto make_report = [&](std::size_t /*number*/) {
+    return make_get(Consistency::Strong, "price")
+        .increment_field(get_key(second_shard), "reports", 1)
+        .set_timeout(10s);
+  };
+  expect_success_beside(make_report, make_set(Consistency::Strong, "price", "1"));
 }
 
 TEST_F(OverlappingLockScenario, LocksOfSingleFieldsStarveNoReadOfTheRecord) {
@@ -256,26 +330,37 @@ TEST_F(ContentionScenario, RivalBehindUnresolvableLockBlocksNoTransaction) {
   }
 }
 
-TEST_F(ContentionScenario, ReadersStarveNoWriterWhoseDeciderIsTheLowerShard) {
+class ReadersScenario : public ContentionScenario {
+ protected:
   // Only the first shard has conflicts, since the readers hold that lock while they await another.
-  const Request read = make_get(Consistency::Strong, "sold")
-                           .get_field(get_key(second_shard), "sold")
-                           .set_decider(get_key(second_shard));
-  const Request write = make_sale({first_shard, second_shard}).set_timeout(2s);
-  std::vector<PendingReply> reads(4);
-  PendingReply reply;
-  for (int write_count = 0; write_count < 50; run_for(20us)) {
-    for (PendingReply& other : reads) {
-      if (other == nullptr || other->has_value()) {
-        other = submit_request({clients_[1], clients_[1]->open_unrecorded_session()}, read);
+  void expect_writes_beside_readers(Request write) {
+    const Request read = make_get(Consistency::Strong, "sold")
+                             .get_field(get_key(second_shard), "sold")
+                             .set_decider(get_key(second_shard));
+    write.set_timeout(2s);
+    std::vector<PendingReply> reads(4);
+    PendingReply reply;
+    for (int write_count = 0; write_count < 50; run_for(20us)) {
+      for (PendingReply& other : reads) {
+        if (other == nullptr || other->has_value()) {
+          other = submit_request({clients_[1], clients_[1]->open_unrecorded_session()}, read);
+        }
+      }
+      if (reply == nullptr || reply->has_value()) {
+        ASSERT_EQ(reply == nullptr ? "" : (*reply)->status.message, "") << write_count;
+        reply = submit_request({clients_[0], clients_[0]->open_unrecorded_session()}, write);
+        ++write_count;
       }
     }
-    if (reply == nullptr || reply->has_value()) {
-      ASSERT_EQ(reply == nullptr ? "" : (*reply)->status.message, "") << write_count;
-      reply = submit_request({clients_[0], clients_[0]->open_unrecorded_session()}, write);
-      ++write_count;
-    }
   }
+};
+
+TEST_F(ReadersScenario, StarveNoWriterWhoseDeciderIsTheLowerShard) {
+  expect_writes_beside_readers(make_sale({first_shard, second_shard}));
+}
+
+TEST_F(ReadersScenario, StarveNoWriterThatNamesTheLowerShardAsDecider) {
+  expect_writes_beside_readers(make_sale({first_shard, second_shard}).set_decider(get_key()));
 }
 
 TEST_F(ContentionScenario, WritersOfOtherFieldsStarveNoReadOfSeveralShards) {

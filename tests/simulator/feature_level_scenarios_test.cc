@@ -59,6 +59,31 @@ class FeatureLevelScenario : public ScenarioTest {
   std::set<NodeId> old_nodes_;
 };
 
+TEST_F(FeatureLevelScenario, AbsentMemberLowersNoSizeLimitOfKeyedRequest) {
+  options_.replica_count = 3;
+  options_.shard_count = 2;
+  start_cluster();
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.stop_process(Failure::ProcessCrash);
+  }
+  cluster_->get_node(NodeId{1}).start_process();
+  cluster_->get_node(NodeId{2}).start_process();
+  wait_for_leader(first_shard);
+  wait_for_leader(second_shard);
+  SimulatedClient* const client = open_session().client;
+  const TestSession session{client, client->open_unrecorded_session()};
+  const std::string value(3 * mebibyte, 'x');
+  ASSERT_TRUE(
+      execute_request(session, make_set(Consistency::Strong, "save", value, second_shard)).is_ok());
+  Request request = make_get(Consistency::Strong, "save", second_shard);
+  for (int count = 0; count < 5; ++count) {
+    request.set_field(get_key(), "save", value);
+  }
+  request.set_idempotency_key(fmt::format("{{{}}}", get_key())).set_timeout(10s);
+
+  EXPECT_EQ(execute_request(session, request).status.message, "");
+}
+
 TEST_F(FeatureLevelScenario, OldMemberCountsUntilItsRemovalHasCommitted) {
   start_mixed_cluster();
   upgrade_node(cluster_->get_node(spare_node));

@@ -65,18 +65,34 @@ TEST_F(SlowTransactionScenario, ReportsFalseConditionAfterSlowRead) {
   EXPECT_EQ(execute_request(session_, request).status.code, ErrorCode::ConditionFailed);
 }
 
-TEST_F(SlowTransactionScenario, DefersNoCancellationOfReadOnlyTransaction) {
+TEST_F(SlowTransactionScenario, CommitsAfterRestartWithoutOneMember) {
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.stop_process(Failure::ProcessCrash);
+  }
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    if (node.get_id() != NodeId{1}) {
+      node.start_process();
+    }
+  }
+  for (const ShardId shard : {first_shard, second_shard, third_shard}) {
+    wait_for_leader(shard);
+  }
+
+  expect_commit(make_slow_transaction());
+}
+
+TEST_F(SlowTransactionScenario, CompletesSlowReadOfSeveralShards) {
   const auto cancellation_count = count_requests(RequestKind::Cancel);
-  const auto deferral_count = count_requests(RequestKind::DeferCancellation);
-  Request read = make_get(Strong, "count").set_timeout(1s);
+  Request read = make_get(Strong, "count").get_field(get_key(third_shard), "count");
   for (int count = 0; count < 256; ++count) {
     read.count_prefix(get_key(second_shard), "");
   }
 
-  execute_request(session_, read);
+  const Reply reply = execute_request(session_, read.set_timeout(10s));
 
-  EXPECT_GT(*cancellation_count, 1);
-  EXPECT_EQ(*deferral_count, 0);
+  ASSERT_EQ(reply.status.message, "");
+  EXPECT_EQ(reply.results.back().get_integer(), field_count);
+  EXPECT_GT(*cancellation_count, 0);
 }
 
 TEST_F(SlowTransactionScenario, ReleasesLocksOfClientThatCrashesAfterDeferral) {
@@ -89,6 +105,37 @@ TEST_F(SlowTransactionScenario, ReleasesLocksOfClientThatCrashesAfterDeferral) {
 
   EXPECT_EQ(read_count(first_shard), std::nullopt);
   EXPECT_EQ(read_count(third_shard), std::nullopt);
+}
+
+class DeferredLockScenario : public ScenarioTest {};
+
+TEST_F(DeferredLockScenario, LockEndsWithinTwoLockTimeoutsOfClientCrash) {
+  options_.shard_count = 2;
+  start_cluster();
+  const Duration lock_timeout = options_.settings.lock_timeout;
+  SimulatedClient* const client = open_session(/*use_witnesses=*/false).client;
+  const TestSession reader = open_session();
+  const FilterId filter = filter_requests(FilterAction::Stall, RequestKind::StrongWrite);
+  submit_request({client, client->open_unrecorded_session()},
+                 make_set(Strong, "item", "1")
+                     .set_field(get_key(second_shard), "item", "1")
+                     .set_decider(get_key(second_shard))
+                     .set_timeout(1min));
+  run_for(1900ms);
+  const auto deferral_count = count_requests(RequestKind::DeferCancellation);
+  get_network().remove_filter(filter);
+  wait_until("the client defers a cancellation", [&] { return *deferral_count > 0; });
+  filter_requests(FilterAction::Drop, RequestKind::StrongWrite);
+  run_for(50ms);
+  const PendingReply reply = submit_request(reader, make_get(Strong, "item").set_timeout(10s));
+  run_for(3 * lock_timeout);
+  ASSERT_FALSE(reply->has_value());
+
+  client->crash_process(Failure::PowerLoss);
+  run_for(2 * lock_timeout + 2 * options_.settings.tick_interval);
+
+  ASSERT_TRUE(reply->has_value());
+  EXPECT_TRUE((*reply)->is_ok());
 }
 
 }  // namespace

@@ -90,6 +90,16 @@ TEST_F(StrongPathTest, CancelsUncertainWriteWhoseRetryIsInvalid) {
   EXPECT_EQ(get_code(reply), ErrorCode::Ok);
 }
 
+// The index of a call must not overflow into the part of a tag that counts attempts.
+TEST_F(StrongPathTest, TagHas32BitsForIndexOfCall) {
+  submit_request(make_read(Causal, 0));
+  const ReceivedRequest first_attempt = take_request(RequestKind::CausalRead);
+  send_reply(first_attempt, {.kind = ReplyKind::Interrupted});
+  advance_time(100ms);
+
+  EXPECT_EQ(take_request(RequestKind::CausalRead).tag - first_attempt.tag, std::uint64_t{1} << 32);
+}
+
 TEST_F(StrongPathTest, CancelsInvalidWriteThatWitnessesMayHold) {
   const PendingReply reply = submit_request(make_write(Strong, 0));
   send_reply(take_request(RequestKind::StrongWrite),
