@@ -27,8 +27,8 @@ It also [starved other writes](bug-leases-starve-writes.md).
 | Let every part of a transaction wait for long | It may hold a lock that the lease's holder needs |
 | Lease after one conflict | A single write would serialize all running reads of a record |
 
-**Cost.** While such commands compete for a record, each other writer gets one write per attempt, causal writes included. A lease whose gateway has crashed delays writes until it expires, after 100 ms to 1 s.
-An attempt that takes longer than 1 s, or than half of the writers' timeout, can still lose, and one that reads a record outside its lease can deadlock with a transaction until the expiry.
+**Cost.** While such commands compete for a record, each other writer gets one write per attempt, causal writes included. A lease whose gateway has crashed delays writes until it expires, after 100 ms to 5 s.
+An attempt that takes longer than half of the writers' timeout [can still lose](bug-slow-script-starves.md), and one that reads a record outside its lease can deadlock with a transaction until the expiry.
 There is no new format: older nodes ignore the operands, and older gateways do not send them.
 
 **Tests.** Those with `Lease` in their names in `RecordVersionScenario`, and `tests/gateway/test_contention.py`.

@@ -106,7 +106,8 @@ struct ConnectionState {
   std::shared_ptr<WatchedKeys> watched_keys;
   std::map<std::string, Reservation> topics;  // See ChannelHub.
   std::map<std::string, Reservation> shard_topics;
-  bool is_read_only = false;  // The client has reader credentials.
+  bool is_read_only = false;         // The client has reader credentials.
+  bool is_session_required = false;  // The last command was a successful SESSION REQUIRE.
 };
 
 // Argument indexes of the keys, as COMMAND reports them. A negative last counts from the end.
@@ -167,6 +168,7 @@ class Command {
   const Environment& environment;
   Plan plan;
   bool has_transient_error = false;  // The commands behind this one must not run (L2).
+  bool follows_session_require = false;
 
  private:
   absl::InlinedVector<Operation, 8> operations_;

@@ -133,6 +133,7 @@ Plan translate_command(Arguments arguments, ConnectionState& state,
     arguments = arguments.subspan(1);
   }
   Command command(arguments, consistency, state, environment);
+  command.follows_session_require = std::exchange(state.is_session_required, false);
   if (is_keyword(arguments[0], "exec") && (prefix || arguments.size() > 1)) {
     return refuse_exec(command, prefix ? "the consistency prefix belongs before MULTI, not EXEC"
                                        : "wrong number of arguments for 'exec' command");

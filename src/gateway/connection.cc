@@ -30,6 +30,9 @@ constexpr std::size_t max_closing_output_bytes = 16 * kibibyte;
 
 constexpr std::string_view interrupted_error =
     "ABORTED not executed; an earlier write of this connection failed, so writes need a new one";
+constexpr std::string_view interrupted_watch_error =
+    "ABORTED not executed; an earlier write of this connection failed, so writes need a new one, "
+    "and its WATCH keeps it open until EXEC or UNWATCH";
 constexpr std::string_view earlier_send_error =
     "INDETERMINATE not executed, but an earlier send may have been applied; repeat it with its "
     "idempotency key";
@@ -203,7 +206,7 @@ void Connection::queue_plan(Plan plan) {
     begin_interruption();
   }
   if (interruption_.covers_arrival(plan.arrival_time)) {
-    refuse_plan(plan, interrupted_error);
+    refuse_plan(plan, state_.watched_keys ? interrupted_watch_error : interrupted_error);
   }
   plans_.push_back(std::move(plan));
   update_reservation();
@@ -415,6 +418,11 @@ void Connection::flush_writes() {
                        [this, has_write = session.has_value()](const Reply& reply) {
                          if (has_write && reply.is_ok()) {
                            flush_writes();
+                         } else if (const Request& request = plans_.front().request;
+                                    reply.is_ok() && !request.get_encoded_operations().empty()) {
+                           read_shards(
+                               services_.environment, state_, ++last_request_number_, request,
+                               [this](const Reply& read_reply) { handle_reply(read_reply); });
                          } else {
                            handle_reply(reply);
                          }

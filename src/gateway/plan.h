@@ -37,9 +37,9 @@ struct Plan {
   enum class Action : std::uint8_t {
     WriteReply,     // Writes encoded_reply.
     SubmitRequest,  // Submits request, then calls format_reply.
-    FlushSession,   // Waits until the session's writes are committed, then calls format_reply.
-    RunProcedure,   // Runs procedure, which returns the reply.
-    Close,          // Writes encoded_reply and closes the connection.
+    FlushSession,  // Waits for the session's writes, reads request if any, then calls format_reply.
+    RunProcedure,  // Runs procedure, which returns the reply.
+    Close,         // Writes encoded_reply and closes the connection.
   };
 
   explicit Plan(Consistency consistency) : request(consistency) {}

@@ -147,20 +147,15 @@ bool KeyQueues::Entry::has_turn() const {
 }
 
 Task<> KeyQueues::Entry::wait_for_turn() {
-  while (failure_.is_ok() && !has_turn()) {
+  while (!is_released_ && !has_turn()) {
     co_await context_.wait_until(Instant::max());
-  }
-  if (!failure_.is_ok()) {
-    throw RequestFailure{failure_};
   }
 }
 
-void KeyQueues::Entry::fail_waiters(const Status& status) {
+void KeyQueues::Entry::release_waiters() {
   for (const std::string& key : keys_) {
     for (Entry* entry : context_.environment.key_queues.queues_.at(key)) {
-      entry->failure_ = {ErrorCode::Unavailable,
-                         fmt::format("an earlier command for key {} failed: {}", quote_bytes(key),
-                                     status.message)};
+      entry->is_released_ = true;
       entry->context_.wake_up();
     }
   }

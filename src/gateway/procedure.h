@@ -131,15 +131,16 @@ class KeyQueues {
     ~Entry();
 
     [[nodiscard]] bool has_turn() const;
-    // Throws RequestFailure if an earlier entry has called fail_waiters.
+    // Returns early if another entry calls release_waiters.
     Task<> wait_for_turn();
-    // Each waiter would otherwise take another timeout.
-    void fail_waiters(const Status& status);
+    // For a timeout, which the waiters could otherwise take one after another. They must not fail
+    // with this entry, since they may not need the shard that has caused it.
+    void release_waiters();
 
    private:
     ProcedureContext& context_;
     Words keys_;
-    Status failure_;
+    bool is_released_ = false;
   };
 
  private:

@@ -39,10 +39,14 @@ void ContendedRecords::add_records(const Words& keys, Instant now) {
   }
 }
 
-bool ContendedRecords::has_record(const Words& keys, Instant now) const {
-  return now < deadline_ && std::ranges::any_of(keys, [&](const std::string& key) {
-           return key_hashes_.contains(hash_bytes(key));
-         });
+Words ContendedRecords::select_records(const Words& keys, Instant now) const {
+  Words selected_keys;
+  for (const std::string& key : keys) {
+    if (now < deadline_ && key_hashes_.contains(hash_bytes(key))) {
+      selected_keys.push_back(key);
+    }
+  }
+  return selected_keys;
 }
 
 RecordLease::RecordLease(ProcedureContext& context) : context_(context), id_(draw_lease_id()) {}
@@ -65,22 +69,31 @@ std::set<ShardId> RecordLease::list_shards() const {
   return shards;
 }
 
-Task<> RecordLease::acquire_records(const Words& keys, Duration duration) {
+Task<> RecordLease::acquire_records(Words& keys, Duration duration) {
   const std::string duration_ms = std::to_string(duration / std::chrono::milliseconds(1));
+  const auto get_shard = [&](const std::string& key) {
+    return get_key_shard(key, context_.environment.config.shard_count);
+  };
+  // One invalid key, or too many, would fail the request of a whole shard.
+  absl::flat_hash_set<std::string> unique_keys;
+  std::erase_if(keys, [&](const std::string& key) {
+    return key.empty() || key.size() > max_key_bytes || unique_keys.size() == max_operation_count ||
+           !unique_keys.insert(key).second;
+  });
   std::map<ShardId, Request> requests;
   for (const std::string& key : keys) {
-    requests[get_key_shard(key, context_.environment.config.shard_count)].add_operation(
-        {OperationKind::GetVersion, key, {}, duration_ms, id_});
+    requests[get_shard(key)].add_operation({OperationKind::GetVersion, key, {}, duration_ms, id_});
   }
   for (auto& [shard, request] : requests) {
     request.permit_reserved_keys();
     const std::string key(request.get_operations().front().key);
-    // The attempt reports an invalid key itself.
-    const Reply reply = co_await context_.execute_request(std::move(request));
-    if (reply.is_ok()) {
+    try {
+      co_await context_.require_success(std::move(request));
       keys_[shard] = key;
+    } catch (const RequestFailure&) {  // An attempt that uses the shard reports its failure itself.
     }
   }
+  std::erase_if(keys, [&](const std::string& key) { return !keys_.contains(get_shard(key)); });
 }
 
 }  // namespace tandemkv::gateway

@@ -15,8 +15,8 @@ namespace tandemkv::gateway {
 class ContendedRecords {
  public:
   void add_records(const Words& keys, Instant now);
-  // Whether one of keys is such a record.
-  [[nodiscard]] bool has_record(const Words& keys, Instant now) const;
+  // Returns those of keys that are such records.
+  [[nodiscard]] Words select_records(const Words& keys, Instant now) const;
 
  private:
   absl::flat_hash_set<std::uint64_t> key_hashes_;
@@ -32,7 +32,8 @@ class RecordLease {
   ~RecordLease();
 
   // Call it at most once. The order of the shards is that of T7, so the waits form no cycle.
-  Task<> acquire_records(const Words& keys, Duration duration);
+  // It removes from keys those that it cannot lease, since the attempt may not need them.
+  Task<> acquire_records(Words& keys, Duration duration);
   // A write passes the lease if the first version operation of each part has this `integer`.
   [[nodiscard]] std::int64_t get_id() const { return keys_.empty() ? 0 : id_; }
   [[nodiscard]] std::set<ShardId> list_shards() const;

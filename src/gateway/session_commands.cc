@@ -6,6 +6,7 @@
 #include "client/session_token.h"
 #include "common/keys.h"
 #include "gateway/command_table.h"
+#include "gateway/record_layout.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -56,11 +57,28 @@ void translate_import(Command& command, std::string_view text) {
   };
 }
 
+// E4: the client may have used another gateway, which has seen a later election of any shard. The
+// reply to a strong read carries the epoch of its shard's present leader.
+void translate_export(Command& command) {
+  const Environment& environment = command.environment;
+  Plan& plan = command.plan;
+  plan.action = Plan::Action::FlushSession;
+  if (!command.follows_session_require) {
+    for (const std::string& tag : make_key_per_shard(environment.config.shard_count)) {
+      plan.request.get_field(std::string(gateway_record_prefix) + tag, "epoch");
+    }
+    plan.byte_count += plan.request.get_encoded_operations().size();
+  }
+  plan.format_reply = [&environment](Results /*results*/, RespWriter& writer) {
+    writer.write_bulk(encode_session_token(environment.client.make_token()));
+  };
+}
+
 void translate_session(Command& command) {
   const Arguments arguments = command.arguments;
-  const Environment& environment = command.environment;
   if (arguments.size() == 3 && is_keyword(arguments[1], "require")) {
-    if (arguments[2] != get_session_id(command)) {
+    command.state.is_session_required = arguments[2] == get_session_id(command);
+    if (!command.state.is_session_required) {
       command.set_error(
           fmt::format("UNCONFIRMED this connection is not session {}, whose unanswered commands "
                       "may have been applied",
@@ -75,10 +93,7 @@ void translate_session(Command& command) {
     command.plan.action = Plan::Action::FlushSession;
     command.reply_ok();
   } else if (arguments.size() == 2 && is_keyword(arguments[1], "export")) {
-    command.plan.action = Plan::Action::FlushSession;
-    command.plan.format_reply = [&environment](Results /*results*/, RespWriter& writer) {
-      writer.write_bulk(encode_session_token(environment.client.make_token()));
-    };
+    translate_export(command);
   } else if (arguments.size() == 3 && is_keyword(arguments[1], "import")) {
     translate_import(command, arguments[2]);
   } else {

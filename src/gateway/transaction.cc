@@ -17,7 +17,10 @@ using enum OperationKind;
 
 // One conflict may be due to a single write, which a lease would not prevent.
 constexpr int max_unleased_attempt_count = 2;
+// After this many conflicts, a lease also covers the declared keys that no attempt has used.
+constexpr int declared_key_conflict_count = 4;
 constexpr Duration min_lease_duration = std::chrono::milliseconds(100);
+constexpr Duration slow_attempt_duration = std::chrono::milliseconds(250);
 
 // Such an operation cannot fail and has no result, whatever its record holds.
 bool is_blind_write(const Operation& operation) {
@@ -41,9 +44,7 @@ RespValue require_result(std::string_view reply) {
 
 // Returns nothing if another send has used the idempotency key meanwhile.
 Task<std::optional<std::string>> run_attempt(ProcedureContext& context, const Plan& plan,
-                                             const Words& leased_keys, Duration lease_duration) {
-  RecordLease lease(context);
-  co_await lease.acquire_records(leased_keys, lease_duration);
+                                             const RecordLease& lease) {
   Transaction transaction(context, plan.has_idempotency_key);
   if (plan.procedure->watched_keys) {
     for (const auto& [key, version] : plan.procedure->watched_keys->versions) {
@@ -311,17 +312,19 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
   const Duration timeout = context.environment.script_timeout;
   bool has_watched_key_changed = false;
   ContendedRecords& contended_records = context.environment.contended_records;
-  Words leased_keys = contended_records.has_record(plan.procedure->keys, context.get_time())
-                          ? plan.procedure->keys
-                          : Words();
+  Words leased_keys = contended_records.select_records(plan.procedure->keys, context.get_time());
   Duration lease_duration = min_lease_duration;
   int conflict_count = 0;
   for (const Instant deadline = context.get_time() + timeout; context.get_time() < deadline;) {
     const Instant start_time = context.get_time();
+    Instant attempt_time = start_time;
     try {
       std::optional<std::string> reply = co_await find_stored_reply(context, plan);
       if (!reply) {
-        reply = co_await run_attempt(context, plan, leased_keys, lease_duration);
+        RecordLease lease(context);
+        co_await lease.acquire_records(leased_keys, lease_duration);
+        attempt_time = context.get_time();
+        reply = co_await run_attempt(context, plan, lease);
       }
       if (reply) {
         co_return std::move(*reply);
@@ -332,25 +335,26 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
         has_watched_key_changed = true;
         break;
       }
-      if (++conflict_count >= max_unleased_attempt_count) {
-        lease_duration = std::max(lease_duration, 4 * (context.get_time() - start_time));
-        leased_keys.insert(leased_keys.end(), conflict.used_keys.begin(), conflict.used_keys.end());
-        leased_keys.insert(leased_keys.end(), plan.procedure->keys.begin(),
-                           plan.procedure->keys.end());
-        std::ranges::sort(leased_keys);
-        leased_keys.erase(std::unique(leased_keys.begin(), leased_keys.end()), leased_keys.end());
-        contended_records.add_records(conflict.used_keys, context.get_time());
+      const Duration duration = context.get_time() - attempt_time;
+      if (++conflict_count >= max_unleased_attempt_count || duration >= slow_attempt_duration) {
+        lease_duration = std::max(lease_duration, 4 * duration);
+        leased_keys.insert(leased_keys.begin(), conflict.used_keys.begin(),
+                           conflict.used_keys.end());
+        if (conflict_count == declared_key_conflict_count) {
+          leased_keys.insert(leased_keys.end(), plan.procedure->keys.begin(),
+                             plan.procedure->keys.end());
+        }
+        contended_records.add_records(leased_keys, context.get_time());
       }
-    } catch (const RequestFailure& failure) {
-      if (failure.status.code == ErrorCode::Unavailable ||
-          failure.status.code == ErrorCode::Indeterminate) {
-        entry.fail_waiters(failure.status);
+    } catch (const RequestFailure&) {
+      if (context.get_time() - start_time >= slow_attempt_duration) {
+        entry.release_waiters();
       }
       throw;
     }
     // Without this delay, a gateway that has won once stays one round trip ahead of the others on a
     // leader that grants no leases.
-    const Duration duration = context.get_time() - start_time;
+    const Duration duration = std::min(context.get_time() - start_time, slow_attempt_duration);
     co_await context.wait_until(context.get_time() + duration * (random() % 100) / 100);
   }
   if (!has_watched_key_changed) {

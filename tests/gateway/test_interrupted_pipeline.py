@@ -86,6 +86,14 @@ def test_connection_is_not_closed_between_watch_and_exec(writer, key):
     assert writer.reader.read() == b""
 
 
+def test_refusal_after_an_abandoned_watch_names_unwatch(writer, key):
+    wait_until(lambda: writer.run_pipeline("UNWATCH", ["WATCH", "{0}" + key]) == ["OK", "OK"])
+    assert writer.run_command("INCR {2}").startswith("TRYAGAIN")
+    assert writer.run_command(["INCR", "{0}" + key]).endswith("until EXEC or UNWATCH")
+    assert writer.run_command("UNWATCH") == "OK"
+    assert writer.reader.read() == b""
+
+
 @pytest.mark.parametrize("read", ["HSCAN {2} 0", "SINTER {2}", "LPOS {2} a",
                                   ["EVAL_RO", "return redis.call('GET', '{2}')", 0]])
 def test_failed_read_does_not_abort_a_write(writer, key, read):
