@@ -4,4 +4,10 @@ Found by a model-labelled tester. In `tests/reproductions/application_keys_with_
 
 **Cause.** `is_scanned_key` (src/wire/key_scan.cc) hides every key with that prefix, also one that `parse_version_1_record_key` rejects. `check_key_writable` accepts such keys, and docs/data-model.md does not reserve them.
 
-Open.
+**Fix.** A scan hides only the keys that have the whole form of a record of release 0.1, which the manual now reserves.
+
+**Rejected.** Refusing the prefix. Applications may have such keys already.
+
+**Cost.** None.
+
+**Test.** `test_application_key_with_prefix_of_old_idempotency_records_is_scanned`.

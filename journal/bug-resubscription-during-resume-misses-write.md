@@ -7,4 +7,8 @@ Found by a model-labelled tester, with `tests/reproductions/resubscription_durin
 **Cause.** A resumption of more than 256 keys takes several updates, and `Stream::added_keys` (src/client/subscription_table.cc) collects the keys of all of them. A key stays there when a later update removes it.
 `confirm_keys` then establishes the new subscription, although the leader gets its key only with the next update.
 
-Open.
+**Fix.** `confirm_keys` skips a key that still waits for an update. That also covers a key that the leader refused, which erasing it from `added_keys` at its removal would not.
+
+**Cost.** Such a subscription is confirmed one round trip later.
+
+**Test.** `SubscriptionScenario.ConfirmsNoKeyThatTheResumptionHasRemoved`.

@@ -4,4 +4,10 @@ Found by a model-labelled tester. In `tests/reproductions/script_replies_differ_
 
 **Cause.** `call_command` (src/gateway/script_worker.cc) raises the error table, and the prelude lacks Redis's replacement of `pcall`, which returns its `err`. `write_table` and `pop_lua_value` (src/gateway/lua_values.cc) lack the other cases.
 
-Open.
+**Fix.** The prelude replaces `pcall` as Redis does, and defines the missing constants. Booleans, big numbers and verbatim strings get the values that Redis sends in RESP2.
+
+**Rejected.** Their RESP3 types. Replies are stored for repeats, and an earlier gateway could not parse them. `load` stays absent, since it would accept bytecode.
+
+**Cost.** A script that read `.err` from the result of `pcall(redis.call, ...)` must use the string itself, as on Redis.
+
+**Test.** `test_script_reply_equals_that_of_redis`.

@@ -6,4 +6,8 @@ Found by a model-labelled tester, with `tests/reproductions/watched_block_report
 
 **Cause.** `submit_parts` (src/gateway/shard_reads.cc) keeps the failure that arrives first, not the one with the lowest operation index.
 
-Open.
+**Fix.** It keeps the failure with the lowest operation index. A part that was not evaluated ranks first, since it may hide an earlier failure.
+
+**Cost.** None. The read already waited for all parts.
+
+**Test.** `test_block_reports_its_first_failed_operation_on_any_shard`.

@@ -245,6 +245,10 @@ void SubscriptionTable::confirm_keys(Stream& stream, const SubscriptionResult& r
     }
   }
   for (const std::string& key : std::exchange(stream.added_keys, {})) {
+    // The leader may have removed or refused the key since. Its next update confirms it.
+    if (stream.changed_keys.contains(key)) {
+      continue;
+    }
     if (const auto item = stream.topics.find(key);
         item != stream.topics.end() && !std::exchange(item->second.is_established, true)) {
       notify_subscribers(item->second, {NotificationKind::Subscribed, key, commit_index});

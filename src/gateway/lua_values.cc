@@ -16,7 +16,20 @@ bool push_field(lua_State* lua, const char* name, int type) {
   return is_found;
 }
 
-void write_pairs(lua_State* lua, RespWriter& writer, bool is_map) {
+// Pushes the text if the table on top of the stack is a verbatim string.
+bool push_verbatim_string(lua_State* lua) {
+  const int table_index = lua_gettop(lua);
+  if (push_field(lua, "verbatim_string", LUA_TTABLE) && push_field(lua, "format", LUA_TSTRING)) {
+    lua_pop(lua, 1);
+    if (push_field(lua, "string", LUA_TSTRING)) {
+      return true;
+    }
+  }
+  lua_settop(lua, table_index);
+  return false;
+}
+
+void write_pairs(lua_State* lua, RespWriter& writer, Protocol protocol, bool is_map) {
   std::size_t pair_count = 0;
   for (lua_pushnil(lua); lua_next(lua, -2) != 0; lua_pop(lua, 1)) {
     ++pair_count;
@@ -24,13 +37,13 @@ void write_pairs(lua_State* lua, RespWriter& writer, bool is_map) {
   is_map ? writer.write_map_header(pair_count) : writer.write_set_header(pair_count);
   for (lua_pushnil(lua); lua_next(lua, -2) != 0;) {
     lua_pushvalue(lua, -2);
-    pop_lua_value(lua, writer);
-    is_map ? pop_lua_value(lua, writer) : lua_pop(lua, 1);
+    pop_lua_value(lua, writer, protocol);
+    is_map ? pop_lua_value(lua, writer, protocol) : lua_pop(lua, 1);
   }
 }
 
 // The array ends before the first nil.
-void write_array(lua_State* lua, RespWriter& writer) {
+void write_array(lua_State* lua, RespWriter& writer, Protocol protocol) {
   const int table_index = lua_gettop(lua);
   int length = 0;
   for (; lua_rawgeti(lua, table_index, length + 1), !lua_isnil(lua, -1); lua_pop(lua, 1)) {
@@ -39,23 +52,25 @@ void write_array(lua_State* lua, RespWriter& writer) {
   writer.write_array_header(static_cast<std::size_t>(length));
   for (int index = 1; index <= length; ++index) {
     lua_rawgeti(lua, table_index, index);
-    pop_lua_value(lua, writer);
+    pop_lua_value(lua, writer, protocol);
   }
 }
 
-void write_table(lua_State* lua, RespWriter& writer) {
+void write_table(lua_State* lua, RespWriter& writer, Protocol protocol) {
   if (push_field(lua, "err", LUA_TSTRING)) {
     writer.write_error(get_lua_string(lua, -1));
   } else if (push_field(lua, "ok", LUA_TSTRING)) {
     writer.write_status(get_lua_string(lua, -1));
   } else if (push_field(lua, "double", LUA_TNUMBER)) {
     writer.write_double(lua_tonumber(lua, -1));
+  } else if (push_field(lua, "big_number", LUA_TSTRING) || push_verbatim_string(lua)) {
+    writer.write_bulk(get_lua_string(lua, -1));
   } else if (push_field(lua, "map", LUA_TTABLE)) {
-    write_pairs(lua, writer, /*is_map=*/true);
+    write_pairs(lua, writer, protocol, /*is_map=*/true);
   } else if (push_field(lua, "set", LUA_TTABLE)) {
-    write_pairs(lua, writer, /*is_map=*/false);
+    write_pairs(lua, writer, protocol, /*is_map=*/false);
   } else {
-    write_array(lua, writer);
+    write_array(lua, writer, protocol);
   }
 }
 
@@ -104,7 +119,7 @@ void push_lua_value(lua_State* lua, const RespValue& value, Protocol protocol) {
   }
 }
 
-void pop_lua_value(lua_State* lua, RespWriter& writer) {
+void pop_lua_value(lua_State* lua, RespWriter& writer, Protocol protocol) {
   constexpr int max_stack_size = 256;
   const int index = lua_gettop(lua);
   if (index > max_stack_size || writer.get_byte_count() > max_request_bytes) {
@@ -120,9 +135,10 @@ void pop_lua_value(lua_State* lua, RespWriter& writer) {
     writer.write_integer(std::fabs(number) < 0x1p63 ? static_cast<std::int64_t>(number)
                                                     : INT64_MIN);
   } else if (type == LUA_TTABLE) {
-    write_table(lua, writer);
-  } else if (type == LUA_TBOOLEAN && lua_toboolean(lua, index) != 0) {
-    writer.write_integer(1);
+    write_table(lua, writer, protocol);
+  } else if (type == LUA_TBOOLEAN &&
+             (lua_toboolean(lua, index) != 0 || protocol == Protocol::Resp3)) {
+    writer.write_integer(lua_toboolean(lua, index));
   } else {
     writer.write_null();
   }

@@ -17,7 +17,7 @@ inline std::string_view get_lua_string(lua_State* lua, int index) {
 }
 
 void push_lua_value(lua_State* lua, const RespValue& value, Protocol protocol);
-// Removes the top value of the stack, and writes it.
-void pop_lua_value(lua_State* lua, RespWriter& writer);
+// Removes the top value of the stack, and writes it. protocol is that of redis.setresp.
+void pop_lua_value(lua_State* lua, RespWriter& writer, Protocol protocol);
 
 }  // namespace tandemkv::gateway

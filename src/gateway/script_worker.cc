@@ -28,12 +28,19 @@ namespace {
 
 // Runs before each script, in a new state.
 constexpr std::string_view prelude = R"(
-local error, type, loadstring, byte = error, type, loadstring, string.byte
+local error, type, loadstring, byte, pcall = error, type, loadstring, string.byte, pcall
 dofile, loadfile, load, print, newproxy, string.dump = nil
 function _G.loadstring(source, name)
   if byte(source) == 27 then return nil, 'bytecode is not accepted' end
   return loadstring(source, name)
 end
+local function unwrap_error(is_ok, ...)
+  if not is_ok and type((...)) == 'table' and type((...).err) == 'string' then
+    return false, (...).err
+  end
+  return is_ok, ...
+end
+function _G.pcall(...) return unwrap_error(pcall(...)) end
 function redis.status_reply(text) return {ok = text} end
 function redis.error_reply(text)
   text = text:gsub('^%-', '')
@@ -43,6 +50,8 @@ function redis.log() end
 function redis.set_repl() end
 function redis.replicate_commands() return true end
 redis.LOG_DEBUG, redis.LOG_VERBOSE, redis.LOG_NOTICE, redis.LOG_WARNING = 0, 1, 2, 3
+redis.REPL_NONE, redis.REPL_AOF, redis.REPL_REPLICA, redis.REPL_SLAVE, redis.REPL_ALL = 0, 1, 2, 2, 3
+redis.REDIS_VERSION, redis.REDIS_VERSION_NUM = '7.0.0', 0x070000
 setmetatable(_G, {
   __index = function(_, name)
     error("Script attempted to access nonexistent global variable '" .. name .. "'", 2)
@@ -210,7 +219,7 @@ int run_received_script(lua_State* lua) {
     set_global_array(lua, "KEYS", message.subspan(3, key_count));
     set_global_array(lua, "ARGV", message.subspan(3 + key_count));
     lua_call(lua, 0, 1);
-    pop_lua_value(lua, writer);
+    pop_lua_value(lua, writer, worker.call_protocol);
   }
   return 0;
 }

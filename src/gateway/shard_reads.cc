@@ -26,6 +26,14 @@ void reserve_results(const MemoryBudget& budget, Reservation& reservation, Reply
   reservation.set_byte_count(reply.is_ok() ? byte_count : 0);
 }
 
+// The failure with the lowest rank is reported. A part that was not evaluated may hide an earlier
+// failed operation.
+std::size_t rank_failure(const Reply& reply) {
+  const bool is_evaluated = reply.status.code == ErrorCode::ConditionFailed ||
+                            reply.status.code == ErrorCode::InvalidArgument;
+  return is_evaluated ? reply.failed_operation_index + 1 : 0;
+}
+
 void submit_parts(const Environment& environment, SessionId session, const Request& request,
                   ReplyCallback callback) {
   const std::vector<Operation> operations = request.get_operations();
@@ -64,9 +72,11 @@ void submit_parts(const Environment& environment, SessionId session, const Reque
             for (std::size_t index = 0; index < indexes.size(); ++index) {
               read->reply.results[indexes[index]] = std::move(reply.results[index]);
             }
-          } else if (read->reply.is_ok()) {
+          } else if (!reply.is_ok()) {
             reply.failed_operation_index = indexes.at(reply.failed_operation_index);
-            read->reply = std::move(reply);
+            if (read->reply.is_ok() || rank_failure(reply) < rank_failure(read->reply)) {
+              read->reply = std::move(reply);
+            }
           }
           if (--read->part_count == 0) {
             read->callback(std::move(read->reply));

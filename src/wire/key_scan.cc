@@ -37,7 +37,7 @@ Result<ScanCursor> find_scan_start(const Operation& operation, std::uint32_t sha
 bool is_scanned_key(std::string_view key, std::string_view key_prefix) {
   return key.starts_with(key_prefix) && !is_internal_record(key) &&
          (!is_idempotency_record(key) || is_idempotency_record(key_prefix)) &&
-         (!key.starts_with(version_1_prefix) || key_prefix.starts_with(version_1_prefix));
+         (!parse_version_1_record_key(key) || key_prefix.starts_with(version_1_prefix));
 }
 
 }  // namespace tandemkv

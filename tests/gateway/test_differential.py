@@ -262,6 +262,24 @@ def test_sequence_equals_that_of_redis(connection, reference, name, protocol, da
     assert_same_replies(commands, *replies)
 
 
+@pytest.mark.parametrize("script", [
+    "local _, message = pcall(redis.call, 'LPOP', KEYS[1]) return message:sub(1, 9)",
+    "return {pcall(error, {code = 1})}",
+    "return {pcall(error, {err = 'text'})}",
+    "return select('#', pcall(function() return nil, 2, nil end))",
+    "return {big_number = '12'}",
+    "return {verbatim_string = {format = 'txt', string = 'text'}}",
+    "return {7, verbatim_string = {string = 'text'}}",
+    "return {true, false}",
+    "redis.setresp(3) return {true, false}",
+    "redis.set_repl(redis.REPL_ALL) return {redis.REPL_NONE, redis.REPL_AOF, redis.REPL_REPLICA}",
+    "return {redis.REDIS_VERSION:sub(1, 4), redis.REDIS_VERSION_NUM / 256}",
+])
+def test_script_reply_equals_that_of_redis(connection, reference, key, script):
+    commands = [["SET", key, "text"], ["EVAL", script, 1, key]]
+    assert connection.run_pipeline(*commands) == reference.run_pipeline(*commands)
+
+
 def test_every_data_command_is_compared(connection):
     generator = CommandGenerator(0, "")
     for _ in range(10000):

@@ -100,3 +100,8 @@ def test_key_scans_see_earlier_writes_of_their_block(connection, database):
     assert size == key_count + 1
     assert (scan[0], sorted(set(scan[1]))) == (b"0", expected_keys)
     assert set(hash_scan[1]) == {f"{prefix}retyped".encode()}
+
+
+def test_application_key_with_prefix_of_old_idempotency_records_is_scanned(connection):
+    name = b"idempotency:v1:order:77"
+    assert connection.run_pipeline(["SET", name, "paid"], "KEYS idempotency:*") == ["OK", [name]]

@@ -96,3 +96,11 @@ def test_conflicts_on_an_unwatched_key_do_not_reply_null(cluster, other_connecti
         while not select.select([connection.socket], [], [], 0)[0]:
             other_connection.run_command(f"INCR {key}")
         assert "--script-timeout-ms" in str(connection.read_reply())
+
+
+def test_block_reports_its_first_failed_operation_on_any_shard(connection, key):
+    for index in range(16):
+        conditions = [f"IFEXISTS {key}:{(index + offset) % 16} coins" for offset in range(8)]
+        connection.run_command(f"WATCH {key}")
+        reply = run_block(connection, f"APPLY {' '.join(conditions)} SET {key} coins 1")
+        assert reply.endswith("CONDITIONFAILED operation 1")

@@ -346,6 +346,43 @@ TEST_F(SubscriptionScenario, ResumesMoreKeysThanOneUpdateHolds) {
   EXPECT_THAT(take_lines(lines, 1), ElementsAre("set x=1"));
 }
 
+TEST_F(SubscriptionScenario, ConfirmsNoKeyThatTheResumptionHasRemoved) {
+  start_cluster();
+  const TestSession session = open_session();
+  const SubscriptionId first_id = session.client->subscribe_key("a", [](const Notification&) {});
+  for (std::size_t index = 0; index < max_update_key_count; ++index) {
+    start_subscription(session, fmt::format("channel:{}", index));
+  }
+  subscribe_key(session, "last");
+  const auto stall_updates = [&](auto is_stalled) {
+    return filter_messages<ClientRequest>(
+        FilterAction::Stall, [=](const Envelope&, const ClientRequest& request) {
+          SubscriptionUpdate update;
+          return request.kind == RequestKind::Subscribe &&
+                 decode_fields(request.operations, update) && is_stalled(update);
+        });
+  };
+  const FilterId reset = stall_updates([](const auto& update) { return update.is_reset; });
+  const FilterId removal =
+      stall_updates([](const auto& update) { return !update.removed_keys.empty(); });
+  const FilterId addition =
+      stall_updates([](const auto& update) { return update.added_keys.size() == 1; });
+  get_network().abort_connections(session.get_host(), wait_for_leader().get_host());
+  run_for(100ms);
+  session.client->cancel_subscription(first_id);
+  get_network().remove_filter(reset);
+  run_for(20ms);
+  const Lines lines = start_subscription(session, "a");
+  get_network().remove_filter(removal);
+  run_for(20ms);
+  EXPECT_THAT(*lines, testing::IsEmpty());
+
+  get_network().remove_filter(addition);
+  EXPECT_THAT(take_lines(lines, 1), ElementsAre("subscribed"));
+  run_write(session, Request().set_field("a", "x", "1"));
+  EXPECT_THAT(take_lines(lines, 1), ElementsAre("set x=1"));
+}
+
 TEST_F(SubscriptionScenario, IgnoresUpdateThatWasDelayed) {
   start_cluster();
   const TestSession session = open_session();
