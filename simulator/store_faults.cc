@@ -81,32 +81,8 @@ void check_repair_of_lost_cell(SimulatedCluster& cluster, Duration timeout) {
            !storage.list_keys(get_prefix(node, shard) + key.substr(generation_prefix_bytes))
                 .empty();
   };
-  // D4: a move or a lag can replace an intact one of three replicas with a snapshot before the
-  // scrub. One then stands against one, and the shard must report a conflict to its operator.
-  const auto has_conflict_after_snapshot = [&] {
-    const std::vector<NodeId>& members = cluster.get_map().placement[to_integer(shard)];
-    const auto count_replicas = [&](CellCondition condition) {
-      return absl::c_count_if(members, [&](NodeId id) {
-        const Replica* const replica = cluster.get_node(id).find_replica(shard);
-        return replica != nullptr && replica->get_integrity().get_condition() == condition;
-      });
-    };
-    const SimulatedNode* const leader = cluster.find_leader(shard);
-    return members.size() == 3 && count_replicas(CellCondition::Intact) == 2 &&
-           count_replicas(CellCondition::Unconfirmed) == 1 && leader != nullptr &&
-           !leader->find_replica(shard)->get_leader()->get_hash_conflict().empty();
-  };
   const auto is_repaired = [&] { return !key.starts_with(get_prefix(node, shard)) && has_cell(); };
-  if (!cluster.wait_until(is_repaired, timeout) && has_conflict_after_snapshot()) {
-    cluster.get_scheduler().write_trace("fault: the operator rebuilds {} in shard={}",
-                                        node.get_name(), shard);
-    node.get_process().post_event([&node, shard] {
-      node.get_node().get_worker().get_damage_handler().mark_replica(
-          *node.find_replica(shard), CellCondition::Diverged, "an operator has declared that");
-    });
-    cluster.wait_until(is_repaired, timeout);
-  }
-  if (is_repaired()) {
+  if (cluster.wait_until(is_repaired, timeout)) {
     cluster.check_convergence(timeout);
   } else {
     cluster.report_violation(fmt::format("{} still lacks {}", node.get_name(), quote_bytes(key)));

@@ -24,7 +24,7 @@ void CellIntegrity::read_from_store() {
   const std::optional<std::string> bytes = store_.read_value(get_integrity_key(raft_.get_shard()));
   const auto stored = bytes ? decode_trusted<StoredIntegrity>(*bytes) : StoredIntegrity{};
   scrub_time_ms_ = stored.scrub_time_ms;
-  hash_conflict_ = stored.hash_conflict;
+  hash_conflict_ = {stored.hash_conflict};
   raft_.set_condition(stored.generation == state_.get_generation() ? stored.condition
                                                                    : CellCondition::Unconfirmed);
 }
@@ -56,15 +56,17 @@ void CellIntegrity::record_confirmation(std::int64_t scrub_time_ms) {
   write_to_store();
 }
 
-void CellIntegrity::set_hash_conflict(const std::string& description) {
-  if (std::exchange(hash_conflict_, description) != description) {
+void CellIntegrity::apply_verdict(const HashConflict& verdict, bool has_all_members) {
+  const bool is_changed = hash_conflict_.description != verdict.description;
+  hash_conflict_.apply_verdict(verdict, has_all_members);
+  if (is_changed) {
     write_to_store();
   }
 }
 
 void CellIntegrity::write_to_store(StoreBatch batch) {
   const StoredIntegrity stored{state_.get_generation(), get_condition(), scrub_time_ms_,
-                               hash_conflict_};
+                               hash_conflict_.description};
   encode_fields(batch.pairs,
                 StorePair{get_integrity_key(raft_.get_shard()), encode_to_string(stored)});
   store_.write_batch(std::move(batch), [] {});

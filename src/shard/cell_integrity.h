@@ -1,6 +1,7 @@
 #pragma once
 
 #include "raft/raft_state.h"
+#include "shard/hash_conflict.h"
 #include "shard/shard_state.h"
 #include "store/record_store.h"
 
@@ -20,9 +21,8 @@ class CellIntegrity {
   [[nodiscard]] bool has_damage() const { return is_damaged(get_condition()); }
   // The Unix time at which a scrub last confirmed the replica, or 0.
   [[nodiscard]] std::int64_t get_scrub_time_ms() const { return scrub_time_ms_; }
-  // D4: the versions among which the last scrub could not choose, or empty. It outlasts a snapshot,
-  // whose sender is one of the suspects.
-  [[nodiscard]] const std::string& get_hash_conflict() const { return hash_conflict_; }
+  // D4: it outlasts a snapshot, whose sender is one of the suspects.
+  [[nodiscard]] const HashConflict& get_hash_conflict() const { return hash_conflict_; }
 
   // Returns false, with no effect, unless condition is worse than the present one.
   bool record_damage(CellCondition condition);
@@ -31,7 +31,8 @@ class CellIntegrity {
   // A scrub has read all cells, so an earlier read error was transient.
   void record_complete_read();
   void record_confirmation(std::int64_t scrub_time_ms);
-  void set_hash_conflict(const std::string& description);
+  // As HashConflict::apply_verdict.
+  void apply_verdict(const HashConflict& verdict, bool has_all_members);
   void write_to_store(StoreBatch batch = {});
 
  private:
@@ -39,7 +40,7 @@ class CellIntegrity {
   RaftState& raft_;
   const ShardState& state_;
   std::int64_t scrub_time_ms_ = 0;
-  std::string hash_conflict_;
+  HashConflict hash_conflict_;
 };
 
 }  // namespace tandemkv

@@ -215,7 +215,7 @@ bool RequestGate::admit_demand(Attempt& attempt, const Demand& demand) {
 
 bool RequestGate::open_records(Attempt& attempt) {
   const bool is_diverged = raft_.get_condition() == CellCondition::Diverged;
-  if (is_diverged || !hash_conflict_.empty() ||
+  if (is_diverged || meets_hash_conflict(attempt) ||
       (attempt.waiter != nullptr && attempt.waiter->has_failed_load)) [[unlikely]] {
     COVER_BRANCH("D1_request_meets_damage");
     if (is_damaged(raft_.get_condition()) && leader_.get_progress().has_successor()) {

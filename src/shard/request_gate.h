@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shard/executor.h"
+#include "shard/hash_conflict.h"
 #include "shard/reply_queue.h"
 #include "shard/sliced_requests.h"
 #include "shard/wait_queues.h"
@@ -41,9 +42,9 @@ class RequestGate {
         replies_(replies) {}
 
   // D4: the versions among which a scrub could not choose, or empty. This leader's may be wrong, so
-  // it then opens no record.
-  [[nodiscard]] const std::string& get_hash_conflict() const { return hash_conflict_; }
-  void set_hash_conflict(std::string description) { hash_conflict_ = std::move(description); }
+  // it then opens no record that may differ.
+  [[nodiscard]] const std::string& get_hash_conflict() const { return hash_conflict_.description; }
+  void set_hash_conflict(HashConflict conflict) { hash_conflict_ = std::move(conflict); }
 
   [[nodiscard]] bool has_backlog_capacity(AdmissionClass admission_class,
                                           bool is_large = false) const {
@@ -75,6 +76,14 @@ class RequestGate {
   void await_lock(Attempt& attempt, const TransactionId& transaction);
 
  private:
+  // D4. A key scan could omit a record that this replica has lost.
+  [[nodiscard]] bool meets_hash_conflict(const Attempt& attempt) const {
+    return !hash_conflict_.description.empty() &&
+           ((attempt.waiter != nullptr && attempt.waiter->key_page) ||
+            std::ranges::any_of(attempt.operations, [&](const Operation& operation) {
+              return hash_conflict_.may_differ(operation.key);
+            }));
+  }
   // Returns the waiter, which the caller puts in a queue, or null after a refusal.
   Waiter* suspend_attempt(Attempt& attempt, bool loads_records = false);
   [[nodiscard]] ShardBacklog get_backlog() const {
@@ -107,7 +116,7 @@ class RequestGate {
   WaitQueues& queues_;
   SlicedRequests& sliced_requests_;
   ReplyQueue& replies_;
-  std::string hash_conflict_;
+  HashConflict hash_conflict_;
 };
 
 }  // namespace tandemkv

@@ -59,9 +59,7 @@ class ShardLeader {
 
   // See RequestGate.
   [[nodiscard]] const std::string& get_hash_conflict() const { return gate_.get_hash_conflict(); }
-  void set_hash_conflict(std::string description) {
-    gate_.set_hash_conflict(std::move(description));
-  }
+  void set_hash_conflict(HashConflict conflict) { gate_.set_hash_conflict(std::move(conflict)); }
 
   [[nodiscard]] const ControlState& get_latest() const { return executor_.get_latest(); }
   [[nodiscard]] SnapshotTransfers& get_snapshot_transfers() { return snapshot_transfers_; }

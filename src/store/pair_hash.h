@@ -2,8 +2,13 @@
 
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 namespace tandemkv {
+
+// D4: a hash of the key assigns each record to one bucket.
+inline constexpr std::uint32_t record_bucket_count = 1024;
+std::uint32_t get_record_bucket(std::string_view record_key);
 
 // The hashes of one generation's pairs. They depend neither on the generation nor on the chunks.
 struct PairHash {
@@ -12,7 +17,8 @@ struct PairHash {
 
   std::uint64_t cell_hash = 0;
   std::uint64_t cell_count = 0;
-  std::uint64_t index_hash = 0;  // Of all pairs that are not cells.
+  std::uint64_t index_hash = 0;              // Of all pairs that are not cells.
+  std::vector<std::uint64_t> bucket_hashes;  // Of the cells. Empty, or record_bucket_count items.
 };
 
 // The hash of the result of one scan of cells. next_key lacks its generation prefix.

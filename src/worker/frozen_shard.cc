@@ -30,7 +30,8 @@ ShardHasher::ShardHasher(RecordStore& store, const FrozenShard& frozen)
     : store_(store),
       snapshot_(frozen.snapshot),
       remaining_range_(get_prefix_range(frozen.generation_prefix)),
-      control_hash_(hash_bytes(frozen.control_state.encode_state())) {}
+      control_hash_(hash_bytes(frozen.control_state.encode_state())),
+      pairs_{.bucket_hashes = std::vector<std::uint64_t>(record_bucket_count)} {}
 
 void ShardHasher::hash_next_chunk(std::function<void(const Result<std::size_t>&)> callback) {
   store_.scan_range(remaining_range_, 256 * kibibyte, snapshot_,
@@ -61,6 +62,15 @@ void ShardHasher::hash_all_chunks(std::function<void(const Result<ShardHashes>&)
 ShardHashes ShardHasher::get_hashes() const {
   return {hash_bytes(encode_to_string(control_hash_, pairs_.cell_hash, pairs_.index_hash)),
           pairs_.cell_hash, pairs_.cell_count};
+}
+
+std::vector<std::uint32_t> ShardHasher::get_bucket_hashes() const {
+  std::vector<std::uint32_t> hashes;
+  hashes.reserve(record_bucket_count);
+  for (const std::uint64_t hash : pairs_.bucket_hashes) {
+    hashes.push_back((hash ^ control_hash_) >> 32);
+  }
+  return hashes;
 }
 
 }  // namespace tandemkv

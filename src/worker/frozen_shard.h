@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "cluster/snapshot_replies.h"
 #include "common/cell_condition.h"
@@ -46,6 +47,8 @@ class ShardHasher : public std::enable_shared_from_this<ShardHasher> {
   void hash_all_chunks(std::function<void(const Result<ShardHashes>&)> callback);
   [[nodiscard]] bool is_complete() const { return remaining_range_.begin.empty(); }
   [[nodiscard]] ShardHashes get_hashes() const;
+  // D4: the hash of the control state and the cells of each bucket.
+  [[nodiscard]] std::vector<std::uint32_t> get_bucket_hashes() const;
 
  private:
   RecordStore& store_;

@@ -34,6 +34,20 @@ std::string describe_conflict(const ScrubReplies& replies) {
   return text;
 }
 
+std::vector<std::uint32_t> list_agreed_buckets(const ScrubReplies& replies) {
+  std::vector<std::uint32_t> buckets;
+  const std::vector<std::uint32_t>& first_hashes = replies.begin()->second.bucket_hashes;
+  for (std::uint32_t bucket = 0; bucket < first_hashes.size(); ++bucket) {
+    if (absl::c_all_of(replies, [&](const auto& item) {
+          const std::vector<std::uint32_t>& hashes = item.second.bucket_hashes;
+          return hashes.size() == record_bucket_count && hashes[bucket] == first_hashes[bucket];
+        })) {
+      buckets.push_back(bucket);
+    }
+  }
+  return buckets;
+}
+
 }  // namespace
 
 ScrubCoordinator::Conditions ScrubCoordinator::get_conditions(const Replica& replica) const {
@@ -191,12 +205,20 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
     COVER_BRANCH("D4_replicas_conflict");
     spdlog::error("the replicas of shard {} differ, and no version has a majority; see `status`",
                   scrub.request.shard);
-    scrub.request.hash_conflict = describe_conflict(scrub.replies);
+    scrub.request.hash_conflict = {describe_conflict(scrub.replies),
+                                   list_agreed_buckets(scrub.replies)};
   } else {
     return false;
   }
   scrub.request.has_verdict = true;
-  replica.get_leader()->set_hash_conflict(scrub.request.hash_conflict);
+  scrub.request.has_all_members = scrub.replies.size() == leader.get_progress().get_links().size();
+  // The leader answers from its own cells, so they must be among those that agree.
+  HashConflict conflict = replica.get_integrity().get_hash_conflict();
+  conflict.apply_verdict(scrub.request.hash_conflict, scrub.request.has_all_members);
+  if (!scrub.replies.contains(environment_.node_id)) {
+    conflict.agreed_buckets.clear();
+  }
+  replica.get_leader()->set_hash_conflict(std::move(conflict));
   send_requests(scrub);
   return true;
 }

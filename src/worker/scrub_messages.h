@@ -5,9 +5,11 @@
 #include <compare>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "common/cell_condition.h"
 #include "common/types.h"
+#include "shard/hash_conflict.h"
 #include "wire/codec.h"
 #include "wire/messages.h"
 
@@ -30,11 +32,13 @@ struct ScrubRequest {
   bool has_verdict = false;  // Without one, the receiver joins the scrub and reports its stage.
   std::uint64_t agreed_hash = 0;
   std::int64_t verdict_time_ms = 0;
-  std::string hash_conflict;  // Set if the verdict is that the hashes differ and none is agreed.
+  HashConflict hash_conflict;    // Set if the verdict is that the hashes differ and none is agreed.
+  bool has_all_members = false;  // Each member has answered with a hash.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.id, self.has_verdict, self.agreed_hash, self.verdict_time_ms,
-          self.hash_conflict);
+          self.hash_conflict.description);
+    visit.visit_added(self.hash_conflict.agreed_buckets, self.has_all_members);
   }
 };
 
@@ -56,9 +60,11 @@ struct ScrubReply {
   // These are set in the stage Hashed.
   std::uint64_t hash = 0;
   std::uint64_t cell_count = 0;
+  std::vector<std::uint32_t> bucket_hashes;  // Empty in release 0.3.1 and earlier.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.id, self.job_id, self.stage, self.condition, self.hash, self.cell_count);
+    visit.visit_added(self.bucket_hashes);
   }
 };
 

@@ -4,6 +4,15 @@
 #include "store/store_keys.h"
 
 namespace tandemkv {
+namespace {
+
+// D4: a move waits for the scrub that confirms its learner.
+Activity choose_activity(const Replica& replica) {
+  const View& view = replica.get_raft_state().get_last_view();
+  return view.members.size() > view.get_voter_count() ? Activity::Snapshot : Activity::Scrub;
+}
+
+}  // namespace
 
 void ScrubWorker::handle_request(NodeId sender, const ScrubRequest& request) {
   Replica* const replica = replicas_.find_replica(request.shard);
@@ -62,6 +71,9 @@ void ScrubWorker::enter_stage(Job& job, ScrubStage stage) {
   if (stage != ScrubStage::Hashing) {
     job.hasher.reset();
   }
+  if (stage != ScrubStage::Hashed) {
+    job.reply.bucket_hashes = {};
+  }
   job.reply.stage = stage;
   job.reply.condition = job.replica->get_integrity().get_condition();
   environment_.peers.send_after_sync(job.leader, job.reply);
@@ -93,12 +105,12 @@ void ScrubWorker::run_pending_work() {
   const Job* next_job = nullptr;
   for (const auto& [shard, job] : jobs_) {
     // Round robin, so that a small shard does not wait for a large one.
-    if (job.hasher &&
+    if (job.hasher && environment_.work_scheduler.may_run(choose_activity(*job.replica)) &&
         (next_job == nullptr || (next_job->reply.shard <= read_shard_ && shard > read_shard_))) {
       next_job = &job;
     }
   }
-  if (next_job != nullptr && !is_reading_ && environment_.work_scheduler.may_run(Activity::Scrub)) {
+  if (next_job != nullptr && !is_reading_) {
     hash_next_chunk(*next_job);
   }
 }
@@ -117,7 +129,7 @@ void ScrubWorker::hash_next_chunk(const Job& job) {
       enter_stage(item->second, ScrubStage::Ended);
       return;
     }
-    environment_.work_scheduler.charge_activity(Activity::Scrub,
+    environment_.work_scheduler.charge_activity(choose_activity(*item->second.replica),
                                                 static_cast<std::int64_t>(*byte_count));
     if (hasher->is_complete()) {
       if (Replica& replica = *item->second.replica;
@@ -126,14 +138,15 @@ void ScrubWorker::hash_next_chunk(const Job& job) {
       }
       item->second.reply.hash = hasher->get_hashes().state_hash;
       item->second.reply.cell_count = hasher->get_hashes().cell_count;
+      item->second.reply.bucket_hashes = hasher->get_bucket_hashes();
       enter_stage(item->second, ScrubStage::Hashed);
     }
   });
 }
 
 void ScrubWorker::apply_verdict(Job& job, const ScrubRequest& request) {
-  job.replica->get_integrity().set_hash_conflict(request.hash_conflict);
-  if (!request.hash_conflict.empty()) {
+  job.replica->get_integrity().apply_verdict(request.hash_conflict, request.has_all_members);
+  if (!request.hash_conflict.description.empty()) {
     return;
   }
   if (job.reply.hash == request.agreed_hash) {

@@ -234,7 +234,7 @@ TEST_F(DamageTest, SnapshotOfReplicaThatSilentlyLacksDataDoesNotBecomeMajority) 
 
   ASSERT_TRUE(wait_for_status(*cluster_, fmt::format("1920 cells on node {}", nodes[2])));
   EXPECT_FALSE(get_status(*cluster_).is_healthy);
-  EXPECT_EQ(read_all_records().size(), record_count);
+  EXPECT_THAT(read_all_records(), testing::ElementsAre(HasSubstr("is damaged")));
   // The two equal replicas can reach the marker before the third.
   for (int attempt = 0; attempt < 10; ++attempt) {
     EXPECT_THAT(create_backup(), fails_with("cannot verify shard 0"));

@@ -1,7 +1,7 @@
 """`status` reports a shard whose replicas differ as unavailable, and `shard rebuild` repairs it.
 
 A replica that was filled by a snapshot does not count in the scrub. So one intact replica stands
-against one divergent replica, and the shard refuses requests until an operator runs `shard
+against one divergent replica, and the shard refuses the record until an operator runs `shard
 rebuild`.
 
 Steps, with 3 nodes and 1 shard that node 1 leads:
@@ -11,8 +11,8 @@ error would.
 3. Read another record, and the value.
 
 Expected: node 3 is only a copy of node 1, so nothing shows which version is right. The shard
-refuses, and `status` counts it as unavailable. After `shard rebuild 0 2`, both reads succeed within
-30 s, and return the written values.
+refuses the value, serves the other record, and `status` counts it as unavailable. After `shard
+rebuild 0 2`, both reads succeed within 30 s, and return the written values.
 Got: `status` counts the shard as available.
 --control leaves out the changed byte.
 """
@@ -82,9 +82,11 @@ with StorageCluster(3, 1) as cluster:
             shard = cluster.get_status()["shards"][0]
             return not shard["is_available"] and "replicas differ" in shard["problem"]
 
-        if not wait_until(is_conflict_reported, 30) or any(
-                isinstance(value, bytes) for value in read_values()):
-            report_result(False, f"status hides the outage, or the shard answers: {read_values()}")
+        if not wait_until(is_conflict_reported, 30):
+            report_result(False, "status hides the outage")
+        other_value, value = read_values()
+        if other_value != b"5" or isinstance(value, bytes):
+            report_result(False, f"before the rebuild, the reads return {[other_value, value]}")
         cluster.require_command("shard", "rebuild", 0, 2)
     is_served = wait_until(lambda: read_values() == [b"5", VALUE], 30)
     print(cluster.run_command("status").stdout)

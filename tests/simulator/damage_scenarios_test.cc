@@ -423,6 +423,67 @@ TEST_F(DamageScenario, TwoReplicasThatDifferAnswerNothingAfterRestartsAndElectio
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
+TEST_F(DamageScenario, ReplicasThatDifferBesideSnapshotServeTheRecordsOnWhichTheyAgree) {
+  start_with_cold_record();
+  SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& follower = *get_followers().front();
+  leader.get_storage().lose_key(get_owner_key(leader));
+  restart_node(leader);
+  const FilterId filter = restrict_elections(&leader);
+  wait_until("it leads", [&] { return leader.is_serving(first_shard); });
+  follower.stop_process(Failure::PowerLoss);
+  follower.get_storage().wipe_disk();
+  follower.start_process();
+  wait_until("the scrub has ended", [&] {
+    return !leader.get_replica(first_shard).get_leader()->get_hash_conflict().empty();
+  });
+  get_network().remove_filter(filter);
+
+  const TestSession session = open_idle_session();
+  EXPECT_TRUE(execute_request(session, Request(Strong).set_field("~other", "f", "v")).is_ok());
+  EXPECT_THAT(execute_request(session, make_get(Strong, "owner")).status.message,
+              HasSubstr("is damaged"));
+  SimulatedClient& client = *session.client;
+  EXPECT_THAT(execute_request({&client, client.open_unrecorded_session()}, Request().scan_keys(""))
+                  .status.message,
+              HasSubstr("is damaged"));
+
+  leader.find_replica(first_shard)->get_integrity().record_damage(CellCondition::Diverged);
+  cluster_->check_convergence(60s);
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+TEST(HashConflictTest, KeepsDifferencesOfMemberThatTookNoPart) {
+  HashConflict conflict;
+  conflict.apply_verdict({"first", {1, 2}}, /*has_all_members=*/false);
+  conflict.apply_verdict({"second", {2, 3}}, /*has_all_members=*/false);
+  EXPECT_THAT(conflict.agreed_buckets, testing::ElementsAre(2));
+
+  conflict.apply_verdict({"third", {2, 3}}, /*has_all_members=*/true);
+  EXPECT_THAT(conflict.agreed_buckets, testing::ElementsAre(2, 3));
+}
+
+TEST_F(DamageScenario, MoveFindsDivergentOneOfThreeReplicas) {
+  options_.spare_node_count = 1;
+  start_with_cold_record();
+  SimulatedNode& leader = wait_for_leader();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  // The scrub would otherwise race with the move.
+  const FilterId filter = filter_messages<ScrubRequest>(
+      FilterAction::Drop, [](const Envelope&, const auto&) { return true; });
+  followers[0]->get_storage().lose_key(get_owner_key(*followers[0]));
+  cluster_->set_placement(first_shard, {leader.get_id(), followers[0]->get_id(),
+                                        cluster_->get_nodes().back().get_id()});
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.set_cluster_map(cluster_->get_map());
+  }
+  run_for(5s);
+  get_network().remove_filter(filter);
+
+  cluster_->check_convergence(60s);
+  EXPECT_THAT(get_owner_key(*followers[0]), HasSubstr("owner"));
+}
+
 TEST_F(DamageScenario, MoveKeepsOnlyReplicaIfItsCopyDiffers) {
   options_.replica_count = 1;
   options_.spare_node_count = 1;
