@@ -8,4 +8,4 @@ Found by a model-labelled review, from reading.
 
 **Cost.** About one byte in each request and reply.
 
-**Test.** None. The case needs gigabytes of calls, and was not run.
+**Test.** `StrongPathTest.TagHas32BitsForIndexOfCall`, which fails with 24 bits. The case itself needs gigabytes of calls, and was not run.

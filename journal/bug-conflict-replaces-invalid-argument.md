@@ -12,4 +12,5 @@ Noted by a model that fixed [the same for false conditions](bug-trades-starve-tr
 
 **Cost.** One more round trip per leased shard, during which other writes to those records wait. If the client crashes, they wait for 500 ms. Leaders of 0.3.0 grant no leases.
 
-**Test.** `FailingTradeScenario.TradesStarveNoTradeWithInvalidOperationOnLowerShard`, which fails under the mutation `T8_confirm_without_leases`.
+**Test.** `FailingTradeScenario.TradesStarveNoTradeWithInvalidOperationOnLowerShard`, which fails under the mutation `T8_confirm_without_leases`, and
+`tests/reproductions/trades_starve_trade_with_false_condition.py --invalid-argument`.

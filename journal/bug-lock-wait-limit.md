@@ -12,3 +12,4 @@ The [queues for contended records](parallel-commit.md) had left this only in eve
 **Cost.** One optional field, which only shards of feature level 2 receive.
 
 **Test.** The client's test of deciders that can deadlock requires the full timeout beside the limit, and `ContentionScenario.EndsDeadlocksOfOppositeDeciders` that the limit ends the wait.
+`SlowDeciderScenario` requires that it ends nothing else, and fails under the mutation `T7_lock_wait_limits_every_wait`.

@@ -3,7 +3,8 @@
 Found by a model-labelled tester of the protocol, and a review.
 
 **Symptom.** A repeated purchase failed at operation 1, too few coins, although operation 0, the order is new, was false too. Under trades, 9 to 15% of the requests of 0.2.0 failed at a condition that held whenever the earlier one did.
-The parallel commit hid the first case unless a decider was named or chosen, and the reproduction of the second no longer triggers on it.
+The parallel commit hid the first case unless a decider was named or chosen.
+`tests/reproductions/transaction_reports_impossible_failure.py` forces the second with a proxy that delays one vote, and fails on 0.2.0 in five of five rounds.
 
 **Cause.** After a no vote, the decider's operations were never evaluated, and a later failure outranked an earlier part's conflict or timeout. A no vote takes no lock, so the votes are of different instants.
 

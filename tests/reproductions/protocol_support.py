@@ -50,11 +50,13 @@ def fill_record(client, key, field_count, value="1"):
 
 class NodeProxy:
     """Forwards 127.0.0.1:listen_port to 127.0.0.1:target_port. The flags discard the bytes of one
-    direction."""
+    direction. Requests wait while the event forwards_requests is clear."""
 
     def __init__(self, listen_port, target_port):
         self.target_port, self.sockets = target_port, []
         self.discards_replies = self.discards_requests = False
+        self.forwards_requests = threading.Event()
+        self.forwards_requests.set()
         self.listener = socket.create_server(("127.0.0.1", listen_port))
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
@@ -77,6 +79,8 @@ class NodeProxy:
     def copy_bytes(self, source, destination, flag_name):
         try:
             while data := source.recv(1 << 16):
+                if flag_name == "discards_requests":
+                    self.forwards_requests.wait()
                 if not getattr(self, flag_name):
                     destination.sendall(data)
             destination.shutdown(socket.SHUT_RDWR)

@@ -9,6 +9,7 @@ Got: many fail with `conflict` after the whole timeout of 2 s, while all other t
 attempt that confirms the failure (T8) has a named decider, which does not queue for the lock.
 --control puts the false condition first, so it needs no confirmation.
 --same-field: all sessions use one field. Then release 0.3.0 fails too.
+--invalid-argument: those trades increment a field with text instead, which gives `InvalidArgument`.
 """
 
 import asyncio
@@ -21,6 +22,8 @@ from protocol_support import IS_CONTROL, find_key
 from report_support import AsyncClient, FaultCluster, Request, TandemKVError, report_result
 
 SHARD_COUNT = 4
+IS_INVALID = "--invalid-argument" in sys.argv
+EXPECTED_ERROR = "InvalidArgumentError" if IS_INVALID else "ConditionFailedError"
 keys = [find_key("guild", shard, SHARD_COUNT) for shard in range(SHARD_COUNT)]
 
 
@@ -28,6 +31,8 @@ def make_trade(field, has_item):
     buyer, seller = random.sample(keys, 2)
     conditions = [Request().require_at_least(buyer, field, -10**9),
                   Request().require_at_least(seller, field, -10**9 if has_item else 10**9)]
+    if IS_INVALID and not has_item:
+        conditions[1] = Request().increment_field(seller, "name", 1)
     if IS_CONTROL:
         conditions.reverse()
     return (conditions[0].add_operations(conditions[1])
@@ -47,6 +52,8 @@ async def run_trades(session, index, has_item, outcomes):
 
 async def run_scenario(cluster, valid_outcomes, invalid_outcomes):
     async with AsyncClient(cluster.config) as client:
+        for key in keys:
+            await client.open_session().execute_request(Request().set_field(key, "name", "text"))
         await asyncio.gather(*(
             run_trades(client.open_session(), index, index < 24,
                        valid_outcomes if index < 24 else invalid_outcomes) for index in range(30)))
@@ -57,5 +64,5 @@ with FaultCluster(node_count=3, shard_count=SHARD_COUNT) as cluster:
     valid_outcomes, invalid_outcomes = collections.Counter(), collections.Counter()
     asyncio.run(run_scenario(cluster, valid_outcomes, invalid_outcomes))
     assert set(valid_outcomes) == {"ok"}, valid_outcomes
-    report_result(set(invalid_outcomes) == {"ConditionFailedError"},
+    report_result(set(invalid_outcomes) == {EXPECTED_ERROR},
                   f"valid trades: {dict(valid_outcomes)}; others: {dict(invalid_outcomes)}")

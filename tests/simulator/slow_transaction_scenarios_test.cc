@@ -11,9 +11,10 @@ constexpr ShardId third_shard{2};
 
 class SlowTransactionScenario : public ScenarioTest {
  protected:
+  SlowTransactionScenario() { options_.settings.lock_timeout = 10ms; }
+
   void SetUp() override {
     options_.shard_count = 3;
-    options_.settings.lock_timeout = 10ms;
     options_.settings.slice_cell_count = 3;
     start_cluster();
     SimulatedClient* const client = open_session().client;
@@ -105,6 +106,34 @@ TEST_F(SlowTransactionScenario, ReleasesLocksOfClientThatCrashesAfterDeferral) {
 
   EXPECT_EQ(read_count(first_shard), std::nullopt);
   EXPECT_EQ(read_count(third_shard), std::nullopt);
+}
+
+class SlowDeciderScenario : public SlowTransactionScenario {
+ protected:
+  SlowDeciderScenario() { options_.settings.lock_timeout = 5s; }
+};
+
+// T7: the second shard is below the third, so its decider's wait for a lock is short.
+TEST_F(SlowDeciderScenario, LimitOfLockWaitDoesNotEndEvaluation) {
+  SimulatedClient* const rival = open_session().client;
+  const FilterId filter = filter_requests(FilterAction::Stall, RequestKind::CommitTransaction);
+  ASSERT_TRUE(execute_request({rival, rival->open_unrecorded_session()},
+                              make_set(Strong, "0", "other", second_shard)
+                                  .set_field(get_key(), "other", "1")
+                                  .set_decider(get_key()))
+                  .is_ok());
+  const auto wait_count = count_messages<ClientRequest>([](const Envelope&, const auto& request) {
+    return request.kind == RequestKind::StrongWrite && request.max_lock_wait_ms != 0;
+  });
+  const PendingReply reply =
+      submit_request(session_, make_slow_transaction().set_decider(get_key(second_shard)));
+  wait_until("the decider waits for the lock", [&] { return *wait_count == 1; });
+  run_for(2ms);
+  const auto retry_count = count_requests(RequestKind::StrongWrite);
+  get_network().remove_filter(filter);
+
+  EXPECT_EQ(wait_for_reply(reply).status.message, "");
+  EXPECT_EQ(*retry_count, 0);
 }
 
 class DeferredLockScenario : public ScenarioTest {};
