@@ -200,6 +200,8 @@ bool InboundConnections::handle_hello(ConnectionId connection, Connection& state
       find_connection(previous)->peer = NodeId::None;
       drop_connection(previous);
     }
+    // The peer may be the only way to a newer map, if all nodes of this node's map are gone.
+    client_.set_node_address(state.peer, addresses_.get_address(state.peer));
   }
   return true;
 }

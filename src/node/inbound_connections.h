@@ -26,6 +26,8 @@ class InboundConnections final : public TransportHandler {
         map_(environment.map),
         placement_hash_(hash_placement(worker.get_replica_set().get_initial_placement())),
         transport_(environment.transport),
+        addresses_(environment.addresses),
+        client_(environment.client),
         identity_(identity),
         identity_poll_(identity_poll),
         links_(links),
@@ -80,6 +82,8 @@ class InboundConnections final : public TransportHandler {
   const ClusterMap& map_;
   const std::uint64_t placement_hash_;
   Transport& transport_;
+  const AddressBook& addresses_;
+  ClientCore& client_;
   NodeIdentity& identity_;
   IdentityPoll& identity_poll_;
   PeerLinks& links_;
