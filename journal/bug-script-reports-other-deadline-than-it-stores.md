@@ -6,4 +6,9 @@ Found by a model-labelled tester, with `tests/reproductions/script_reports_other
 
 **Cause.** `Transaction::add_writes` (src/gateway/transaction.cc) keeps the relative `ExpireAfter`, so each preview and the commit count it from their own time. It also drops the conditions on a time to live, which can change while the version stays.
 
-Open.
+**Fix.** A preview also reads the resulting deadline of each record on which the attempt sets a time to live. That deadline then replaces the time to live in the attempt's writes, so the conditions that were tested against it stay true.
+A time to live that no preview evaluates, as that of a final `SET ... PX`, still counts from the commit.
+
+**Cost.** One more operation in a preview for each such record. A preview now has one `Preview` operation per shard instead of one per record, which keeps its size.
+
+**Tests.** Those with `deadline` in their names in `tests/gateway/test_scripts.py`.

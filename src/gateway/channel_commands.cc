@@ -120,9 +120,12 @@ void translate_publish(Command& command) {
   command.add_operation({OperationKind::Set, record, content_field,
                          command.store_bytes(encode_to_string(topic, command.arguments[2]))});
   command.add_operation({OperationKind::ExpireAfter, record, {}, {}, retention_ms});
-  command.plan.format_reply = [&hub = command.environment.channels, topic = std::move(topic)](
+  const auto publication = std::make_shared<Publication>(Publication{std::move(topic)});
+  command.plan.publications.push_back(publication);
+  command.plan.format_reply = [&hub = command.environment.channels, publication](
                                   Results /*results*/, RespWriter& writer) {
-    writer.write_integer(hub.count_receivers(topic));
+    const std::optional<std::int64_t> count = publication->receiver_count;
+    writer.write_integer(count ? *count : hub.count_receivers(publication->topic));
   };
 }
 

@@ -9,6 +9,7 @@
 #include "gateway/command_table.h"
 #include "gateway/guarded_request.h"
 #include "gateway/pipeline_merge.h"
+#include "gateway/receiver_counts.h"
 #include "gateway/shard_reads.h"
 #include "gateway/transaction.h"
 #include "gateway/unresolved_writes.h"
@@ -444,6 +445,12 @@ void Connection::submit_plans() {
         } else if (is_rejected(*reply) && running_count_ > 1) {
           unmerged_count_ = std::exchange(running_count_, 0);
           run_plans();
+        } else if (const Plan& plan = plans_.front();
+                   reply->is_ok() && plan.has_idempotency_key && !plan.publications.empty()) {
+          store_receiver_counts(services_.environment, state_.session, ++last_request_number_, plan,
+                                [this, success = *reply](const Status& status) {
+                                  status.is_ok() ? handle_reply(success) : handle_reply({status});
+                                });
         } else {
           services_.environment.unresolved_writes.add_write(state_, plans_.front().request);
           handle_reply(*reply,

@@ -115,6 +115,8 @@ Plan combine_transaction(std::vector<Plan> plans) {
     for (const FailureRule& rule : plan.failure_rules) {
       combined.failure_rules.emplace_back(rule).operation_index += combined.operation_count;
     }
+    combined.publications.insert(combined.publications.end(), plan.publications.begin(),
+                                 plan.publications.end());
     combined.operation_count += plan.operation_count;
     combined.spans_shards |= plan.spans_shards || plan.shard != combined.shard;
     combined.has_mutation |= plan.has_mutation;

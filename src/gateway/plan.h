@@ -31,6 +31,12 @@ struct FailureRule {
   std::size_t ordinal = 0;         // If not 0, it is appended to the error.
 };
 
+// A PUBLISH. See store_receiver_counts.
+struct Publication {
+  std::string topic;
+  std::optional<std::int64_t> receiver_count;  // If unset, the reply has the present one.
+};
+
 // One command, or one MULTI block, translated into what the connection must do and reply.
 // It refers to no input buffer, and is independent of the stored data.
 struct Plan {
@@ -66,6 +72,7 @@ struct Plan {
   ReplyFormatter format_reply;
   std::vector<FailureRule> failure_rules;
   std::shared_ptr<Procedure> procedure;
+  std::vector<std::shared_ptr<Publication>> publications;
   ShardId shard{};  // Of the first operation.
   bool spans_shards = false;
   bool has_mutation = false;

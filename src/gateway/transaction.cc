@@ -96,9 +96,11 @@ Task<std::string> Transaction::run_plan(const Plan& plan) {
   } else if (plan.action != Plan::Action::SubmitRequest) {
     plan.write_success({}, writer);
   } else {
-    const Reply reply = co_await preview_request(plan.request);
+    Deadlines deadlines;
+    const Reply reply = co_await preview_request(plan.request, deadlines);
     if (reply.is_ok()) {
       add_writes(plan, reply.results);
+      store_deadlines(deadlines);
       plan.write_success(reply.results, writer);
     } else {
       plan.write_failure(reply, writer);
@@ -150,7 +152,7 @@ void Transaction::require_version(const std::string& key, const std::string& ver
   is_validated_ = false;
 }
 
-Task<Reply> Transaction::preview_request(const Request& request) {
+Task<Reply> Transaction::preview_request(const Request& request, Deadlines& deadlines) {
   std::vector<Operation> operations;
   Reply reply{decode_operations(request.get_encoded_operations(), operations)};
   if (!reply.is_ok() || std::ranges::all_of(operations, is_blind_write)) {
@@ -159,49 +161,65 @@ Task<Reply> Transaction::preview_request(const Request& request) {
     co_return reply;
   }
   std::map<std::string_view, Access*> accesses;
-  std::set<ShardId> shards;
+  std::map<ShardId, std::string_view> shards;  // With one of their keys.
   for (const Operation& operation : operations) {
-    if (Access*& access = accesses[operation.key]; access == nullptr) {
+    Access*& access = accesses[operation.key];
+    if (access == nullptr) {
       access = &accesses_[std::string(operation.key)];
-      shards.insert(get_key_shard(operation.key, context.environment.config.shard_count));
+      shards[get_key_shard(operation.key, context.environment.config.shard_count)] = operation.key;
     }
+    access->may_set_time_to_live |= operation.kind == ExpireAfter;
   }
   // A failure has no results, so unknown versions are then read alone, and the request runs again.
   for (bool reads_only_versions = false;;) {
     Request preview;
     preview.permit_reserved_keys();
-    std::vector<std::string_view> keys;
+    std::vector<std::string_view> keys;  // Of the operations before the writes.
+    for (const auto& [shard, key] : shards) {
+      keys.push_back(key);
+      preview.add_operation({Preview, key});
+    }
     bool has_unknown_version = false;
     for (const auto& [key, access] : accesses) {
       keys.push_back(key);
       has_unknown_version |= access->version.empty();
-      preview.add_operation({Preview, key});
       preview.add_operation(
           {access->version.empty() ? GetVersion : RequireVersion, key, {}, access->version});
     }
-    std::size_t first_index = 2 * keys.size();
+    std::size_t first_index = keys.size();
+    deadlines.clear();
     if (!reads_only_versions) {
       for (const auto& [key, access] : accesses) {
         preview.add_operations(access->writes);
         first_index += access->operation_count;
       }
       preview.add_operations(request);
+      for (const auto& [key, access] : accesses) {
+        if (access->may_set_time_to_live) {
+          preview.add_operation({GetExpiry, key});
+          deadlines.emplace_back(access, std::nullopt);
+        }
+      }
     }
     const Reservation reservation = reserve_request(context, preview);
     reply = co_await context.read_without_locks(std::move(preview));
     if (reply.is_ok()) {
-      for (std::size_t index = 0; index < keys.size(); ++index) {
-        if (const std::optional<std::string>& version = reply.results[2 * index + 1].value) {
+      for (std::size_t index = shards.size(); index < keys.size(); ++index) {
+        if (const std::optional<std::string>& version = reply.results[index].value) {
           require_version(std::string(keys[index]), *version);
         }
       }
       if (std::exchange(reads_only_versions, false)) {
         continue;
       }
+      for (auto item = deadlines.rbegin(); item != deadlines.rend(); ++item) {
+        item->second = reply.results.back().get_integer();
+        reply.results.pop_back();
+      }
       reply.results.erase(reply.results.begin(), reply.results.end() - std::ssize(operations));
     } else if (reply.status.code == ErrorCode::ConditionFailed &&
-               reply.failed_operation_index < 2 * keys.size()) {
-      throw_conflict(keys[reply.failed_operation_index / 2]);
+               reply.failed_operation_index < keys.size()) {
+      throw_conflict(keys[reply.failed_operation_index]);
     } else if (reply.failed_operation_index < first_index) {
       throw CommandError{format_status(reply.status, /*has_mutation=*/false)};
     } else if (has_unknown_version) {
@@ -210,8 +228,28 @@ Task<Reply> Transaction::preview_request(const Request& request) {
     } else {
       reply.failed_operation_index -= first_index;
     }
-    is_validated_ = shards.size() == 1 && keys.size() == read_record_count_;
+    is_validated_ = shards.size() == 1 && accesses.size() == read_record_count_;
     co_return reply;
+  }
+}
+
+// A time to live would count anew in each preview and in the commit. So once a preview has
+// evaluated it, its deadline replaces it.
+void Transaction::store_deadlines(const Deadlines& deadlines) {
+  for (const auto& [access, deadline_ms] : deadlines) {
+    std::vector<Operation> operations = access->writes.get_operations();
+    const auto last =
+        std::find_if(operations.rbegin(), operations.rend(), [](const Operation& operation) {
+          return operation.kind == ExpireAfter || operation.kind == ExpireAt;
+        });
+    if (deadline_ms && last != operations.rend() && last->kind == ExpireAfter) {
+      *last = {ExpireAt, last->key, {}, {}, *deadline_ms};
+      Request writes;
+      for (const Operation& operation : operations) {
+        writes.add_operation(operation);
+      }
+      access->writes = std::move(writes);
+    }
   }
 }
 
@@ -233,6 +271,7 @@ void Transaction::add_writes(const Plan& plan, Results results) {
     Access& access = accesses_[std::string(operation.key)];
     access.writes.add_operation(operation);
     ++access.operation_count;
+    access.may_set_time_to_live |= operation.kind == ExpireAfter;
     write_order_.push_back(&access);
     byte_count += operation.key.size() + operation.field.size() + operation.value.size();
   }

@@ -60,12 +60,16 @@ class Transaction {
     std::string version;  // Empty until a reply depends on the record.
     Request writes;
     std::size_t operation_count = 0;  // Of writes.
+    bool may_set_time_to_live = false;
   };
   using Accesses = std::map<std::string, Access, std::less<>>;
+  // The results of GetExpiry at the end of a preview.
+  using Deadlines = std::vector<std::pair<Access*, std::optional<std::int64_t>>>;
 
   [[noreturn]] void throw_conflict(std::string_view key) const;
-  Task<Reply> preview_request(const Request& request);
+  Task<Reply> preview_request(const Request& request, Deadlines& deadlines);
   void add_writes(const Plan& plan, Results results);
+  static void store_deadlines(const Deadlines& deadlines);
 
   const bool has_idempotency_key_;
   Accesses accesses_;  // By key.

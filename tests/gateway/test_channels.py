@@ -84,3 +84,23 @@ def test_subscriber_that_does_not_read_does_not_prevent_a_shutdown(cluster, conn
         subscriber.socket.recv(1, socket.MSG_PEEK)
         gateway.process.terminate()
         wait_until(has_exited)
+
+
+@pytest.mark.parametrize("is_block", [False, True])
+def test_repeated_publish_gets_its_first_reply(gateway, connection, other_connection, key,
+                                               is_block):
+    def publish_message(publisher, channel):
+        key_words = ["APPLY", "ID", channel]
+        if not is_block:
+            return publisher.run_command([*key_words, "PUBLISH", channel, 1])
+        reply = publisher.run_pipeline("MULTI", key_words, f"PUBLISH {key}:unused 1",
+                                       ["PUBLISH", channel, 1], "EXEC")[-1]
+        assert reply[1] == 0
+        return reply[2]
+
+    with RespConnection(gateway.port) as subscriber:
+        assert publish_message(connection, f"{key}:early") == 0
+        subscriber.run_pipeline(f"SUBSCRIBE {key}:early", f"SUBSCRIBE {key}:late")
+        assert publish_message(connection, f"{key}:late") == 1
+        assert publish_message(other_connection, f"{key}:late") == 1
+        assert publish_message(connection, f"{key}:early") == 0

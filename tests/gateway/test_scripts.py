@@ -202,3 +202,44 @@ def test_repeat_in_the_other_protocol_gets_the_first_reply(connection, other_con
         for sender in connections:
             null = None if sender is connection else Ellipsis
             assert sender.run_command(command) == [count, null, b"text", "OK"]
+
+
+# Each of its reads takes a round trip.
+WAIT_FUNCTION = """
+local function get_time() local time = redis.call('TIME') return time[1] + time[2] / 1e6 end
+local function wait(seconds)
+  local deadline = get_time() + seconds
+  while get_time() < deadline do redis.call('GET', KEYS[1]) end
+end
+"""
+
+
+@pytest.mark.parametrize("write", ["'SET', KEYS[1], 'owner', 'PX', 600000",
+                                   "'SET', KEYS[1], 'owner', 'XX', 'PX', 600000",
+                                   "'PEXPIRE', KEYS[1], 600000", "'GETEX', KEYS[1], 'EX', 600"])
+def test_script_stores_the_deadline_that_it_reads(connection, key, write):
+    script = WAIT_FUNCTION + f"""
+        redis.call({write})
+        local deadline = redis.call('PEXPIRETIME', KEYS[1])
+        wait(0.05)
+        return {{deadline, redis.call('PEXPIRETIME', KEYS[1])}}"""
+    _, deadlines, stored_deadline = connection.run_pipeline(
+        f"SET {key} 1", ["EVAL", script, 1, key], f"PEXPIRETIME {key}")
+    assert deadlines == [stored_deadline] * 2 and stored_deadline > 0
+
+
+def test_script_makes_no_deadline_later_with_lt(connection, key):
+    script = WAIT_FUNCTION + """
+        redis.call('PEXPIRE', KEYS[1], redis.call('PTTL', KEYS[1]) - 100, 'LT')
+        wait(0.3)"""
+    _, deadline, reply, stored_deadline = connection.run_pipeline(
+        f"SET {key} 1 EX 600", f"PEXPIRETIME {key}", ["EVAL", script, 1, key], f"PEXPIRETIME {key}")
+    assert reply is None and 0 < stored_deadline <= deadline
+
+
+def test_watched_block_stores_the_deadlines_that_it_reads(connection, key):
+    keys = [f"{key}:{index}" for index in range(20)]
+    writes = [f"SET {name} 1 EX {600 + index}" for index, name in enumerate(keys)]
+    reads = [f"PEXPIRETIME {name}" for name in keys]
+    replies = connection.run_pipeline(f"WATCH {key}", "MULTI", *writes, *reads, "EXEC")[-1]
+    assert replies == ["OK"] * len(keys) + connection.run_pipeline(*reads)
