@@ -6,4 +6,8 @@ Found by a model-labelled tester in 0.3.1. `tests/reproductions/returning_node_n
 
 **Cause.** A node reads the map through its internal client, which knows only the nodes of the file and of the old map. `PeerLinks::accept_connection` puts a new peer's address in the `AddressBook`, but not in that client, and heartbeats carry no map. A replica of the metadata shard recovers, since it gets that shard's view.
 
-**Open.**
+**Fix.** A node gives its internal client the address of each peer that connects. The client's lookups go to a random known node besides the replicas, and so find the metadata shard.
+
+**Cost.** None. A node to which no peer connects still needs a current file.
+
+**Test.** The script, which CI runs.

@@ -22,6 +22,7 @@ REGRESSION_SCRIPTS = [
     "node_command_waits_for_cut_off_contact",
     "reboot_of_lone_node_with_wrong_clock_expires_records",
     "repeated_restore_skips_strong_only_fields",
+    "returning_node_never_gets_cluster_map",
     "slow_reader_of_history_gets_undecided_error",
 ]
 PORT_COUNT = 200
