@@ -24,19 +24,27 @@ TRANSIENT_ERRORS = ("TRYAGAIN", "ABORTED", "INDETERMINATE")
 Command = tuple[str | bytes | int, ...]
 
 
-def write_once(target: Any, *commands: Command) -> None:
-    """Applies all commands or none. A repeat after a transient error has the same key."""
+def write_once(target: Any, key: bytes, *commands: Command) -> None:
+    """Applies all commands to key, or none. A repeat has the same idempotency key.
+
+    The block can reach the gateway after this process has ended. WATCH keeps it from changing what
+    a later run has written.
+    """
     idempotency_key = f"copy:{uuid.uuid4()}"
     for attempt_count in range(1, MAX_ATTEMPT_COUNT + 1):
         block = target.pipeline()
-        block.execute_command("APPLY", "ID", idempotency_key, "PX", IDEMPOTENCY_TIME_TO_LIVE_MS)
-        for command in commands:
-            block.execute_command(*command)
         try:
+            block.watch(key)
+            block.multi()
+            block.execute_command("APPLY", "ID", idempotency_key, "PX", IDEMPOTENCY_TIME_TO_LIVE_MS)
+            for command in commands:
+                block.execute_command(*command)
             block.execute()
             return
-        except redis.ResponseError as error:
-            if attempt_count == MAX_ATTEMPT_COUNT or not str(error).startswith(TRANSIENT_ERRORS):
+        except (redis.ResponseError, redis.WatchError) as error:
+            is_transient = (isinstance(error, redis.WatchError)
+                            or str(error).startswith(TRANSIENT_ERRORS))
+            if attempt_count == MAX_ATTEMPT_COUNT or not is_transient:
                 raise
             target.connection_pool.disconnect()  # That connection accepts no further write.
 
@@ -87,12 +95,14 @@ def copy_key(source: Any, target: Any, key: bytes) -> None:
     # leaves the key without it.
     expiry: list[Command] = [("PEXPIREAT", key, deadline_ms)] if deadline_ms > 0 else []
     batches = split_batches(key, items)
-    write_once(target, deletion)  # One request cannot both delete and write a very large hash.
+    write_once(target, key, deletion)  # One request cannot delete and write a very large hash.
     try:
-        for arguments in batches:
-            write_once(target, (command, key, *arguments), *expiry)
-    except redis.ResponseError:
-        write_once(target, deletion)  # A part of a hash or list would look like the whole.
+        for index, arguments in enumerate(batches):
+            # The deletion of an absent key aborts no WATCH, so a late block can follow it.
+            reset = [deletion] if index == 0 else []
+            write_once(target, key, *reset, (command, key, *arguments), *expiry)
+    except (redis.ResponseError, redis.WatchError):
+        write_once(target, key, deletion)  # A part of a hash or list would look like the whole.
         raise
 
 
@@ -110,7 +120,7 @@ def main() -> int:
         try:
             copy_key(source, target, key)
             copied_count += 1
-        except (ValueError, redis.ResponseError) as error:
+        except (ValueError, redis.ResponseError, redis.WatchError) as error:
             print(f"{key!r}: {error}", file=sys.stderr)
             failed_count += 1
     print(f"copied {copied_count} keys; {failed_count} failed")

@@ -1,17 +1,27 @@
 """The script of docs/redis-migration.md, against redis-server."""
 
+import contextlib
 import importlib.util
 import itertools
 import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 import redis
 
 from cluster_fixtures import SOURCE_DIRECTORY
 from gateway_process import Gateway
+
+
+def load_script():
+    specification = importlib.util.spec_from_file_location(
+        "copy_from_redis", SOURCE_DIRECTORY / "examples" / "copy_from_redis.py")
+    script = importlib.util.module_from_spec(specification)
+    specification.loader.exec_module(script)
+    return script
 
 
 @pytest.fixture
@@ -63,10 +73,7 @@ def test_interrupted_copy_leaves_no_key_without_its_deadline(default_gateway: Ga
                 raise KeyboardInterrupt
             return super().pipeline()
 
-    specification = importlib.util.spec_from_file_location(
-        "copy_from_redis", SOURCE_DIRECTORY / "examples" / "copy_from_redis.py")
-    script = importlib.util.module_from_spec(specification)
-    specification.loader.exec_module(script)
+    script = load_script()
     source, target = redis.Redis.from_url(source_url), InterruptedTarget(port=default_gateway.port)
     source.rpush("locks", *range(2000))
     source.pexpireat("locks", 4_000_000_000_123)
@@ -86,3 +93,40 @@ def test_repeated_copy_replaces_a_very_large_hash(default_gateway: Gateway,
         subprocess.run([sys.executable, SOURCE_DIRECTORY / "examples" / "copy_from_redis.py",
                         source_url, f"redis://127.0.0.1:{default_gateway.port}"], check=True)
     assert redis.Redis(port=default_gateway.port).hlen("huge") == field_count
+
+
+@pytest.mark.parametrize("delayed_index, arrival_index", itertools.product(range(3), range(5)))
+def test_late_block_of_interrupted_copy_does_not_change_its_repeat(
+        default_gateway: Gateway, source_url: str, key: str, delayed_index: int,
+        arrival_index: int) -> None:
+    delayed_executions = []
+
+    def run_delayed_block():
+        with contextlib.suppress(redis.WatchError):
+            delayed_executions.pop()()
+
+    class InterruptedTarget(redis.Redis):
+        def pipeline(self):
+            block = super().pipeline()
+            if next(block_indexes) == delayed_index:
+                delayed_executions.append(block.execute)
+                block.execute = Mock(side_effect=KeyboardInterrupt)
+            return block
+
+    class RepeatTarget(redis.Redis):
+        def pipeline(self):
+            if next(block_indexes) == arrival_index:
+                run_delayed_block()
+            return super().pipeline()
+
+    script = load_script()
+    source, target = redis.Redis.from_url(source_url), RepeatTarget(port=default_gateway.port)
+    source.rpush(key, *range(1200))
+    block_indexes = itertools.count()
+    with pytest.raises(KeyboardInterrupt):
+        script.copy_key(source, InterruptedTarget(port=default_gateway.port), key.encode())
+    block_indexes = itertools.count()
+    script.copy_key(source, target, key.encode())
+    if delayed_executions:
+        run_delayed_block()
+    assert target.lrange(key, 0, -1) == source.lrange(key, 0, -1)
