@@ -4,4 +4,10 @@ Found by a model-labelled tester. In `tests/reproductions/interrupted_copy_corru
 
 **Cause.** `write_once` (examples/copy_from_redis.py) has a new idempotency key for each block, and no fence between runs. A gateway runs the writes that have arrived on a closed connection. Each run could increment a counter, which each of its blocks requires with `APPLY IFEQUAL` or `IFATMOST`.
 
-Open.
+**Fix.** Each block follows a `WATCH` of its key, so it has no effect once a later run has changed the key. The first batch deletes the key again, since the deletion of an absent key changes no version.
+
+**Rejected.** A counter of runs. Processes that copy different patterns would fence each other.
+
+**Cost.** One more round trip per block.
+
+**Test.** `test_late_block_of_interrupted_copy_does_not_change_its_repeat`, with each of three blocks arriving at each of five points.

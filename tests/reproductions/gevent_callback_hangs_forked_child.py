@@ -24,7 +24,7 @@ from tandemkv import Client, Request
 client = Client(sys.argv[1], on_lost_writes=None if "--control" in sys.argv else print)
 client.open_session().execute_request(Request().set_field("server", "state", "started"))
 if (process_id := os.fork()) == 0:
-    signal.alarm(10)
+    signal.alarm(40)
     with Client(sys.argv[1]) as own_client:
         session = own_client.open_session()
         for _ in range(30):

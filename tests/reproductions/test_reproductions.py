@@ -18,6 +18,8 @@ KNOWN_ISSUES = tomllib.loads((SCRIPT_DIRECTORY / "known_issues.toml").read_text(
 # The fixed bugs that no other test shows. CI runs them with the known issues.
 REGRESSION_SCRIPTS = [
     "cluster_create_drops_file_permissions",
+    "gevent_callback_hangs_forked_child",
+    "gevent_thread_pool_hangs_shared_client",
     "map_change_asks_only_three_highest_nodes",
     "node_command_waits_for_cut_off_contact",
     "reboot_of_lone_node_with_wrong_clock_expires_records",

@@ -136,8 +136,11 @@ class NativeHandle:
     def __reduce__(self) -> NoReturn:
         raise TypeError(f"a {type(self).__name__} cannot be pickled")
 
+    def _is_inherited(self) -> bool:
+        return self._process_id != _process_id
+
     def _get_address(self) -> int:
-        if self._process_id != _process_id:
+        if self._is_inherited():
             raise InvalidArgumentError("the client was opened before fork(); open a new one")
         if not self._addresses:
             raise InvalidArgumentError(f"the {type(self).__name__} was garbage collected")

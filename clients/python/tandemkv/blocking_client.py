@@ -157,7 +157,11 @@ class Client(ClientHandle):
             is_ready, min(timeout_seconds, _MAX_GEVENT_WAIT_SECONDS))
 
     def _route_all_events(self) -> None:
-        self._router.route_all_events()  # A hub's reference to this method keeps self alive.
+        # A hub's reference to this method keeps self alive. Its watcher also survives fork().
+        if self._is_inherited():
+            self._gevent_waiter.end_waits()
+        else:
+            self._router.route_all_events()
 
     def _wait_for_event(self, user_data: int, is_ready: Callable[[], object]) -> None:
         if uses_gevent():
@@ -182,7 +186,7 @@ class Client(ClientHandle):
 
     def _deliver_events(self) -> None:
         outcomes = self._router.outcomes
-        while True:
+        while not self._is_inherited():  # Under gevent, this thread survives fork().
             stops_when_idle = self._stops_when_idle
             try:
                 if outcomes:
@@ -195,3 +199,5 @@ class Client(ClientHandle):
                     return
             except BaseException:  # Also SystemExit and gevent.Timeout.
                 logging.getLogger("tandemkv").exception("a client callback raised an exception")
+        if uses_gevent():
+            threading.Event().wait()  # The child has forgotten this thread, whose end would fail.
