@@ -6,4 +6,8 @@ Found by a model-labelled tester in 0.3.1. `tests/reproductions/backup_parts_of_
 
 **Cause.** The shared cut does not hold the count of part 1, so `join_cut` accepts any. `BackupReader::open_files` does not compare the counts either, and `check_complete` tests only the first COUNT shards, with the count of the first file. `list_shards` then skips the shards that no file has.
 
-**Open.**
+**Fix.** The shared cut has the count of part 1, and a part with another count fails before it reads a shard. Readers refuse files with different counts, which covers existing files and a part 1 of an earlier release.
+
+**Cost.** One more member in the shared cut, which earlier programs ignore. Existing parts of mixed counts that do cover all shards restore only one by one, with `--partial`.
+
+**Tests.** `test_parts_with_different_counts_form_no_backup` and `test_readers_refuse_parts_with_different_counts`.

@@ -6,4 +6,10 @@ Found by a model-labelled tester in 0.3.1. `tests/reproductions/overwrite_delete
 
 **Cause.** `invalidate_outcomes` marks the live key as replaced, but the load then replaces that record by the one of the backup, whose deadline has passed. No key remains, while the effects do.
 
-**Open.**
+**Fix.** The loader never lowers the deadline of an idempotency key. It writes the saved outcome only if the record is absent or has no later deadline. A later one belongs to a later use, which keeps its record: marked as replaced after `--overwrite`, and unchanged after `import`, which had the same bug.
+
+**Rejected.** Skipping the saved keys that have expired needs the cluster time in the command, and still shortens a key when two clusters have both used it.
+
+**Cost.** Seven operations instead of three for each loaded key.
+
+**Test.** `test_load_keeps_an_idempotency_key_that_was_used_again`.

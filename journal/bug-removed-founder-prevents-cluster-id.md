@@ -6,4 +6,8 @@ Found by a model-labelled tester in 0.3.1. `tests/reproductions/removed_founder_
 
 **Cause.** `create_cluster` sets `may_write_cluster_id` only if every node of the file answers. A removed founder stays in the file and never answers. The command is silent when it skips the key.
 
-**Open.**
+**Fix.** A founder that the cluster's map lacks has been removed, and need not answer. Any other node still must, since it may hold the right cluster while the nodes that answer have old disks. If the command does not write the key, it names the nodes that prevent it.
+
+**Cost.** One read of the map.
+
+**Test.** `test_id_is_written_once_all_nodes_but_removed_founders_answer`.

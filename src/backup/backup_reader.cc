@@ -96,6 +96,11 @@ Result<BackupReader> BackupReader::open_files(const std::vector<std::filesystem:
         return make_error(invalid, "{} and {} belong to different backups", other.path.string(),
                           path.string());
       }
+      if (other.index.part.count != file->index.part.count) {
+        return make_error(invalid, "{} is one of {} parts, but {} is one of {}",
+                          other.path.string(), other.index.part.count, path.string(),
+                          file->index.part.count);
+      }
       if (other.index.part.number == file->index.part.number) {
         return make_error(invalid, "{} and {} are both part {}", other.path.string(), path.string(),
                           other.index.part.number);

@@ -156,9 +156,11 @@ void ClusterSnapshot::record_markers(const std::vector<AdminCall>& calls,
   }
 }
 
-Status ClusterSnapshot::share_cut(const std::string& name) {
-  nlohmann::json cut = {
-      {"label", label_}, {"time_ms", cut_time_ms_}, {"is_time_precise", is_cut_time_precise_}};
+Status ClusterSnapshot::share_cut(const std::string& name, std::uint32_t part_count) {
+  nlohmann::json cut = {{"label", label_},
+                        {"time_ms", cut_time_ms_},
+                        {"is_time_precise", is_cut_time_precise_},
+                        {"part_count", part_count}};
   for (const auto& [shard, snapshot] : shards_) {
     cut["markers"].push_back({{"shard", shard},
                               {"term", snapshot.position.term},
@@ -176,13 +178,15 @@ Status ClusterSnapshot::share_cut(const std::string& name) {
   return {};
 }
 
-Status ClusterSnapshot::join_cut(const std::string& name) {
+Status ClusterSnapshot::join_cut(const std::string& name, std::uint32_t part_count) {
   is_shared_ = true;
+  std::uint32_t cut_part_count = part_count;
   const auto adopt_cut = [&](NodeId, const nlohmann::json& cut) {
     if (!cut.empty() && cut.at("time_ms") >= cut_time_ms_) {
       label_ = cut.at("label");
       cut_time_ms_ = cut.at("time_ms");
       is_cut_time_precise_ = cut.value("is_time_precise", true);
+      cut_part_count = cut.value("part_count", part_count);
       for (const nlohmann::json& marker : cut.at("markers")) {
         shards_[marker.at("shard")] = {parse_position(marker), marker.at("leader")};
       }
@@ -192,6 +196,11 @@ Status ClusterSnapshot::join_cut(const std::string& name) {
        std::this_thread::sleep_for(200ms)) {
     select_all_nodes();
     execute_on_nodes("find_snapshots", adopt_cut, {{"name", name}});
+    if (cut_part_count != part_count) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "--part has COUNT={}, but part 1 of the backup named {} has COUNT={}",
+                        part_count, quote_bytes(name), cut_part_count);
+    }
     if (!shards_.empty()) {
       return {};
     }

@@ -46,9 +46,10 @@ class ClusterSnapshot {
   // marked, which makes the states one cut of the causal order.
   Status mark_shards(const std::vector<ShardId>& shards, Duration max_pause = {});
   // Lets other processes find the marked states under name.
-  Status share_cut(const std::string& name);
-  // Takes the place of mark_shards. It waits for another process to call share_cut.
-  Status join_cut(const std::string& name);
+  Status share_cut(const std::string& name, std::uint32_t part_count);
+  // Takes the place of mark_shards. It waits for another process to call share_cut, and fails
+  // if that has another part_count.
+  Status join_cut(const std::string& name, std::uint32_t part_count);
   // Unique to the cut.
   [[nodiscard]] const std::string& get_label() const { return label_; }
   [[nodiscard]] const std::map<ShardId, ShardSnapshot>& get_shards() const { return shards_; }

@@ -50,6 +50,22 @@ std::vector<Request> split_request(const Request& request) {
   return requests;
 }
 
+// Returns the operations that load the record of an idempotency key, or none for any other record.
+// They keep a later deadline, with its outcome: the key has been used again since it was saved.
+std::vector<Operation> make_outcome_operations(const std::vector<Operation>& record) {
+  if (record.size() != 3 || record[1].kind != Set || record[1].field != outcome_field ||
+      record[2].kind != ExpireAt) {
+    return {};
+  }
+  const std::string_view key = record[0].key;
+  const std::int64_t deadline_ms = record[2].integer;
+  std::vector<Operation> operations = make_claim_operations(key, replaced_marker, deadline_ms);
+  operations.push_back(
+      {.kind = RequireExpiryAtMost, .key = key, .integer = deadline_ms, .skip_count = 1});
+  operations.push_back(record[1]);
+  return operations;
+}
+
 Status describe_interference(const Request& request, std::size_t operation_index) {
   return make_error(ErrorCode::Conflict,
                     "another command or client deleted or replaced key {} while it was loaded",
@@ -145,6 +161,13 @@ void RecordLoader::finish_record(bool has_more_operations) {
   } else if (has_more_operations) {
     batch.request.set_field(record_key_, loader_field_, "");
     ++batch.operation_count;
+  } else if (is_idempotency_record(record_key_)) {
+    if (const std::vector<Operation> operations =
+            make_outcome_operations(batch.request.get_operations());
+        !operations.empty()) {
+      append_operations(operations);
+      return;
+    }
   }
   append_operations(get_shard(record_key_), batch);
 }

@@ -157,8 +157,14 @@ Status stop_cluster(const ClusterArguments& arguments) {
 }
 
 // The cluster exists even if the file is read-only, so that is no failure of the command.
-void record_cluster_id(const std::filesystem::path& path, ClusterId cluster_id) {
-  if (const Status status = write_cluster_id(path, cluster_id); status.is_ok()) {
+void record_cluster_id(const std::filesystem::path& path, const CreationOutcome& outcome) {
+  const ClusterId cluster_id = outcome.cluster_id;
+  if (!outcome.unconfirmed_nodes.empty()) {
+    print_diagnostic(
+        "cluster_id was not written, since node {} does not answer or runs a release before 0.3.1; "
+        "start, upgrade or remove it, and repeat the command\n",
+        fmt::join(outcome.unconfirmed_nodes, ", "));
+  } else if (const Status status = write_cluster_id(path, cluster_id); status.is_ok()) {
     fmt::print("Wrote cluster_id to {}. Give this file to all nodes and clients.\n", path.native());
   } else {
     print_diagnostic("{}; put cluster_id = \"{}\" at the top of every copy of the configuration\n",
@@ -181,10 +187,9 @@ void add_create_command(CLI::App& family) {
           fmt::print("The nodes already belong to {}; nothing was changed on them.\n",
                      describe_cluster(outcome->cluster_id));
         }
-        if (outcome.is_ok() && outcome->may_write_cluster_id &&
-            outcome->cluster_id > ClusterId::Legacy &&
+        if (outcome.is_ok() && outcome->cluster_id > ClusterId::Legacy &&
             outcome->cluster_id != get_configured_cluster_id(admin.get_config())) {
-          record_cluster_id(options.config_path, outcome->cluster_id);
+          record_cluster_id(options.config_path, *outcome);
         }
         return outcome.get_status();
       });

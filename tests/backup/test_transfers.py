@@ -8,7 +8,7 @@ import pytest
 import tandemkv
 from tandemkv import Request
 
-from cluster_fixtures import BIN_DIRECTORY, run_cluster
+from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY, run_cluster
 
 BINARY_KEY = b"binary\x00\xff\n"
 KEYS = [BINARY_KEY, *(f"player:{index}" for index in range(100))]
@@ -90,6 +90,24 @@ def test_parts_form_one_backup_that_is_complete_only_with_all(source, target, tm
         assert b"needs the other parts" in get_output(target, "restore", path, "--partial")
     assert "not empty" in get_error(target, "restore", paths[0], "--partial")
     assert read_records(target, KEYS) == expected
+
+
+def test_parts_with_different_counts_form_no_backup(source, tmp_path):
+    paths = [tmp_path / f"part-{number}" for number in (1, 2)]
+    get_output(source, "backup", paths[0], "--part=1/2", "--name=counts")
+    assert "has COUNT=2" in get_error(source, "backup", paths[1], "--part=2/4", "--name=counts")
+    assert not paths[1].exists()
+    get_output(source, "backup", paths[1], "--part=2/2", "--name=counts")
+    assert b"Verified 101 records" in get_output(source, "verify-backup", *paths)
+
+
+def test_readers_refuse_parts_with_different_counts(target):
+    # Release 0.3.1 wrote these parts 1/2 and 2/4 of one cut.
+    paths = [SOURCE_DIRECTORY / "tests" / "backup" / "release-0.3.1" / name
+             for name in ("part-1-of-2", "part-2-of-4")]
+    for command in (["verify-backup", *paths], ["restore", *paths],
+                    ["export", "--backup", paths[0], "--backup", paths[1]]):
+        assert "is one of 2 parts, but" in get_error(target, *command)
 
 
 def test_export_and_import_keep_every_record(source, target, tmp_path):
@@ -206,6 +224,41 @@ def test_repeat_of_a_request_that_overwrite_has_replaced_is_indeterminate(target
     assert export_lines(target) == saved_lines
     assert [b"expires_at_ms" in line
             for line in export_lines(target, "--prefix=idempotency:v2:")] == [True] * 16
+
+
+@pytest.mark.parametrize("command", [["restore", "--overwrite"], ["import"]])
+def test_load_keeps_an_idempotency_key_that_was_used_again(target, tmp_path, command):
+    def make_reward(key, time_to_live):
+        return (Request().increment_field(key, "coins", 100)
+                .set_idempotency_key("reward", time_to_live))
+
+    execute_request(target, make_reward("monday", 3600))
+    [line] = export_lines(target, "--prefix=idempotency:v2:")
+    # This stands for the expiry of the key.
+    deletion = json.dumps({**json.loads(line), "fields": {}}).encode()
+    if command == ["import"]:
+        (tmp_path / "saved").write_text(json.dumps({**json.loads(line), "expires_at_ms": 10**12}))
+    else:
+        get_output(target, "backup", tmp_path / "saved")
+    get_output(target, "import", input_bytes=deletion)
+    execute_request(target, make_reward("tuesday", 7200))
+    [later_line] = export_lines(target, "--prefix=idempotency:v2:")
+    get_output(target, *command, tmp_path / "saved")
+
+    [line] = export_lines(target, "--prefix=idempotency:v2:")
+    assert json.loads(line)["expires_at_ms"] == json.loads(later_line)["expires_at_ms"]
+    if command == ["import"]:
+        execute_request(target, make_reward("tuesday", 7200))
+    else:
+        with pytest.raises(tandemkv.IndeterminateError, match="before a restore"):
+            execute_request(target, make_reward("tuesday", 7200))
+    assert get_output(target, "get", "tuesday", "coins") == b"100\n"
+
+
+def test_import_of_an_expired_idempotency_key_leaves_no_record(target):
+    line = {"key": "idempotency:v2:a", "fields": {"outcome": "1"}, "expires_at_ms": 10**12}
+    get_output(target, "import", input_bytes=json.dumps(line).encode())
+    assert export_lines(target, "--prefix=idempotency:v2:") == []
 
 
 def test_backup_keeps_the_deadline_of_a_record_without_fields(target, tmp_path):

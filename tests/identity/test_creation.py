@@ -71,6 +71,25 @@ def test_replacement_updates_the_id_in_the_file_and_on_added_nodes():
             cluster.wipe_nodes(1, 2, 3, 4)
 
 
+def test_id_is_written_once_all_nodes_but_removed_founders_answer():
+    with prepare_cluster() as cluster:
+        cluster.declare_nodes(4)
+        cluster.create_cluster(1, 2, 3, 4)
+        cluster.run_client_command("node", "replace", "3", "4")
+        cluster.kill_nodes(3)
+        cluster.remove_cluster_id()
+        complete_text = cluster.config_path.read_text()
+        cluster.declare_nodes(5)
+        with cluster.start_command("cluster", "create") as command:
+            assert "not written, since node 5 does not" in "".join(
+                filter(None, command.communicate()))
+        assert "cluster_id" not in cluster.config_path.read_text()
+
+        cluster.config_path.write_text(complete_text)
+        assert "Wrote cluster_id" in cluster.run_client_command("cluster", "create")
+        assert cluster.get_status()["cluster_id"] in cluster.config_path.read_text()
+
+
 def test_interrupted_replacement_can_be_repeated():
     with prepare_cluster(1, 1) as cluster:
         cluster.create_cluster(1)

@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include "cluster/admin/map_client.h"
 #include "common/check.h"
 #include "common/cluster_id.h"
 #include "common/config_file.h"
@@ -39,22 +40,42 @@ Status make_replacement_error(const NodesByCluster& groups) {
                     fmt::join(descriptions, "; "));
 }
 
+// Returns the nodes that have not shown that they accept the key cluster_id.
+std::vector<NodeId> list_unconfirmed_nodes(const IdentityReports& reports) {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, report] : reports) {
+    if (!report.is_ok() || !report->accepts_cluster_id_key) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+// A removed founder stays in the configuration, and never answers again. Any other node that the
+// map lacks may belong to another cluster.
+void erase_removed_founders(AdminClient& admin, std::vector<NodeId>& nodes) {
+  const Result<ClusterMap> map = MapClient(admin).fetch_map();
+  for (const NodeConfig& node : admin.get_config().nodes) {
+    if (map.is_ok() && node.is_founder && map->find_node(node.id) == nullptr) {
+      std::erase(nodes, node.id);
+    }
+  }
+}
+
 }  // namespace
 
 Result<CreationOutcome> create_cluster(AdminClient& admin, Duration timeout,
                                        const std::function<void()>& delete_configured_id) {
   ClusterId proposed_id = ClusterId::None;
   ClusterId expected_id = get_configured_cluster_id(admin.get_config());
-  bool may_write_cluster_id = false;
+  bool have_all_nodes_confirmed = false;
   for (const auto deadline = std::chrono::steady_clock::now() + timeout;;
        std::this_thread::sleep_for(retry_delay)) {
     const IdentityReports reports = admin.fetch_identities();
     const NodesByCluster groups = group_nodes(reports);
     Status status;
-    may_write_cluster_id |=
-        groups.size() == 1 && std::ranges::all_of(reports, [](const auto& item) {
-          return item.second.is_ok() && item.second->accepts_cluster_id_key;
-        });
+    std::vector<NodeId> unconfirmed_nodes = list_unconfirmed_nodes(reports);
+    have_all_nodes_confirmed |= groups.size() == 1 && unconfirmed_nodes.empty();
     const bool has_member = groups.size() > groups.count(ClusterId::None);
     if (has_member) {
       const auto& [cluster_id, nodes] = *groups.begin();
@@ -65,7 +86,12 @@ Result<CreationOutcome> create_cluster(AdminClient& admin, Duration timeout,
                             "\"{}\"; correct the key if these are the right disks",
                             describe_cluster(cluster_id), format_cluster_id(expected_id));
         }
-        return CreationOutcome{cluster_id, cluster_id == proposed_id, may_write_cluster_id};
+        if (have_all_nodes_confirmed) {
+          unconfirmed_nodes.clear();
+        } else if (expected_id == ClusterId::None) {
+          erase_removed_founders(admin, unconfirmed_nodes);
+        }
+        return CreationOutcome{cluster_id, cluster_id == proposed_id, std::move(unconfirmed_nodes)};
       }
       status = make_replacement_error(groups);  // Unless the other nodes join in time.
     } else if (const Result<ClusterMap> map =

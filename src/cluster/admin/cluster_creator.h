@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "cluster/admin/admin_client.h"
 
@@ -9,8 +10,9 @@ namespace tandemkv {
 struct CreationOutcome {
   ClusterId cluster_id = ClusterId::None;
   bool is_new = false;  // False if an earlier or a concurrent call created the cluster.
-  // N7: every node of the configuration has shown that it has no other cluster and accepts the key.
-  bool may_write_cluster_id = false;
+  // N7: the nodes of the configuration, except removed founders, that have not shown that they have
+  // no other cluster and accept the key cluster_id. That key may be written only if there is none.
+  std::vector<NodeId> unconfirmed_nodes;
 };
 
 // N1. Creates the cluster if every node of the configuration is empty, and never changes an
