@@ -6,4 +6,8 @@ Found by a model-labelled tester in 0.3.1. `tests/reproductions/upgraded_node_is
 
 **Cause.** Nodes of 0.2.0 report no load, and `PeerLinks::summarize_peers` counts that as 0% in its medians. `is_short_of_cpu` then compares the node with peers that seem idle.
 
-**Open.**
+**Fix.** The medians are over the peers of feature level 2 or more. Without such a peer, a node does not become `short_of_cpu`.
+
+**Cost.** The first upgraded node keeps its leaderships if it alone is short of CPU, as in 0.2.0.
+
+**Test.** `PlacementScenario.NodeIsNotShortOfCpuAgainstPeersThatReportNoLoad`, with the mutation `H2_count_unreported_load`.

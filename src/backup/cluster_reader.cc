@@ -106,6 +106,12 @@ Result<std::string> ClusterReader::read_chunk(AdminClient& client, ShardId shard
                                      {"is_hash_only", is_hash_only}});
     }
     std::vector<Result<std::string>> bodies = client.execute_calls(calls, snapshot_read_timeout);
+    // After a long wait for its output, a job may have presented a certificate that is replaced.
+    if (std::ranges::any_of(bodies, [](const Result<std::string>& body) {
+          return body.get_status().code == ErrorCode::Unauthorized;
+        })) {
+      bodies = client.execute_calls(calls, snapshot_read_timeout);
+    }
     for (std::size_t index = 0; index < calls.size(); ++index) {
       answers.erase(calls[index].node);
       if (Result<Answer> answer =

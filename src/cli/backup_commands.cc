@@ -28,8 +28,7 @@ BackupPart parse_part(const std::string& text) {
   return part;
 }
 
-Status run_backup(AdminClient& admin, const ConnectionOptions& connection,
-                  const BackupOptions& options) {
+Status run_backup(AdminClient& admin, const BackupOptions& options) {
   ClusterConfig config = admin.get_config();
   const BackupPart part = options.part;
   if (part.count > config.shard_count) {
@@ -40,7 +39,7 @@ Status run_backup(AdminClient& admin, const ConnectionOptions& connection,
   if (Status status = writer.create_file(); !status.is_ok()) {
     return status;
   }
-  const Result<ClusterCut> cut = open_cluster_cut(admin, connection, options, part, options.name);
+  const Result<ClusterCut> cut = open_cluster_cut(admin, options, part, options.name);
   if (!cut.is_ok()) {
     return cut.get_status();
   }
@@ -85,11 +84,9 @@ Status run_verification(const BackupOptions& options) {
 
 void add_backup_commands(CLI::App& program) {
   auto options = std::make_shared<BackupOptions>();
-  CLI::App& backup =
-      add_admin_command(program, "backup", "Save a consistent copy of a running cluster",
-                        [options](AdminClient& admin, const auto& connection) {
-                          return run_backup(admin, connection, *options);
-                        });
+  CLI::App& backup = add_admin_command(
+      program, "backup", "Save a consistent copy of a running cluster",
+      [options](AdminClient& admin, const auto&) { return run_backup(admin, *options); });
   backup.add_option("FILE", options->output_path, "File to create, or - for the standard output")
       ->required();
   add_pause_option(backup, *options);

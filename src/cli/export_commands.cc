@@ -70,8 +70,8 @@ Status run_export(const ExportOptions& options) {
     return status;
   }
   if (options.backup_paths.empty()) {
-    return run_admin_action(options.connection, [&](AdminClient& admin, const auto& connection) {
-      const Result<ClusterCut> cut = open_cluster_cut(admin, connection, options);
+    return run_admin_action(options.connection, [&](AdminClient& admin, const auto&) {
+      const Result<ClusterCut> cut = open_cluster_cut(admin, options);
       return cut.is_ok() ? export_records(
                                *cut->reader, cut->reader->get_snapshot().get_cut_time_ms(),
                                cut->reader->get_snapshot().is_cut_time_precise(), options, output)

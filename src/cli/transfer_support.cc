@@ -43,9 +43,8 @@ Result<Client> open_tool_client(const ConnectionOptions& connection) {
   return operator_client.is_ok() ? std::move(operator_client) : std::move(client);
 }
 
-Result<ClusterCut> open_cluster_cut(AdminClient& admin, const ConnectionOptions& connection,
-                                    const TransferOptions& options, BackupPart part,
-                                    const std::string& name) {
+Result<ClusterCut> open_cluster_cut(AdminClient& admin, const TransferOptions& options,
+                                    BackupPart part, const std::string& name) {
   // This also makes admin reach the nodes that are not in the configuration.
   Result<ClusterMap> map = MapClient(admin).fetch_map();
   if (!map.is_ok()) {
@@ -61,11 +60,7 @@ Result<ClusterCut> open_cluster_cut(AdminClient& admin, const ConnectionOptions&
   }
   std::vector<std::unique_ptr<AdminClient>> job_clients;
   while (job_clients.size() < options.job_count) {
-    auto client = AdminClient::open_cluster(admin.get_config(), connection.credentials_directory);
-    if (!client.is_ok()) {
-      return client.get_status();
-    }
-    job_clients.emplace_back(std::move(*client))->adopt_cluster(admin);
+    job_clients.push_back(admin.open_sibling());
   }
   auto reader = std::make_unique<ClusterReader>(admin, std::move(job_clients));
   if (Status status = reader->open_cut(

@@ -28,9 +28,8 @@ struct ClusterCut {
 };
 
 // admin must outlive the result.
-Result<ClusterCut> open_cluster_cut(AdminClient& admin, const ConnectionOptions& connection,
-                                    const TransferOptions& options, BackupPart part = {},
-                                    const std::string& name = {});
+Result<ClusterCut> open_cluster_cut(AdminClient& admin, const TransferOptions& options,
+                                    BackupPart part = {}, const std::string& name = {});
 
 std::string format_name_and_id(const std::string& name, ClusterId id);
 // Returns "N records of cluster C as of T".

@@ -357,12 +357,19 @@ PeerSummary PeerLinks::summarize_peers() const {
   const auto probation_times =
       list_sorted([](const Link& link) { return milliseconds(link.health.probation_ms); });
   const std::size_t median_index = (disk_delays.size() - 1) / 2;
+  // A node of release 0.2 reports no load.
+  absl::InlinedVector<const NodeLoad*, 16> loads;
+  for (const auto& [node, link] : links_) {
+    if (link.state.is_alive && link.state.feature_level >= 2) {
+      loads.push_back(&link.state.load);
+    }
+  }
   const auto get_upper_median = [&](auto member) {
-    return list_sorted([&](const Link& link) {
-      return std::invoke(member, link.state.load);
-    })[disk_delays.size() / 2];
+    const auto get_value = [&](const NodeLoad* load) { return std::invoke(member, *load); };
+    std::ranges::sort(loads, {}, get_value);
+    return loads.empty() ? 0 : get_value(loads[loads.size() / 2]);
   };
-  return {disk_delays.size(),
+  return {loads.size(),
           disk_delays[median_index],
           disk_delays.back(),
           std::max<Duration>(probation_times[median_index],

@@ -40,10 +40,17 @@ Result<std::unique_ptr<AdminClient>> AdminClient::open_cluster(
 }
 
 AdminClient::AdminClient(ClusterConfig config, Security security)
-    : config_(std::move(config)), transport_(loop_, std::move(security)) {
+    : config_(std::move(config)), security_(std::move(security)), transport_(loop_, security_) {
   for (const NodeConfig& node : config_.nodes) {
     addresses_[node.id] = node.address;
   }
+}
+
+std::unique_ptr<AdminClient> AdminClient::open_sibling() const {
+  auto sibling = std::make_unique<AdminClient>(config_, security_);
+  sibling->addresses_ = addresses_;
+  sibling->identity_ = identity_;
+  return sibling;
 }
 
 ClusterId AdminClient::find_cluster_id(Duration timeout) {

@@ -46,11 +46,9 @@ class AdminClient final : private TransportHandler {
   // The nodes of the configuration and of add_address, which keeps a known address.
   [[nodiscard]] const std::map<NodeId, std::string>& get_addresses() const { return addresses_; }
   void add_address(NodeId node, const std::string& address) { addresses_.emplace(node, address); }
-  // Takes the addresses of other and the cluster that it has found, without a call to every node.
-  void adopt_cluster(const AdminClient& other) {
-    addresses_ = other.addresses_;
-    identity_ = other.identity_;
-  }
+  // Returns a client for another thread, with the addresses and the cluster that this one has
+  // found. They share their credentials, so that a reload by one applies to all.
+  [[nodiscard]] std::unique_ptr<AdminClient> open_sibling() const;
 
   // From now on a call that times out leaves its connection open, and its reply is ignored.
   void keep_silent_connections() { keeps_silent_connections_ = true; }
@@ -104,6 +102,7 @@ class AdminClient final : private TransportHandler {
 
   ClusterConfig config_;
   std::map<NodeId, std::string> addresses_;
+  Security security_;
   EventLoop loop_;
   TcpTransport transport_;
   std::map<NodeId, ConnectionId> node_connections_;
