@@ -4,4 +4,8 @@ Found by a model-labelled tester. In `tests/reproductions/append_only_import_dro
 
 **Cause.** Redis expires no key while it loads a file. The gateway deletes the key at the passed `PEXPIREAT`, and the later write creates it again. docs/redis-migration.md asks for `BGREWRITEAOF` only if deadlines were extended. It is needed, after the last write, whenever a key has a deadline.
 
-Open.
+**Fix.** The procedure always rewrites the file after the last write. Each key's deadline then follows all of its data. The gateway is unchanged, since a running Redis treats a passed deadline in the same way.
+
+**Cost.** The source must still run for the rewrite.
+
+**Test.** The script, which now follows the documented steps. With `--without-rewrite` it shows the old result.

@@ -1,19 +1,20 @@
-"""Piping an append-only file into a gateway copies the data of Redis, unless deadlines were
-extended (docs/redis-migration.md).
+"""Piping an append-only file into a gateway copies the data of Redis, if the file was rewritten
+after the last write (docs/redis-migration.md).
 
 Steps: in Redis, increment a rate limiter, give it a time to live of 3 s, and increment it again.
-Stop Redis, and import its files after the deadline. No deadline is extended.
+Run BGREWRITEAOF, stop Redis, and import its files after the deadline.
 Expected: the limiter is absent, as after Redis has loaded these files.
-Got: the passed deadline deletes the key, and the last increment creates it without a deadline.
+Got, by the earlier procedure without the rewrite: the passed deadline deletes the key, and the last
+increment creates it without a deadline.
 
---control runs BGREWRITEAOF after the last write.
+--without-rewrite follows that procedure.
 """
 
 import subprocess
+import sys
 import time
 
-from gateway_support import (
-    GATEWAY_PORT, IS_CONTROL, REDIS_PORT, RespConnection, start_gateway, start_redis)
+from gateway_support import GATEWAY_PORT, REDIS_PORT, RespConnection, start_gateway, start_redis
 from report_support import FaultCluster, report_result, wait_until
 
 IMPORT_COMMAND = ("cat appendonlydir/*.base.aof $(ls -v appendonlydir/*.incr.aof)"
@@ -35,7 +36,7 @@ with FaultCluster(node_count=1, shard_count=2) as cluster:
     assert source.run_command("CONFIG SET aof-use-rdb-preamble no") == "OK"
     run_rewrite(source, "CONFIG SET appendonly yes")
     assert source.run_pipeline("INCR limiter", "EXPIRE limiter 3", "INCR limiter") == [1, 1, 2]
-    if IS_CONTROL:
+    if "--without-rewrite" not in sys.argv:
         run_rewrite(source, "BGREWRITEAOF")
     redis_process.terminate()
     redis_process.wait()

@@ -1,17 +1,20 @@
-"""A key has 1 to 1,024 bytes (docs/gateway.md, Differences from Redis).
+"""A key has at most 1,024 bytes in database 0, 1,004 in the databases 1 to 9, and 1,003 in the
+others (docs/gateway.md, Databases).
 
-Steps: in database 1, SET a key of 1,024 bytes.
-Expected: OK. Got: `ERR key has 1044 bytes`, since the database's prefix counts.
-
---control uses database 0.
+Steps: in each kind of database, SET a key of that size and one of a byte more.
+Expected: only the second is refused. The manual had promised 1,024 bytes in all databases.
 """
 
-from gateway_support import IS_CONTROL, RespConnection, start_gateway
+from gateway_support import RespConnection, start_gateway
 from report_support import FaultCluster, report_result
+
+MAX_KEY_BYTES = {0: 1024, 1: 1004, 9: 1004, 10: 1003, 15: 1003}
 
 with FaultCluster(node_count=1, shard_count=2) as cluster:
     cluster.start_cluster()
     start_gateway(cluster)
-    _, reply = RespConnection().run_pipeline(
-        ["SELECT", 0 if IS_CONTROL else 1], ["SET", "k" * 1024, "value"])
-    report_result(reply == "OK", f"SET replied {reply!r}")
+    replies = [RespConnection().run_pipeline(["SELECT", database], ["SET", "k" * size, "value"],
+                                             ["SET", "k" * (size + 1), "value"])[1:]
+               for database, size in MAX_KEY_BYTES.items()]
+    report_result(all(first == "OK" and "key has 1025 bytes" in str(second)
+                      for first, second in replies), f"SET replied {replies!r}")

@@ -17,7 +17,9 @@ SCRIPT_DIRECTORY = Path(__file__).parent
 KNOWN_ISSUES = tomllib.loads((SCRIPT_DIRECTORY / "known_issues.toml").read_text())
 # The fixed bugs that no other test shows. CI runs them with the known issues.
 REGRESSION_SCRIPTS = [
+    "append_only_import_drops_deadline",
     "cluster_create_drops_file_permissions",
+    "database_prefix_shortens_key_limit",
     "gevent_callback_hangs_forked_child",
     "gevent_thread_pool_hangs_shared_client",
     "map_change_asks_only_three_highest_nodes",
