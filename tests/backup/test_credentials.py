@@ -22,9 +22,10 @@ def test_all_jobs_of_a_backup_share_one_reload(tmp_path):
         cluster.run_tandemkv("credentials", "issue", "--authority-directory", credentials,
                              "--role=operator", "--output-directory", tmp_path / "renewed")
         log_path = tmp_path / "log"
+        command = [BIN_DIRECTORY / "tandemkv", "backup", "-", "--jobs=4", "--config",
+                   cluster.config_path]
         with (log_path.open("w") as log,
-              subprocess.Popen([BIN_DIRECTORY / "tandemkv", "backup", "-", "--jobs=4", "--config",
-                                cluster.config_path], stdout=subprocess.PIPE, stderr=log) as backup):
+              subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log) as backup):
             backup.stdout.read(MEBIBYTE)
             for name in ("tls.crt", "tls.key"):
                 shutil.copy(tmp_path / "renewed" / name, credentials / "operator")
