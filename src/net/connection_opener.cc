@@ -11,6 +11,15 @@ namespace {
 // Covers the name lookup and the TCP and TLS handshakes.
 constexpr Duration setup_timeout = std::chrono::seconds(10);
 
+// In a burst, this process can take longer than setup_timeout to reach a handshake. Closing it
+// would only add the work of its repetition, so just the delays of the other side count.
+bool is_delayed_locally(const TcpConnection& connection, Instant now) {
+  return connection.is_inbound && !is_closed_by_remote(connection.socket) &&
+         (has_unread_input(connection.socket) ||
+          (connection.total_received_bytes > 0 &&
+           now < connection.first_handshake_time + setup_timeout));
+}
+
 }  // namespace
 
 ConnectionOpener::ConnectionOpener(EventLoop& loop, const Security& security,
@@ -56,6 +65,9 @@ void ConnectionOpener::finish_connecting(TcpConnection& connection) {
 }
 
 void ConnectionOpener::check_handshake(TcpConnection& connection) {
+  if (connection.first_handshake_time == Instant()) {
+    connection.first_handshake_time = loop_.get_time();
+  }
   if (connection.tls->is_established()) {
     rotation_->update_connection(connection);
     report_open(connection);
@@ -71,7 +83,11 @@ void ConnectionOpener::run_timers() {
       if (now < deadline) {
         break;
       }
-      connections_.fail_connection(*connection, make_socket_error("cannot connect", ETIMEDOUT));
+      if (is_delayed_locally(*connection, now)) {
+        setup_deadlines_.emplace_back(id, now + setup_timeout);
+      } else {
+        connections_.fail_connection(*connection, make_socket_error("cannot connect", ETIMEDOUT));
+      }
     }
   }
   if (!rotation_ || now < rotation_->get_deadline()) {

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
 #include <ctime>
 #include <system_error>
 #include <thread>
@@ -30,6 +31,10 @@ std::uint64_t hash_files(const std::filesystem::path& directory) {
     contents += text.is_ok() ? *text : text.get_status().message;
   }
   return hash_bytes(contents);
+}
+
+bool has_returned(const std::future<std::uint64_t>& read) {
+  return read.wait_for(Duration::zero()) == std::future_status::ready;
 }
 
 }  // namespace
@@ -66,6 +71,18 @@ void Credentials::start_read() {
   }
 }
 
+void Credentials::restart_read() {
+  hung_reads_.push_back(std::move(pending_hash_));
+  start_read();
+}
+
+// Each hung read keeps a thread, so their interval doubles, up to about a day.
+bool Credentials::is_read_overdue(Instant now) const {
+  constexpr std::size_t max_doubling_count = 13;
+  return now - read_start_time_ >=
+         read_warning_delay * (1 << std::min(hung_reads_.size(), max_doubling_count));
+}
+
 Instant Credentials::poll_files(Instant now) {
   const std::lock_guard lock(mutex_);
   if (now < next_poll_time_) {
@@ -76,14 +93,19 @@ Instant Credentials::poll_files(Instant now) {
     report_new_warning();
     return next_poll_time_;
   }
+  std::erase_if(hung_reads_, has_returned);
   if (!pending_hash_.valid()) {
     start_read();
     read_start_time_ = now;
     return next_poll_time_ = now + settle_delay;
   }
-  if (pending_hash_.wait_for(Duration::zero()) != std::future_status::ready) {
+  if (!has_returned(pending_hash_)) {
     if (now - read_start_time_ >= read_warning_delay) {
       reload_error_ = {ErrorCode::IoError, "a read of the files hangs"};
+    }
+    if (is_read_overdue(now)) {
+      restart_read();
+      read_start_time_ = now;
     }
     report_new_warning();
     return next_poll_time_ = now + settle_delay;
@@ -106,6 +128,7 @@ void Credentials::reload_files() {
     warning_handler_(
         fmt::format("cannot reload the credentials in {}: a read of them has not returned",
                     directory_.native()));
+    restart_read();
     return;
   }
   pending_hash_ = {};  // It may be of the previous files.

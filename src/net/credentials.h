@@ -8,6 +8,7 @@
 #include <mutex>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/config.h"
 #include "common/rate_limited_log.h"
@@ -36,7 +37,8 @@ class Credentials {
 
   // Reloads and warns if that is due. Returns the latest time for the next call.
   Instant poll_files(Instant now);
-  // Reloads the files even if they have not changed, unless a read of them hangs.
+  // Reloads the files even if they have not changed, unless a read of them hangs. It then starts
+  // another read, whose result a poll takes.
   void reload_files();
   // remote describes the other side of an inbound connection that failed to authenticate.
   void record_rejection(Instant now, std::string_view remote, const Status& reason);
@@ -50,6 +52,9 @@ class Credentials {
 
   // Starts a thread that computes pending_hash_, so that a hung file system blocks no event loop.
   void start_read();
+  // Moves pending_hash_ to hung_reads_ first.
+  void restart_read();
+  [[nodiscard]] bool is_read_overdue(Instant now) const;
   void report_new_warning();
 
   const std::filesystem::path directory_;
@@ -60,6 +65,8 @@ class Credentials {
   std::uint64_t loaded_hash_ = 0;            // Of the files that context_ is from.
   std::uint64_t polled_hash_ = 0;            // Of the files at the last poll.
   std::future<std::uint64_t> pending_hash_;  // Valid during a poll.
+  // Earlier reads that hang. The files may have been replaced, so each may never return.
+  std::vector<std::future<std::uint64_t>> hung_reads_;
   Instant read_start_time_;
   Instant next_poll_time_;
   Status reload_error_;

@@ -166,11 +166,20 @@ bool is_output_acknowledged(const FileDescriptor& socket) {
          info.tcpi_state != TCP_CLOSE;
 }
 
+bool is_closed_by_remote(const FileDescriptor& socket) {
+  pollfd request{.fd = socket.get_number(), .events = POLLRDHUP};
+  return ::poll(&request, 1, 0) > 0;
+}
+
+bool has_unread_input(const FileDescriptor& socket) {
+  pollfd request{.fd = socket.get_number(), .events = POLLIN};
+  return ::poll(&request, 1, 0) > 0;
+}
+
 bool may_have_input_ended(const FileDescriptor& socket) {
   constexpr int max_unread_bytes = 16384;  // Far below any receive buffer.
-  pollfd request{.fd = socket.get_number(), .events = POLLRDHUP};
   int unread_bytes = 0;
-  return ::poll(&request, 1, 0) != 0 || ::ioctl(socket.get_number(), SIOCINQ, &unread_bytes) != 0 ||
+  return is_closed_by_remote(socket) || ::ioctl(socket.get_number(), SIOCINQ, &unread_bytes) != 0 ||
          unread_bytes > max_unread_bytes;
 }
 

@@ -45,6 +45,10 @@ void delay_acknowledgements(const FileDescriptor& socket);
 inline constexpr std::chrono::milliseconds delayed_ack_timeout(40);
 // Whether the other side has acknowledged every byte written to socket, and has sent no reset.
 bool is_output_acknowledged(const FileDescriptor& socket);
+// Whether a FIN or a reset has arrived, possibly behind unread input.
+bool is_closed_by_remote(const FileDescriptor& socket);
+// Whether a read would not block.
+bool has_unread_input(const FileDescriptor& socket);
 // Whether the other side has closed socket, or so much input is unread that its FIN may be waiting
 // for the receive window.
 bool may_have_input_ended(const FileDescriptor& socket);

@@ -77,7 +77,11 @@ void StreamReader::read_handshake() {
   while (connection == nullptr && scheduler_.has_handshake()) {
     connection = connections_.find_connection(scheduler_.take_handshake());
   }
-  if (connection != nullptr) {
+  // The first step costs a signature, and a client that has given up cannot answer it.
+  if (connection != nullptr && connection->total_received_bytes == 0 &&
+      is_closed_by_remote(connection->socket)) {
+    connections_.fail_connection(*connection, make_socket_error("cannot connect", ECONNRESET));
+  } else if (connection != nullptr) {
     connection->is_paused = false;
     connections_.mark_dirty(*connection);
     receive_input(*connection);

@@ -118,6 +118,7 @@ struct TcpConnection {
   FileDescriptor socket;
   StreamHandler* handler = nullptr;  // Null after close_after_flush.
   std::unique_ptr<TlsSession> tls;
+  Instant first_handshake_time;  // Of the first read in Phase::Handshaking.
   // Unsent bytes pass through output, sealed_output and wire_output. The second holds adopted
   // buffers, and those that TLS encrypts in slices.
   ByteBuffer output;

@@ -4,11 +4,15 @@ import concurrent.futures
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
+import socket
+import ssl
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -22,6 +26,7 @@ from tandemkv import Client, Request, UnauthorizedError
 
 ROLES = ("client", "gateway", "operator", "peer")
 ANSWER_TIMEOUT_SECONDS = 10  # For which a node waits for the new certificate of a connection.
+SETUP_TIMEOUT_SECONDS = 10  # For a TLS handshake.
 
 
 def install_certificate(source, target):
@@ -67,6 +72,72 @@ def test_node_serves_while_a_read_of_its_credentials_hangs():
         finally:
             key_path.unlink()
             os.close(descriptors[0])
+
+
+def test_node_warns_of_a_hung_read_of_its_credentials_and_loads_later_files(tmp_path):
+    descriptors = []
+
+    def has_reader():
+        with contextlib.suppress(OSError):
+            descriptors.append(os.open(key_path, os.O_WRONLY | os.O_NONBLOCK))
+        return descriptors
+
+    with run_cluster("--nodes", "1", "--shards", "1", "--tls") as cluster:
+        credentials = cluster.directory / "credentials"
+        key_path = credentials / "peer" / "tls.key"
+        [address] = enable_metrics(cluster)
+        cluster.run_tandemkv("credentials", "issue", "--authority-directory", credentials,
+                             "--role", "peer", "--output-directory", tmp_path / "renewal")
+        os.mkfifo(cluster.directory / "pipe")
+        (cluster.directory / "pipe").replace(key_path)
+        wait_until(has_reader)
+        try:
+            wait_until(lambda: "a read of the files hangs" in read_logs(cluster))
+            assert fetch_metrics(address)["credentials_reload_failed"] == 1
+            key_path.unlink()
+            install_certificate(tmp_path / "renewal", credentials / "peer")
+
+            wait_until(lambda: fetch_metrics(address)["credentials_reloads_total"] == 1)
+            assert fetch_metrics(address)["credentials_reload_failed"] == 0
+        finally:
+            key_path.unlink(missing_ok=True)
+            os.close(descriptors[0])
+
+
+def test_handshake_times_out_only_for_the_delays_of_its_client():
+    with (run_cluster("--nodes", "1", "--shards", "1", "--tls") as cluster,
+          contextlib.ExitStack() as stack):
+        credentials = cluster.directory / "credentials" / "client"
+        context = ssl.create_default_context(cafile=credentials / "ca.crt")
+        context.check_hostname = False
+        context.load_cert_chain(credentials / "tls.crt", credentials / "tls.key")
+        host, port = re.search(r'^address = "(.+):(\d+)"', cluster.config_path.read_text(),
+                               re.MULTILINE).groups()
+
+        def open_connection():
+            return stack.enter_context(context.wrap_socket(
+                socket.create_connection((host, int(port)), timeout=60),
+                do_handshake_on_connect=False))
+
+        silent_socket = stack.enter_context(socket.create_connection((host, int(port)), timeout=60))
+        connections = [open_connection() for _ in range(10)]
+        open_connection().do_handshake()  # The node has accepted the earlier ones.
+        cluster.signal_nodes(signal.SIGSTOP)
+        try:
+            pid = int((cluster.directory / "node-1" / "pid").read_text())
+            wait_until(lambda: "(stopped)" in Path(f"/proc/{pid}/status").read_text())
+            for connection in connections:
+                connection.setblocking(False)
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    connection.do_handshake()
+            time.sleep(SETUP_TIMEOUT_SECONDS + 0.5)
+        finally:
+            cluster.signal_nodes(signal.SIGCONT)
+
+        for connection in connections:
+            connection.settimeout(60)
+            connection.do_handshake()
+        assert silent_socket.recv(1) == b""
 
 
 def test_reports_a_certificate_before_and_after_its_end_and_loads_the_renewal(tmp_path):
