@@ -19,6 +19,16 @@ no message changes.
 **Test.** `DamageScenario.WriteToRecordThatNoReplicaCanReadDoesNotStopShard`,
 `SoleReplicaServesDespiteUnreadableRecordOfLoggedWrite` and `ReplayOmitsNoCompleteWriteToUnreadableRecord`.
 
-**Still open.** The shard stays down if a write may have completed and no replica can read its record, or if all replicas restart
-before one has omitted the request. Omitting it then could lose an acknowledged write, and serving the other records first would take a new kind of log entry that defers its replay. That was not attempted.
-`unreadable_record_of_pending_write_stops_shard.py` shows it.
+## Writes that may have completed
+
+That left the shard down if such a write's record was unreadable on every running replica. `unreadable_record_of_pending_write_stops_shard.py` showed it.
+
+**Fix.** The leader replays the other writes, and serves without appending a view (D7). Only a view makes witnesses drop their records, so every later leader finds the write again.
+Until then nothing may read or change its records, resolve its id, or confirm the decision of its transaction. A watermark or a client expiry would resolve the id too.
+
+**Rejected.** A log entry that holds the write. It needs a new feature level, which a leader cannot learn from the member that is down.
+
+**Cost.** No format changes. In that state a shard has no fast path, key scan, move, backup, background expiry or client expiry, and verifies no rebooted replica. It scrubs continuously.
+A transient read error now ends with a scrub, where it ended with the next election.
+
+**Test.** `UnreplayedRequestScenario`.

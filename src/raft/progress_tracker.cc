@@ -194,6 +194,13 @@ bool ProgressTracker::is_ready(const FollowerLink& link) const {
          (is_available(link) && link.match_index >= previous_tick_commit_index_);
 }
 
+bool ProgressTracker::is_undamaged_candidate(const FollowerLink& link) const {
+  return link.is_voter && link.node != environment_.node_id && link.is_responsive() &&
+         link.trust != Trust::Excluded && !is_damaged(link.condition) && link.gets_entries() &&
+         !link.is_probing() && !link.needs_snapshot() &&
+         !environment_.peers.get_peer(link.node).is_stopping;
+}
+
 bool ProgressTracker::has_successor() const {
   return absl::c_any_of(links_, [&](const FollowerLink& link) {
     return link.is_voter && link.node != environment_.node_id && is_available(link);

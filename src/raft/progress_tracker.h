@@ -58,6 +58,8 @@ class ProgressTracker {
   [[nodiscard]] bool is_lagging(const FollowerLink& link) const {
     return link.match_index < earlier_commit_index_ || link.needs_wal_entries();
   }
+  // D7: the member is another voter that could win an election and read its cells.
+  [[nodiscard]] bool is_undamaged_candidate(const FollowerLink& link) const;
   // Another voter is able to take over.
   [[nodiscard]] bool has_successor() const;
   [[nodiscard]] bool has_progressing_rebuild() const;

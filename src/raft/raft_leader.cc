@@ -39,7 +39,25 @@ void RaftLeader::append_first_view() {
   first_view_index_ = state_.get_log().get_last_index();
 }
 
+// The followers report their conditions within failure_timeout.
+bool RaftLeader::may_serve_without_view() const {
+  return state_.get_condition() == CellCondition::Unreadable &&
+         environment_.clock.get_time() - start_time_ >= environment_.settings.failure_timeout &&
+         std::ranges::none_of(progress_.get_links(), [&](const FollowerLink& link) {
+           return progress_.is_undamaged_candidate(link);
+         });
+}
+
+void RaftLeader::serve_without_view() {
+  COVER_BRANCH("D7_view_omitted");
+  omits_view_ = true;
+  first_view_index_ = state_.get_log().get_last_index();
+  expedite_commit(first_view_index_);
+}
+
 void RaftLeader::append_view(std::vector<Member> members) {
+  CHECK_INVARIANT(!omits_view_, "a view in term={} of shard={} would drop unreplayed requests",
+                  term_, state_.get_shard());
   for (Member& member : members) {
     if (const PeerState& peer = environment_.peers.get_peer(member.node); peer.is_alive) {
       member.boot_id = peer.boot_id;
@@ -205,6 +223,7 @@ void RaftLeader::advance_commit(RaftEvents& events) {
     environment_.flush_schedule.schedule_urgent_flush(state_.get_shard());
     events.can_admit_more = true;
   }
+  events.can_admit_more |= omits_view_ && old_commit_index < first_view_index_;
 }
 
 void RaftLeader::handle_peer_change(NodeId node) {
@@ -218,7 +237,7 @@ void RaftLeader::contact_node(NodeId node) {
   if (FollowerLink* link = progress_.find_link(node)) {
     Append header = make_header();
     link->send_entries(header, get_send_limit(), true);
-  } else if (is_serving() && !state_.has_pending_view()) {
+  } else if (is_serving() && !omits_view_ && !state_.has_pending_view()) {
     environment_.peers.send_message(node, ShardSignal{state_.get_shard(), term_, SignalKind::Retire,
                                                       state_.get_committed_view().position.index});
   }
@@ -249,9 +268,9 @@ RaftEvents RaftLeader::run_timers() {
     }
   }
   if (is_serving()) {
-    if (auto members =
-            is_paused() ? std::nullopt
-                        : plan_next_view(environment_, state_, progress_, is_placement_current_)) {
+    if (auto members = is_paused() || omits_view_ ? std::nullopt
+                                                  : plan_next_view(environment_, state_, progress_,
+                                                                   is_placement_current_)) {
       COVER_BRANCH("view_changed");
       append_view(std::move(*members));
     }
@@ -281,6 +300,16 @@ bool RaftLeader::must_resign() const {
   if (is_damaged(state_.get_condition()) && age > environment_.settings.get_shard_timeout() &&
       (!is_serving() || std::ranges::any_of(progress_.get_links(), is_needed_for_quorum))) {
     COVER_BRANCH("D2_damaged_leader_resigned");
+    return true;
+  }
+  // D7. The next leader repeats the replay. Only a view could verify a voter for a transfer.
+  const auto can_win_election = [&](const FollowerLink& link) {
+    return progress_.is_undamaged_candidate(link) && link.trust == Trust::Unverified &&
+           !progress_.is_lagging(link);
+  };
+  if (omits_view_ && (state_.get_condition() != CellCondition::Unreadable ||
+                      std::ranges::any_of(progress_.get_links(), can_win_election))) {
+    COVER_BRANCH("D7_leader_resigned");
     return true;
   }
   // H5. Its replay waits for a disk read, and a transfer needs a leader that serves.

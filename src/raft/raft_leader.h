@@ -21,6 +21,12 @@ class RaftLeader {
   void start_term(Epoch entry_epoch);
   // F3: the leader serves once this entry has committed.
   void append_first_view();
+  // D7: the leader's cells are unreadable, and no voter with readable ones could replace it.
+  [[nodiscard]] bool may_serve_without_view() const;
+  // D7: replaces append_first_view. The leader serves once its last entry has committed, and
+  // appends no view in this term. Precondition: that entry is of this term.
+  void serve_without_view();
+  [[nodiscard]] bool omits_view() const { return omits_view_; }
 
   // Appends an entry, which the end of the batch window flushes. Returns the stored bytes.
   // Precondition: the entry does not start with view_entry_kind.
@@ -48,7 +54,7 @@ class RaftLeader {
   void resign_leadership();
 
   [[nodiscard]] Term get_term() const { return term_; }
-  // R1: the term's first view entry has committed.
+  // R1: the term's first view entry has committed, or the entry that stands for it (D7).
   [[nodiscard]] bool is_serving() const {
     return first_view_index_ != 0 && state_.get_commit_index() >= first_view_index_;
   }
@@ -75,7 +81,7 @@ class RaftLeader {
   [[nodiscard]] bool is_placement_current() const { return is_placement_current_; }
 
   // V13: appends a view with the same members, whose commit proves that no later leader preceded
-  // this call. Precondition: is_serving(), !is_paused(), and no view is pending.
+  // this call. Precondition: is_serving(), !is_paused(), !omits_view(), and no view is pending.
   void repeat_view() { append_view(state_.get_last_view().members); }
 
   // The leader serves, and target is a live, verified voter without damage.
@@ -123,6 +129,7 @@ class RaftLeader {
   LogIndex announced_index_ = 0;
   LogIndex expedited_index_ = 0;  // The members were asked to answer at once for the log up to it.
   bool is_flush_awaited_ = false;
+  bool omits_view_ = false;
   Epoch confirmed_epoch_ = Epoch::None;
   Epoch served_epoch_ = Epoch::None;
   Epoch sent_epoch_ = Epoch::None;

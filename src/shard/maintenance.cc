@@ -70,7 +70,7 @@ LogIndex AgeTimer::take_old_index(Instant now, Duration period, LogIndex last_in
   return std::exchange(index_, last_index);
 }
 
-void Maintenance::run_timers() {
+void Maintenance::run_timers(bool may_expire_clients) {
   const Instant now = environment_.clock.get_time();
   const Settings& settings = environment_.settings;
   const LogIndex commit_index = raft_.get_commit_index();
@@ -84,7 +84,9 @@ void Maintenance::run_timers() {
           kept_result_timer_.take_old_index(now, 4 * settings.lock_timeout, commit_index)) {
     confirm_kept_results(index);
   }
-  expire_clients();
+  if (may_expire_clients) {
+    expire_clients();
+  }
   if (!executor_.get_latest().has_extensions() && raft_.get_last_view().members.size() > 1 &&
       raft_.get_common_feature_level() >= collection_feature_level) {
     executor_.append_entry({.kind = EntryKind::FeatureLevel});

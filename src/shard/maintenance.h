@@ -45,7 +45,8 @@ class Maintenance {
   Maintenance(const ShardEnvironment& environment, const RaftState& raft, Executor& executor)
       : environment_(environment), raft_(raft), executor_(executor) {}
 
-  void run_timers();
+  // D7: F2 skips the requests of an expired client.
+  void run_timers(bool may_expire_clients);
 
  private:
   void expire_clients();

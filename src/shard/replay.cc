@@ -28,6 +28,7 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
   const auto leader_vote = std::ranges::find_if(votes, [&](const Vote& vote) {
     return vote.node == raft.find_view_leader() && vote.trust == Trust::Verified;
   });
+  has_leader_vote_ = leader_vote != votes.end();
   std::set<RequestId> leader_ids;
   if (leader_vote != votes.end()) {
     for (const std::string& encoded_request : leader_vote->witness_records) {
@@ -95,9 +96,15 @@ void Replay::replay_requests(std::function<void()> callback) {
 }
 
 // After a failed load the leader goes on without the requests that it may omit. If there is none,
-// it never serves, and resigns (D2).
+// it resigns (D2), or serves without a view (D7).
 void Replay::handle_load(bool is_loaded) {
-  if (is_loaded) {
+  if (!is_loaded && unreplayed_ != nullptr) {
+    evaluator_.reset();
+    const ClientRequest request = open_request(requests_.front());
+    unreplayed_->add_request(request, operations_);
+    requests_.pop_front();
+  }
+  if (is_loaded || unreplayed_ != nullptr) {
     is_loading_ = false;
     run_slice(environment_.work_scheduler.get_slice_work());
     return;
@@ -107,6 +114,7 @@ void Replay::handle_load(bool is_loaded) {
     return is_logged(request) || incomplete_ids_.contains(request.id);
   };
   if (std::ranges::none_of(requests_, is_optional)) {
+    is_blocked_ = true;
     return;
   }
   COVER_BRANCH("D2_replay_omits_requests");
@@ -114,6 +122,22 @@ void Replay::handle_load(bool is_loaded) {
   pins_.release_records();
   std::erase_if(requests_, is_optional);
   replay_requests(std::exchange(callback_, nullptr));
+}
+
+bool Replay::awaits_leader_vote() const {
+  constexpr std::uint64_t max_election_count = 8;
+  const NodeId view_leader = raft_.find_view_leader();
+  return !has_leader_vote_ && view_leader != NodeId::None &&
+         environment_.peers.get_peer(view_leader).is_alive &&
+         to_integer(raft_.get_term()) <
+             to_integer(raft_.get_last_view().position.term) + max_election_count;
+}
+
+void Replay::replay_readable_requests(UnreplayedRequests& unreplayed) {
+  unreplayed_ = &unreplayed;
+  is_blocked_ = false;
+  evaluator_.reset();
+  handle_load(/*is_loaded=*/true);
 }
 
 bool Replay::is_logged(const ClientRequest& request) const {
@@ -161,6 +185,12 @@ std::size_t Replay::run_slice(std::size_t max_work) {
 
 bool Replay::begin_request(const std::string& encoded_request) {
   const ClientRequest request = open_request(encoded_request);
+  // S6: the writes to one record keep their order. pins_ holds every record that was readable.
+  if (unreplayed_ != nullptr && (executor_.find_records(operations_, records_) > 0 ||
+                                 unreplayed_->shares_record(operations_))) {
+    unreplayed_->add_request(request, operations_);
+    return false;
+  }
   if (!must_execute(request)) {
     return false;
   }

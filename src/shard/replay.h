@@ -9,6 +9,7 @@
 
 #include "raft/election.h"
 #include "shard/executor.h"
+#include "shard/unreplayed_requests.h"
 
 namespace tandemkv {
 
@@ -25,6 +26,13 @@ class Replay {
   // U1: continues a replay that has scheduled its shard. Returns the work that was done.
   std::size_t run_slice(std::size_t max_work);
   [[nodiscard]] bool is_complete() const { return !callback_; }
+  // A request that may have completed needs a record that this replica cannot read.
+  [[nodiscard]] bool is_blocked() const { return is_blocked_; }
+  // D2: the next election may get the vote of the view's leader, and so omit that request.
+  [[nodiscard]] bool awaits_leader_vote() const;
+  // D7: continues the replay, but moves each request that needs such a record to unreplayed.
+  // Precondition: is_blocked().
+  void replay_readable_requests(UnreplayedRequests& unreplayed);
 
  private:
   void collect_overlapping_ids(const Vote& vote);
@@ -46,6 +54,9 @@ class Replay {
   Epoch epoch_ = Epoch::None;
   RecordPins pins_;
   bool is_loading_ = false;
+  bool is_blocked_ = false;
+  bool has_leader_vote_ = false;
+  UnreplayedRequests* unreplayed_ = nullptr;  // Set by replay_readable_requests.
   std::function<void()> callback_;
   std::unique_ptr<Evaluator> evaluator_;  // Of the first of requests_, or null.
   // Of the request that was opened last.

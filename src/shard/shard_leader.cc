@@ -1,5 +1,7 @@
 #include "shard/shard_leader.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "common/instrumentation.h"
@@ -31,13 +33,33 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
       expiry_scanner_(environment, raft.get_shard(), executor_),
       key_scanner_(environment, raft.get_shard(), executor_, state.get_committed(), queues_),
       snapshot_transfers_(environment, raft, leader, state),
+      unreplayed_(raft, leader, executor_, replies_, gate_),
       replay_(environment, raft, executor_, leader.get_votes()) {
   leader.start_term(std::max(executor_.get_latest().get_entry_epoch(), replay_.get_epoch()));
-  replay_.replay_requests([&leader] { leader.append_first_view(); });
+  replay_.replay_requests([this] { finish_replay(); });
   leader.flush_log();
 }
 
 ShardLeader::~ShardLeader() = default;
+
+void ShardLeader::finish_replay() {
+  if (unreplayed_.get_count() == 0) {
+    leader_.append_first_view();
+    return;
+  }
+  spdlog::error("node {} serves shard {} without the records of {} writes that it cannot replay",
+                environment_.node_id, raft_.get_shard(), unreplayed_.get_count());
+  // D7: this entry has no effect, but commits those of earlier terms.
+  executor_.append_entry(
+      {.kind = EntryKind::DiscardResults, .detail = encode_to_string(std::vector<RequestId>())});
+  leader_.serve_without_view();
+}
+
+void ShardLeader::cancel_stale_record(const RequestId& id) {
+  if (!unreplayed_.has_id(id)) {
+    rules_.cancel_stale_record(id);
+  }
+}
 
 void ShardLeader::handle_request(ConnectionId connection, const ClientRequest& request,
                                  std::string_view encoded_request, Operations operations) {
@@ -60,7 +82,11 @@ void ShardLeader::handle_request(ConnectionId connection, const ClientRequest& r
 void ShardLeader::run_timed_attempt(Attempt& attempt) {
   SlowRequestLog& log = environment_.counters.slow_requests;
   const Duration start_time = environment_.counters.read_coarse_clock();
-  rules_.run_attempt(attempt);
+  if (leader_.omits_view()) [[unlikely]] {
+    unreplayed_.filter_attempt(attempt, std::bind_front(&RequestRules::run_attempt, &rules_));
+  } else {
+    rules_.run_attempt(attempt);
+  }
   if (publisher_) {
     publisher_->expedite_new_entries();
   }
@@ -156,7 +182,7 @@ bool ShardLeader::is_expiry_due() const {
       raft_.get_condition() == CellCondition::Unreadable && environment_.replica_count == 1;
   return expiry_scanner_.is_due() && leader_.is_serving() && !leader_.is_paused() &&
          (!is_damaged(raft_.get_condition()) || is_unreadable_sole_replica) &&
-         get_hash_conflict().empty();
+         get_hash_conflict().empty() && !leader_.omits_view();
 }
 
 void ShardLeader::handle_commit() {
@@ -194,6 +220,10 @@ void ShardLeader::admit_requests() {
 }
 
 void ShardLeader::run_timers() {
+  if (replay_.is_blocked() && !replay_.awaits_leader_vote() && leader_.may_serve_without_view())
+      [[unlikely]] {
+    replay_.replay_readable_requests(unreplayed_);
+  }
   snapshot_transfers_.run_timers();
   sliced_requests_.run_timers();
   key_scanner_.run_timers();
@@ -228,7 +258,7 @@ void ShardLeader::run_timers() {
   queues_.wake_commit_queue(raft_.get_commit_index());  // See Executor::expire_record.
   run_ready_waiters();
   if (leader_.is_serving() && !leader_.is_paused()) {
-    maintenance_.run_timers();
+    maintenance_.run_timers(/*may_expire_clients=*/!leader_.omits_view());
   }
   if (is_expiry_due()) {
     environment_.work_scheduler.schedule_slice(raft_.get_shard());

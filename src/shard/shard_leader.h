@@ -24,7 +24,7 @@ class ShardLeader {
   // As Replica::handle_request, for the leader's own term.
   void handle_request(ConnectionId connection, const ClientRequest& request,
                       std::string_view encoded_request, Operations operations);
-  void cancel_stale_record(const RequestId& id) { rules_.cancel_stale_record(id); }
+  void cancel_stale_record(const RequestId& id);
 
   // Prefetches the members that most requests use.
   void prefetch_members(PrefetchList& list) const {
@@ -62,12 +62,14 @@ class ShardLeader {
   void set_hash_conflict(HashConflict conflict) { gate_.set_hash_conflict(std::move(conflict)); }
 
   [[nodiscard]] const ControlState& get_latest() const { return executor_.get_latest(); }
+  [[nodiscard]] std::size_t get_unreplayed_count() const { return unreplayed_.get_count(); }
   [[nodiscard]] SnapshotTransfers& get_snapshot_transfers() { return snapshot_transfers_; }
   [[nodiscard]] std::size_t get_waiting_count() const {
     return queues_.get_waiters().size() + replies_.get_size();
   }
 
  private:
+  void finish_replay();
   void run_timed_attempt(Attempt& attempt);
   [[nodiscard]] bool is_expiry_due() const;
   Waiter* pop_ready_waiter();
@@ -87,6 +89,7 @@ class ShardLeader {
   ExpiryScanner expiry_scanner_;
   KeyScanner key_scanner_;
   SnapshotTransfers snapshot_transfers_;
+  UnreplayedRequests unreplayed_;
   Replay replay_;
 };
 

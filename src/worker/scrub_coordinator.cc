@@ -71,6 +71,9 @@ bool ScrubCoordinator::is_delayed(const Replica& replica) {
 // one since no snapshot can reach it, and its read error may have been transient.
 bool ScrubCoordinator::needs_confirmation(const Replica& replica) const {
   const RaftLeader& leader = *replica.get_raft_leader();
+  if (leader.omits_view()) {
+    return true;  // D7: a complete read needs no verdict.
+  }
   const Conditions conditions = get_conditions(replica);
   const auto count_members = [&](CellCondition condition) {
     return std::ranges::count(conditions, condition, &Conditions::value_type::second);

@@ -326,6 +326,7 @@ TEST_F(DamageScenario, WriteToRecordThatNoReplicaCanReadDoesNotStopShard) {
   EXPECT_TRUE(execute_request(open_idle_session(),
                               Request(Strong).get_field("~other", "f").set_timeout(30s))
                   .is_ok());
+  EXPECT_FALSE(wait_for_leader().get_replica(first_shard).get_raft_leader()->omits_view());
   for (SimulatedNode& node : cluster_->get_nodes()) {
     node.get_storage().clear_damage();
   }
@@ -345,6 +346,11 @@ TEST_F(DamageScenario, ReplayOmitsNoCompleteWriteToUnreadableRecord) {
 
   get_network().end_faults();
   followers.front()->get_storage().clear_damage();
+  wait_until("a leader has replayed the write", [&] {
+    const SimulatedNode* const successor = cluster_->find_leader(first_shard);
+    return successor != nullptr &&
+           !successor->find_replica(first_shard)->get_raft_leader()->omits_view();
+  });
   EXPECT_EQ(read_value("owner"), "player:7");
 }
 

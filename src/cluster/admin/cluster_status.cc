@@ -111,6 +111,9 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
   if (is_damaged(leader.condition)) {
     problems.add_node("damaged data", leader.leader);
   }
+  if (leader.unreplayed_count > 0) {
+    problems.add_node("writes that wait for a readable copy of their records", leader.leader);
+  }
   for (const FollowerReport& follower : leader.followers) {
     if (!follower.is_responsive) {
       problems.add_node("silent", follower.node);

@@ -48,6 +48,7 @@ struct ReplicaReport {
   std::vector<FollowerReport> followers;
   std::uint64_t waiting_request_count = 0;
   std::string hash_conflict;  // D4: the versions among which the last scrub could not choose.
+  std::uint64_t unreplayed_count = 0;  // D7
 };
 
 struct HotKey {
@@ -116,7 +117,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicaReport, shard, term, lead
                                                 view_index, voters, stored_indexes, followers,
                                                 waiting_request_count, condition, scrub_time_ms,
                                                 hash_conflict, is_suspended, has_log_conflict,
-                                                is_exclusion_revocable)
+                                                is_exclusion_revocable, unreplayed_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second, busy_us_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     NodeReport, legacy_nodes, process, map_version, replica_count, leader_count, leaderless_count,

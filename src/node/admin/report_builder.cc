@@ -85,6 +85,7 @@ ReplicaReport build_replica_report(const Node& node, Replica& replica) {
   report.has_log_conflict = !state.get_log_conflicts().empty();
   if (const ShardLeader* leader = replica.get_leader()) {
     report.hash_conflict = leader->get_hash_conflict();
+    report.unreplayed_count = leader->get_unreplayed_count();
     report.is_serving = replica.get_raft_leader()->is_serving();
     report.waiting_request_count = leader->get_waiting_count();
     const ProgressTracker& progress = replica.get_raft_leader()->get_progress();

@@ -1,0 +1,198 @@
+// D7: no running replica can read the record of a complete write that only witnesses hold.
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using enum Consistency;
+
+class UnreplayedRequestScenario : public ScenarioTest {
+ protected:
+  UnreplayedRequestScenario() {
+    options_.replica_count = 3;
+    options_.shard_count = 2;
+  }
+
+  // Afterwards the field "owner" is in every store, and in no cache but that of leader_.
+  void start_with_cold_record() {
+    start_cluster();
+    write_value("owner", "player:42");
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      const std::uint64_t count = node.get_counters().checkpoints;
+      node.request_checkpoint();
+      wait_until("a checkpoint ends", [&] { return node.get_counters().checkpoints > count; });
+      node.stop_process(Failure::ProcessCrash);
+      node.start_process();
+    }
+    cluster_->check_convergence(20s);
+    session_ = open_session();
+    // E2: the leader confirms the epoch that the client has from the second shard.
+    ASSERT_TRUE(execute_request(session_, make_get(Strong, "unused")).is_ok());
+    leader_ = &wait_for_leader();
+    followers_ = get_followers();
+  }
+  static void damage_owner(SimulatedNode& node) {
+    const std::string& prefix = node.get_state(first_shard).get_cache().get_generation_prefix();
+    node.get_storage().damage_key(node.get_storage().list_keys(prefix).at(0));
+  }
+  // Completes request on the fast path, and leaves only replicas that cannot replay it.
+  void lose_leader_after(const Request& request, Failure failure = Failure::ProcessCrash) {
+    const FilterId filter = drop_appends();
+    ASSERT_TRUE(execute_request(session_, request).used_fast_path);
+    for (SimulatedNode* follower : followers_) {
+      damage_owner(*follower);
+    }
+    leader_->stop_process(failure);
+    run_for(100ms);
+    get_network().remove_filter(filter);
+    // These keep the client from taking a new id, and carry watermarks beyond request.
+    for (int count = 0; count < 10; ++count) {
+      submit_request({session_.client, session_.client->open_session()},
+                     Request(Strong).set_field(get_other_key(2), "f", std::to_string(count)));
+      run_for(500ms);
+    }
+    wait_for_unreplayed_request();
+  }
+  void wait_for_unreplayed_request() {
+    ASSERT_EQ(wait_for_leader().get_replica(first_shard).get_leader()->get_unreplayed_count(), 1);
+  }
+  [[nodiscard]] std::string get_other_key(int index = 0) const {
+    return fmt::format("~{{{}}}:{}", get_key(), index);
+  }
+  TestSession open_idle_session() {
+    SimulatedClient& client = cluster_->create_client({});
+    return {&client, client.open_session()};
+  }
+  Reply read_other_record(int index = 0) {
+    return execute_request(open_idle_session(),
+                           Request(Strong).get_field(get_other_key(index), "f"));
+  }
+  void restart_former_leader() {
+    leader_->start_process();
+    wait_until("it leads again", [&] { return leader_->is_serving(first_shard); });
+  }
+
+  TestSession session_;
+  SimulatedNode* leader_ = nullptr;
+  std::vector<SimulatedNode*> followers_;
+};
+
+TEST_F(UnreplayedRequestScenario, RefusesOnlyTheRecordsOfTheWrite) {
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7").set_field(get_other_key(1), "f", "1"));
+
+  EXPECT_TRUE(
+      execute_request(session_, Request(Strong).set_field(get_other_key(), "f", "2")).is_ok());
+  EXPECT_EQ(read_other_record().results.at(0).value, "2");
+  EXPECT_EQ(read_other_record(1).status.code, ErrorCode::Unavailable);
+  EXPECT_EQ(execute_request(open_idle_session(), make_set(Causal, "owner", "player:8")).status.code,
+            ErrorCode::Unavailable);
+  restart_former_leader();
+  EXPECT_EQ(read_value("owner"), "player:7");
+  EXPECT_EQ(read_other_record(1).results.at(0).value, "1");
+}
+
+TEST_F(UnreplayedRequestScenario, KeepsWriteThroughClientExpiryAndRestarts) {
+  options_.settings.client_expiry = 10s;
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7"));
+  // The expiry of a later client would raise the floor above the id of the write.
+  ASSERT_TRUE(
+      execute_request(open_idle_session(), Request(Strong).set_field(get_other_key(), "f", "2"))
+          .is_ok());
+  run_for(40s);
+  for (SimulatedNode* follower : followers_) {
+    follower->stop_process(Failure::ProcessCrash);
+    follower->start_process();
+  }
+  wait_for_unreplayed_request();
+
+  EXPECT_EQ(read_other_record().results.at(0).value, "2");
+  restart_former_leader();
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+TEST_F(UnreplayedRequestScenario, BoundsTheCompletionsOfTheWritesClient) {
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7"));
+  const ControlState& latest =
+      wait_for_leader().get_replica(first_shard).get_leader()->get_latest();
+  std::size_t max_byte_count = 0;
+  for (int count = 0; count < 1200; ++count) {
+    ASSERT_TRUE(execute_request(session_, Request(Causal).set_field(get_other_key(), "f",
+                                                                    std::to_string(count)))
+                    .is_ok());
+    max_byte_count = count == 1100 ? latest.get_client_bytes() : max_byte_count;
+  }
+
+  EXPECT_LE(latest.get_client_bytes(), max_byte_count);
+  run_for(1s);
+  restart_former_leader();
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+TEST_F(UnreplayedRequestScenario, YieldsToIntactReplicaThatHasRebooted) {
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7"), Failure::PowerLoss);
+
+  restart_former_leader();
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+TEST_F(UnreplayedRequestScenario, ReplaysWriteOnceTheReadErrorsHaveEnded) {
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7"));
+  wait_for_leader().get_storage().clear_damage();
+  run_for(10s);
+
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+TEST_F(UnreplayedRequestScenario, KeepsBothPartsOfCommittedTransaction) {
+  options_.settings.client_expiry = 10s;  // Afterwards only a kept result holds the other vote.
+  start_with_cold_record();
+  lose_leader_after(
+      make_set(Strong, "owner", "player:7").set_field(get_key(second_shard), "coins", "5"));
+  run_for(40s);
+
+  restart_former_leader();
+  EXPECT_EQ(read_value("owner"), "player:7");
+  EXPECT_EQ(read_value("coins", second_shard), "5");
+}
+
+// The other shard cancels the id of the prepare, since no decision arrives.
+TEST_F(UnreplayedRequestScenario, KeepsTransactionOfClientThatHasCrashed) {
+  start_with_cold_record();
+  const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+  lose_leader_after(
+      make_set(Strong, "owner", "player:7").set_field(get_key(second_shard), "coins", "5"));
+  session_.client->crash_process(Failure::ProcessCrash);
+  get_network().remove_filter(filter);
+  run_for(30s);
+
+  restart_former_leader();
+  EXPECT_EQ(read_value("owner"), "player:7");
+  EXPECT_EQ(read_value("coins", second_shard), "5");
+}
+
+TEST_F(UnreplayedRequestScenario, SoleReplicaServesOtherRecordsAfterReboot) {
+  options_.replica_count = 1;
+  options_.settings.batch_window = 20ms;  // The crash then precedes the write of the entry.
+  start_with_cold_record();
+  ASSERT_TRUE(execute_request(session_, make_set(Strong, "owner", "player:7")).used_fast_path);
+  damage_owner(*leader_);
+  leader_->stop_process(Failure::PowerLoss);
+  leader_->start_process();
+  wait_for_unreplayed_request();
+
+  EXPECT_TRUE(
+      execute_request(session_, Request(Strong).set_field(get_other_key(), "f", "2")).is_ok());
+  EXPECT_EQ(read_other_record().results.at(0).value, "2");
+  leader_->get_storage().clear_damage();
+  run_for(10s);
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
