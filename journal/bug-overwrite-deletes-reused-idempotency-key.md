@@ -10,6 +10,8 @@ Found by a model-labelled tester in 0.3.1. `tests/reproductions/overwrite_delete
 
 **Rejected.** Skipping the saved keys that have expired needs the cluster time in the command, and still shortens a key when two clusters have both used it.
 
-**Cost.** Seven operations instead of three for each loaded key.
+**First attempt.** It guarded only records with the one field `outcome`, and so missed the keys of a gateway's scripts, which also hold a reply.
 
-**Test.** `test_load_keeps_an_idempotency_key_that_was_used_again`.
+**Cost.** Six more operations for each loaded key.
+
+**Tests.** `test_load_keeps_an_idempotency_key_that_was_used_again` and `test_import_replaces_a_very_large_record_beside_idempotency_keys`.

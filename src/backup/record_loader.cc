@@ -35,14 +35,16 @@ bool exceeds_deletion_limit(const Status& status) {
 // replaced as a whole, since another command may write it in between.
 std::vector<Request> split_request(const Request& request) {
   const std::vector<Operation> operations = request.get_operations();
-  const bool has_one_record = std::ranges::find(operations.begin() + 1, operations.end(),
-                                                DeleteRecord, &Operation::kind) == operations.end();
-  if (has_one_record) {
+  // The deletion of an idempotency key must stay behind the condition that skips it.
+  const auto starts_record = [](const Operation& operation) {
+    return operation.kind == DeleteRecord && !is_idempotency_record(operation.key);
+  };
+  if (std::none_of(operations.begin() + 1, operations.end(), starts_record)) {
     return {Request().add_operation(operations.front()), request};
   }
   std::vector<Request> requests;
   for (std::size_t index = 0; index < operations.size(); ++index) {
-    if (index == 0 || operations[index].kind == DeleteRecord) {
+    if (index == 0 || starts_record(operations[index])) {
       requests.emplace_back();
     }
     requests.back().add_operation(operations[index]);
@@ -50,19 +52,20 @@ std::vector<Request> split_request(const Request& request) {
   return requests;
 }
 
-// Returns the operations that load the record of an idempotency key, or none for any other record.
+// Returns the operations that load the record of an idempotency key, or none if it has no deadline.
 // They keep a later deadline, with its outcome: the key has been used again since it was saved.
 std::vector<Operation> make_outcome_operations(const std::vector<Operation>& record) {
-  if (record.size() != 3 || record[1].kind != Set || record[1].field != outcome_field ||
-      record[2].kind != ExpireAt) {
+  if (record.back().kind != ExpireAt) {
     return {};
   }
   const std::string_view key = record[0].key;
-  const std::int64_t deadline_ms = record[2].integer;
+  const std::int64_t deadline_ms = record.back().integer;
   std::vector<Operation> operations = make_claim_operations(key, replaced_marker, deadline_ms);
-  operations.push_back(
-      {.kind = RequireExpiryAtMost, .key = key, .integer = deadline_ms, .skip_count = 1});
-  operations.push_back(record[1]);
+  operations.push_back({.kind = RequireExpiryAtMost,
+                        .key = key,
+                        .integer = deadline_ms,
+                        .skip_count = static_cast<std::uint32_t>(record.size())});
+  operations.insert(operations.end(), record.begin(), record.end());
   return operations;
 }
 

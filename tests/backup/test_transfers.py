@@ -227,13 +227,19 @@ def test_repeat_of_a_request_that_overwrite_has_replaced_is_indeterminate(target
 
 
 @pytest.mark.parametrize("command", [["restore", "--overwrite"], ["import"]])
-def test_load_keeps_an_idempotency_key_that_was_used_again(target, tmp_path, command):
+@pytest.mark.parametrize("added_fields", [{}, {"resp2:0": "the reply of a gateway's script"}])
+def test_load_keeps_an_idempotency_key_that_was_used_again(target, tmp_path, command, added_fields):
     def make_reward(key, time_to_live):
         return (Request().increment_field(key, "coins", 100)
                 .set_idempotency_key("reward", time_to_live))
 
     execute_request(target, make_reward("monday", 3600))
     [line] = export_lines(target, "--prefix=idempotency:v2:")
+    record = json.loads(line)
+    record["fields"].update(added_fields)
+    line = json.dumps(record).encode()
+    get_output(target, "import", input_bytes=line)
+    assert list(map(json.loads, export_lines(target, "--prefix=idempotency:v2:"))) == [record]
     # This stands for the expiry of the key.
     deletion = json.dumps({**json.loads(line), "fields": {}}).encode()
     if command == ["import"]:
@@ -253,6 +259,23 @@ def test_load_keeps_an_idempotency_key_that_was_used_again(target, tmp_path, com
         with pytest.raises(tandemkv.IndeterminateError, match="before a restore"):
             execute_request(target, make_reward("tuesday", 7200))
     assert get_output(target, "get", "tuesday", "coins") == b"100\n"
+
+
+def test_import_replaces_a_very_large_record_beside_idempotency_keys():
+    def make_key_line(name):
+        return {"key": f"idempotency:v2:{name}", "fields": {"outcome": "1"},
+                "expires_at_ms": 4 * 10**12}
+
+    def import_lines(*lines):
+        get_output(cluster, "import", input_bytes="\n".join(map(json.dumps, lines)).encode())
+
+    with run_cluster("--nodes=1", "--shards=1") as cluster:
+        import_lines({"key": "large", "fields": dict.fromkeys(map(str, range(132000)), "")})
+        record = {"key": "large", "fields": {"coins": "1"}}
+        import_lines(make_key_line("a"), record, make_key_line("b"))
+        assert list(map(json.loads, export_lines(cluster))) == [record]
+        assert list(map(json.loads, export_lines(cluster, "--prefix=idempotency:v2:"))) == [
+            make_key_line("a"), make_key_line("b")]
 
 
 def test_import_of_an_expired_idempotency_key_leaves_no_record(target):
