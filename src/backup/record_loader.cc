@@ -77,8 +77,9 @@ Status describe_interference(const Request& request, std::size_t operation_index
 
 }  // namespace
 
-RecordLoader::RecordLoader(Client& client)
+RecordLoader::RecordLoader(Client& client, bool is_version_1_backup)
     : client_(client),
+      is_version_1_backup_(is_version_1_backup),
       fence_keys_(make_fence_keys(client.get_shard_count())),
       loader_field_(fmt::format("tandemkv:loading:{:016x}", make_random_seed())) {}
 
@@ -289,7 +290,21 @@ void RecordLoader::convert_version_1_record(const Operation& deadline, std::stri
     return;
   }
   const std::string key = make_idempotency_record_key(*idempotency_key);
-  append_operations(make_claim_operations(key, marker, deadline.integer));
+  std::vector<Operation> operations = make_claim_operations(key, marker, deadline.integer);
+  // The restore has invalidated this use of the key, and now loads its effects. A later backup may
+  // itself hold the key as invalid.
+  if (is_version_1_backup_) {
+    operations.insert(
+        operations.end(),
+        {{.kind = RequireExpiryAtMost, .key = key, .integer = deadline.integer, .skip_count = 2},
+         {.kind = RequireEqual,
+          .key = key,
+          .field = outcome_field,
+          .value = replaced_marker,
+          .skip_count = 1},
+         {Set, key, outcome_field, marker}});
+  }
+  append_operations(operations);
 }
 
 }  // namespace tandemkv

@@ -25,7 +25,8 @@ inline bool is_published_message(const Operation& operation) {
 class RecordLoader final : public RecordSink {
  public:
   // client must have no I/O thread.
-  explicit RecordLoader(Client& client);
+  // is_version_1_backup: the source has no idempotency record in today's format.
+  explicit RecordLoader(Client& client, bool is_version_1_backup = false);
   RecordLoader(const RecordLoader&) = delete;
   RecordLoader& operator=(const RecordLoader&) = delete;
   // Waits for the requests that were sent, and sends no others.
@@ -72,6 +73,7 @@ class RecordLoader final : public RecordSink {
   void convert_version_1_record(const Operation& deadline, std::string_view marker);
 
   Client& client_;
+  const bool is_version_1_backup_;
   const std::vector<std::string> fence_keys_;
   const std::string loader_field_;  // Its name is random.
   std::map<std::uint32_t, Shard> shards_;

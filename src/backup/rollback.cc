@@ -166,6 +166,12 @@ Status read_list(Session& session, std::string_view key, const Field& field, Ite
   const auto get_number = [&](std::size_t index) {
     return reply.results[index].items.at(0).sequence_number;
   };
+  if (!reply.is_ok() &&
+      reply.status.message.find("would get sequence_number") != std::string::npos) {
+    Status status = read_members(session, key, field, summary);
+    summary.next_number = max_assigned_sequence_number;
+    return status;
+  }
   if (!reply.is_ok() || (!reply.results[1].items.empty() && get_number(1) != get_number(3))) {
     for (const std::string& element : field.elements) {
       summary.add_item(FieldType::List, element);

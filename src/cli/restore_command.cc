@@ -61,8 +61,19 @@ Status check_source(const std::string& name, const ClusterMap& map, const Backup
 // Other processes may already be restoring the other parts.
 Status check_cluster_empty(Client& client, const BackupReader& backup) {
   std::string found_key;
+  Session session = client.open_session();
+  const bool is_partial = !backup.check_complete().is_ok();
+  // The load of a version 1 record claims its key, which may belong to any part.
+  const auto may_be_claim = [&](const std::string& key) {
+    if (!is_partial || !is_idempotency_record(key)) {
+      return false;
+    }
+    const Reply reply = execute_with_retries(session, Request().get_field(key, outcome_field));
+    return reply.is_ok() &&
+           reply.results[0].value.value_or(std::string(applied_marker)) == applied_marker;
+  };
   const auto is_of_other_part = [&](const std::string& key) {
-    if (backup.has_shard(get_key_shard(key, backup.get_shard_count()))) {
+    if (backup.has_shard(get_key_shard(key, backup.get_shard_count())) && !may_be_claim(key)) {
       found_key = key;
     }
     return found_key.empty();
@@ -189,7 +200,8 @@ Status load_backup(const ConnectionOptions& connection, BackupReader& backup,
     clients.push_back(std::move(*client));
   }
   const auto make_sink = [&](std::size_t job_index, ShardId) {
-    return std::make_unique<RecordLoader>(clients[job_index]);
+    return std::make_unique<RecordLoader>(clients[job_index],
+                                          backup.get_summary().cluster_id == ClusterId::None);
   };
   const Status status =
       copy_records(backup, "", clients.size(), make_sink, ProgressPrinter()).get_status();

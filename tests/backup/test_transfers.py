@@ -284,6 +284,14 @@ def test_import_of_an_expired_idempotency_key_leaves_no_record(target):
     assert export_lines(target, "--prefix=idempotency:v2:") == []
 
 
+def test_rollback_finds_no_difference_in_a_list_without_a_further_number(target, tmp_path):
+    execute_request(target, Request().set_next_sequence_number("chat", "log", 2**62 - 1)
+                    .push_back("chat", "log", "last"))
+    get_output(target, "backup", tmp_path / "backup")
+    assert b"of which 0 differ" in get_output(target, "restore", tmp_path / "backup", "--key=chat",
+                                              "--dry-run")
+
+
 def test_backup_keeps_the_deadline_of_a_record_without_fields(target, tmp_path):
     execute_request(target, Request().set_field("cart", "sword", 1).set_expiry("cart", 3600))
     execute_request(target, Request().delete_field("cart", "sword"))
