@@ -57,9 +57,14 @@ Status run_gateway(const GatewayArguments& arguments) {
   EventLoop loop(config.settings.poll_duration);
   const SignalWatcher signals(loop, security.credentials);
   MemoryBudget budget;
-  budget.set_gateway_limits(
-      std::min(config.settings.memory_bytes, get_usable_bytes(find_memory_limit())));
-  TcpTransport transport(loop, security);
+  const std::size_t memory_bytes =
+      std::min(config.settings.memory_bytes, get_usable_bytes(find_memory_limit()));
+  budget.set_gateway_limits(memory_bytes);
+  // It is separate, since no Redis client may delay the replies of the nodes.
+  MemoryBudget reply_budget;
+  reply_budget.set_limit(MemoryPool::LargeInput, memory_bytes / 8);
+  TcpTransport transport(loop, security, &reply_budget);
+  transport.require_outbound_reservations();
   ClientCore client(config, cluster->make_placement(),
                     {.default_timeout = std::chrono::milliseconds(arguments.timeout_ms),
                      .slow_request_threshold = config.settings.slow_request_threshold,

@@ -96,10 +96,26 @@ Task<std::optional<std::string>> poll_stored_reply(ProcedureContext& context, co
   co_return std::nullopt;
 }
 
+// The command, its queues and its subscriptions have about 8 copies of each key.
+Reservation reserve_keys(MemoryBudget& budget, const Words& keys) {
+  constexpr std::size_t subscription_bytes = 512;
+  constexpr std::size_t max_unchecked_bytes = 4 * kibibyte;  // Bounded by the connections' number.
+  std::size_t byte_count = 0;
+  for (const std::string& key : keys) {
+    byte_count += subscription_bytes + 8 * key.size();
+  }
+  if (byte_count > max_unchecked_bytes && budget.is_full(MemoryPool::Connections)) {
+    throw CommandError{"OOM the gateway's memory for connections and subscriptions is full",
+                       /*is_final=*/false, /*is_transient=*/true};
+  }
+  return budget.reserve_bytes(MemoryPool::Connections, byte_count);
+}
+
 // Of the connections that wait for the same keys, only the first subscribes to them.
 Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const Plan& plan,
                                                Instant deadline) {
   const Words& keys = plan.procedure->keys;
+  const Reservation reservation = reserve_keys(context.environment.memory_budget, keys);
   const KeyQueues::Entry entry(
       context, Words(1, std::string(gateway_record_prefix) + absl::StrJoin(keys, "\n")));
   bool has_changed = false;

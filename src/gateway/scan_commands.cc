@@ -9,6 +9,7 @@
 #include "gateway/strong_only_guard.h"
 #include "gateway/transaction.h"
 #include "wire/collection_arguments.h"
+#include "wire/results.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -94,13 +95,17 @@ Task<> run_scan(Transaction& transaction, const Words& arguments, RespWriter& wr
   // A stored position costs a write, so a call passes over shards without a match.
   const std::int64_t key_count = std::clamp(options.count, ScanOptions().count, page_key_count);
   Words keys;
+  std::size_t byte_count = 0;
+  Reservation reservation = context.reserve_bytes(0);
   std::uint32_t page_count = 0;
   do {
     const Words page = co_await scan_visible_page(transaction, database_prefix, options.pattern,
                                                   options.type, key_count, position);
     for (const std::string& key : page) {
-      keys.emplace_back(remove_database_prefix(key));
+      byte_count += sizeof(std::string) + keys.emplace_back(remove_database_prefix(key)).size();
     }
+    reservation.set_byte_count(0);
+    reservation = context.reserve_bytes(byte_count);
   } while (position && std::ssize(keys) < key_count &&
            ++page_count < context.environment.config.shard_count);
   const std::string cursor = co_await store_position(context, position);
@@ -113,12 +118,23 @@ template <FieldType type>
 Task<> scan_items(Transaction& transaction, const Words& arguments, RespWriter& writer) {
   const auto position = co_await load_position(transaction.context, arguments[2]);
   const ScanOptions options = parse_scan_options(arguments, 3, /*has_type=*/false);
-  Range range = Range::select_first(std::min(options.count, 10 * page_key_count));
-  // In the order of the scores, a change would move a member behind the cursor.
-  range.set_cursor(
-      position.value_or(type == FieldType::SortedSet ? std::string(1, member_cursor_tag) : ""));
-  const auto results = co_await read_ranges(transaction, arguments[1], type, std::span(&range, 1));
-  OperationResult page = results[0];
+  const MemoryBudget& budget = transaction.context.environment.memory_budget;
+  OperationResult page;
+  // The page is held while its cursor is stored. COUNT is a hint, so it shrinks if memory is full.
+  for (std::int64_t count = std::min(options.count, 10 * page_key_count); count > 0; count /= 8) {
+    page = OperationResult();
+    Range range = Range::select_first(count);
+    // In the order of the scores, a change would move a member behind the cursor.
+    range.set_cursor(
+        position.value_or(type == FieldType::SortedSet ? std::string(1, member_cursor_tag) : ""));
+    auto results = co_await read_ranges(transaction, arguments[1], type, std::span(&range, 1));
+    page = std::move(results[0]);
+    if (!page.value || !budget.is_full_for(MemoryPool::Transactions, count_result_bytes(page))) {
+      break;
+    }
+  }
+  const Reservation reservation =
+      transaction.context.reserve_bytes(page.value ? count_result_bytes(page) : 0);
   std::erase_if(page.fields,
                 [&](const Field& field) { return !matches_glob(options.pattern, field.name); });
   std::erase_if(page.items, [&](const CollectionItem& item) {

@@ -73,6 +73,9 @@ Task<> draw_members(Transaction& transaction, const Words& arguments, RespWriter
   const std::int64_t count = has_count ? require_integer(arguments[2]) : 1;
   const RespValue size = co_await transaction.run_command("scard", arguments[1]);
   const std::vector<Range> ranges = draw_indexes(size.get_integer(), count);
+  // Each range also becomes an operation of the plan and of the preview.
+  const Reservation reservation = transaction.context.reserve_bytes(
+      ranges.capacity() * (sizeof(Range) + 4 * sizeof(Operation)));
   const auto results = co_await read_ranges(transaction, arguments[1], set_type, ranges);
   Words members;
   for (const OperationResult& result : results) {

@@ -63,8 +63,7 @@ ConnectionId ConnectionLimiter::add_connection(TcpConnection& connection, int de
                                      2 * count < get_capacity() ? 0 : other_descriptor_count_);
   connection.accept_sequence = ++last_sequence_;
   set_kind(connection, InboundKind::Unidentified);
-  connection.account = std::make_unique<ConnectionAccount>(
-      input_scheduler_, connection.id, budget_.reserve_bytes(MemoryPool::Output, 0));
+  open_account(connection);
   // The capacity may have shrunk below the admitted connections.
   const std::size_t min_unidentified_count =
       std::min(usable_descriptor_count_ / 16, max_spare_connection_count / 4);
@@ -72,6 +71,11 @@ ConnectionId ConnectionLimiter::add_connection(TcpConnection& connection, int de
                  unidentified_connections_.size() > min_unidentified_count
              ? unidentified_connections_.begin()->second
              : ConnectionId::None;
+}
+
+void ConnectionLimiter::open_account(TcpConnection& connection) {
+  connection.account = std::make_unique<ConnectionAccount>(
+      input_scheduler_, connection.id, budget_.reserve_bytes(MemoryPool::Output, 0));
 }
 
 bool ConnectionLimiter::admit_client(TcpConnection& connection) {

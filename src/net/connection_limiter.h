@@ -29,6 +29,8 @@ class ConnectionLimiter {
 
   // Returns the connection that it displaces, which the caller closes, or else None.
   ConnectionId add_connection(TcpConnection& connection, int descriptor);
+  // Charges the memory of connection to the budget. add_connection calls it.
+  void open_account(TcpConnection& connection);
   // Returns false if clients are at their limit.
   bool admit_client(TcpConnection& connection);
   void admit_to_reserve(TcpConnection& connection);

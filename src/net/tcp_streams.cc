@@ -157,6 +157,13 @@ void TcpStreams::set_output_limit(ConnectionId id, std::size_t max_output_bytes)
   }
 }
 
+void TcpStreams::require_input_reservations(ConnectionId id) {
+  if (TcpConnection* connection = connections_.find_connection(id)) {
+    connections_.get_limiter().open_account(*connection);
+    connection->max_output_bytes = SIZE_MAX;
+  }
+}
+
 void TcpStreams::set_read_limit(ConnectionId id, std::size_t max_read_bytes) {
   if (TcpConnection* connection = connections_.find_connection(id)) {
     connection->max_read_bytes = max_read_bytes;

@@ -76,6 +76,8 @@ class TcpStreams final : EventLoop::DescriptorHandler, EventLoop::IoHook {
   // For handle_input: the input that it leaves starts a message of about message_bytes. The rest is
   // read once that much memory is reserved.
   void expect_message(ConnectionId id, std::size_t message_bytes);
+  // Makes an outbound connection reserve its long messages too. Its output never pauses its input.
+  void require_input_reservations(ConnectionId id);
   // Charges the output to the budget now, instead of at the end of the iteration.
   void record_output(ConnectionId id);
   [[nodiscard]] bool admit_client(ConnectionId id);

@@ -18,6 +18,9 @@ Result<std::uint16_t> TcpTransport::start_listening(const std::string& address,
 ConnectionId TcpTransport::open_connection(const std::string& address, TransportHandler& handler) {
   const ConnectionId connection = streams_.open_connection(address, *this);
   get_framing(connection) = {connection, &handler, max_node_frame_bytes};
+  if (requires_outbound_reservations_) {
+    streams_.require_input_reservations(connection);
+  }
   return connection;
 }
 

@@ -21,6 +21,10 @@ class TcpTransport final : public Transport, private StreamHandler {
   // closes all connections without a callback.
   explicit TcpTransport(EventLoop& loop, Security security = {}, MemoryBudget* budget = nullptr);
 
+  // Later outbound connections wait for the budget before they receive a long frame. One that
+  // stalls within it while others wait is closed. The budget must limit only the pools for input.
+  void require_outbound_reservations() { requires_outbound_reservations_ = true; }
+
   // Call at most once. See TcpStreams::start_listening.
   Result<std::uint16_t> start_listening(const std::string& address, TransportHandler& handler);
 
@@ -68,6 +72,7 @@ class TcpTransport final : public Transport, private StreamHandler {
   Framing& get_framing(ConnectionId connection);
 
   TcpStreams streams_;
+  bool requires_outbound_reservations_ = false;
   TransportHandler* inbound_handler_ = nullptr;
   std::vector<Framing> framings_;  // Indexed by get_slot_index.
 };

@@ -87,17 +87,18 @@ def test_connection_that_ends_while_blocked_takes_no_element(connection, other_c
 
 
 @pytest.mark.parametrize("command_count", [300, 100_000])
-def test_closed_connection_that_is_not_being_read_takes_no_element(connection, other_connection,
-                                                                   key, command_count):
+def test_closed_connection_that_is_not_being_read_takes_no_element(
+        connection, second_gateway, other_connection, key, command_count):
     """With the larger count, the FIN waits behind the input."""
     other_connection.send_commands(f"BLPOP {key} 0")
     other_connection.socket.setblocking(False)
     other_connection.socket.send(b"PING\r\n" * command_count)
     other_connection.socket.settimeout(30)
     other_connection.socket.shutdown(socket.SHUT_WR)
-    # Meanwhile the pop finds the list empty, and blocks.
-    for _ in range(100):
-        connection.run_command(f"LLEN {key}")
+    # Each is an iteration of the pop's gateway, so the pop finds the list empty, and blocks.
+    with RespConnection(second_gateway.port) as neighbor:
+        for _ in range(100):
+            neighbor.run_command(f"LLEN {key}")
     connection.run_command(f"RPUSH {key} a")
     assert other_connection.read_reply().startswith("TRYAGAIN")
     assert connection.run_command(f"LLEN {key}") == 1

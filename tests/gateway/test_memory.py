@@ -3,6 +3,7 @@
 import contextlib
 import pathlib
 import re
+import select
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -145,6 +146,40 @@ def test_set_combinations_count_toward_the_memory_of_transactions(cluster):
             if holder.run_pipeline("MULTI", ["SET", "save", VALUE])[-1] != "QUEUED":
                 break
         assert str(connection.run_command("SDIFF members members")).startswith("OOM")
+
+
+def test_pages_and_samples_count_toward_the_memory_of_transactions(cluster):
+    names = [b"%01000d" % index for index in range(2000)]
+    with (start_gateway(cluster) as gateway, contextlib.ExitStack() as stack,
+          RespConnection(gateway.port) as connection):
+        connection.run_pipeline(
+            "SELECT 2", ["SADD", "names", *names],
+            ["MSET", *(word for name in names[:500] for word in (name, 1))])
+        assert len(connection.run_command("SSCAN names 0 COUNT 1000")[1]) == 1000
+        for _ in range(100):
+            holder = stack.enter_context(RespConnection(gateway.port))
+            if holder.run_pipeline("MULTI", ["SET", "save", VALUE])[-1] != "QUEUED":
+                break
+        cursor, members = b"0", []
+        while cursor != b"0" or not members:
+            cursor, page = connection.run_command(["SSCAN", "names", cursor, "COUNT", 1000])
+            assert len(page) < 1000 or cursor == b"0"
+            members += page
+        assert members == names
+        for command in ("SRANDMEMBER names 1000", "SCAN 0 COUNT 1000"):
+            assert str(connection.run_command(command)).startswith("OOM")
+
+
+def test_keys_of_blocked_pops_count_toward_the_memory_of_connections(cluster):
+    command = ["BLPOP", *(b"%0900dq" % index for index in range(20)), 0]
+    with (start_gateway(cluster, "--memory-bytes", "512MiB") as gateway,
+          contextlib.ExitStack() as stack):
+        # The reservations of about 650 of these fill that memory.
+        clients = [stack.enter_context(RespConnection(gateway.port)) for _ in range(700)]
+        for client in clients:
+            client.send_commands(command)
+        sockets = select.select([client.socket for client in clients], [], [], 120)[0]
+        assert sockets[0].recv(100).startswith(b"-OOM the gateway's memory for connections")
 
 
 @pytest.fixture(scope="module")

@@ -57,6 +57,25 @@ TEST_F(InboundMemoryTest, ReadsManyLargeFramesWithinTheLimit) {
   EXPECT_EQ(budget_.get_used_bytes(MemoryPool::Input), 0);
 }
 
+// Here server_ opens the connections, and client_ listens.
+TEST_F(InboundMemoryTest, OutboundConnectionsReadLargeFramesWithinTheLimit) {
+  constexpr std::size_t frame_count = 40;
+  budget_.set_limit(MemoryPool::Output, SIZE_MAX / 16);
+  client_handler_.on_open = [this](ConnectionId connection) {
+    send_payload(client_, connection, large_payload_);
+  };
+  server_handler_.on_open = nullptr;
+  const std::uint16_t port = *client_.start_listening("127.0.0.1:0", client_handler_);
+  server_.require_outbound_reservations();
+  for (std::size_t count = 0; count < frame_count; ++count) {
+    server_.open_connection("127.0.0.1:" + std::to_string(port), server_handler_);
+  }
+
+  ASSERT_TRUE(run_until(loop_, [&] { return server_handler_.frames.size() == frame_count; }));
+  EXPECT_GT(peak_input_bytes_, large_payload_.size());
+  EXPECT_LT(peak_input_bytes_, 5 * mebibyte);
+}
+
 TEST_F(InboundMemoryTest, StalledSendersDelayOnlyFramesOfTheirSizeAndAreClosed) {
   for (int count = 0; count < 100; ++count) {
     send_bytes(make_frame(large_payload_).substr(0, 64 * kibibyte));
