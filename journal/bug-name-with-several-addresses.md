@@ -6,8 +6,10 @@ Found by a model-labelled tester of the clients, from reading.
 
 **Cause.** Every connection uses the first address of a name. That is right for a node's own `address`, on which it listens, but not for a name that stands for the cluster.
 
-**Fix.** `DescriptionPoll` also asks the further addresses of each name, of the same address family, so that no node answers twice.
+**Fix.** `DescriptionPoll` resolves each name, and asks each distinct address once.
 
-**Cost.** One more lookup for each attempt.
+**Failed attempt.** Version 0.3.1 connected to the name, and asked the further addresses of a second lookup. A review found that a node then answers twice if the addresses rotate, or if it is listed by name and by address. That could decide a tie between two clusters.
 
-**Test.** `test_every_address_of_a_name_is_tried` in `tests/operations/test_addresses.py`.
+**Cost.** A name is looked up every 100 ms until the poll ends.
+
+**Tests.** `test_every_address_of_a_name_is_tried` and `test_node_counts_once_if_a_name_resolves_to_its_address` in `tests/operations/test_addresses.py`.

@@ -217,8 +217,10 @@ groups:
       - alert: TandemKVClientRequestsFail
         expr: >-
           sum by (cluster, instance) (rate(tandemkv_client_errors_total{code=~"unavailable|indeterminate|overloaded|unauthorized"}[1m])) > 0
+          or sum by (cluster, instance) (rate(tandemkv_client_errors_total{code="invalid_argument"}[1m]))
+          > sum by (cluster, instance) (rate(tandemkv_client_request_seconds_count[1m])) / 2
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "Requests of {{ $labels.instance }} keep failing."
-          runbook: "If no other alert fires, check the network between this machine and the nodes. For `unauthorized`, check its credentials."
+          runbook: "If no other alert fires, check the network between this machine and the nodes. For `unauthorized`, check its credentials. If most get `invalid_argument`, its cluster may have been replaced; restart it."

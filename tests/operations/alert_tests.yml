@@ -125,3 +125,15 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="TandemKVLoopSaturated", instance="1"}', value: 1}
+  - name: the cluster of one client was replaced, and another has a few invalid requests
+    interval: 10s
+    input_series:
+      - {series: 'tandemkv_client_errors_total{cluster="game", instance="1", code="invalid_argument"}', values: "0+100x30"}
+      - {series: 'tandemkv_client_request_seconds_count{cluster="game", instance="1", consistency="strong"}', values: "0+100x30"}
+      - {series: 'tandemkv_client_errors_total{cluster="game", instance="2", code="invalid_argument"}', values: "0+10x30"}
+      - {series: 'tandemkv_client_request_seconds_count{cluster="game", instance="2", consistency="strong"}', values: "0+100x30"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="TandemKVClientRequestsFail", instance="1"}', value: 1}

@@ -97,6 +97,14 @@ def test_follows_most_addresses_and_refuses_a_tie_between_clusters(cluster: Clus
             Client([other_address, addresses[0]], default_timeout=20)
 
 
+def test_node_counts_once_if_a_name_resolves_to_its_address(cluster: Cluster) -> None:
+    with run_cluster("--nodes", "1", "--shards", "1") as other_cluster:
+        [address] = list_addresses(other_cluster)
+        with pytest.raises(InvalidArgumentError, match="belongs to cluster"):
+            Client([address, address.replace("127.0.0.1", "localhost"), list_addresses(cluster)[0]],
+                   default_timeout=20)
+
+
 def test_c_program_and_commands_use_addresses(cluster: Cluster, tmp_path: Path) -> None:
     addresses = ",".join(list_addresses(cluster)[:2])
     output = subprocess.check_output([BIN_DIRECTORY.parent / "test_bin" / "c_trade", addresses])

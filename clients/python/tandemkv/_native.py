@@ -61,7 +61,11 @@ _LIBRARY = ctypes.CDLL(_LIBRARY_PATH)
 def _bind_function(name: str, result_type: Any, *argument_types: Any, blocks: bool = False) -> Any:
     """Return the C function tandemkv_<name>, which releases the GIL only if it blocks."""
     make_prototype: Any = ctypes.CFUNCTYPE if blocks else ctypes.PYFUNCTYPE
-    return make_prototype(result_type, *argument_types)((f"tandemkv_{name}", _LIBRARY))
+    try:
+        return make_prototype(result_type, *argument_types)((f"tandemkv_{name}", _LIBRARY))
+    except AttributeError:
+        raise ImportError(f"the library {_LIBRARY_PATH} lacks tandemkv_{name}; use the "
+                          "libtandemkv.so of this package's release") from None
 
 
 get_last_error_code = _bind_function("get_last_error_code", c_uint8)
@@ -69,6 +73,7 @@ get_last_error_message = _bind_function("get_last_error_message", c_char_p)
 open_client = _bind_function("open_extended_client", c_void_p, c_char_p, POINTER(NativeOptions),
                              POINTER(NativeExtendedOptions), blocks=True)
 close_client = _bind_function("close_client", None, c_void_p, blocks=True)
+close_client_at_exit = _bind_function("close_client_at_exit", None, c_void_p)
 free_client = _bind_function("free_client", None, c_void_p, blocks=True)
 format_metrics = _bind_function("format_metrics", c_char_p, c_void_p, blocks=True)
 take_event = _bind_function("take_event", c_void_p, c_void_p, c_int64)
@@ -91,8 +96,3 @@ take_notification = _bind_function("take_notification", c_void_p, c_void_p, c_in
 close_subscription = _bind_function("close_subscription", None, c_void_p)
 free_subscription = _bind_function("free_subscription", None, c_void_p)
 free_notification = _bind_function("free_notification", None, c_void_p)
-
-
-def close_client_at_exit(address: int) -> None:
-    """Call the C function, which only an exiting program needs."""
-    _bind_function("close_client_at_exit", None, c_void_p)(address)

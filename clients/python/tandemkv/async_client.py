@@ -1,6 +1,7 @@
 """The asyncio interface."""
 
 import asyncio
+import contextlib
 import weakref
 from collections.abc import Callable, Coroutine
 from types import CoroutineType
@@ -120,8 +121,9 @@ class AsyncClient(ClientHandle):
         return AsyncSubscription(self, key)
 
     def close(self) -> None:
-        """Fail unanswered and later requests, and close the connections."""
-        _native.close_client(self._get_address())
+        """Fail unanswered and later requests, and close the connections. Unlike the end of
+        `async with`, it blocks the event loop for up to 2 s while causal writes are unconfirmed."""
+        self._close_connections()
         self._is_closed = True
         self._loop.remove_reader(_native.get_event_descriptor(self._get_address()))
         self._deliver_events()
@@ -129,8 +131,17 @@ class AsyncClient(ClientHandle):
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *exception: object) -> None:
-        self.close()
+    async def __aexit__(self, exception_type: object, *details: object) -> None:
+        try:
+            # A closing coroutine must not wait, and an exiting program has no executor.
+            if exception_type is not GeneratorExit:
+                with contextlib.suppress(RuntimeError):
+                    await asyncio.to_thread(self._close_connections)
+        finally:
+            self.close()
+
+    def _close_connections(self) -> None:
+        _native.close_client(self._get_address())
 
     def _start_event_delivery(self) -> None:
         self._loop = asyncio.get_running_loop()

@@ -53,9 +53,14 @@ class DescriptionPoll final : private TransportHandler {
     Instant retry_time;
     Status error;  // Of the last attempt that has ended. Only Unavailable is retried.
     std::optional<ClusterDescription> description;
+    std::string source;  // The address with a host name that has resolved to this one, if any.
+    bool is_resolved = false;  // Other contacts have the addresses of its host name.
 
+    [[nodiscard]] std::string format_name() const {
+      return source.empty() ? address : fmt::format("{} ({})", source, address);
+    }
     [[nodiscard]] bool is_finished() const {
-      return description || (!error.is_ok() && error.code != ErrorCode::Unavailable);
+      return description || is_resolved || (!error.is_ok() && error.code != ErrorCode::Unavailable);
     }
   };
 
@@ -70,42 +75,52 @@ class DescriptionPoll final : private TransportHandler {
   [[nodiscard]] bool is_decided() const {
     const bool has_answer = std::ranges::any_of(
         contacts_, [](const Contact& contact) { return contact.description.has_value(); });
+    const std::size_t contact_count = std::ranges::count(contacts_, false, &Contact::is_resolved);
     return std::ranges::all_of(contacts_,
                                [&](const Contact& contact) {
                                  return contact.is_finished() ||
                                         (has_answer && !contact.error.is_ok());
                                }) ||
            std::ranges::any_of(contacts_, [&](const Contact& contact) {
-             return 2 * count_agreeing_answers(contact) > contacts_.size();
+             return 2 * count_agreeing_answers(contact) > contact_count;
            });
   }
 
   void connect_due_contacts() {
-    for (Contact& contact : contacts_) {
-      if (contact.connection == ConnectionId::None && !contact.is_finished() &&
-          contact.retry_time <= loop_.get_time()) {
+    for (std::size_t index = 0; index < contacts_.size(); ++index) {
+      Contact& contact = contacts_[index];
+      if (contact.connection != ConnectionId::None || contact.retry_time > loop_.get_time()) {
+        continue;
+      }
+      if (!parse_endpoint(contact.address)) {
+        contact.retry_time = Instant::max();
+        resolver_.resolve_address(contact.address, [this, index](const auto& endpoints) {
+          add_resolved_contacts(index, endpoints);
+        });
+      } else if (!contact.is_finished()) {
         contact.connection = transport_.open_connection(contact.address, *this);
         transport_.send_message(contact.connection, Hello{});
-        if (!parse_endpoint(contact.address)) {
-          add_further_contacts(contact.address);
-        }
         loop_.wake_up();
       }
     }
   }
 
-  // A connection to a host name reaches only its first address, and the others may be other nodes.
-  void add_further_contacts(const std::string& address) {
-    resolver_.resolve_address(
-        address, [this, address](const Result<std::vector<Endpoint>>& result) {
-          for (std::size_t index = 1; result.is_ok() && index < result->size(); ++index) {
-            const std::string further_address =
-                format_address((*result)[index].format_host(), parse_address(address)->port);
-            if (std::ranges::count(contacts_, further_address, &Contact::address) == 0) {
-              contacts_.push_back({.address = further_address});
-            }
-          }
-        });
+  // The addresses of a host name may be several nodes, in any order. Each must answer only once.
+  void add_resolved_contacts(std::size_t index, const Result<std::vector<Endpoint>>& endpoints) {
+    contacts_[index].retry_time = loop_.get_time() + retry_interval;
+    if (!endpoints.is_ok()) {
+      contacts_[index].error = {ErrorCode::Unavailable, endpoints.get_status().message};
+      return;
+    }
+    contacts_[index].is_resolved = true;
+    const std::string source = contacts_[index].address;
+    for (const Endpoint& endpoint : *endpoints) {
+      const std::string address =
+          format_address(endpoint.format_host(), parse_address(source)->port);
+      if (std::ranges::count(contacts_, address, &Contact::address) == 0) {
+        contacts_.push_back({.address = address, .source = source});
+      }
+    }
   }
 
   [[nodiscard]] Result<ClusterDescription> choose_description(Duration timeout) const {
@@ -121,7 +136,7 @@ class DescriptionPoll final : private TransportHandler {
       if (other.description && other.description->map.cluster_id != cluster_id &&
           count_agreeing_answers(other) == count_agreeing_answers(best)) {
         return make_error(ErrorCode::InvalidArgument, "{} belongs to {}, but {} to {}",
-                          best.address, describe_cluster(cluster_id), other.address,
+                          best.format_name(), describe_cluster(cluster_id), other.format_name(),
                           describe_cluster(other.description->map.cluster_id));
       }
     }
@@ -132,8 +147,11 @@ class DescriptionPoll final : private TransportHandler {
     ErrorCode code = ErrorCode::Unavailable;
     std::vector<std::string> causes;
     for (const Contact& contact : contacts_) {
+      if (contact.is_resolved) {
+        continue;
+      }
       code = contact.is_finished() ? contact.error.code : code;
-      causes.push_back(fmt::format("{}: {}", contact.address,
+      causes.push_back(fmt::format("{}: {}", contact.format_name(),
                                    contact.error.is_ok() ? "no answer" : contact.error.message));
     }
     return code == ErrorCode::Unavailable

@@ -146,6 +146,26 @@ def test_asyncio_close_runs_callbacks_after_the_loop_has_ended(lossy_cluster):
     assert losses == [(1, [1])]
 
 
+def test_event_loop_runs_while_async_with_waits_for_causal_writes(lossy_cluster):
+    async def write_step():
+        async with AsyncClient(lossy_cluster.config_path, default_timeout=20,
+                               on_warning=events.append) as client:
+            await client.open_session().execute_request(STEP)
+            lossy_cluster.signal_nodes(signal.SIGSTOP)
+            asyncio.get_running_loop().call_soon(events.append, "iteration")
+
+    events = []
+    asyncio.run(write_step())
+    assert events[0] == "iteration" and "1 causal writes that may not be committed" in events[1]
+
+
+def test_import_names_a_library_that_lacks_a_function():
+    result = subprocess.run([sys.executable, "-c", "import tandemkv"], capture_output=True,
+                            cwd=pathlib.Path(tandemkv.__file__).parents[1], text=True, check=False,
+                            env={**os.environ, "TANDEMKV_LIBRARY": "libm.so.6"})
+    assert "ImportError: the library libm.so.6 lacks tandemkv_" in result.stderr
+
+
 def test_coroutine_function_is_no_callback(config_path):
     with pytest.raises(TypeError, match="never awaited"):
         Client(config_path, on_lost_writes=asyncio.sleep)
