@@ -1,0 +1,9 @@
+# A `reader` behind a gateway keeps its locks beyond two lock timeouts
+
+Found by a model-labelled tester. `tests/reproductions/gateway_reader_defers_cancellation.py` shows it.
+
+**How it showed.** Connections with `reader` credentials repeated a slow `MULTI` block of reads. Most writes to the small records in it timed out. With a native `reader`, or with 0.3.1, none did.
+
+**Cause.** Rule T10 now covers read-only transactions. A node refuses a deferral from `reader` credentials, but a gateway sends it with its own.
+
+**Open.**

@@ -1,0 +1,9 @@
+# A transaction with a named decider never passes a lease
+
+Found by a model-labelled tester. `tests/reproductions/lease_starves_transaction_with_named_decider.py` shows it.
+
+**How it showed.** A gateway was killed during a script's lease of 3.6 s. A transaction that named the leased record as its decider, below its other shard, failed with `conflict`. All other requests passed the lease after half of their timeout.
+
+**Cause.** Such a decider makes only short waits (T7). At their end the leader answers with a conflict, and does not shorten the lease. In 0.3.1, a lease ended after 1 s.
+
+**Open.**
