@@ -28,10 +28,27 @@ void reply_without_item(const Transaction& transaction, RespWriter& writer) {
   writer.write_null_array();
 }
 
+// Returns nothing for a wrong type once the command has blocked, since it then continues to wait.
+Task<std::optional<RespValue>> run_pop(Transaction& transaction, Words words) {
+  try {
+    co_return co_await transaction.run_command(std::move(words));
+  } catch (const CommandError& error) {
+    if (!transaction.context.has_blocked || error.text != wrong_type_error) {
+      throw;
+    }
+  }
+  co_return std::nullopt;
+}
+
 // The command without its first letter pops from one key.
 Task<> pop_item(Transaction& transaction, const Words& arguments, RespWriter& writer) {
   for (const std::string& key : std::span(arguments).subspan(1, arguments.size() - 2)) {
-    const RespValue item = co_await transaction.run_command(arguments[0].c_str() + 1, key);
+    Words words{arguments[0].substr(1), key};
+    const std::optional<RespValue> reply = co_await run_pop(transaction, std::move(words));
+    if (!reply) {
+      continue;
+    }
+    const RespValue& item = *reply;
     const bool has_score = !item.elements.empty();
     if (has_score || item.type == RespValue::Type::Bulk) {
       writer.write_array_header(has_score ? 3 : 2);
@@ -49,8 +66,15 @@ Task<> pop_item(Transaction& transaction, const Words& arguments, RespWriter& wr
 Task<> move_item(Transaction& transaction, const Words& arguments, RespWriter& writer) {
   Words words(arguments.begin(), arguments.end() - 1);
   words[0].erase(0, 1);
-  const RespValue item = co_await transaction.run_command(std::move(words));
-  item.is_null() ? reply_without_item(transaction, writer) : writer.write_bulk(item.text);
+  const std::optional<RespValue> item = co_await run_pop(transaction, std::move(words));
+  if (!item) {
+    const RespValue source_type = co_await transaction.run_command("type", arguments[1]);
+    if (source_type.text == "list") {
+      throw CommandError{std::string(wrong_type_error)};  // Of the destination.
+    }
+  }
+  item && !item->is_null() ? writer.write_bulk(item->text)
+                           : reply_without_item(transaction, writer);
 }
 
 template <bool is_move>
@@ -157,6 +181,7 @@ Task<std::string> run_blocking_pop(ProcedureContext& context, const Plan& plan) 
   context.may_block = true;
   std::optional<std::string> reply = co_await try_pop(context, plan);
   if (!reply) {
+    context.has_blocked = true;
     reply = co_await wait_for_item(context, plan, deadline);
   }
   if (!reply) {

@@ -100,4 +100,12 @@ Task<std::vector<OperationResult>> read_ranges(Transaction& transaction, std::st
   co_return range_results;
 }
 
+Task<> copy_deadline(Transaction& transaction, std::string_view key, std::int64_t deadline_ms) {
+  const std::function<void(Command&)> translate = [&](Command& command) {
+    command.add_operation({OperationKind::ExpireAt, key, {}, {}, deadline_ms});
+    command.reply_ok();
+  };
+  co_await transaction.run_handler({}, translate);
+}
+
 }  // namespace tandemkv::gateway

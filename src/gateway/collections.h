@@ -73,4 +73,8 @@ void translate_member_lookup(Command& command) {
 Task<std::vector<OperationResult>> read_ranges(Transaction& transaction, std::string_view key,
                                                FieldType type, std::span<const Range> ranges);
 
+// Gives a copy the deadline of its source. Unlike PEXPIREAT, it keeps the record for the rest of
+// the transaction if that deadline has passed meanwhile.
+Task<> copy_deadline(Transaction& transaction, std::string_view key, std::int64_t deadline_ms);
+
 }  // namespace tandemkv::gateway

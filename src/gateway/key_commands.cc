@@ -198,7 +198,7 @@ Task<> rename_key(Transaction& transaction, const Words& arguments, RespWriter& 
     co_await transaction.run_command("del", source, target);
     co_await transaction.run_command(std::move(write));
     if (deadline.get_integer() > 0) {
-      co_await transaction.run_command("pexpireat", target, deadline.text);
+      co_await copy_deadline(transaction, target, deadline.get_integer());
     }
   }
   requires_new_key ? writer.write_integer(is_moved ? 1 : 0) : writer.write_status("OK");

@@ -181,7 +181,7 @@ Task<> move_element(Transaction& transaction, const Words& arguments, RespWriter
   }
   co_await transaction.run_command(is_left[1] ? "lpush" : "rpush", arguments[2], element.text);
   if (!deadline.is_null() && deadline.get_integer() > 0) {
-    co_await transaction.run_command("pexpireat", arguments[1], deadline.text);
+    co_await copy_deadline(transaction, arguments[1], deadline.get_integer());
   }
   writer.write_bulk(element.text);
 }

@@ -76,7 +76,8 @@ class ProcedureContext {
   const Environment& environment;
   const ConnectionState& state;  // It reflects the later commands of the pipeline too.
   const Protocol protocol;
-  bool may_block = false;     // See run_blocking_pop.
+  bool may_block = false;  // See run_blocking_pop.
+  bool has_blocked = false;
   bool is_abandoned = false;  // The connection is closing, so nothing may wait indefinitely.
   std::function<bool()> may_have_unseen_end;  // See TcpStreams.
 

@@ -8,11 +8,21 @@
 #include <vector>
 
 #include "common/strong_only_rule.h"
+#include "gateway/database_prefix.h"
 #include "wire/operations.h"
 
 namespace tandemkv::gateway {
 
 using enum OperationKind;
+
+namespace {
+
+// A Redis client names its keys without the prefix of their database.
+bool matches_record(const StrongOnlyRule& rule, std::string_view record_key) {
+  return rule.matches_key(record_key) || rule.matches_key(remove_database_prefix(record_key));
+}
+
+}  // namespace
 
 std::size_t insert_strong_only_guard(Request& request, std::span<const std::string> patterns) {
   if (patterns.empty()) {
@@ -37,7 +47,7 @@ std::size_t insert_strong_only_guard(Request& request, std::span<const std::stri
     } else if (get_traits(operation.kind).footprint != OperationTraits::Footprint::WholeRecord) {
       if (std::ranges::any_of(patterns, [&](std::string_view pattern) {
             const StrongOnlyRule rule(pattern);
-            return rule.matches_key(operation.key) && rule.matches_field(operation.field);
+            return matches_record(rule, operation.key) && rule.matches_field(operation.field);
           })) {
         // Even this request is sent, since only a node can confirm that patterns is current.
         guarded.require_exists(operation.key, "").require_absent(operation.key, "");
@@ -47,7 +57,7 @@ std::size_t insert_strong_only_guard(Request& request, std::span<const std::stri
     } else if (std::size_t& end_index = safe_end_indexes[operation.key]; index >= end_index) {
       end_index = operations.size();
       for (const std::string_view text : patterns) {
-        if (const StrongOnlyRule rule(text); rule.matches_key(operation.key)) {
+        if (const StrongOnlyRule rule(text); matches_record(rule, operation.key)) {
           guarded.add_operation(
               {rule.is_field_prefix ? RequireNoPrefix : RequireAbsent, operation.key, rule.field});
           ++condition_count;

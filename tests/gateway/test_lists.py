@@ -77,6 +77,21 @@ def test_each_blocked_connection_gets_one_element(gateway, second_gateway, conne
         assert sorted(int(worker.read_reply()[1]) for worker in workers) == list(range(10))
 
 
+@pytest.mark.parametrize("pop, push, reply", [
+    ("BLPOP {0} 0", "RPUSH {0} a", [b"KEY", b"a"]),
+    ("BLMOVE {0} {0}:target LEFT LEFT 0", "RPUSH {0} a", b"a"),
+    ("BZPOPMIN {0} 0", "ZADD {0} 1 a", [b"KEY", b"a", b"1"]),
+    ("BLMOVE {0} {0}:string LEFT LEFT 0", "RPUSH {0} a", "WRONGTYPE"),
+], ids=["list", "move", "sorted_set", "wrong_destination"])
+def test_blocked_pop_outlasts_a_key_of_another_type(gateway, connection, key, pop, push, reply):
+    reads = [f"EXISTS {key}", "SESSION FLUSH"] * 50  # Each takes an iteration of the gateway.
+    with RespConnection(gateway.port) as worker:
+        worker.send_commands(f"SET {key}:string 1", pop.format(key))
+        assert worker.read_reply() == "OK"
+        connection.run_pipeline(*reads, f"SET {key} 1", *reads, f"DEL {key}", push.format(key))
+        assert str(reply).replace("KEY", key) in str(worker.read_reply())
+
+
 def test_connection_that_ends_while_blocked_takes_no_element(connection, other_connection, key):
     other_connection.send_commands(f"BLPOP {key} 0", f"SET {key}:done 1")
     other_connection.socket.shutdown(socket.SHUT_WR)

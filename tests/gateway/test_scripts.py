@@ -243,3 +243,16 @@ def test_watched_block_stores_the_deadlines_that_it_reads(connection, key):
     reads = [f"PEXPIRETIME {name}" for name in keys]
     replies = connection.run_pipeline(f"WATCH {key}", "MULTI", *writes, *reads, "EXEC")[-1]
     assert replies == ["OK"] * len(keys) + connection.run_pipeline(*reads)
+
+
+@pytest.mark.parametrize("move", ["'RENAME', KEYS[2], KEYS[3]",
+                                  "'LMOVE', KEYS[2], KEYS[2], 'LEFT', 'RIGHT'"])
+def test_script_keeps_a_key_whose_deadline_passes_while_it_runs(connection, key, move):
+    script = WAIT_FUNCTION + f"""
+        redis.call('RPUSH', KEYS[2], 'job')
+        redis.call('PEXPIRE', KEYS[2], 20)
+        wait(0.1)
+        redis.call({move})
+        return redis.call('PERSIST', KEYS[2]) + redis.call('PERSIST', KEYS[3])"""
+    keys = [f"{key}:source", f"{key}:target"]
+    assert connection.run_pipeline(["EVAL", script, 3, key, *keys], ["EXISTS", *keys]) == [1, 1]

@@ -134,6 +134,17 @@ def test_rule_with_a_key_pattern_leaves_other_keys_alone(make_cluster):
             assert connection.run_command(command.format("cache:1")) == 1
 
 
+def test_rule_with_a_key_pattern_applies_in_every_database(make_cluster):
+    cluster = make_cluster("--nodes", "1", "--shards", "2")
+    cluster.run_client_command("config", "set", 'strong_only_fields=["player:*/gems"]')
+    with start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection:
+        assert connection.run_pipeline("SELECT 12", "APPLY ID 1 HSET player:1 gems 1") == ["OK", 1]
+        for command in ("HINCRBY {} gems 1", "EXPIRE {} 1000", "DEL {}"):
+            assert "strong-only" in str(connection.run_command(command.format("player:1")))
+            assert connection.run_command(command.format("cache:1")) == 1
+        assert "strong-only" in connection.run_command("FLUSHDB")
+
+
 def test_lock_conflict_is_not_indeterminate(make_cluster):
     cluster = make_cluster("--nodes", "2", "--shards", "2", "--set", "replica_count=1",
                            "--set", "settings.lock_timeout=30s")
