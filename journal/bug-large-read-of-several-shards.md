@@ -9,7 +9,8 @@ Found by the simulator's audit, which was then reduced until it passed. A model-
 An earlier fix had exempted a transaction's parts only from the pools of waiting replies, and there without a bound.
 
 **Fix.** A part of a transaction waits for a tick if the last large result of the pool belongs to the same transaction. The exemption ends at 32 MiB.
-The parts of a causal read have no common id, so the client repeats the refused ones, one at a time, after all have answered. A second refusal is final.
+The parts of a causal read have no common id, so the client repeats the refused ones, one at a time, after all have answered. A second refusal was final.
+Neither rule held for [concurrent reads](bug-large-reads-refuse-each-other.md).
 
 **Regression.** The first version repeated no part once another had a false condition, and so could report a later failed operation than the first.
 A model-labelled tester showed that with `causal_read_ignores_refused_part.py`. Such a failure no longer ends the repetitions.

@@ -25,7 +25,6 @@ A strong write with a result above 128 KiB takes the slow path. A cold request t
 
 **Still open.** Large results exceeded the limit in one of five runs. Probably a follower takes such entries from several leaders at once, which nothing limits; that was not examined.
 
-**Not bounded.** A failover's replay cannot refuse, so it holds the results of all witness records that it repeats.
-Loads are not held back while the store writes a record's batch, so single reads of a record above the cache can still exceed the limit if that write stalls. Neither was measured on real processes.
+A [failover's replay](bug-replay-exceeds-memory.md) and [reads during a stall of the store](bug-reads-during-store-stall-exceed-memory.md) have their own files.
 
 **Tests.** `MemoryScenario` and `LargeValueScenario`.

@@ -119,7 +119,13 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
                                                       ReplyCallback callback, Delivery delivery,
                                                       std::chrono::milliseconds timeout) {
   Task& task = task_pool_.acquire_slot([this](Task& slot, std::size_t /*index*/) {
-    slot.timer.callback = [this, &slot] { advance_task(slot); };
+    slot.timer.callback = [this, &slot] {
+      if (slot.refusal_count == 0) {
+        advance_task(slot);
+      } else if (!repeat_refused_part(slot)) {
+        finish_task(slot);
+      }
+    };
   });
   ++unanswered_count_;
   task.session = &get_session(session);
@@ -129,6 +135,8 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
   task.attempts = {};
   task.refused_parts.clear();
   task.is_repeating_parts = false;
+  task.part_result_bytes = 0;
+  task.refusal_count = 0;
   task.delivery = delivery;
   if (timeout.count() <= 0 || timeout > max_request_timeout) {
     task.reply.status = make_error(ErrorCode::InvalidArgument, "timeout is {} ms; expected 1 to {}",
@@ -354,6 +362,22 @@ bool SessionScheduler::repeat_refused_part(Task& task) {
   return true;
 }
 
+// B2. Concurrent large reads would otherwise all fail, each after it has received most of its
+// results. One that has received little fails early.
+bool SessionScheduler::postpone_refused_part(Task& task, const RequestPart& part) {
+  if (task.part_result_bytes <= max_usual_request_bytes) {
+    return false;
+  }
+  const Instant retry_time = context_.get_time() + context_.draw_retry_delay(task.refusal_count++);
+  if (retry_time >= task.deadline - (task.deadline - task.submission_time) / 8) {
+    return false;
+  }
+  task.refused_parts.push_back(&part);
+  task.call_count = 0;
+  context_.timers.schedule_at(task.timer, retry_time);
+  return true;
+}
+
 void SessionScheduler::handle_result(Task& task, const RequestPart* part,
                                      const CallResult& result) {
   if (!result.is_final) {
@@ -368,6 +392,12 @@ void SessionScheduler::handle_result(Task& task, const RequestPart* part,
   } else if (result.status.is_ok() && task.callback && task.plan.has_mutation) {
     track_write(task, result.reply);
   }
+  if (task.is_repeating_parts && result.status.code == ErrorCode::Overloaded &&
+      postpone_refused_part(task, *part)) {
+    return;
+  }
+  task.part_result_bytes += result.reply.result.size();
+  task.refusal_count = 0;
   if (part != nullptr && task.plan.kind == RequestKind::CausalRead &&
       result.status.code == ErrorCode::Overloaded && !task.is_repeating_parts) {
     task.refused_parts.push_back(part);

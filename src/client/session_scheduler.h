@@ -67,6 +67,8 @@ class SessionScheduler final : private WriteListener {
     // B2: the parts of a causal read that are repeated one at a time, after all have answered.
     std::vector<const RequestPart*> refused_parts;
     bool is_repeating_parts = false;
+    std::size_t part_result_bytes = 0;  // Of the parts that have answered.
+    std::uint32_t refusal_count = 0;    // Of the part that is being repeated.
     Delivery delivery = Delivery::AtCallback;
     QueuedTimer timer;
   };
@@ -105,6 +107,8 @@ class SessionScheduler final : private WriteListener {
 
   // Returns true if it has started a call.
   bool repeat_refused_part(Task& task);
+  // Returns true if it has scheduled another repetition of part, which was refused again.
+  bool postpone_refused_part(Task& task, const RequestPart& part);
   void handle_result(Task& task, const RequestPart* part, const CallResult& result);
   void track_write(Task& task, const ClientReply& reply);
   bool retry_transaction(Task& task);

@@ -81,15 +81,37 @@ Verdict AdmissionControl::reserve_capacity(const Demand& demand, const Claimant&
   return charge_shares(demand, claimant);
 }
 
-// The results of a transaction's other parts would cause this shortage in every attempt.
+// The parts of a transaction would otherwise refuse each other in every attempt, and so would those
+// of concurrent transactions. All nodes let the same one wait, so that it completes.
 bool AdmissionControl::awaits_other_parts(RefusalReason shortage, const Demand& demand,
-                                          const Claimant& claimant) const {
-  const MemoryPool pool = shortage == RefusalReason::Output
-                              ? MemoryPool::Output
-                              : get_waiting_pool(0, demand.result_bytes);
+                                          const Claimant& claimant) {
   const std::optional<TransactionId> transaction = find_transaction(claimant.request);
-  return (shortage == RefusalReason::Output || shortage == RefusalReason::ReplyQueue) &&
-         transaction && transaction == last_transactions_[to_integer(pool)];
+  // A waiting part would itself need the pool of small held results.
+  const MemoryPool pool = get_waiting_pool(0, demand.result_bytes);
+  const bool lacks_held_result =
+      shortage == RefusalReason::ReplyQueue && demand.result_bytes > 0 &&
+      (pool != MemoryPool::WaitingRequests || transaction == last_transactions_[to_integer(pool)]);
+  if (!transaction || (shortage != RefusalReason::Output && !lacks_held_result)) {
+    return false;
+  }
+  // An attempt with a decider usually repeats one that has waited here beyond lock_timeout. The
+  // hash differs for each attempt, so no client always loses.
+  const std::pair priority(claimant.request.transactions.size() <= 1,
+                           hash_bytes(encode_to_string(*transaction)));
+  const Instant now = clock_.get_time();
+  if (waiting_transaction_ && now < waiting_transaction_->expiry_time &&
+      priority < waiting_transaction_->priority) {
+    return false;
+  }
+  // A part that waits repeats this at each tick, without a result if it was not evaluated.
+  waiting_transaction_ = WaitingTransaction{
+      *transaction, priority, now + 3 * settings_.tick_interval,
+      demand.result_bytes > 0 ? demand.result_bytes : waiting_transaction_->result_bytes};
+  return true;
+}
+
+bool AdmissionControl::is_waiting_transaction(const ClientRequest& request) const {
+  return waiting_transaction_ && waiting_transaction_->id == find_transaction(request);
 }
 
 // A request pays its whole cost, as far as that is known. It waits for each resource only once.
@@ -124,6 +146,11 @@ std::optional<RefusalReason> AdmissionControl::find_shortage(const Demand& deman
                                                              const Claimant& claimant) {
   const ClientRequest& request = claimant.request;
   if (demand.entry && demand.entry != AdmissionClass::Control) {
+    // This precedes the evaluation, which a waiting part would otherwise repeat at each tick.
+    if (is_waiting_transaction(request) &&
+        !has_output_capacity(claimant.connection, waiting_transaction_->result_bytes)) {
+      return RefusalReason::Output;
+    }
     if (claimant.is_out_of_space && std::ranges::any_of(claimant.operations, adds_data)) {
       COVER_BRANCH("W3_disk_full");
       return RefusalReason::DiskFull;
@@ -168,9 +195,9 @@ std::optional<RefusalReason> AdmissionControl::find_shortage(const Demand& deman
       return RefusalReason::Output;
     }
     new_output_.set_byte_count(new_output_.get_byte_count() + demand.result_bytes);
-    if (const std::optional<TransactionId> transaction = find_transaction(request);
-        transaction && demand.result_bytes > settings_.large_value_bytes) {
-      last_transactions_[to_integer(MemoryPool::Output)] = transaction;
+    // This may be its last part. Any other one that waits renews the entry.
+    if (is_waiting_transaction(request)) {
+      waiting_transaction_.reset();
     }
   }
   return std::nullopt;
@@ -204,6 +231,11 @@ bool AdmissionControl::has_large_entry_capacity() const {
   const std::size_t node_bytes = budget_.get_used_bytes(MemoryPool::PendingEntries);
   return std::max(node_bytes, group_commit_.get_open_bytes()) <=
          budget_.get_limit(MemoryPool::PendingEntries) / 8;
+}
+
+bool AdmissionControl::is_cache_overfull() const {
+  const std::size_t limit = budget_.get_cache_limit();
+  return cache_.total_bytes > limit + std::max(limit / 4, 2 * RecordStore::max_load_bytes);
 }
 
 // A quorum can commit without this node, so the leaders' limits do not bound its open WAL batch.

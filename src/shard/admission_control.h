@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <variant>
 
 #include "common/disk_budget.h"
@@ -82,6 +83,8 @@ class AdmissionControl {
   // is_large: the request is above max_usual_request_bytes.
   [[nodiscard]] bool has_backlog_capacity(AdmissionClass admission_class, bool is_large,
                                           const ShardBacklog& backlog) const;
+  // U3: the cache is well above its limit, as it becomes if records grow that it cannot evict.
+  [[nodiscard]] bool is_cache_overfull() const;
   // False if a follower must ignore entries of this total size. The leader then sends them again.
   [[nodiscard]] bool admit_entries(std::size_t entry_bytes);
   // X4, B8: the later steps of all large deletions are one flow of the write rate. Returns false,
@@ -122,6 +125,14 @@ class AdmissionControl {
     Instant time;
   };
 
+  // The transaction whose parts wait for the memory of their results, instead of being refused.
+  struct WaitingTransaction {
+    TransactionId id;
+    std::pair<bool, std::uint64_t> priority;  // The same on every node.
+    Instant expiry_time;
+    std::size_t result_bytes = 0;  // Of the part that was evaluated last.
+  };
+
   // What another snapshot may add. Negative by the amount that is lacking.
   [[nodiscard]] std::int64_t get_available_bytes(SnapshotPriority priority) const {
     return disk_budget_.get_snapshot_bytes(priority) -
@@ -129,8 +140,8 @@ class AdmissionControl {
   }
   [[nodiscard]] bool has_large_entry_capacity() const;
   std::optional<RefusalReason> find_shortage(const Demand& demand, const Claimant& claimant);
-  [[nodiscard]] bool awaits_other_parts(RefusalReason shortage, const Demand& demand,
-                                        const Claimant& claimant) const;
+  bool awaits_other_parts(RefusalReason shortage, const Demand& demand, const Claimant& claimant);
+  [[nodiscard]] bool is_waiting_transaction(const ClientRequest& request) const;
   Verdict charge_shares(const Demand& demand, const Claimant& claimant);
   bool admit_to_waiting_pool(const Claimant& claimant, MemoryPool pool);
   [[nodiscard]] bool has_load_capacity(const ClientRequest& request) const;
@@ -146,9 +157,9 @@ class AdmissionControl {
   FairQueue& fair_queue_;
   Reservation new_output_;
   std::size_t pinned_bytes_ = 0;
-  // Of the last request that each waiting pool admitted, if that was a part of one. For Output, of
-  // the last part with a large result.
+  // Of the last request that each waiting pool admitted, if that was a part of one.
   std::array<std::optional<TransactionId>, memory_pool_count> last_transactions_;
+  std::optional<WaitingTransaction> waiting_transaction_;
   DiskBudget disk_budget_;
   std::int64_t disk_quota_bytes_ = INT64_MAX;
   std::size_t reserved_disk_bytes_ = 0;

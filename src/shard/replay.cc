@@ -12,8 +12,13 @@
 namespace tandemkv {
 
 Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Executor& executor,
+               const RequestGate& gate, const ProgressTracker& progress,
                const std::vector<Vote>& votes)
-    : environment_(environment), raft_(raft), executor_(executor) {
+    : environment_(environment),
+      raft_(raft),
+      executor_(executor),
+      gate_(gate),
+      progress_(progress) {
   const std::size_t threshold = get_replay_threshold(environment.replica_count);
   // Voters have sent only the records that are stamped with this log's last view entry.
   std::map<RequestId, WitnessCopies> copies_by_id;
@@ -92,12 +97,78 @@ void Replay::replay_requests(std::function<void()> callback) {
     records.insert(records.end(), records_.begin(), records_.end());
   }
   is_loading_ = true;
-  executor_.load_records(records, {}, pins_, std::bind_front(&Replay::handle_load, this));
+  executor_.load_records(records, {}, pins_, std::bind_front(&Replay::handle_load, this),
+                         [this, lifetime = std::weak_ptr(lifetime_)](Record& record) {
+                           if (!lifetime.expired()) {
+                             unload_if_overfull(record);
+                           }
+                         });
+}
+
+// U3. The records stay pinned until the replay ends, but only their deadlines must stay loaded.
+void Replay::unload_if_overfull(Record& record) {
+  if (!environment_.admission.is_cache_overfull()) [[likely]] {
+    return;
+  }
+  std::string name(overflow_cell_prefix);
+  for (std::string previous_name; name != previous_name && name != cell_name_end;) {
+    previous_name = name;
+    name = executor_.get_cache().unload_cells(record, previous_name, cell_name_end);
+  }
+}
+
+// B1. Witnesses record requests that no leader has admitted, and each may make a large entry.
+// Those entries can commit before the view, which is what frees the witnesses' records.
+bool Replay::reserve_capacity() {
+  if (appended_bytes_ <= get_free_bytes() && !has_large_result_) [[likely]] {
+    return true;
+  }
+  // A backlog of earlier terms commits only together with an entry of this one.
+  const Log& log = raft_.get_log();
+  const bool has_only_old_backlog = executor_.get_pending_bytes() > 0 &&
+                                    log.get_position(log.get_last_index()).term < raft_.get_term();
+  if (!has_only_old_backlog && !ignores_backlog_ &&
+      !gate_.has_backlog_capacity(AdmissionClass::Strong)) {
+    COVER_BRANCH("F2_replay_awaits_backlog");
+    const Instant now = environment_.clock.get_time();
+    wait_start_time_ = wait_start_time_.value_or(now);
+    ignores_backlog_ = now - *wait_start_time_ >= environment_.settings.get_stall_timeout() &&
+                       may_commit_need_view();
+    return false;
+  }
+  wait_start_time_.reset();
+  if (has_large_result_ && !permit_) {
+    permit_ = environment_.work_scheduler.acquire_evaluation_permit();
+    if (!permit_) {
+      environment_.work_scheduler.schedule_slice(raft_.get_shard());
+      return false;
+    }
+  }
+  return true;
+}
+
+// V2: an unverified voter can count as verified once it has logged a view.
+bool Replay::may_commit_need_view() const {
+  return executor_.get_pending_bytes() > 0 &&
+         std::ranges::any_of(progress_.get_links(), [&](const FollowerLink& link) {
+           return link.is_voter && link.trust != Trust::Verified &&
+                  environment_.peers.get_peer(link.node).is_alive;
+         });
+}
+
+void Replay::resume_requests() {
+  if (wait_start_time_) [[unlikely]] {
+    environment_.work_scheduler.schedule_slice(raft_.get_shard());
+  }
 }
 
 // After a failed load the leader goes on without the requests that it may omit. If there is none,
 // it resigns (D2), or serves without a view (D7).
 void Replay::handle_load(bool is_loaded) {
+  if (!is_loaded) {
+    permit_ = nullptr;
+    has_large_result_ = false;
+  }
   if (!is_loaded && unreplayed_ != nullptr) {
     evaluator_.reset();
     const ClientRequest request = open_request(requests_.front());
@@ -152,12 +223,25 @@ std::size_t Replay::run_slice(std::size_t max_work) {
   }
   std::size_t work = 0;
   for (; !requests_.empty(); requests_.pop_front()) {
+    if (!evaluator_ && !reserve_capacity()) {
+      return work;
+    }
     if (!evaluator_ && !begin_request(requests_.front())) {
+      permit_ = nullptr;
+      has_large_result_ = false;
       continue;
     }
     const SliceEnd slice_end =
         evaluator_->run_slice({max_work - std::min(work, max_work), work == 0});
     work += evaluator_->get_slice_work();
+    // The replays of many shards would otherwise each hold such a result.
+    if (!has_large_result_ && evaluator_->get_result_buffer().get_size() > get_free_bytes()) {
+      has_large_result_ = true;
+      if (!reserve_capacity()) {
+        evaluator_.reset();
+        return work;
+      }
+    }
     switch (slice_end) {
       case SliceEnd::WorkLimit:
         COVER_BRANCH("F2_replay_sliced");
@@ -176,7 +260,14 @@ std::size_t Replay::run_slice(std::size_t max_work) {
     limit_shared_result(request, evaluation);
     executor_.append_write(request, operations_, evaluation, /*is_replay=*/true,
                            /*locks_only_fields=*/overlapping_ids_.contains(request.id));
+    ++environment_.counters.replayed_writes;
+    appended_bytes_ += evaluation.result.size() + evaluation.effects.size();
     evaluator_.reset();
+    permit_ = nullptr;
+    has_large_result_ = false;
+    for (Record* record : records_) {
+      unload_if_overfull(*record);
+    }
   }
   pins_.release_records();
   std::exchange(callback_, nullptr)();
@@ -198,10 +289,10 @@ bool Replay::begin_request(const std::string& encoded_request) {
   if (request.kind == RequestKind::Prepare) {
     COVER_BRANCH("F2_prepare_replayed");
   }
-  ++environment_.counters.replayed_writes;
   if (const std::optional<Evaluation> conflict = executor_.find_transaction_conflict(
           request, {operations_, records_}, request.witness_time_ms, /*is_replay=*/true)) {
     executor_.append_write(request, operations_, *conflict, /*is_replay=*/true);
+    ++environment_.counters.replayed_writes;
     return false;
   }
   evaluator_ = std::make_unique<Evaluator>();

@@ -3,12 +3,14 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "raft/election.h"
 #include "shard/executor.h"
+#include "shard/request_gate.h"
 #include "shard/unreplayed_requests.h"
 
 namespace tandemkv {
@@ -17,7 +19,7 @@ namespace tandemkv {
 class Replay {
  public:
   Replay(const ShardEnvironment& environment, const RaftState& raft, Executor& executor,
-         const std::vector<Vote>& votes);
+         const RequestGate& gate, const ProgressTracker& progress, const std::vector<Vote>& votes);
 
   // E3: the highest epoch of a request that may be replayed.
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
@@ -25,6 +27,8 @@ class Replay {
   void replay_requests(std::function<void()> callback);
   // U1: continues a replay that has scheduled its shard. Returns the work that was done.
   std::size_t run_slice(std::size_t max_work);
+  // Call at each tick and commit. Schedules the shard if the replay waits for capacity.
+  void resume_requests();
   [[nodiscard]] bool is_complete() const { return !callback_; }
   // A request that may have completed needs a record that this replica cannot read.
   [[nodiscard]] bool is_blocked() const { return is_blocked_; }
@@ -43,10 +47,20 @@ class Replay {
   // Returns true if the request needs an evaluation, which it has begun.
   bool begin_request(const std::string& encoded_request);
   void handle_load(bool is_loaded);
+  // The replay may take this much without asking for capacity, and a result without a permit.
+  [[nodiscard]] std::size_t get_free_bytes() const {
+    return environment_.settings.max_pending_bytes / 64;
+  }
+  // For the first of requests_. Returns false if that must wait.
+  bool reserve_capacity();
+  [[nodiscard]] bool may_commit_need_view() const;
+  void unload_if_overfull(Record& record);
 
   const ShardEnvironment& environment_;
   const RaftState& raft_;
   Executor& executor_;
+  const RequestGate& gate_;
+  const ProgressTracker& progress_;
   std::deque<std::string> requests_;    // That have not been replayed.
   std::set<RequestId> incomplete_ids_;  // Of those, the ones that no client can have completed.
   // T9: the requests that one voter holds together with another mutation of the same record.
@@ -59,9 +73,15 @@ class Replay {
   UnreplayedRequests* unreplayed_ = nullptr;  // Set by replay_readable_requests.
   std::function<void()> callback_;
   std::unique_ptr<Evaluator> evaluator_;  // Of the first of requests_, or null.
+  std::size_t appended_bytes_ = 0;        // Of results and effects.
+  bool has_large_result_ = false;         // The first of requests_ needs permit_.
+  WorkScheduler::Permit permit_;
+  std::optional<Instant> wait_start_time_;  // Set while the replay waits for capacity.
+  bool ignores_backlog_ = false;
   // Of the request that was opened last.
   std::vector<Operation> operations_;
   std::vector<Record*> records_;
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Loads hold weak references.
 };
 
 }  // namespace tandemkv

@@ -61,9 +61,18 @@ void ReplyQueue::queue_reply(ReplyAddress address, ClientReply reply, LogIndex i
   CHECK_INVARIANT(index <= raft_.get_log().get_last_index(),
                   "a reply of shard={} awaits index={} beyond last_index={}", raft_.get_shard(),
                   index, raft_.get_log().get_last_index());
+  SharedRun result_entry;
+  if (reply.result.size() > max_unpaced_bytes) [[unlikely]] {
+    if (SharedRun run = raft_.get_log().share_run(index, index);
+        run.entries.ends_with(reply.result)) {
+      reply.result = run.entries.substr(run.entries.size() - reply.result.size());
+      result_entry = std::move(run);
+    }
+  }
   pending_replies_.emplace_hint(
       pending_replies_.end(), index,
-      PendingReply{address, reply, std::string(reply.result), environment_.clock.get_time(),
+      PendingReply{address, reply, std::string(result_entry.memory ? "" : reply.result),
+                   result_entry, environment_.clock.get_time(),
                    environment_.memory_budget.reserve_bytes(
                        get_waiting_pool(0, reply.result.size()), reply.result.size())});
 }
@@ -74,7 +83,9 @@ void ReplyQueue::handle_commit() {
     PendingReply& pending = item->second;
     environment_.counters.commit_wait_time.record_duration(environment_.clock.get_time() -
                                                            pending.start_time);
-    pending.reply.result = pending.result;
+    if (!pending.result_entry.memory) {
+      pending.reply.result = pending.result;
+    }
     send_reply(pending.address, pending.reply);
   }
   pending_replies_.erase(pending_replies_.begin(), item);

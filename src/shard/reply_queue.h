@@ -44,7 +44,8 @@ class ReplyQueue {
   struct PendingReply {
     ReplyAddress address;
     ClientReply reply;
-    std::string result;
+    std::string result;      // Empty if result_entry is set.
+    SharedRun result_entry;  // R9: a very large result is the end of its write's entry.
     Instant start_time;
     Reservation reservation;
   };

@@ -414,6 +414,21 @@ void RequestGate::await_first_loads(Attempt& attempt, std::size_t record_count) 
 }
 
 void RequestGate::await_records(Attempt& attempt, std::vector<CellLoad> loads) {
+  // U3: what is loaded into such a record stays in the cache until the store has written it.
+  const auto is_unstored = [&](const Record* record) {
+    return record->is_dirty || record->store_batch > environment_.cache_account.durable_store_batch;
+  };
+  if (environment_.admission.is_cache_overfull() &&
+      std::ranges::any_of(attempt.records, is_unstored)) [[unlikely]] {
+    COVER_BRANCH("U3_load_awaits_store");
+    // It has no cost, so it resumes at the next tick.
+    await_capacity(attempt, FairQueue::make_item(WaitReason::Share, attempt.connection,
+                                                 attempt.request, attempt.encoded_request.size()));
+    if (attempt.is_waiting) {
+      attempt.waiter->pins.release_records();
+    }
+    return;
+  }
   COVER_BRANCH("request_waits_for_load");
   if (Waiter* waiter = suspend_attempt(attempt, /*loads_records=*/true)) {
     if (!waiter->initial_record_bytes) {

@@ -34,7 +34,7 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
       key_scanner_(environment, raft.get_shard(), executor_, state.get_committed(), queues_),
       snapshot_transfers_(environment, raft, leader, state),
       unreplayed_(raft, leader, executor_, replies_, gate_),
-      replay_(environment, raft, executor_, leader.get_votes()) {
+      replay_(environment, raft, executor_, gate_, leader.get_progress(), leader.get_votes()) {
   leader.start_term(std::max(executor_.get_latest().get_entry_epoch(), replay_.get_epoch()));
   replay_.replay_requests([this] { finish_replay(); });
   leader.flush_log();
@@ -189,6 +189,7 @@ void ShardLeader::handle_commit() {
   executor_.release_entries();
   replies_.handle_commit();
   rules_.handle_commit();
+  replay_.resume_requests();
   if (publisher_) {
     publisher_->handle_commit();
   }
@@ -224,6 +225,7 @@ void ShardLeader::run_timers() {
       [[unlikely]] {
     replay_.replay_readable_requests(unreplayed_);
   }
+  replay_.resume_requests();
   snapshot_transfers_.run_timers();
   sliced_requests_.run_timers();
   key_scanner_.run_timers();

@@ -163,9 +163,11 @@ std::size_t SlicedRequests::unload_records() {
 // No cell can be released while a store batch with cells of its record is unwritten.
 bool SlicedRequests::must_await_store(const Record& record) const {
   const CacheAccount& account = environment_.cache_account;
-  return turn_->scan_start.record == &record && record.store_batch > account.durable_store_batch &&
-         record.memory_bytes > account.max_record_bytes &&
-         account.total_bytes > environment_.memory_budget.get_cache_limit();
+  const bool is_large_scan = turn_->scan_start.record == &record &&
+                             record.memory_bytes > account.max_record_bytes &&
+                             account.total_bytes > environment_.memory_budget.get_cache_limit();
+  return record.store_batch > account.durable_store_batch &&
+         (is_large_scan || environment_.admission.is_cache_overfull());
 }
 
 void SlicedRequests::run_timers() {

@@ -82,6 +82,11 @@ void append_record_prefix(std::string& output, std::string_view generation_prefi
 
 void append_cell_pairs(ByteBuffer& pairs, std::string_view generation_prefix, std::string_view key,
                        std::string_view name, std::string_view value) {
+  // A buffer that grew to the exact size of a stored result would be copied for the next pair.
+  if (constexpr std::size_t max_usual_value_bytes = std::size_t{8} << 20;
+      value.size() > max_usual_value_bytes) [[unlikely]] {
+    pairs.reserve_tail(value.size() + value.size() / 4);
+  }
   if (key.find('\0') != std::string_view::npos) [[unlikely]] {
     std::string store_key;
     append_record_prefix(store_key, generation_prefix, key);

@@ -23,7 +23,7 @@ class MemoryScenario : public ScenarioTest {
 
   void start_sole_node() {
     options_.replica_count = 1;
-    options_.settings.cache_bytes = mebibyte;
+    options_.settings.cache_bytes = sole_cache_bytes_;
     start_client();
   }
 
@@ -69,6 +69,7 @@ class MemoryScenario : public ScenarioTest {
 
   TestSession session_;
   SimulatedNode* leader_ = nullptr;
+  std::size_t sole_cache_bytes_ = mebibyte;
   std::size_t max_cache_bytes_ = 0;
 };
 
@@ -133,6 +134,98 @@ TEST_F(MemoryScenario, SendsLargeResultOfStrongWriteOnlyOnce) {
   EXPECT_EQ(*reply_count, 1);
 }
 
+TEST_F(MemoryScenario, HeldReplyTakesVeryLargeResultFromItsEntry) {
+  start_client();
+  const std::string first_value(mebibyte, 'a');
+  const std::string second_value(mebibyte, 'b');
+  write_value("first", first_value);
+  write_value("second", second_value);
+
+  const Reply reply = execute_request(
+      session_,
+      make_set(Strong, "x", "1").get_field(get_key(), "first").get_field(get_key(), "second"));
+  EXPECT_TRUE(reply.results.at(1).value == first_value);
+  EXPECT_TRUE(reply.results.at(2).value == second_value);
+}
+
+// Its writes reach only the witnesses, so no limit of the old leader applies to them.
+class LargeReplayScenario : public MemoryScenario {
+ protected:
+  static constexpr int write_count = 40;
+  static constexpr std::size_t value_bytes = 200 * kibibyte;
+
+  LargeReplayScenario() {
+    options_.settings.max_pending_bytes = mebibyte;
+    options_.settings.cache_bytes = 2 * mebibyte;
+  }
+
+  void crash_leader_before_writes() {
+    start_client();
+    for (int index = 0; index < write_count; ++index) {
+      execute_write(Request().set_field(make_key(index), "save", std::string(value_bytes, 'x')));
+    }
+    followers_ = get_followers();
+    for (SimulatedNode* follower : followers_) {
+      follower->request_checkpoint();
+    }
+    run_for(2s);
+    SimulatedClient& client = *open_session().client;
+    filter_requests(FilterAction::Drop, RequestKind::StrongWrite, leader_);
+    for (int index = 0; index < write_count; ++index) {
+      submit_request({&client, client.open_session()},
+                     Request()
+                         .increment_field(make_key(index), "count", 1)
+                         .get_field(make_key(index), "save"));
+    }
+    wait_for_witness_records(followers_, write_count);
+    client.crash_process(Failure::ProcessCrash);
+    leader_->stop_process(Failure::ProcessCrash);
+  }
+
+  void expect_each_write_once() {
+    for (int index = 0; index < write_count; ++index) {
+      const Request read = Request().get_field(make_key(index), "count").set_timeout(10s);
+      EXPECT_EQ(execute_request(session_, read).results.at(0).get_integer(), 1) << index;
+    }
+  }
+
+  std::vector<SimulatedNode*> followers_;
+};
+
+TEST_F(LargeReplayScenario, StaysWithinTheBacklogAndTheCache) {
+  crash_leader_before_writes();
+  std::size_t max_pending_bytes = 0;
+  for (int step = 0; step < 200'000 && cluster_->find_leader(first_shard) == nullptr; ++step) {
+    run_for(50us);
+    for (SimulatedNode* node : followers_) {
+      max_pending_bytes = std::max(
+          max_pending_bytes, node->get_memory_budget().get_used_bytes(MemoryPool::PendingEntries));
+      max_cache_bytes_ =
+          std::max(max_cache_bytes_, node->get_node().get_worker().get_cache_account().total_bytes);
+    }
+  }
+
+  EXPECT_LT(max_pending_bytes, 2 * mebibyte);  // The results take 7.8 MiB, as do the values.
+  EXPECT_LT(max_cache_bytes_, 6 * mebibyte);
+  expect_each_write_once();
+}
+
+TEST_F(LargeReplayScenario, NextLeaderCompletesAReplayWhoseBeginningHasCommitted) {
+  crash_leader_before_writes();
+  const LogIndex first_index = followers_[0]->get_raft_state(first_shard).get_commit_index();
+  wait_until("some replayed writes have committed", [&] {
+    return followers_[0]->get_raft_state(first_shard).get_commit_index() > first_index + 4;
+  });
+  ASSERT_EQ(cluster_->find_leader(first_shard), nullptr);
+  for (SimulatedNode* node : followers_) {
+    node->stop_process(Failure::PowerLoss);
+    node->start_process();
+  }
+  leader_->start_process();
+
+  expect_each_write_once();
+}
+
 class MultiShardResultScenario : public MemoryScenario,
                                  public testing::WithParamInterface<Consistency> {};
 
@@ -161,8 +254,91 @@ TEST_P(MultiShardResultScenario, IdleNodeAnswersReadWhoseResultsExceedItsOutputM
   }
 }
 
+// Each client repeats its read at once after a refusal.
+TEST_P(MultiShardResultScenario, ConcurrentReadsDoNotRefuseEachOtherForEver) {
+  options_.shard_count = 8;
+  options_.replica_count = 1;
+  start_client();
+  const std::string value(2 * max_usual_request_bytes, 'x');
+  Request read(GetParam());
+  for (ShardId shard{}; to_integer(shard) < options_.shard_count; shard = get_successor(shard)) {
+    write_value("save", value, shard);
+    read.get_field(get_key(shard), "save");
+  }
+  leader_->get_memory_budget().set_limit(MemoryPool::Output, value.size());
+  struct Reader {
+    TestSession session;
+    PendingReply reply;
+    bool has_succeeded = false;
+  };
+  std::vector<Reader> readers(4);
+  for (Reader& reader : readers) {
+    reader.session = open_session();
+    reader.session.id = reader.session.client->open_unrecorded_session();
+  }
+  read.set_timeout(30s);
+
+  // The clients read their replies only once in 10 ms, so each result occupies the memory.
+  for (int step = 0; step < 2000 && !std::ranges::all_of(readers, &Reader::has_succeeded); ++step) {
+    const FilterId filter = filter_messages<ClientReply>(
+        FilterAction::Stall, [](const Envelope&, const auto&) { return true; });
+    for (Reader& reader : readers) {
+      const bool has_reply = reader.reply && reader.reply->has_value();
+      reader.has_succeeded = has_reply && (*reader.reply)->is_ok();
+      if (!reader.reply || (has_reply && !reader.has_succeeded)) {
+        reader.reply = submit_request(reader.session, read);
+      }
+    }
+    run_for(10ms);
+    get_network().remove_filter(filter);
+    run_for(300us);
+  }
+  EXPECT_TRUE(std::ranges::all_of(readers, &Reader::has_succeeded));
+}
+
 INSTANTIATE_TEST_SUITE_P(EachConsistency, MultiShardResultScenario,
                          testing::Values(Causal, Strong));
+
+TEST_F(MemoryScenario, SmallResultsOfATransactionDoNotRefuseItsLargeOne) {
+  options_.shard_count = 2;
+  options_.replica_count = 1;
+  start_client();
+  const std::size_t small_bytes = options_.settings.large_value_bytes / 2;
+  write_value("small", std::string(small_bytes, 'x'));
+  write_value("large", std::string(8 * small_bytes, 'x'), second_shard);
+  leader_->get_memory_budget().set_limit(MemoryPool::Output, 4 * small_bytes);
+  const FilterId filter = filter_messages<ClientReply>(
+      FilterAction::Stall, [](const Envelope&, const auto&) { return true; });
+  const PendingReply reply =
+      submit_request(session_, make_get(Strong, "small").get_field(get_key(second_shard), "large"));
+  run_for(30ms);
+  get_network().remove_filter(filter);
+
+  EXPECT_EQ(wait_for_reply(reply).status.message, "");
+}
+
+TEST_F(MemoryScenario, CausalReadWithLargeResultsRepeatsARefusedPartUntilItSucceeds) {
+  options_.shard_count = 2;
+  options_.replica_count = 1;
+  start_client();
+  const std::string value(2 * max_usual_request_bytes, 'x');
+  write_value("save", value);
+  write_value("save", value, second_shard);
+  Reservation other_output = leader_->get_memory_budget().reserve_bytes(MemoryPool::Output, 0);
+  const FilterId filter = filter_messages<ClientRequest>(
+      FilterAction::Stall,
+      [](const Envelope&, const auto& request) { return request.shard == second_shard; });
+  const PendingReply reply =
+      submit_request(session_, make_get(Causal, "save").get_field(get_key(second_shard), "save"));
+  run_for(20ms);
+  other_output.set_byte_count(1024 * mebibyte);
+  get_network().remove_filter(filter);
+  run_for(200ms);
+  ASSERT_FALSE(reply->has_value());
+  other_output.set_byte_count(0);
+
+  EXPECT_TRUE(wait_for_reply(reply).results.at(1).value == value);
+}
 
 TEST_F(MemoryScenario, CausalReadReportsNoFailureBehindARefusedPart) {
   options_.shard_count = 2;
@@ -258,6 +434,49 @@ TEST_F(LargeValueScenario, PacedCheckpointDoesNotKeepARecordThatReadsFill) {
     ASSERT_LT(max_cache_bytes_, 3 * mebibyte) << "index=" << index;
     run_for(10ms);  // The store needs some milliseconds for a batch, even an urgent one.
   }
+}
+
+class StalledStoreScenario : public LargeValueScenario {
+ protected:
+  static constexpr Duration stall_duration = 1500ms;
+
+  void change_records_and_stall_store(int record_count) {
+    for (int index = 0; index < record_count; ++index) {
+      execute_write(Request().increment_field(make_key(index), "version", 1));
+    }
+    leader_->get_storage().set_extra_latency(DiskOperation::StoreWrite, stall_duration);
+    leader_->request_checkpoint();
+    run_for(100ms);
+  }
+};
+
+TEST_F(StalledStoreScenario, SingleReadsOfAChangedRecordWaitForTheStore) {
+  store_large_record();
+  change_records_and_stall_store(1);
+
+  for (int index = 0; index < value_count; ++index) {
+    const Reply reply =
+        execute_measured_request(Request().get_field(make_key(0), std::to_string(1000 + index)));
+    EXPECT_EQ(reply.results.at(0).value, std::string(value_bytes, 'x'));
+    ASSERT_LT(max_cache_bytes_, 3 * mebibyte) << "index=" << index;
+    run_for(2ms);  // Loaded values are truncated at each tick.
+  }
+}
+
+TEST_F(StalledStoreScenario, LookupsInManyChangedRecordsWaitForTheStore) {
+  constexpr int record_count = 16;
+  sole_cache_bytes_ = 4 * mebibyte;  // Each record is below a quarter of that.
+  store_values([&](int index) { return make_key(index * record_count / value_count); });
+  change_records_and_stall_store(record_count);
+  Request request;
+  for (int index = 0; index < value_count; ++index) {
+    request.get_size(make_key(index * record_count / value_count), std::to_string(1000 + index));
+  }
+
+  for (const OperationResult& result : execute_measured_request(request).results) {
+    EXPECT_EQ(result.get_integer(), value_bytes);
+  }
+  EXPECT_LT(max_cache_bytes_, 7 * mebibyte);
 }
 
 TEST_F(LargeValueScenario, DeletionOfManyRecordsReleasesTheirValues) {
