@@ -10,7 +10,7 @@ Noted by a model that fixed [the same for false conditions](bug-trades-starve-tr
 
 **Rejected.** A prepare that locks despite its failure would need a feature level, and a rule for its replay.
 
-**Cost.** One more round trip per leased shard, during which other writes to those records wait. If the client crashes, they wait for 500 ms. Leaders of 0.3.0 grant no leases.
+**Cost.** One more round trip per leased shard, during which other writes to those records wait. If the client crashes, they wait for 500 ms. It needs leaders of 0.3.2.
 
 **Test.** `FailingTradeScenario.TradesStarveNoTradeWithInvalidOperationOnLowerShard`, which fails under the mutation `T8_confirm_without_leases`, and
 `tests/reproductions/trades_starve_trade_with_false_condition.py --invalid-argument`.

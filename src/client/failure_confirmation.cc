@@ -1,8 +1,6 @@
 #include "client/failure_confirmation.h"
 
 #include <algorithm>
-#include <set>
-#include <string_view>
 #include <utility>
 
 #include "wire/idempotency_record.h"
@@ -40,41 +38,6 @@ void invert_condition(RequestPart& part, std::size_t failed_index, std::size_t a
     append_operation(part.operations, operation);
   }
   append_false_condition(part, operations.back().key, added_index);
-}
-
-bool is_version_operation(const Operation& operation) {
-  return operation.kind == OperationKind::GetVersion ||
-         operation.kind == OperationKind::RequireVersion;
-}
-
-// A gateway's transaction may hold a lease already.
-bool can_name_lease(const RequestPart& part) {
-  const std::vector<Operation> operations = decode_unchecked_operations(part.operations);
-  return operations.size() < max_operation_count &&
-         std::ranges::none_of(operations, [](const Operation& operation) {
-           return is_version_operation(operation) && operation.integer != 0;
-         });
-}
-
-// Makes part name lease_id, also in an added operation with added_index.
-ShardLease name_lease(RequestPart& part, std::int64_t lease_id, std::size_t added_index) {
-  constexpr std::string_view duration_ms = "500";
-  ShardLease lease{part.shard};
-  const std::string encoded_operations = std::exchange(part.operations, {});
-  std::set<std::string_view> keys;
-  for (Operation& operation : decode_unchecked_operations(encoded_operations)) {
-    operation.integer = is_version_operation(operation) ? lease_id : operation.integer;
-    append_operation(part.operations, operation);
-    if (keys.insert(operation.key).second) {
-      append_operation(lease.acquire_operations,
-                       {OperationKind::GetVersion, operation.key, {}, duration_ms, lease_id});
-    }
-  }
-  append_operation(lease.release_operations,
-                   {OperationKind::GetVersion, *keys.begin(), {}, {}, lease_id});
-  part.operations += lease.release_operations;
-  part.operation_indexes.push_back(static_cast<std::uint32_t>(added_index));
-  return lease;
 }
 
 }  // namespace
@@ -140,24 +103,6 @@ std::optional<RequestPlan> plan_confirmation(const RequestPlan& plan,
     confirmation.named_decider = last_part.shard;
   }
   return confirmation;
-}
-
-std::vector<ShardLease> plan_leases(RequestPlan& confirmation, std::int64_t lease_id) {
-  std::vector<ShardLease> leases;
-  const auto is_above_decider = [&](const RequestPart& part) {
-    return part.shard > confirmation.named_decider;
-  };
-  if (std::ranges::none_of(confirmation.parts, is_above_decider) ||
-      !std::ranges::all_of(confirmation.parts, can_name_lease)) {
-    return leases;
-  }
-  for (RequestPart& part : confirmation.parts) {
-    if (!is_above_decider(part)) {
-      leases.push_back(name_lease(part, lease_id, confirmation.operation_count - 2));
-    }
-  }
-  std::ranges::sort(leases, {}, &ShardLease::shard);
-  return leases;
 }
 
 }  // namespace tandemkv

@@ -3,7 +3,6 @@
 // T8. A no vote takes no lock, so it and the other votes describe different instants.
 
 #include <cstddef>
-#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,13 +24,6 @@ struct OperationFailure {
   }
 };
 
-// G4: the strong reads that acquire and release a lease on the records of one part.
-struct ShardLease {
-  ShardId shard{};
-  std::string acquire_operations;
-  std::string release_operations;
-};
-
 // Returns nothing unless vote, the answer to part, names a failed operation.
 std::optional<OperationFailure> find_failure(const RequestPart& part, const CallResult& vote);
 
@@ -41,10 +33,5 @@ std::optional<OperationFailure> find_failure(const RequestPart& part, const Call
 // refutes `failure`, and one at the next index confirms it.
 std::optional<RequestPlan> plan_confirmation(const RequestPlan& plan,
                                              const OperationFailure& failure);
-
-// T7: a decider below another part's shard cannot queue for its locks. For such a confirmation,
-// returns the leases that keep other locks off the parts up to the decider's, in the order of their
-// shards, and makes those parts name lease_id. Otherwise returns none.
-std::vector<ShardLease> plan_leases(RequestPlan& confirmation, std::int64_t lease_id);
 
 }  // namespace tandemkv

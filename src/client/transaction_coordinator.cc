@@ -12,6 +12,7 @@ namespace {
 // Decisions and discards only save time: after this timeout, T4 has the same effect.
 constexpr Duration cleanup_timeout = std::chrono::seconds(2);
 constexpr Duration discard_batch_window = std::chrono::milliseconds(20);
+constexpr Duration min_lease_duration = std::chrono::milliseconds(500);
 constexpr std::size_t max_discard_batch_size = 1024;
 
 }  // namespace
@@ -64,16 +65,56 @@ void TransactionCoordinator::begin_attempt(const TransactionPointer& transaction
       transaction->parts[index].id = ids_.allocate_id(shard);
       transaction->listed_parts.push_back({shard, transaction->parts[index].id});
     }
-    transaction->start_time = context_.get_time();
     if (const NodeLink* leader = router_.get_route(plan.parts.front().shard).leader) {
       transaction->first_leader_level = leader->feature_level;
     }
     transaction->deferral_timer.callback = [this, attempt = transaction.get()] {
       defer_cancellation(*attempt);
     };
-    defer_cancellation(*transaction);
+    if (order.uses_leases) {
+      const auto lease_id = static_cast<std::int64_t>(context_.random() | 1);
+      transaction->leases =
+          plan_leases(plan, transaction->listed_parts.front().decider, lease_id,
+                      std::max(min_lease_duration, transaction->history.cancellation_deferral));
+      transaction->lease_id = transaction->leases.empty() ? 0 : lease_id;
+    }
+    acquire_leases(transaction, 0);
+    return;
   }
   advance_attempt(transaction);
+}
+
+// The attempt is right without its leases, so it ignores their errors.
+void TransactionCoordinator::acquire_leases(const TransactionPointer& transaction,
+                                            std::size_t lease_index) {
+  if (lease_index < transaction->leases.size() && !context_.is_closed) {
+    const ShardLease& lease = transaction->leases[lease_index];
+    caller_.start_call({.kind = RequestKind::StrongRead,
+                        .shard = lease.shard,
+                        .operations = lease.acquire_operations},
+                       transaction->deadline,
+                       [this, transaction, lease_index](const CallResult& /*result*/) {
+                         acquire_leases(transaction, lease_index + 1);
+                       });
+    return;
+  }
+  transaction->start_time = context_.get_time();
+  if (lease_index > 0 && transaction->start_time >= transaction->deadline) {
+    transaction->reply.status = {ErrorCode::Conflict, "another transaction holds a lock"};
+    transaction->votes.add_vote({transaction->reply.status}, {});
+  }
+  defer_cancellation(*transaction);
+  advance_attempt(transaction);
+}
+
+void TransactionCoordinator::release_leases(const TransactionPointer& transaction) {
+  for (const ShardLease& lease : transaction->leases) {
+    caller_.start_call({.kind = RequestKind::StrongRead,
+                        .shard = lease.shard,
+                        .operations = lease.release_operations},
+                       context_.get_time() + cleanup_timeout,
+                       [transaction](const CallResult& /*result*/) {});
+  }
 }
 
 // T10. A repeated attempt has a decider, whose part is the only one that T4 cancels. A leader below
@@ -139,7 +180,8 @@ void TransactionCoordinator::send_part(const TransactionPointer& transaction,
                         .id = transaction->parts[index].id,
                         .is_read_only = !plan.has_mutation,
                         .settings_version_bound = plan.settings_version_bound,
-                        .collects_outcomes = transaction->prepares_key() && index == 0};
+                        .collects_outcomes = transaction->prepares_key() && index == 0,
+                        .lease_id = transaction->lease_id};
   const CallOptions options{.uses_witnesses = order.uses_witnesses};
   if (part.shard == transaction->dependency_shard) {
     request.dependency = transaction->dependency;
@@ -293,6 +335,7 @@ void TransactionCoordinator::decide_attempt(const TransactionPointer& transactio
   }
   transaction->is_decided = true;
   transaction->reservation.reset();
+  release_leases(transaction);
   if (!transaction->order.has_decider) {
     transaction->reply.used_fast_path =
         transaction->plan.has_mutation && transaction->fast_count == transaction->parts.size();
@@ -370,53 +413,16 @@ void TransactionCoordinator::confirm_failure(const TransactionPointer& transacti
   const auto confirmation = std::make_shared<Confirmation>(Confirmation{
       .plan = std::move(*plan),
       .history = {.conflict_count = transaction->history.conflict_count,
+                  .is_confirmation = true,
                   .cancellation_deferral = transaction->history.cancellation_deferral}});
   confirmation->reply.results.resize(confirmation->plan.operation_count);
-  // No lease should be held during an election, and release 0.2.0 lacks its operation.
-  const auto permits_lease = [&](const RequestPart& part) {
-    const ShardRoute& route = router_.get_route(part.shard);
-    return route.has_ready_leader() && route.feature_level >= parallel_commit_feature_level;
-  };
-  if (transaction->history.conflict_count > 0 &&
-      std::ranges::all_of(confirmation->plan.parts, permits_lease)) {
-    confirmation->leases =
-        plan_leases(confirmation->plan, static_cast<std::int64_t>(context_.random() | 1));
-  }
   const auto attempt = std::make_shared<Transaction>(Transaction{
       {confirmation->plan, confirmation->reply, confirmation->history, transaction->deadline},
       [this, transaction, confirmation](const CallResult& /*result*/) {
-        release_leases(confirmation);
         handle_confirmation(transaction, *confirmation);
       }});
   attempt->confirmation = confirmation;
-  acquire_leases(attempt, 0);
-}
-
-// The attempt is right without its leases, so it ignores their errors.
-void TransactionCoordinator::acquire_leases(const TransactionPointer& attempt,
-                                            std::size_t lease_index) {
-  std::vector<ShardLease>& leases = attempt->confirmation->leases;
-  if (lease_index == leases.size() || context_.is_closed) {
-    leases.resize(lease_index);
-    await_leaders(attempt);
-    return;
-  }
-  caller_.start_call({.kind = RequestKind::StrongRead,
-                      .shard = leases[lease_index].shard,
-                      .operations = leases[lease_index].acquire_operations},
-                     attempt->deadline, [this, attempt, lease_index](const CallResult& /*result*/) {
-                       acquire_leases(attempt, lease_index + 1);
-                     });
-}
-
-void TransactionCoordinator::release_leases(const std::shared_ptr<Confirmation>& confirmation) {
-  for (const ShardLease& lease : confirmation->leases) {
-    caller_.start_call({.kind = RequestKind::StrongRead,
-                        .shard = lease.shard,
-                        .operations = lease.release_operations},
-                       context_.get_time() + cleanup_timeout,
-                       [confirmation](const CallResult& /*result*/) {});
-  }
+  await_leaders(attempt);
 }
 
 void TransactionCoordinator::handle_confirmation(const TransactionPointer& transaction,

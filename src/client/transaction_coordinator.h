@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/attempt_leases.h"
 #include "client/failure_confirmation.h"
 #include "client/shard_caller.h"
 #include "client/transaction_planner.h"
@@ -64,7 +65,6 @@ class TransactionCoordinator {
     Reply reply;
     AttemptHistory history;
     std::optional<OperationFailure> failure;  // That of the attempt, at its end.
-    std::vector<ShardLease> leases;
   };
 
   struct Transaction : TransactionAttempt {
@@ -73,7 +73,9 @@ class TransactionCoordinator {
     Instant start_time;                    // When its first part was sent.
     QueuedTimer deferral_timer;            // T10: for the next renewal.
     std::uint32_t first_leader_level = 0;  // The feature level of the first part's leader.
-    absl::InlinedVector<Part, 4> parts;    // As in plan.
+    std::int64_t lease_id = 0;             // 0 if leases is empty.
+    std::vector<ShardLease> leases;
+    absl::InlinedVector<Part, 4> parts;  // As in plan.
     // The parts that keep their results (T4): the decider's, or all. The first is the transaction's
     // id.
     std::vector<TransactionId> listed_parts;
@@ -109,6 +111,9 @@ class TransactionCoordinator {
 
   void await_leaders(const TransactionPointer& transaction);
   void begin_attempt(const TransactionPointer& transaction);
+  // Then sends the first parts.
+  void acquire_leases(const TransactionPointer& transaction, std::size_t lease_index);
+  void release_leases(const TransactionPointer& transaction);
   void defer_cancellation(Transaction& transaction);
   void advance_attempt(const TransactionPointer& transaction);
   void send_part(const TransactionPointer& transaction, std::size_t position);
@@ -125,8 +130,6 @@ class TransactionCoordinator {
 
   [[nodiscard]] static bool needs_confirmation(const Transaction& transaction);
   void confirm_failure(const TransactionPointer& transaction);
-  void acquire_leases(const TransactionPointer& attempt, std::size_t lease_index);
-  void release_leases(const std::shared_ptr<Confirmation>& confirmation);
   void handle_confirmation(const TransactionPointer& transaction, Confirmation& confirmation);
   static void replace_failure(const TransactionPointer& transaction, const CallResult& result);
 

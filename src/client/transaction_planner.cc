@@ -112,6 +112,20 @@ const RequestPart& TransactionPlanner::choose_decider(const RequestPlan& plan,
   return decider != nullptr ? *decider : plan.parts.front();
 }
 
+// T7, I2, T8: no other part can become the decider.
+bool TransactionPlanner::needs_leases(const RequestPlan& plan,
+                                      const AttemptHistory& history) const {
+  const bool is_starved = history.is_confirmation
+                              ? history.conflict_count > 0
+                              : retries_per_wait < history.conflict_count &&
+                                    plan.has_idempotency_key && !can_list_parts(plan, history);
+  // A leader before release 0.3.2 would make each part wait for its own lease.
+  return is_starved && std::ranges::all_of(plan.parts, [&](const RequestPart& part) {
+           const ShardRoute& route = router_.get_route(part.shard);
+           return route.has_ready_leader() && route.leader->feature_level != 0;
+         });
+}
+
 AttemptPlan TransactionPlanner::plan_attempt(const RequestPlan& plan,
                                              const AttemptHistory& history) {
   const RequestPart* const decider =
@@ -143,6 +157,9 @@ AttemptPlan TransactionPlanner::plan_attempt(const RequestPlan& plan,
   if (attempt.is_decider_queued && std::ranges::any_of(plan.parts, [&](const RequestPart& part) {
         return part.shard > decider->shard && !part.record_hashes.empty();
       })) {
+    attempt.uses_leases = needs_leases(plan, history);
+    // Release 0.2.0 accepts no added field in a witness record.
+    attempt.uses_witnesses = attempt.uses_witnesses && !attempt.uses_leases;
     const std::uint32_t wait_number = history.conflict_count / retries_per_wait;
     attempt.is_decider_queued = wait_number > 0 && history.conflict_count % retries_per_wait == 0;
     if (attempt.is_decider_queued) {

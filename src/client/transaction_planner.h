@@ -14,6 +14,7 @@ struct AttemptHistory {
   std::uint32_t conflict_count = 0;
   bool has_large_result = false;     // I5: a part could not share its result.
   bool may_have_deadlocked = false;  // The decider's part had a conflict after others had queued.
+  bool is_confirmation = false;      // T8: the decider is fixed.
   Duration cancellation_deferral{};  // T10: 0 unless T4 has cancelled an attempt.
 };
 
@@ -25,6 +26,7 @@ struct AttemptPlan {
   bool has_decider = false;  // Otherwise the attempt is parallel (T6), and no part is queued.
   bool uses_witnesses = true;
   bool is_decider_queued = false;
+  bool uses_leases = false;               // See attempt_leases.h.
   std::uint32_t max_decider_wait_ms = 0;  // T7: 0 if its wait cannot deadlock.
 
   [[nodiscard]] bool is_queued(std::size_t part_index) const {
@@ -56,6 +58,8 @@ class TransactionPlanner {
   // Returns 0 unless a record of part is contended.
   [[nodiscard]] std::uint32_t get_score(const RequestPart& part) const;
   [[nodiscard]] bool can_list_parts(const RequestPlan& plan, const AttemptHistory& history) const;
+  // Precondition: the wait of the attempt's decider can deadlock.
+  [[nodiscard]] bool needs_leases(const RequestPlan& plan, const AttemptHistory& history) const;
   [[nodiscard]] const RequestPart& choose_decider(const RequestPlan& plan,
                                                   const AttemptHistory& history) const;
 

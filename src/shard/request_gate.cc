@@ -307,8 +307,8 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
     }
   } else if (!queues_.leases.is_empty() && request.kind != RequestKind::CausalRead) [[unlikely]] {
     // A read-only part waits too, since the holder's commit would wait for its lock.
-    const LeaseId lease =
-        queues_.leases.find_other_lease(attempt.operations, environment_.clock.get_time());
+    const LeaseId lease = queues_.leases.find_other_lease(
+        attempt.operations, environment_.clock.get_time(), request.lease_id);
     if (lease != 0 && has_exhausted_short_wait(attempt, environment_.clock.get_time())) {
       return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
     }
@@ -322,7 +322,8 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
   // T3: overlapping locks would otherwise starve the preceding request. That may wait for a lock
   // whose transaction waits for a lease, so the lease's holder passes it.
   if (attempt.request.kind == RequestKind::Prepare &&
-      !queues_.leases.has_own_lease(attempt.operations, environment_.clock.get_time())) {
+      !queues_.leases.has_own_lease(attempt.operations, environment_.clock.get_time(),
+                                    request.lease_id)) {
     if (const WaiterId preceding_id =
             queues_.find_preceding_waiter(attempt.waiter, add_record_reads(attempt.operations))) {
       if (!attempt.request.waits_for_lock) {

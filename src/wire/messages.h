@@ -294,6 +294,8 @@ struct ClientRequest {
   std::uint32_t max_lock_wait_ms = 0;
   // T10: the client repeats this DeferCancellation every deferral_renewal_interval.
   bool is_renewed = false;
+  // G4: the lease of a part's transaction. If it is 0, the operations may name one.
+  std::int64_t lease_id = 0;
 
   [[nodiscard]] bool is_parallel_prepare() const {
     return kind == RequestKind::Prepare && transactions.size() > 1;
@@ -307,13 +309,14 @@ struct ClientRequest {
             self.witness_time_ms, self.waits_for_lock, self.is_read_only);
     }
     // A vote carries witness records, in which release 0.2.0 accepts no added field.
+    const bool has_lease_fields = self.is_renewed || self.lease_id != 0;
     const bool has_outcomes = self.collects_outcomes || !self.part_outcomes.empty() ||
-                              self.max_lock_wait_ms != 0 || self.is_renewed;
+                              self.max_lock_wait_ms != 0 || has_lease_fields;
     visit.visit_added_if(self.settings_version_bound != 0 || has_outcomes,
                          self.settings_version_bound);
     visit.visit_added_if(has_outcomes, self.collects_outcomes, self.part_outcomes,
                          self.max_lock_wait_ms);
-    visit.visit_added_if(self.is_renewed, self.is_renewed);
+    visit.visit_added_if(has_lease_fields, self.is_renewed, self.lease_id);
   }
 };
 

@@ -333,7 +333,7 @@ TEST_F(ContentionScenario, RivalBehindUnresolvableLockBlocksNoTransaction) {
 class ReadersScenario : public ContentionScenario {
  protected:
   // Only the first shard has conflicts, since the readers hold that lock while they await another.
-  void expect_writes_beside_readers(Request write) {
+  void expect_writes_beside_readers(Request write, bool has_idempotency_keys = false) {
     const Request read = make_get(Consistency::Strong, "sold")
                              .get_field(get_key(second_shard), "sold")
                              .set_decider(get_key(second_shard));
@@ -348,7 +348,11 @@ class ReadersScenario : public ContentionScenario {
       }
       if (reply == nullptr || reply->has_value()) {
         ASSERT_EQ(reply == nullptr ? "" : (*reply)->status.message, "") << write_count;
-        reply = submit_request({clients_[0], clients_[0]->open_unrecorded_session()}, write);
+        Request request = write;
+        if (has_idempotency_keys) {
+          request.set_idempotency_key(fmt::format("{{{}}}:{}", get_key(), write_count));
+        }
+        reply = submit_request({clients_[0], clients_[0]->open_unrecorded_session()}, request);
         ++write_count;
       }
     }
@@ -357,6 +361,17 @@ class ReadersScenario : public ContentionScenario {
 
 TEST_F(ReadersScenario, StarveNoWriterWhoseDeciderIsTheLowerShard) {
   expect_writes_beside_readers(make_sale({first_shard, second_shard}));
+}
+
+// I2: the result is too large to be shared, so only the key's shard can decide.
+TEST_F(ReadersScenario, StarveNoWriterWhoseKeyMakesTheLowerShardDecide) {
+  const std::string value(2 * max_shared_outcome_bytes, 'x');
+  ASSERT_TRUE(execute_request({clients_[0], clients_[0]->open_unrecorded_session()},
+                              make_set(Consistency::Strong, "save", value, second_shard))
+                  .is_ok());
+  expect_writes_beside_readers(
+      make_sale({first_shard, second_shard}).get_field(get_key(second_shard), "save"),
+      /*has_idempotency_keys=*/true);
 }
 
 TEST_F(ReadersScenario, StarveNoWriterThatNamesTheLowerShardAsDecider) {
