@@ -153,10 +153,16 @@ Task<> KeyQueues::Entry::wait_for_turn() {
 }
 
 void KeyQueues::Entry::release_waiters() {
+  // More would fail each other with conflicts. Each that times out too releases further ones.
+  constexpr std::size_t max_released_count = 16;
+  is_released_ = true;
   for (const std::string& key : keys_) {
+    std::size_t released_count = 0;
     for (Entry* entry : context_.environment.key_queues.queues_.at(key)) {
-      entry->is_released_ = true;
-      entry->context_.wake_up();
+      if (released_count < max_released_count && !std::exchange(entry->is_released_, true)) {
+        ++released_count;
+        entry->context_.wake_up();
+      }
     }
   }
 }

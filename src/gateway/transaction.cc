@@ -375,7 +375,8 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
         break;
       }
       const Duration duration = context.get_time() - attempt_time;
-      if (++conflict_count >= max_unleased_attempt_count || duration >= slow_attempt_duration) {
+      if (++conflict_count >= max_unleased_attempt_count || !leased_keys.empty() ||
+          duration >= slow_attempt_duration) {
         lease_duration = std::max(lease_duration, 4 * duration);
         leased_keys.insert(leased_keys.begin(), conflict.used_keys.begin(),
                            conflict.used_keys.end());

@@ -112,3 +112,18 @@ def test_failed_script_fails_none_that_waits_for_its_turn(degraded_cluster):
         assert waiting.run_command(["EVAL", script, 1, "{0}total"]) == 1
         assert failing.read_reply().startswith("TRYAGAIN")
         assert waiting.run_command("GET {0}total") == b"1"
+
+
+def test_only_the_first_waiters_of_a_failed_script_run_without_a_turn(degraded_cluster):
+    script = """for _, key in ipairs(KEYS) do redis.call('INCR', key) end
+                return redis.call('GET', KEYS[1])"""
+    with (start_gateway(degraded_cluster, "--timeout-ms", "10000") as gateway,
+          contextlib.ExitStack() as stack):
+        failing, *waiters = (stack.enter_context(RespConnection(gateway.port)) for _ in range(61))
+        for client in (failing, *waiters):
+            keys = ["{0}turn", "{2}"] if client is failing else ["{0}turn"]
+            client.send_commands("PING", ["EVAL", script, len(keys), *keys])
+            assert client.read_reply() == "PONG"
+        assert failing.read_reply().startswith("TRYAGAIN")
+        counts = [int(waiter.read_reply()) for waiter in waiters]
+        assert counts[16:] == list(range(17, 61))
