@@ -28,7 +28,7 @@ Until then nothing may read or change its records, resolve its id, or confirm th
 
 **Rejected.** A log entry that holds the write. It needs a new feature level, which a leader cannot learn from the member that is down.
 
-**Cost.** No format changes. In that state a shard has no fast path, key scan, move, backup, background expiry or client expiry, and verifies no rebooted replica. It scrubs continuously.
+**Cost.** No format changes. In that state a shard has no fast path, key scan, move, backup, background expiry or client expiry, and verifies no rebooted replica. It repeats a scrub, with a backoff of up to an hour.
 A transient read error now ends with a scrub, where it ended with the next election.
 
 **Test.** `UnreplayedRequestScenario`.

@@ -267,6 +267,36 @@ TEST_P(NeededFollowerScenario, CommitsWritesDuringRebuild) {
   wait_until("it is undamaged", [&] { return !is_damaged(get_condition(*followers[0])); });
 }
 
+// Each has more damaged shards than snapshot permits, and the third node is down.
+TEST_F(DamageScenario, TwoNodesRebuildEachOthersShards) {
+  options_.shard_count = 6;
+  options_.settings.snapshot_chunk_bytes = 1000;
+  options_.settings.snapshot_bytes_per_second = 20000;
+  options_.settings.scrub_interval = 1s;
+  start_cluster();
+  for (std::uint32_t index = 0; index < 60; ++index) {
+    write_value(std::to_string(index), std::string(1000, 'x'), ShardId{index % 6});
+  }
+  const std::array nodes{&cluster_->get_node(NodeId{1}), &cluster_->get_node(NodeId{2})};
+  for (SimulatedNode* node : nodes) {
+    complete_checkpoint(*node);
+  }
+  cluster_->get_node(NodeId{3}).stop_process(Failure::ProcessCrash);
+  for (std::uint32_t index = 0; index < 6; ++index) {
+    SimulatedNode& node = *nodes[index % 2];
+    const std::string& prefix = node.get_state(ShardId{index}).get_cache().get_generation_prefix();
+    node.get_storage().damage_key(node.get_storage().list_keys(prefix).at(0));
+  }
+
+  wait_until(
+      "all six replicas are rebuilt",
+      [&] {
+        return nodes[0]->get_counters().installed_snapshots >= 3 &&
+               nodes[1]->get_counters().installed_snapshots >= 3;
+      },
+      60s);
+}
+
 TEST_F(DamageScenario, DamageInUnusedGenerationKeepsPartlyReceivedSnapshot) {
   options_.settings.checkpoint_batch_bytes = 1;
   start_with_cold_record();
