@@ -12,7 +12,7 @@ If one stands against one all the same, the replicas also compare 1,024 buckets 
 **Rejected.** Counting the snapshot would let a divergent leader outvote the intact replica. The cell counts do not tell a lost write from a lost deletion.
 Waiting with the removal instead of the promotion would leave four voters, and so no fast path, during the scrub.
 
-**Cost.** A move with three replicas also takes a scrub. That runs at `snapshot_bytes_per_second`, but may wait for another scrub of the same leader.
+**Cost.** A move with three replicas also takes a scrub. That runs at `snapshot_bytes_per_second`.
 Each scrub hashes every record key once more, and its replies have about 5 KiB more. The agreed buckets are not stored, so a restarted leader refuses all records until the next scrub, as does a shard with a member of 0.3.1.
 
 **Test.** `DamageScenario.MoveFindsDivergentOneOfThreeReplicas` and `ReplicasThatDifferBesideSnapshotServeTheRecordsOnWhichTheyAgree`.

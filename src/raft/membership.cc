@@ -22,11 +22,14 @@ bool is_needed_for_confirmation(const ProgressTracker& progress, NodeId node) {
 }
 
 // D4. If one of three voters silently differs, the two that remain after the move could not tell
-// which one. A repair does not wait, since the voter that it replaces gives no hash.
-bool awaits_confirmation(const ProgressTracker& progress, NodeId learner) {
+// which one. A repair does not wait, nor does the drain of an unfit node, which would delay the
+// scrub.
+bool awaits_confirmation(const RaftEnvironment& environment, const ProgressTracker& progress,
+                         NodeId learner) {
   const auto is_intact_voter = [&](const FollowerLink& link) {
     return link.is_voter && (progress.is_ready(link) || progress.is_available(link)) &&
-           progress.get_condition(link) == CellCondition::Intact;
+           progress.get_condition(link) == CellCondition::Intact &&
+           environment.peers.get_peer(link.node).fitness == Fitness::Fit;
   };
   return progress.find_link(learner)->condition == CellCondition::Unconfirmed &&
          absl::c_count_if(progress.get_links(), is_intact_voter) == 3;
@@ -45,7 +48,7 @@ void change_one_voter(const RaftEnvironment& environment, const RaftState& state
   if (voter_count <= environment.replica_count) {
     for (Member& member : members) {
       if (!member.is_voter && is_ready(member) && ready_count + 1 > (voter_count + 1) / 2 &&
-          !(voter_count == 3 && awaits_confirmation(progress, member.node))) {
+          !(voter_count == 3 && awaits_confirmation(environment, progress, member.node))) {
         COVER_BRANCH("V5_learner_promoted");
         member.is_voter = true;
         return;

@@ -201,6 +201,21 @@ bool ProgressTracker::is_undamaged_candidate(const FollowerLink& link) const {
          !environment_.peers.get_peer(link.node).is_stopping;
 }
 
+bool ProgressTracker::has_absent_intact_voter() const {
+  return absl::c_any_of(links_, [&](const FollowerLink& link) {
+    return link.is_voter && link.node != environment_.node_id &&
+           link.condition == CellCondition::Intact &&
+           (!is_available(link) || link.needs_snapshot() || is_lagging(link));
+  });
+}
+
+std::size_t ProgressTracker::count_other_intact_members(NodeId node) const {
+  return absl::c_count_if(links_, [&](const FollowerLink& link) {
+    return link.node != node && get_condition(link) == CellCondition::Intact &&
+           (link.node == environment_.node_id || is_available(link));
+  });
+}
+
 bool ProgressTracker::has_successor() const {
   return absl::c_any_of(links_, [&](const FollowerLink& link) {
     return link.is_voter && link.node != environment_.node_id && is_available(link);

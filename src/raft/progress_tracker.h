@@ -60,6 +60,10 @@ class ProgressTracker {
   }
   // D7: the member is another voter that could win an election and read its cells.
   [[nodiscard]] bool is_undamaged_candidate(const FollowerLink& link) const;
+  // D4: a voter with intact cells does not follow the log, so more entries may cost it those cells.
+  [[nodiscard]] bool has_absent_intact_voter() const;
+  // Counts the members other than node that are known to have intact cells.
+  [[nodiscard]] std::size_t count_other_intact_members(NodeId node) const;
   // Another voter is able to take over.
   [[nodiscard]] bool has_successor() const;
   [[nodiscard]] bool has_progressing_rebuild() const;

@@ -281,6 +281,10 @@ RaftEvents RaftLeader::run_timers() {
     }
     announce_stored_indexes();
   }
+  if (omits_view_ && !resignation_deadline_ && must_repeat_election()) {
+    resignation_deadline_ = now + environment_.settings.failure_timeout;
+    expedite_commit(state_.get_log().get_last_index());
+  }
   progress_.record_tick();
   if (must_resign()) {
     // This lets the followers campaign without waiting for a timeout.
@@ -288,6 +292,26 @@ RaftEvents RaftLeader::run_timers() {
     return {.has_lost_leadership = true};
   }
   return {.can_admit_more = was_paused && !is_paused()};
+}
+
+// D7. Only a view could verify a voter for a transfer, and a damaged one accepts no transfer.
+bool RaftLeader::must_repeat_election() const {
+  // The damage of another voter may be in other records. Each attempt doubles the delay.
+  constexpr std::uint64_t max_doubling_count = 10;
+  const std::uint64_t election_count =
+      to_integer(term_) - to_integer(state_.get_last_view().position.term);
+  const bool is_delay_over = environment_.clock.get_time() - start_time_ >=
+                             environment_.settings.get_shard_timeout() *
+                                 (1 << std::min(election_count, max_doubling_count));
+  const auto may_replay = [&](const FollowerLink& link) {
+    const bool is_unreadable = link.is_voter && link.node != environment_.node_id &&
+                               link.is_responsive() && link.condition == CellCondition::Unreadable;
+    return !progress_.is_lagging(link) &&
+           ((is_unreadable && is_delay_over) ||
+            (progress_.is_undamaged_candidate(link) && link.trust == Trust::Unverified));
+  };
+  return state_.get_condition() != CellCondition::Unreadable ||
+         std::ranges::any_of(progress_.get_links(), may_replay);
 }
 
 bool RaftLeader::must_resign() const {
@@ -302,13 +326,8 @@ bool RaftLeader::must_resign() const {
     COVER_BRANCH("D2_damaged_leader_resigned");
     return true;
   }
-  // D7. The next leader repeats the replay. Only a view could verify a voter for a transfer.
-  const auto can_win_election = [&](const FollowerLink& link) {
-    return progress_.is_undamaged_candidate(link) && link.trust == Trust::Unverified &&
-           !progress_.is_lagging(link);
-  };
-  if (omits_view_ && (state_.get_condition() != CellCondition::Unreadable ||
-                      std::ranges::any_of(progress_.get_links(), can_win_election))) {
+  if (resignation_deadline_ && (state_.get_commit_index() == state_.get_log().get_last_index() ||
+                                environment_.clock.get_time() >= *resignation_deadline_)) {
     COVER_BRANCH("D7_leader_resigned");
     return true;
   }

@@ -58,9 +58,9 @@ class RaftLeader {
   [[nodiscard]] bool is_serving() const {
     return first_view_index_ != 0 && state_.get_commit_index() >= first_view_index_;
   }
-  // No entry may be appended for a client, because of a transfer, a shutdown or pause_writes.
+  // No entry may be appended for a client, because of a handover, a shutdown or pause_writes.
   [[nodiscard]] bool is_paused() const {
-    return transfer_target_ != NodeId::None || is_paused_by_operator_ ||
+    return transfer_target_ != NodeId::None || is_paused_by_operator_ || resignation_deadline_ ||
            environment_.peers.get_own_state().is_stopping;
   }
   [[nodiscard]] ProgressTracker& get_progress() { return progress_; }
@@ -105,6 +105,7 @@ class RaftLeader {
     Instant end_time;
   };
 
+  [[nodiscard]] bool must_repeat_election() const;
   [[nodiscard]] bool must_resign() const;
   [[nodiscard]] Append make_header() const;
   [[nodiscard]] LogIndex get_send_limit() const;
@@ -141,6 +142,7 @@ class RaftLeader {
   std::vector<Vote> votes_;
   Instant start_time_;
   Instant transfer_deadline_;
+  std::optional<Instant> resignation_deadline_;  // D7: until then it drains its log.
   Instant next_yield_time_;
   Instant pause_end_time_;
   Instant next_announcement_time_;

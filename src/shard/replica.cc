@@ -249,6 +249,14 @@ SlowReason Replica::record_request(const ClientRequest& request, Operations oper
   if (leader_) {
     return SlowReason::OldView;  // The leader's own witness decides when it executes (S2).
   }
+  // D4: a replay would evaluate the request on one version, and overwrite the others.
+  if (const HashConflict& conflict = integrity_.get_hash_conflict();
+      !conflict.description.empty() &&
+      std::ranges::any_of(operations, [&](const Operation& operation) {
+        return conflict.may_differ(operation.key);
+      })) [[unlikely]] {
+    return SlowReason::Unverified;
+  }
   const RaftState& raft = raft_.get_state();
   const SlowReason reason =
       witness_.record_request(request, operations, 0, raft, state_.get_committed());

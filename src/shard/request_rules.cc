@@ -241,6 +241,12 @@ void RequestRules::run_write(Attempt& attempt) {
     replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::TimedOut});
     return;
   }
+  // D4: the absent voter may have the only right version.
+  if (!gate_.get_hash_conflict().empty() && leader_.get_progress().has_absent_intact_voter())
+      [[unlikely]] {
+    replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Damaged});
+    return;
+  }
   // The settings were tested on arrival, and may have changed during a wait.
   if (attempt.waiter != nullptr && refuse_outdated_write(attempt)) {
     return;

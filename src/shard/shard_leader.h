@@ -59,7 +59,10 @@ class ShardLeader {
 
   // See RequestGate.
   [[nodiscard]] const std::string& get_hash_conflict() const { return gate_.get_hash_conflict(); }
-  void set_hash_conflict(HashConflict conflict) { gate_.set_hash_conflict(std::move(conflict)); }
+  void set_hash_conflict(HashConflict conflict) {
+    snapshot_transfers_.set_hash_conflict(!conflict.description.empty());
+    gate_.set_hash_conflict(std::move(conflict));
+  }
 
   [[nodiscard]] const ControlState& get_latest() const { return executor_.get_latest(); }
   [[nodiscard]] std::size_t get_unreplayed_count() const { return unreplayed_.get_count(); }

@@ -76,14 +76,15 @@ HistoryReader::ShardScan HistoryReader::make_scan(const Replica& replica, Change
     start = hinted_start;
   }
   const bool is_scanning = cursor.next_index <= raft.get_commit_index();
-  return {
-      {.cursor = std::move(cursor),
-       .leader = leader == nullptr || leader->is_serving() ? raft.get_leader_node() : NodeId::None,
-       .commit_index = raft.get_commit_index(),
-       .last_index = raft.get_log().get_last_index()},
-      start,
-      is_scanning,
-      raft.get_log().get_term_starts(raft.get_commit_index())};
+  return {{.cursor = std::move(cursor),
+           .leader = leader == nullptr || (leader->is_serving() && !leader->omits_view())
+                         ? raft.get_leader_node()
+                         : NodeId::None,
+           .commit_index = raft.get_commit_index(),
+           .last_index = raft.get_log().get_last_index()},
+          start,
+          is_scanning,
+          raft.get_log().get_term_starts(raft.get_commit_index())};
 }
 
 Status HistoryReader::add_query(ChangeQuery query, PageCallback callback) {

@@ -48,6 +48,33 @@ std::vector<std::uint32_t> list_agreed_buckets(const ScrubReplies& replies) {
   return buckets;
 }
 
+// D4: a move waits for this scrub, and may be meant to relieve a slow disk. The hash of its source
+// cannot change a verdict on which all others agree, among them two intact replicas.
+void omit_departing_member(const Replica& replica, ScrubReplies& replies) {
+  const auto departing = absl::c_find_if(replies, [&](const auto& item) {
+    return item.second.stage < ScrubStage::Hashed &&
+           !replica.get_raft_state().is_placed(item.first);
+  });
+  if (departing == replies.end() ||
+      departing->first == replica.get_raft_state().get_leader_node()) {
+    return;
+  }
+  HashTally tally;
+  std::size_t intact_count = 0;
+  for (const auto& [node, reply] : replies) {
+    if (node != departing->first) {
+      if (reply.stage != ScrubStage::Hashed) {
+        return;
+      }
+      tally.add_hash(reply.hash, /*is_intact=*/false);
+      intact_count += reply.condition == CellCondition::Intact ? 1 : 0;
+    }
+  }
+  if (intact_count >= 2 && !tally.has_difference()) {
+    replies.erase(departing);
+  }
+}
+
 }  // namespace
 
 ScrubCoordinator::Conditions ScrubCoordinator::get_conditions(const Replica& replica) const {
@@ -85,6 +112,16 @@ bool ScrubCoordinator::needs_confirmation(const Replica& replica) const {
           conditions.size() == leader.get_progress().get_links().size());
 }
 
+bool ScrubCoordinator::is_awaited_by_move(const Replica& replica) const {
+  return replica.get_raft_state().get_last_view().get_voter_count() == 3 &&
+         absl::c_any_of(replica.get_raft_leader()->get_progress().get_links(),
+                        [&](const FollowerLink& link) {
+                          return !link.is_voter && link.condition == CellCondition::Unconfirmed &&
+                                 can_take_part(replica, link) && !link.is_probing();
+                        }) &&
+         needs_confirmation(replica);
+}
+
 // A wrong clock only moves a scrub. The absolute value keeps it from suspending them.
 bool ScrubCoordinator::is_interval_over(const Replica& replica) const {
   const Duration interval = environment_.settings.scrub_interval;
@@ -102,7 +139,7 @@ void ScrubCoordinator::run_timers() {
   }
   next_timer_time_ = environment_.clock.get_time() + environment_.settings.failure_timeout;
   advance_scrub();
-  if (!scrub_) {
+  if (!scrub_ || !scrub_->is_awaited_by_move) {
     start_next_scrub();
   }
   if (scrub_) {
@@ -113,7 +150,12 @@ void ScrubCoordinator::run_timers() {
 void ScrubCoordinator::start_next_scrub() {
   const std::vector<Replica*>& replicas = replicas_.get_replicas();
   for (const auto is_due :
-       {&ScrubCoordinator::needs_confirmation, &ScrubCoordinator::is_interval_over}) {
+       {&ScrubCoordinator::is_awaited_by_move, &ScrubCoordinator::needs_confirmation,
+        &ScrubCoordinator::is_interval_over}) {
+    const bool is_for_move = is_due == &ScrubCoordinator::is_awaited_by_move;
+    if (scrub_ && !is_for_move) {
+      return;
+    }
     for (std::size_t count = 0; count < replicas.size(); ++count) {
       const Replica& replica = *replicas[replica_cursor_++ % replicas.size()];
       const RaftLeader* const leader = replica.get_raft_leader();
@@ -124,6 +166,7 @@ void ScrubCoordinator::start_next_scrub() {
       COVER_BRANCH("D3_scrub_started");
       scrub_ = Scrub{{replica.get_shard(), {replica.get_term(), ++last_sequence_}},
                      get_conditions(replica)};
+      scrub_->is_awaited_by_move = is_for_move;
       for (const auto& [node, condition] : scrub_->conditions) {
         scrub_->replies[node] = {};
       }
@@ -169,6 +212,7 @@ void ScrubCoordinator::advance_scrub() {
       return link.node == item.first && can_take_part(replica, link);
     });
   });
+  omit_departing_member(replica, scrub.replies);
   const auto have_all_reached = [&](ScrubStage stage) {
     return absl::c_all_of(scrub.replies,
                           [&](const auto& item) { return item.second.stage >= stage; });

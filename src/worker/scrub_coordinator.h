@@ -27,6 +27,7 @@ class ScrubCoordinator {
     Conditions conditions;  // At the start.
     ScrubReplies replies;   // The latest of each replica that still takes part.
     bool has_marker = false;
+    bool is_awaited_by_move = false;
   };
   // Of a shard that this node has scrubbed.
   struct History {
@@ -40,7 +41,10 @@ class ScrubCoordinator {
   [[nodiscard]] Conditions get_conditions(const Replica& replica) const;
   [[nodiscard]] bool is_delayed(const Replica& replica);
   [[nodiscard]] bool needs_confirmation(const Replica& replica) const;
+  // D4: the promotion of a learner waits for the scrub.
+  [[nodiscard]] bool is_awaited_by_move(const Replica& replica) const;
   [[nodiscard]] bool is_interval_over(const Replica& replica) const;
+  // Replaces a running scrub only by one that a move awaits.
   void start_next_scrub();
   void advance_scrub();
   // Returns false if there is no verdict.

@@ -489,6 +489,149 @@ TEST_F(DamageScenario, ReplicasThatDifferBesideSnapshotServeTheRecordsOnWhichThe
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
+class ConflictScenario : public DamageScenario {
+ protected:
+  // Returns the follower that alone lacks "owner". The other one is a copy of the leader.
+  SimulatedNode& start_with_conflict() {
+    start_with_cold_record();
+    SimulatedNode& leader = wait_for_leader();
+    const std::vector<SimulatedNode*> followers = get_followers();
+    restrict_elections(&leader);
+    followers[0]->get_storage().lose_key(get_owner_key(*followers[0]));
+    followers[1]->stop_process(Failure::PowerLoss);
+    followers[1]->get_storage().wipe_disk();
+    followers[1]->start_process();
+    wait_until("the scrub has ended", [&] {
+      return !leader.get_replica(first_shard).get_leader()->get_hash_conflict().empty();
+    });
+    return *followers[0];
+  }
+  static Request make_write(const std::string& value) {
+    return Request(Strong).set_field("~other", "f", value);
+  }
+  void rebuild_replica(SimulatedNode& node) {
+    node.find_replica(first_shard)->get_integrity().record_damage(CellCondition::Diverged);
+    cluster_->check_convergence(60s);
+    EXPECT_EQ(read_value("owner"), "player:42");
+  }
+};
+
+TEST_F(ConflictScenario, TakesNoWriteWhileOneVersionIsAbsent) {
+  SimulatedNode& suspect = start_with_conflict();
+  const TestSession session = open_idle_session();
+  suspect.stop_process(Failure::ProcessCrash);
+  run_for(1s);
+
+  EXPECT_EQ(execute_request(session, make_write("1")).status.code, ErrorCode::Unavailable);
+  EXPECT_TRUE(execute_request(session, Request(Strong).get_field("~other", "f")).is_ok());
+  suspect.start_process();
+  run_for(2s);
+  EXPECT_TRUE(execute_request(session, make_write("2")).is_ok());
+  rebuild_replica(suspect);
+}
+
+TEST_F(ConflictScenario, ReplaysNoWriteOnRecordThatDiffers) {
+  SimulatedNode& suspect = start_with_conflict();
+  SimulatedNode& leader = wait_for_leader();
+  const TestSession session = open_idle_session();
+  for (int count = 0; count < 3; ++count) {  // The client then uses the witnesses.
+    ASSERT_TRUE(execute_request(session, make_write(std::to_string(count))).is_ok());
+  }
+  get_network().end_faults();
+  restrict_elections(&suspect);
+  const auto witness_count = count_requests(RequestKind::Witness);
+  filter_requests(FilterAction::Drop, RequestKind::StrongWrite, &leader);
+  const PendingReply reply = submit_request(session, make_claim("player:7"));
+  run_for(10ms);
+  ASSERT_EQ(*witness_count, 2);
+  leader.stop_process(Failure::ProcessCrash);
+
+  EXPECT_FALSE(wait_for_reply(reply).is_ok());
+  get_network().end_faults();
+  leader.start_process();
+  run_for(2s);
+  rebuild_replica(suspect);
+}
+
+TEST_F(ConflictScenario, ReplacesNeitherVersionBySnapshot) {
+  options_.settings.retained_log_bytes = 16 * kibibyte;
+  options_.settings.retained_wal_bytes = 0;
+  options_.settings.wal_segment_bytes = 64 * kibibyte;
+  SimulatedNode& suspect = start_with_conflict();
+  SimulatedNode& leader = wait_for_leader();
+  const TestSession session = open_idle_session();
+  const FilterId filter = drop_appends(first_shard, {&suspect});
+  // These precede the detection of the lag.
+  for (int count = 0; count < 30; ++count) {
+    const std::string value = std::to_string(count) + std::string(10000, 'x');
+    ASSERT_TRUE(execute_request(session, make_write(value)).is_ok());
+  }
+  complete_checkpoint(leader);
+  complete_checkpoint(leader);
+  run_for(1s);
+  get_network().remove_filter(filter);
+  run_for(10s);
+
+  EXPECT_TRUE(leader.get_replica(first_shard)
+                  .get_raft_leader()
+                  ->get_progress()
+                  .find_link(suspect.get_id())
+                  ->needs_snapshot());
+  EXPECT_EQ(suspect.get_counters().installed_snapshots, 0);
+  rebuild_replica(suspect);
+}
+
+class SlowHashScenario : public DamageScenario {
+ protected:
+  void SetUp() override {
+    options_.spare_node_count = 1;
+    options_.settings.scrub_interval = 15s;
+    start_with_cold_record();
+  }
+  void expect_prompt_move(const SimulatedNode& source) {
+    SimulatedNode& leader = wait_for_leader();
+    const NodeId target = cluster_->get_nodes().back().get_id();
+    std::vector<NodeId> placement = cluster_->get_map().placement[0];
+    std::ranges::replace(placement, source.get_id(), target);
+    cluster_->set_placement(first_shard, placement);
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.set_cluster_map(cluster_->get_map());
+    }
+    wait_until(
+        "the target votes",
+        [&] { return leader.get_raft_state(first_shard).get_last_view().has_voter(target); }, 10s);
+  }
+};
+
+TEST_F(SlowHashScenario, MoveDoesNotWaitForUnfitVoter) {
+  const std::vector<SimulatedNode*> followers = get_followers();
+  followers[0]->get_storage().set_extra_latency(DiskOperation::Read, 20s);
+  expect_prompt_move(*followers[1]);
+}
+
+TEST_F(SlowHashScenario, MoveDoesNotWaitForItsSource) {
+  const SimulatedNode& source = *get_followers().back();
+  filter_messages<ScrubReply>(FilterAction::Drop, [&](const Envelope& envelope, const auto& reply) {
+    return envelope.source == &source.get_host() && reply.stage == ScrubStage::Hashed;
+  });
+  expect_prompt_move(source);
+}
+
+TEST_F(SlowHashScenario, MoveDoesNotWaitForPeriodicScrub) {
+  const SimulatedNode& source = *get_followers().back();
+  // The scrub that begins first never ends.
+  const auto first_id = std::make_shared<std::optional<ScrubId>>();
+  filter_messages<ScrubReply>(FilterAction::Drop, [=](const Envelope&, const auto& reply) {
+    if (reply.shard != first_shard) {
+      return false;
+    }
+    *first_id = first_id->value_or(reply.id);
+    return reply.id == *first_id;
+  });
+  wait_until("a scrub begins", [&] { return first_id->has_value(); });
+  expect_prompt_move(source);
+}
+
 TEST(HashConflictTest, KeepsDifferencesOfMemberThatTookNoPart) {
   HashConflict conflict;
   conflict.apply_verdict({"first", {1, 2}}, /*has_all_members=*/false);

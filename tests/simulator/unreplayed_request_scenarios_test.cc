@@ -1,5 +1,7 @@
 // D7: no running replica can read the record of a complete write that only witnesses hold.
 
+#include "simulator/cluster/change_history.h"
+#include "store/store_keys.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -135,6 +137,7 @@ TEST_F(UnreplayedRequestScenario, BoundsTheCompletionsOfTheWritesClient) {
 TEST_F(UnreplayedRequestScenario, YieldsToIntactReplicaThatHasRebooted) {
   start_with_cold_record();
   lose_leader_after(make_set(Strong, "owner", "player:7"), Failure::PowerLoss);
+  run_for(100s);  // The elections among the damaged replicas become rare.
 
   restart_former_leader();
   EXPECT_EQ(read_value("owner"), "player:7");
@@ -147,6 +150,38 @@ TEST_F(UnreplayedRequestScenario, ReplaysWriteOnceTheReadErrorsHaveEnded) {
   run_for(10s);
 
   EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+TEST_F(UnreplayedRequestScenario, YieldsToReplicaThatIsDamagedInAnotherRecord) {
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7"));
+  SimulatedNode& follower = *followers_[followers_[0] == &wait_for_leader() ? 1 : 0];
+  follower.get_storage().clear_damage();
+  std::string store_key;
+  append_record_prefix(store_key,
+                       follower.get_state(first_shard).get_cache().get_generation_prefix(),
+                       get_other_key(9));
+  follower.get_storage().damage_key(store_key);
+  run_for(60s);
+
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+TEST_F(UnreplayedRequestScenario, HistoryOfChangesDoesNotEndBeforeTheWrite) {
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7"));
+  cluster_->get_scheduler().schedule_action(3s, [this] { leader_->start_process(); });
+  int write_count = 0;
+  ChangeFeed feed(
+      {}, {{first_shard, 1}}, /*follows_log=*/false,
+      [&](const LoggedWrite& write) {
+        write_count += write.changes.at(0).value == "player:7" ? 1 : 0;
+      },
+      [](ShardId /*shard*/, const HistoryGap& /*gap*/) {});
+  run_change_feed(*cluster_, feed, 60s);
+
+  EXPECT_EQ(write_count, 1);
+  run_for(3s);
 }
 
 TEST_F(UnreplayedRequestScenario, KeepsBothPartsOfCommittedTransaction) {
