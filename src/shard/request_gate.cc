@@ -37,6 +37,8 @@ bool exceeds_load_limit(const Attempt& attempt) {
              *attempt.waiter->initial_record_bytes + max_loaded_bytes;
 }
 
+constexpr std::uint32_t max_short_timeout_ms = 2000;  // G4: twice a shortened lease.
+
 // G4, T7: the holder of a lease may need a record that such a part's transaction has locked.
 // Without any wait, the part would meet one lease after another.
 bool has_exhausted_short_wait(const Attempt& attempt, Instant now) {
@@ -309,6 +311,10 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
     // A read-only part waits too, since the holder's commit would wait for its lock.
     const LeaseId lease = queues_.leases.find_other_lease(
         attempt.operations, environment_.clock.get_time(), request.lease_id);
+    // It cannot outwait a long lease, whether it makes many short waits or one on each shard.
+    if (lease != 0 && request.timeout_ms <= max_short_timeout_ms) {
+      queues_.leases.shorten_leases(attempt.operations);
+    }
     if (lease != 0 && has_exhausted_short_wait(attempt, environment_.clock.get_time())) {
       return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
     }

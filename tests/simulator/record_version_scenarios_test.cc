@@ -119,10 +119,32 @@ TEST_F(RecordVersionScenario, LongLeaseDelaysAWriteWithALongTimeout) {
 
 TEST_F(RecordVersionScenario, LongLeaseExpiresEarlyAfterAWriteHasPassedIt) {
   execute_request(session_, make_lease_request(1, "5000"));
-  EXPECT_TRUE(execute_request(session_, make_increment(2s)).is_ok());
+  EXPECT_TRUE(execute_request(session_, make_increment(3s)).is_ok());
   const PendingReply write = submit_request(session_, make_increment(10s));
   run_for(1s);
   EXPECT_TRUE(write->has_value());
+}
+
+TEST_F(RecordVersionScenario, LongLeaseFailsNoTransactionThatMakesOnlyShortWaits) {
+  const std::string other_key = make_shard_key("other", second_shard, options_.shard_count);
+  const Request trade = make_increment(2s).set_field(other_key, "a", "1").set_decider(get_record());
+  execute_request(session_, trade);
+  execute_request(session_, make_lease_request(1, "5000"));
+  EXPECT_TRUE(execute_request(session_, trade).is_ok());
+}
+
+TEST_F(RecordVersionScenario, LongLeaseEndsOnAllShardsWhenAWriteWithAShortTimeoutWaits) {
+  const std::string other_key = make_shard_key("other", second_shard, options_.shard_count);
+  const Request trade = make_increment(2s).set_field(other_key, "a", "1");
+  execute_request(session_, trade);
+  execute_request(session_, make_lease_request(1, "5000"));
+  execute_request(session_, Request().permit_reserved_keys().add_operation(
+                                {GetVersion, other_key, {}, "5000", 1}));
+  run_for(1s);
+  const PendingReply reply = submit_request(session_, trade);
+  run_for(600ms);
+  EXPECT_TRUE(reply->has_value());
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
 }
 
 TEST_F(RecordVersionScenario, LeaseAndReadLockExcludeEachOther) {
