@@ -6,4 +6,8 @@ Found by a model-labelled tester, in the fix for [a slow pipe](bug-authority-rep
 
 **Cause.** The `AdminClient` of `ClusterSnapshot`, whose connections hold the snapshots, runs only when a job calls `list_holders`, every 2 s at most. A job can log the reload without that client noticing it. While the jobs wait for their output, it then proves no new certificate, and the nodes close its connections. If it runs earlier, it answers with the replaced one, and `execute_on_nodes` drops those nodes.
 
-**Open.**
+**Fix.** A thread polls that client every 20 ms once the cut is open, so it reloads the credentials and answers the nodes during a pause. It sends no request, so the snapshots of a stalled command still end after a minute.
+
+**Cost.** One thread in `backup` and `export`.
+
+**Tests.** `test_all_jobs_of_a_backup_share_one_reload` with a paused output, and the script for the whole procedure.

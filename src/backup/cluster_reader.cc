@@ -84,6 +84,12 @@ Status ClusterReader::open_cut(const CutOptions& options, const ProgressHandler&
   }
   committed_effects_ = list_committed_effects(replies);
   std::erase_if(shards_, [&](ShardId shard) { return !options.part.has_shard(shard); });
+  poll_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      snapshot_.poll_connections();
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    }
+  });
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <thread>
 
 #include "backup/backup_format.h"
 #include "backup/cluster_snapshot.h"
@@ -24,6 +25,7 @@ class ClusterReader final : public RecordSource {
   ClusterReader(AdminClient& admin, std::vector<std::unique_ptr<AdminClient>> job_clients)
       : job_clients_(std::move(job_clients)), admin_(admin), snapshot_(admin) {}
 
+  // After a success, another thread uses admin until this object is destroyed.
   Status open_cut(const CutOptions& options, const ProgressHandler& report_progress);
   [[nodiscard]] const ClusterSnapshot& get_snapshot() const { return snapshot_; }
 
@@ -43,6 +45,7 @@ class ClusterReader final : public RecordSource {
   ClusterSnapshot snapshot_;
   std::vector<ShardId> shards_;
   std::vector<std::pair<ShardId, std::string>> committed_effects_;  // Of the locks in the cut.
+  std::jthread poll_thread_;  // Runs while all jobs wait for their output. It must end first.
 };
 
 }  // namespace tandemkv

@@ -350,6 +350,11 @@ Status ClusterSnapshot::make_shard_error(ShardId shard, std::string text) {
   return make_node_error(std::move(text));
 }
 
+void ClusterSnapshot::poll_connections() {
+  const std::scoped_lock lock(mutex_);
+  admin_.poll_connections();
+}
+
 void ClusterSnapshot::release_shard(ShardId shard) {
   const std::scoped_lock lock(mutex_);
   std::vector<AdminCall> calls;

@@ -76,6 +76,8 @@ class ClusterSnapshot {
   void discard_holder(NodeId node, ShardId shard, const Status& error, bool is_final = true);
   // Returns an error with text, and the reasons for which holders were discarded.
   Status make_shard_error(ShardId shard, std::string text);
+  // Lets the connections that hold the snapshots prove a new certificate. It extends no lifetime.
+  void poll_connections();
   // Frees the disk space of the shard's snapshots. Its transactions stay readable.
   void release_shard(ShardId shard);
 

@@ -50,6 +50,8 @@ class AdminClient final : private TransportHandler {
   // found. They share their credentials, so that a reload by one applies to all.
   [[nodiscard]] std::unique_ptr<AdminClient> open_sibling() const;
 
+  // Handles what has arrived between two calls, and reloads the credentials if that is due.
+  void poll_connections() { loop_.run_iteration(Duration::zero()); }
   // From now on a call that times out leaves its connection open, and its reply is ignored.
   void keep_silent_connections() { keeps_silent_connections_ = true; }
 
