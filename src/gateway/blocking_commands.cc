@@ -2,7 +2,7 @@
 
 #include "gateway/blocking_commands.h"
 
-#include <absl/strings/str_join.h>
+#include <absl/strings/match.h>
 
 #include <list>
 
@@ -12,6 +12,7 @@
 #include "gateway/record_layout.h"
 #include "gateway/stored_reply.h"
 #include "gateway/transaction.h"
+#include "wire/codec.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -135,13 +136,14 @@ Reservation reserve_keys(MemoryBudget& budget, const Words& keys) {
   return budget.reserve_bytes(MemoryPool::Connections, byte_count);
 }
 
-// Of the connections that wait for the same keys, only the first subscribes to them.
+// Of the connections that wait for the same keys and type, only the first subscribes to them.
 Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const Plan& plan,
                                                Instant deadline) {
   const Words& keys = plan.procedure->keys;
   const Reservation reservation = reserve_keys(context.environment.memory_budget, keys);
-  const KeyQueues::Entry entry(
-      context, Words(1, std::string(gateway_record_prefix) + absl::StrJoin(keys, "\n")));
+  const bool is_sorted_set = absl::StartsWithIgnoreCase(plan.procedure->arguments[0], "bz");
+  const KeyQueues::Entry entry(context, Words(1, std::string(gateway_record_prefix) +
+                                                     encode_to_string(is_sorted_set, keys)));
   bool has_changed = false;
   Status failure;
   std::list<KeySubscription> subscriptions;

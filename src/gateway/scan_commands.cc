@@ -121,7 +121,8 @@ Task<> scan_items(Transaction& transaction, const Words& arguments, RespWriter& 
   const MemoryBudget& budget = transaction.context.environment.memory_budget;
   OperationResult page;
   // The page is held while its cursor is stored. COUNT is a hint, so it shrinks if memory is full.
-  for (std::int64_t count = std::min(options.count, 10 * page_key_count); count > 0; count /= 8) {
+  for (std::int64_t count = std::min(options.count, 10 * page_key_count);;
+       count = std::max<std::int64_t>(count / 8, 1)) {
     page = OperationResult();
     Range range = Range::select_first(count);
     // In the order of the scores, a change would move a member behind the cursor.
@@ -129,7 +130,8 @@ Task<> scan_items(Transaction& transaction, const Words& arguments, RespWriter& 
         position.value_or(type == FieldType::SortedSet ? std::string(1, member_cursor_tag) : ""));
     auto results = co_await read_ranges(transaction, arguments[1], type, std::span(&range, 1));
     page = std::move(results[0]);
-    if (!page.value || !budget.is_full_for(MemoryPool::Transactions, count_result_bytes(page))) {
+    if (count == 1 || !page.value ||
+        !budget.is_full_for(MemoryPool::Transactions, count_result_bytes(page))) {
       break;
     }
   }

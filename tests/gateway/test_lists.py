@@ -92,6 +92,22 @@ def test_blocked_pop_outlasts_a_key_of_another_type(gateway, connection, key, po
         assert str(reply).replace("KEY", key) in str(worker.read_reply())
 
 
+@pytest.mark.parametrize("first_pop, second_pop, push", [
+    ("BLPOP KEY 0", "BZPOPMIN KEY 0", "ZADD KEY 1 a"),
+    ("bzpopmax KEY 0", "BLMOVE KEY KEY:target LEFT LEFT 0", "RPUSH KEY a"),
+    ("BLPOP KEY\nb 0", "BLPOP KEY b 0", "RPUSH KEY a"),
+], ids=["sorted_set", "list", "line_break"])
+def test_blocked_pop_hides_no_item_from_a_different_pop(gateway, connection, key, first_pop,
+                                                        second_pop, push):
+    with RespConnection(gateway.port) as first, RespConnection(gateway.port) as second:
+        for worker, pop in ((first, first_pop), (second, second_pop)):
+            worker.send_commands("PING", pop.replace("KEY", key).split(" "))
+            assert worker.read_reply() == "PONG"
+            connection.run_pipeline(*[f"EXISTS {key}", "SESSION FLUSH"] * 50)  # The pop blocks.
+        assert connection.run_command(push.replace("KEY", key)) == 1
+        assert b"a" in second.read_reply()
+
+
 def test_connection_that_ends_while_blocked_takes_no_element(connection, other_connection, key):
     other_connection.send_commands(f"BLPOP {key} 0", f"SET {key}:done 1")
     other_connection.socket.shutdown(socket.SHUT_WR)

@@ -155,6 +155,8 @@ def test_pages_and_samples_count_toward_the_memory_of_transactions(cluster):
         connection.run_pipeline(
             "SELECT 2", ["SADD", "names", *names],
             ["MSET", *(word for name in names[:500] for word in (name, 1))])
+        connection.run_command(["HSET", "saves", *(
+            word for index in range(6) for word in (index, VALUE[:100_000]))])
         assert len(connection.run_command("SSCAN names 0 COUNT 1000")[1]) == 1000
         for _ in range(100):
             holder = stack.enter_context(RespConnection(gateway.port))
@@ -166,6 +168,7 @@ def test_pages_and_samples_count_toward_the_memory_of_transactions(cluster):
             assert len(page) < 1000 or cursor == b"0"
             members += page
         assert members == names
+        assert connection.run_command("HSCAN saves 0 COUNT 5")[1] == [b"0", VALUE[:100_000]]
         for command in ("SRANDMEMBER names 1000", "SCAN 0 COUNT 1000"):
             assert str(connection.run_command(command)).startswith("OOM")
 
