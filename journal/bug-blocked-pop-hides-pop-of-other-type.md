@@ -4,4 +4,6 @@ Found by a model-labelled tester. In `tests/reproductions/blocked_pop_hides_pop_
 
 **Cause.** `wait_for_item` (src/gateway/blocking_commands.cc) queues the pops by their keys alone, and only the first subscribes. Since a key of another type no longer ends that pop, it keeps its turn.
 
-Open.
+**Fix.** The queue's name has the type too, and the length of each key, since the joined keys `a` and `b` equaled one key with a line break. This has no cost.
+
+**Test.** `test_blocked_pop_hides_no_item_from_a_different_pop` in `tests/gateway/test_lists.py`.

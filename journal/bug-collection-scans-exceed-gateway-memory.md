@@ -4,7 +4,7 @@ Found by a model-labelled tester. In `tests/reproductions/collection_scans_excee
 
 **Cause.** `scan_items` (src/gateway/scan_commands.cc) holds two copies of the page, without a reservation, while it waits for the write of the cursor. Equal cursors are one record, so those writes wait for each other. A blocked pop has no reservation for its subscriptions and the copies of its keys.
 
-**Fix.** A scan holds one copy of its page, and reserves it in the memory for transactions. If that is full, it reads the page again with an eighth of the count, so it fails only if one large item does not fit.
+**Fix.** A scan holds one copy of its page, and reserves it in the memory for transactions. If that is full, it reads the page again with an eighth of the count, down to 1, so it fails only if one large item does not fit.
 `SCAN` reserves its keys and `SRANDMEMBER` its ranges there too. A blocked pop reserves its keys in the memory for connections and subscriptions. The script's peak is now about 140 MiB.
 
 **Cost.** While that memory is full, pages are shorter, and a large `SCAN`, `SRANDMEMBER` or `SPOP`, or a blocked pop with many keys, gets `OOM`.

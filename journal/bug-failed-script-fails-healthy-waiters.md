@@ -6,7 +6,7 @@ Found by a model-labelled tester. `tests/reproductions/failed_script_fails_healt
 
 **Cause.** A command that failed for an unavailable shard failed every waiter of each of its keys, so that they would not take one timeout after another.
 
-**Fix.** No waiter fails with it. After a failure that took 250 ms or more, the waiters run without a turn. Failures are faster once the outage is known (H6), and then the queue stays.
+**Fix.** No waiter fails with it. After a failure that took 250 ms or more, [the next waiters](bug-released-scripts-conflict.md) run without a turn. Failures are faster once the outage is known (H6), and then the queue stays.
 
 **Cost.** A waiter that does need the shard takes a timeout of its own. At the start of an outage, the others wait for the one failing command.
 

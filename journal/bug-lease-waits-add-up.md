@@ -6,4 +6,6 @@ Found by a model-labelled tester. `tests/reproductions/lease_of_many_shards_fail
 
 **Cause.** Each part waits for half of the remaining timeout, and then shortens only the lease of its own shard. In 0.3.1, the lease ended on all shards after 1 s.
 
-**Open.**
+**Fix and cost.** Those of [the transaction with a named decider](bug-lease-starves-named-decider.md): a part with at most 2 s left waits for no lease that is older than 1 s.
+
+**Test.** `RecordVersionScenario.LongLeaseEndsOnAllShardsWhenAWriteWithAShortTimeoutWaits`.

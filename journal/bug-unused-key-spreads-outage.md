@@ -13,5 +13,6 @@ A failed lease request fails nothing: the attempt runs without that shard's leas
 **Rejected.** Never leasing an unused key: a script with many contended records would need one attempt for each.
 
 **Cost.** A script on an unavailable shard can take two timeouts instead of one before its error. One with several contended records can wait for one timeout of an unused key's shard.
+A lease can miss a record at first. Scripts on random pairs of six contended records completed about 20% less often than in 0.3.1, in two runs of each on a loaded machine.
 
 **Tests.** `test_unused_key_of_an_unavailable_shard_fails_no_script` and `test_unused_keys_prevent_no_lease` in `tests/gateway/test_contention.py`.
