@@ -23,7 +23,13 @@ Releasing passed cells alone would have made each retry of a slow deletion start
 **Cost.** During a lag, causal writes to many different records queue sooner: after about 150,000 small ones at 512 MiB.
 A strong write with a result above 128 KiB takes the slow path. A cold request that loads more than 2 MiB in several steps waits for a turn.
 
-**Still open.** Large results exceeded the limit in one of five runs. Probably a follower takes such entries from several leaders at once, which nothing limits; that was not examined.
+**Still open: concurrent results of about 30 MiB.** A trace of all allocations above 3 MiB showed 12 to 16 copies of that size at a node's peak, and no dominant one.
+They were in evaluations, the encoding of an entry, the logs, frames that were being reassembled from up to four leaders, both WAL buffers, reads of the WAL for followers, the cache, store batches and their compression.
+Each stage holds only one to four, but its budget assumes small items.
+
+Two copies were removed: a held reply now refers to its entry, and a store batch leaves room behind such a value. The script then passed six times, at 411 to 502 MiB.
+With twice its sessions for 30 s, which is now its workload, it reached 529 to 564 MiB in three of four runs.
+A bound needs results that are stored in pieces, which changes the log's format. Admission by resident memory was considered, but a node with a full cache would never admit such a write.
 
 A [failover's replay](bug-replay-exceeds-memory.md) and [reads during a stall of the store](bug-reads-during-store-stall-exceed-memory.md) have their own files.
 

@@ -3,12 +3,12 @@
 Promise (docs/configuration.md, Memory): resident memory stays within memory_bytes at any load, and
 excess requests get `overloaded` before any effect.
 
-Steps: five nodes with memory_bytes = 512MiB and 16 shards. Eight records hold 31 values of 1 MiB
-each, which fit in the cache. For 12 s, eight sessions each repeat one valid request: increment a
+Steps: five nodes with memory_bytes = 512MiB and 16 shards. 16 records hold 31 values of 1 MiB
+each. For 30 s, 16 sessions each repeat one valid request: increment a
 field and read the record's values. With --control, the increment and the read are two requests.
 
 Expected: the peak resident memory (VmHWM) of each node is at most 512 MiB.
-Got: 580 to 800 MiB on most nodes, and leaders change although no node has failed.
+Got: up to a tenth more on some nodes.
 """
 
 import os
@@ -20,7 +20,7 @@ from pathlib import Path
 from report_support import Client, FaultCluster, Request, count_outcomes, report_result, try_request
 
 MEMORY_LIMIT_MIB = 512
-RECORD_COUNT = 8
+RECORD_COUNT = 16
 VALUE_COUNT = 31
 IS_CONTROL = "--control" in sys.argv
 
@@ -58,7 +58,7 @@ with FaultCluster(shard_count=16) as cluster:
                     Request().set_field(key, f"chunk:{index}", value)
                 )
         initial_term_sum = sum_terms(cluster)
-        deadline = time.monotonic() + 12
+        deadline = time.monotonic() + 30
         outcomes = sum(pool.map(lambda key: run_session(client, key, deadline), keys), [])
     peaks = [get_peak_memory_mib(process) for process in cluster.nodes.values()]
     election_count = sum_terms(cluster) - initial_term_sum

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <chrono>
+#include <future>
+#include <mutex>
+
 #include "simulator/storage/simulated_files.h"
 #include "store/tables/batch_writer.h"
 #include "store/tables/store_reads.h"
@@ -88,6 +92,25 @@ TEST_F(StoreShapeTest, SortedBatchesAreNotRewrittenAndLoadTakesOneRead) {
   EXPECT_EQ(merge_bytes_, 0);
   EXPECT_LT(get_runs().size(), 2 * min_tier_run_count);
   EXPECT_EQ(count_reads_per_load(), 1);
+}
+
+TEST_F(StoreShapeTest, OnlyLoadsOfVeryLargeValuesWaitForEachOther) {
+  store_.start_writing();
+  const std::string result(10 * mebibyte, 'x');
+  ASSERT_TRUE(writer_.write_batch(
+      make_batch({{get_prefix(0) + "save", value_}, {get_prefix(1) + "result", result}})));
+  const auto load_record = [&](std::size_t record) {
+    return read_cells(store_.files, *store_.catalog.get_groups(),
+                      get_prefix_range(get_prefix(record)), SIZE_MAX)
+        ->pairs.get_size();
+  };
+  std::unique_lock other_read(store_.files.large_read_mutex);
+
+  EXPECT_GT(load_record(0), value_.size());
+  std::future<std::size_t> load = std::async(std::launch::async, load_record, 1);
+  EXPECT_EQ(load.wait_for(std::chrono::seconds(1)), std::future_status::timeout);
+  other_read.unlock();
+  EXPECT_GT(load.get(), result.size());
 }
 
 TEST_F(StoreShapeTest, SortedBatchesAreNotRewrittenBecauseOfOverwritesBetweenThem) {

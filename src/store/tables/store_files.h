@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstddef>
 #include <memory>
+#include <mutex>
 #include <utility>
 
 #include "store/tables/spare_files.h"
@@ -24,6 +25,8 @@ struct StoreFiles {
   // block from the disk.
   IndexCache snapshot_index_cache{std::min(sizes.index_cache_bytes, mebibyte)};
   SpareFiles spare_files{*directory, sizes};
+  // Held by a read of a very large value, of which each load thread would hold two copies.
+  std::mutex large_read_mutex;
   std::atomic<FileNumber> next_file = 1;
   std::atomic<bool> is_closing = false;  // Writes in progress then fail.
 };

@@ -1,5 +1,7 @@
 #include "store/tables/store_reads.h"
 
+#include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include "wire/codec.h"
@@ -15,9 +17,19 @@ std::optional<std::uint64_t> find_record_hash(std::string_view key) {
   return size > 0 ? std::optional(hash_bytes(key.substr(0, size))) : std::nullopt;
 }
 
+// Only the stored result of a write (R9) exceeds the limit of a field's value by much.
+bool has_very_large_value(const RunCursor& entry) {
+  if (!entry.is_location()) {
+    return false;
+  }
+  const BlockHandle block = decode_trusted<ValueLocation>(entry.get_payload()).block;
+  return std::max(block.byte_count, block.decompressed_bytes) > 9 * mebibyte;
+}
+
 Result<ScanResult> read_pairs(StoreFiles& files, const GroupList& groups,
                               const ReadOptions& options, std::size_t max_bytes,
                               std::size_t max_pair_count, bool needs_values = true) {
+  std::unique_lock large_read_lock(files.large_read_mutex, std::defer_lock);
   ScanResult result;
   ValueReader values(files, options.access);
   for (auto group = seek_group(groups, options.begin);
@@ -31,6 +43,9 @@ Result<ScanResult> read_pairs(StoreFiles& files, const GroupList& groups,
           (!result.pairs.is_empty() && result.pairs.get_size() >= max_bytes)) {
         result.next_key = entry->get_key();
         return result;
+      }
+      if (needs_values && !large_read_lock.owns_lock() && has_very_large_value(*entry)) {
+        large_read_lock.lock();
       }
       const Result<std::string_view> value =
           needs_values ? values.read_value(*entry) : std::string_view();
