@@ -241,9 +241,13 @@ void RequestRules::run_write(Attempt& attempt) {
     replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::TimedOut});
     return;
   }
-  // D4: the absent voter may have the only right version.
-  if (!gate_.get_hash_conflict().empty() && leader_.get_progress().has_absent_intact_voter())
-      [[unlikely]] {
+  // D4, D7: the absent voter may have the only right or readable version, and must be able to
+  // return without a snapshot.
+  const bool is_log_at_limit =
+      leader_.omits_view() && log_.get_byte_count(log_.get_base_index(), log_.get_last_index()) >
+                                  environment_.settings.retained_log_bytes / 4;
+  if ((is_log_at_limit || !gate_.get_hash_conflict().empty()) &&
+      leader_.get_progress().has_absent_intact_voter()) [[unlikely]] {
     replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Damaged});
     return;
   }

@@ -14,6 +14,10 @@ namespace {
 
 // Logs with a lower value lose their retained entries first.
 int get_retention_priority(const Replica& replica) {
+  // D2: it can send no snapshot to a member that falls behind its log.
+  if (replica.get_integrity().get_condition() == CellCondition::Unreadable) {
+    return 3;
+  }
   ShardLeader* const leader = replica.get_leader();
   if (leader == nullptr) {
     return 0;
@@ -173,7 +177,7 @@ void ReplicaSet::trim_logs() {
     return log_bytes_ > environment_.settings.retained_log_bytes +
                             environment_.memory_budget.get_used_bytes(MemoryPool::PendingEntries);
   };
-  for (int priority = 0; priority <= 2; ++priority) {
+  for (int priority = 0; priority <= 3; ++priority) {
     for (bool has_progress = true; has_progress && is_over_limit();) {
       has_progress = false;
       for (Replica* replica : replicas_) {

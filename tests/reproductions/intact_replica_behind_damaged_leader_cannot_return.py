@@ -8,7 +8,7 @@ Steps, with 3 nodes, 1 shard that node 1 leads, and small limits on the retained
 3. Kill node 1. Write 120 MB to other records, if the shard is served. Start node 1.
 Expected: the record has the increment. Got: node 1 needs a snapshot, which a damaged leader never
 sends, so the record and the increment stay unavailable.
---control leaves out the 120 MB.
+--control leaves out the 120 MB. --committed lets the increment commit before step 3.
 """
 
 import os
@@ -59,11 +59,16 @@ with StorageCluster(3, 1, retained_wal_bytes="16MiB", retained_log_bytes="4MiB",
     cluster.require_command("shard", "throttle", 0, 1)
     for index in range(20):  # A backlog of 20 s.
         client.open_session().execute_request(Request("causal").set_field("backlog", "x", "x"))
+    if "--committed" in sys.argv:
+        cluster.require_command("shard", "throttle", 0)
     reply = session.execute_request(Request().increment_field("damaged", "coins", 1))
-    assert reply.used_fast_path, "the increment did not complete on the fast path"
+    assert reply.used_fast_path or "--committed" in sys.argv, "the increment took the slow path"
+    time.sleep(1 if "--committed" in sys.argv else 0)
     cluster.stop_nodes(1)
     if wait_until(can_read_intact_record, 20) and "--control" not in sys.argv:
-        cluster.write_accounts(4000)
+        try_request(client, Request(timeout=10).get_field("damaged", "save"))  # Finds the damage.
+        for index in range(4000):  # The shard may refuse them.
+            try_request(client, Request().set_field(f"player:{index}", "save", os.urandom(30000)))
     time.sleep(10)  # Checkpoints release the WAL.
     cluster.start_nodes(1)
     is_repaired = wait_until(has_increment, 30)

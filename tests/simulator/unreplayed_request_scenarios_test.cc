@@ -1,5 +1,7 @@
 // D7: no running replica can read the record of a complete write that only witnesses hold.
 
+#include <gmock/gmock.h>
+
 #include "simulator/cluster/change_history.h"
 #include "store/store_keys.h"
 #include "tests/simulator/scenario_fixture.h"
@@ -182,6 +184,26 @@ TEST_F(UnreplayedRequestScenario, HistoryOfChangesDoesNotEndBeforeTheWrite) {
 
   EXPECT_EQ(write_count, 1);
   run_for(3s);
+}
+
+TEST_F(UnreplayedRequestScenario, KeepsTheLogThatTheIntactReplicaNeeds) {
+  options_.settings.retained_log_bytes = 128 * kibibyte;
+  options_.settings.retained_wal_bytes = 0;
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7"));
+  int refusal_count = 0;
+  for (int count = 0; count < 60; ++count) {
+    const std::string value = std::to_string(count) + std::string(5000, 'x');
+    const Reply reply = execute_request(open_idle_session(),
+                                        Request(Strong).set_field(get_other_key(), "f", value));
+    refusal_count += reply.is_ok() ? 0 : 1;
+    write_value("save", value, second_shard);
+  }
+
+  EXPECT_THAT(refusal_count, testing::AllOf(testing::Gt(0), testing::Lt(60)));
+  EXPECT_TRUE(read_other_record().is_ok());
+  restart_former_leader();
+  EXPECT_EQ(read_value("owner"), "player:7");
 }
 
 TEST_F(UnreplayedRequestScenario, KeepsBothPartsOfCommittedTransaction) {
