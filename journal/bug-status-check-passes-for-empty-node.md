@@ -6,4 +6,8 @@ Found by a model-labelled tester in 0.3.1. `tests/reproductions/status_check_pas
 
 **Cause.** `FollowerLink` keeps `trust` and `match_index` of the follower's previous boot until its first reply. `is_responsive` holds as soon as the link is up again, if the last reply is at most six times `failure_timeout` old. `add_leader_report` uses only the leader's view, and not the follower's own report, which is absent or excluded.
 
-**Open.**
+**Fix.** A voter is also `catching up` if its own report has no verified replica of the shard. Quorums were not affected, since only replies advance them.
+
+**Cost.** None.
+
+**Test.** `ShardStatusTest.TrustsReportOfFollowerThatHasLostItsDisk`.

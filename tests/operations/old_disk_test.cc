@@ -290,5 +290,30 @@ TEST(VouchableNodesTest, IgnoresPendingViewOfReplicaThatCannotWin) {
   EXPECT_THAT(status.problem, testing::HasSubstr("shard vouch --all"));
 }
 
+// The leader keeps what it knows of a follower until the first reply of its next boot.
+TEST(ShardStatusTest, TrustsReportOfFollowerThatHasLostItsDisk) {
+  const std::vector<NodeId> voters = {NodeId{1}, NodeId{2}, NodeId{3}};
+  const ClusterMap map{.nodes = {{.id = NodeId{1}}, {.id = NodeId{2}}, {.id = NodeId{3}}},
+                       .placement = {voters}};
+  const ReplicaReport follower{
+      .term = Term{1}, .leader = NodeId{1}, .trust = Trust::Verified, .voters = voters};
+  ReplicaReport leader = follower;
+  leader.is_serving = true;
+  for (const NodeId node : {NodeId{2}, NodeId{3}}) {
+    leader.followers.push_back({.node = node, .trust = Trust::Verified, .is_responsive = true});
+  }
+  const auto get_problem = [&](const std::vector<ReplicaReport>& third_replicas) {
+    const NodeReports reports = {{NodeId{1}, NodeReport{.replicas = {leader}}},
+                                 {NodeId{2}, NodeReport{.replicas = {follower}}},
+                                 {NodeId{3}, NodeReport{.replicas = third_replicas}}};
+    return merge_reports(map, reports).metadata_shard.problem;
+  };
+
+  EXPECT_EQ(get_problem({follower}), "");
+  EXPECT_EQ(get_problem({}), "catching up: node 3");
+  EXPECT_EQ(get_problem({ReplicaReport{.trust = Trust::Excluded}}), "catching up: node 3");
+  EXPECT_EQ(get_problem({ReplicaReport{.trust = Trust::Unverified}}), "catching up: node 3");
+}
+
 }  // namespace
 }  // namespace tandemkv

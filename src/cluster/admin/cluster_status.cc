@@ -102,7 +102,8 @@ std::string explain_outage(const ReplicaReport& newest, const ShardStatus& statu
   return details.empty() ? reason : fmt::format("{} ({})", reason, details);
 }
 
-void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
+void add_leader_report(ShardStatus& status, const ReplicaReport& leader,
+                       const ReplicaReports& replicas) {
   status.leader = leader.leader;
   status.has_undamaged_leader = !is_damaged(leader.condition);
   status.pending_entry_count = leader.last_index - leader.commit_index;
@@ -127,9 +128,14 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader) {
     if (is_damaged(follower.condition)) {
       problems.add_node("damaged data", follower.node);
     }
+    // The leader knows only the previous boot of a follower until that has replied.
+    const auto own_report = replicas.find(follower.node);
+    const bool is_verified =
+        follower.trust == Trust::Verified &&
+        (own_report == replicas.end() || own_report->second->trust == Trust::Verified);
     if (follower.needs_snapshot) {
       problems.add_node("rebuilding", follower.node);
-    } else if (follower.trust != Trust::Verified || follower.is_lagging) {
+    } else if (!is_verified || follower.is_lagging) {
       problems.add_node("catching up", follower.node);
     }
   }
@@ -191,7 +197,7 @@ ShardStatus merge_replicas(ShardId shard, const std::vector<NodeId>& placement,
     status.scrub_time_ms = std::max(status.scrub_time_ms, replica->scrub_time_ms);
   }
   if (newest->is_serving) {
-    add_leader_report(status, *newest);
+    add_leader_report(status, *newest, replicas);
   }
   if (!status.is_available) {
     status.vouchable_nodes = select_vouchable_nodes(status.voters, replicas, old_disks);
@@ -326,6 +332,14 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
     status.hot_keys.insert(status.hot_keys.end(), report->hot_keys.begin(), report->hot_keys.end());
     for (const ReplicaReport& replica : report->replicas) {
       replicas.at(to_integer(replica.shard))[node.id] = &replica;
+    }
+  }
+  for (std::size_t shard = 0; shard < replicas.size(); ++shard) {
+    for (const NodeId node : map.placement[shard]) {
+      if (const auto report = reports.find(node);
+          report != reports.end() && report->second.is_ok()) {
+        replicas[shard].try_emplace(node, &empty_replica);
+      }
     }
   }
   const OldDisks old_disks = find_old_disks(replicas);
