@@ -145,6 +145,8 @@ Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const 
   const KeyQueues::Entry entry(context, Words(1, std::string(gateway_record_prefix) +
                                                      encode_to_string(is_sorted_set, keys)));
   bool has_changed = false;
+  bool held_awaited_memory = false;  // At the last poll.
+  Instant poll_time = context.get_time() + reply_poll_interval;
   Status failure;
   std::list<KeySubscription> subscriptions;
   std::optional<std::string> reply;
@@ -164,13 +166,21 @@ Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const 
       require_present_client(context);
       reply = co_await try_pop(context, plan);
     } else {
-      // Another send can take an item or time out without a notification to this one.
-      const Instant poll_time =
-          plan.has_idempotency_key ? context.get_time() + reply_poll_interval : Instant::max();
       co_await context.wait_until(std::min(deadline, poll_time));
-      if (context.get_time() >= poll_time) {
+      if (context.get_time() < poll_time) {
+        continue;
+      }
+      // The push that would end this pop may be among that input.
+      if (std::exchange(held_awaited_memory, context.holds_awaited_memory()) &&
+          held_awaited_memory) {
+        throw RequestFailure{{ErrorCode::Overloaded,
+                              "the gateway needs the memory of the commands behind this one"}};
+      }
+      // Another send can take an item or time out without a notification to this one.
+      if (plan.has_idempotency_key) {
         reply = co_await poll_stored_reply(context, plan);
       }
+      poll_time = context.get_time() + reply_poll_interval;
     }
   }
   co_return reply;

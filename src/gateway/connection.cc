@@ -372,6 +372,11 @@ DetachedTask Connection::run_procedure() {
   ProcedureContext context(services_.environment, state_, last_request_number_, plan.protocol);
   context.is_abandoned = is_closed_ || is_reset_ || has_input_ended_;
   context.may_have_unseen_end = [this] { return services_.streams.may_have_unseen_end(id_); };
+  context.holds_awaited_memory = [this] {
+    return plans_.size() > 1 && reservation_.get_byte_count() > 0 &&
+           services_.environment.memory_budget.is_full(MemoryPool::WaitingRequests) &&
+           services_.streams.has_input_waiters();
+  };
   procedure_context_ = &context;
   ByteBuffer output;
   RespWriter writer(output, plan.protocol);

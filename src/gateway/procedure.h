@@ -80,6 +80,8 @@ class ProcedureContext {
   bool has_blocked = false;
   bool is_abandoned = false;  // The connection is closing, so nothing may wait indefinitely.
   std::function<bool()> may_have_unseen_end;  // See TcpStreams.
+  // Whether the commands behind this one hold memory for which input waits.
+  std::function<bool()> holds_awaited_memory;
 
  private:
   friend class ProcedureTimers;

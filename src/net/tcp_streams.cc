@@ -157,6 +157,10 @@ void TcpStreams::set_output_limit(ConnectionId id, std::size_t max_output_bytes)
   }
 }
 
+bool TcpStreams::has_input_waiters() {
+  return connections_.get_limiter().get_input_scheduler().has_waiters();
+}
+
 void TcpStreams::require_input_reservations(ConnectionId id) {
   if (TcpConnection* connection = connections_.find_connection(id)) {
     connections_.get_limiter().open_account(*connection);

@@ -61,6 +61,8 @@ class TcpStreams final : EventLoop::DescriptorHandler, EventLoop::IoHook {
   [[nodiscard]] bool is_readable(ConnectionId id) const;
   // Whether a connection that is not being read may have been closed by the other side.
   [[nodiscard]] bool may_have_unseen_end(ConnectionId id) const;
+  // Whether any connection waits for the memory to read a long message.
+  [[nodiscard]] bool has_input_waiters();
   // True if the output exceeds its limit, or the budget has no memory for more of it.
   [[nodiscard]] bool is_output_full(ConnectionId id) const;
   [[nodiscard]] bool has_spilled_output(ConnectionId id) const;

@@ -185,6 +185,20 @@ def test_keys_of_blocked_pops_count_toward_the_memory_of_connections(cluster):
         assert sockets[0].recv(100).startswith(b"-OOM the gateway's memory for connections")
 
 
+def test_commands_behind_a_blocked_pop_do_not_stop_a_large_push(cluster, key):
+    value = VALUE[:6 * MEBIBYTE]
+    with (start_gateway(cluster, "--memory-bytes", "512MiB") as gateway,
+          RespConnection(gateway.port) as consumer, RespConnection(gateway.port) as producer):
+        # Together they exceed the 16 MiB for queued commands, of which the first takes under half.
+        consumer.send_commands(f"BLPOP {key} 0", ["SET", f"{key}:1", value],
+                               ["MSET", f"{key}:2", value, f"{key}:3", value])
+        for _ in range(1000):  # Each is an iteration of the gateway, which reads them meanwhile.
+            producer.run_command("PING")
+        assert producer.run_command(["RPUSH", f"{key}:other", VALUE[:MEBIBYTE]]) == 1
+        assert consumer.read_reply().startswith("TRYAGAIN overloaded: the gateway needs")
+        assert all(consumer.read_reply().startswith("ABORTED") for _ in range(2))
+
+
 @pytest.fixture(scope="module")
 def save_keys(cluster):
     """Their values total 96 MiB, on all shards."""
