@@ -1,0 +1,8 @@
+# A second damaged shard trims the log that a waiting write depends on
+
+Found by a model-labelled tester. Open: `tests/reproductions/second_damaged_shard_trims_log_of_waiting_write.py` is expected to fail.
+
+**How it shows.** As [before](bug-intact-replica-behind-damaged-leader.md), the intact replica stays `rebuilding`, and an acknowledged write stays unavailable.
+
+**Cause.** `get_retention_priority` (src/worker/replica_set.cc) treats all unreadable replicas alike, but only a leader without a view limits its writes.
+Another damaged shard fills `retained_log_bytes`, and both logs are trimmed.
