@@ -6,8 +6,10 @@ Found by a model-labelled review.
 
 **Cause.** `__aexit__` called the blocking `close`.
 
-**Fix.** The end of `async with` waits on a thread of the loop's executor. `close` is a plain function, which a program may call without a running loop, so it still blocks.
+**Fix.** The end of `async with` waits on a thread of its own. `close` is a plain function, which a program may call without a running loop, so it still blocks.
+
+**Failed attempt.** The first version used the loop's default executor. A tester found that the close then waited for its jobs, which may wait for the close.
 
 **Cost.** Other tasks can run before the client is closed.
 
-**Test.** `test_event_loop_runs_while_async_with_waits_for_causal_writes` in `tests/client/bindings/test_exit.py`.
+**Tests.** Those with `async_with` in their names in `tests/client/bindings/test_exit.py`.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import weakref
 from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from types import CoroutineType
 from typing import Any, Self, cast
 
@@ -132,12 +133,14 @@ class AsyncClient(ClientHandle):
         return self
 
     async def __aexit__(self, exception_type: object, *details: object) -> None:
+        executor = ThreadPoolExecutor(1)  # The jobs of the default one may wait for this close.
         try:
             # A closing coroutine must not wait, and an exiting program has no executor.
             if exception_type is not GeneratorExit:
                 with contextlib.suppress(RuntimeError):
-                    await asyncio.to_thread(self._close_connections)
+                    await asyncio.wrap_future(executor.submit(self._close_connections))
         finally:
+            executor.shutdown(wait=False)
             self.close()
 
     def _close_connections(self) -> None:

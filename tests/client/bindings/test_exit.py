@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import tandemkv
@@ -157,6 +158,19 @@ def test_event_loop_runs_while_async_with_waits_for_causal_writes(lossy_cluster)
     events = []
     asyncio.run(write_step())
     assert events[0] == "iteration" and "1 causal writes that may not be committed" in events[1]
+
+
+def test_async_with_ends_while_the_default_executor_is_busy(config_path):
+    async def close_client():
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        closed_event = threading.Event()
+        async with AsyncClient(config_path):
+            job = loop.run_in_executor(None, closed_event.wait, 30)
+        closed_event.set()
+        return await job
+
+    assert asyncio.run(close_client())
 
 
 def test_import_names_a_library_that_lacks_a_function():
