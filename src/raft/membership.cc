@@ -63,6 +63,7 @@ void change_one_voter(const RaftEnvironment& environment, const RaftState& state
     const auto surplus = absl::c_find_if(members, [&](const Member& member) {
       return member.is_voter && member.node != environment.node_id &&
              !state.is_placed(member.node) && is_ready(member) == may_be_ready &&
+             !progress.must_keep_cells(*progress.find_link(member.node)) &&
              !(may_be_ready && is_needed_for_confirmation(progress, member.node));
     });
     if (surplus != members.end() && ready_count - (may_be_ready ? 1 : 0) > (voter_count - 1) / 2) {

@@ -209,11 +209,14 @@ bool ProgressTracker::has_absent_intact_voter() const {
   });
 }
 
-std::size_t ProgressTracker::count_other_intact_members(NodeId node) const {
-  return absl::c_count_if(links_, [&](const FollowerLink& link) {
-    return link.node != node && get_condition(link) == CellCondition::Intact &&
-           (link.node == environment_.node_id || is_available(link));
-  });
+bool ProgressTracker::must_keep_cells(const FollowerLink& link) const {
+  const bool is_excluded = link.boot_id != BootId::None && link.trust == Trust::Excluded;
+  const auto is_other_intact_member = [&](const FollowerLink& other) {
+    return other.node != link.node && get_condition(other) == CellCondition::Intact &&
+           (other.node == environment_.node_id || is_available(other));
+  };
+  return has_hash_conflict_ && link.is_voter && link.condition == CellCondition::Intact &&
+         !is_excluded && absl::c_count_if(links_, is_other_intact_member) < 2;
 }
 
 bool ProgressTracker::has_successor() const {

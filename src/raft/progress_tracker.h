@@ -62,8 +62,10 @@ class ProgressTracker {
   [[nodiscard]] bool is_undamaged_candidate(const FollowerLink& link) const;
   // D4: a voter with intact cells does not follow the log, so more entries may cost it those cells.
   [[nodiscard]] bool has_absent_intact_voter() const;
-  // Counts the members other than node that are known to have intact cells.
-  [[nodiscard]] std::size_t count_other_intact_members(NodeId node) const;
+  void set_hash_conflict(bool has_conflict) { has_hash_conflict_ = has_conflict; }
+  // D4: the member may hold one of the two versions between which an operator must choose, so
+  // neither a snapshot nor its removal may erase them.
+  [[nodiscard]] bool must_keep_cells(const FollowerLink& link) const;
   // Another voter is able to take over.
   [[nodiscard]] bool has_successor() const;
   [[nodiscard]] bool has_progressing_rebuild() const;
@@ -88,6 +90,7 @@ class ProgressTracker {
   const RaftState& state_;
   std::vector<FollowerLink> links_;
   std::size_t voter_count_ = 0;
+  bool has_hash_conflict_ = false;
   bool is_out_of_space_ = false;
   bool lacks_outcome_space_ = false;
   std::uint64_t max_pending_bytes_ = 0;

@@ -60,7 +60,7 @@ class ShardLeader {
   // See RequestGate.
   [[nodiscard]] const std::string& get_hash_conflict() const { return gate_.get_hash_conflict(); }
   void set_hash_conflict(HashConflict conflict) {
-    snapshot_transfers_.set_hash_conflict(!conflict.description.empty());
+    leader_.get_progress().set_hash_conflict(!conflict.description.empty());
     gate_.set_hash_conflict(std::move(conflict));
   }
 

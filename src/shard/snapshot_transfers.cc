@@ -46,12 +46,6 @@ bool SnapshotTransfers::needs_transfer(const FollowerLink& link) const {
                                     leader_.is_serving() && senders_.empty()));
 }
 
-bool SnapshotTransfers::must_keep_cells(const FollowerLink& link) const {
-  return has_hash_conflict_ && link.is_voter && link.condition == CellCondition::Intact &&
-         link.trust != Trust::Excluded &&
-         leader_.get_progress().count_other_intact_members(link.node) < 2;
-}
-
 void SnapshotTransfers::run_timers() {
   const auto is_alive = [&](NodeId node) { return environment_.peers.get_peer(node).is_alive; };
   remove_ended_senders();
@@ -79,7 +73,8 @@ void SnapshotTransfers::run_timers() {
         receivers_.erase(link.node);
         link.rebuild = {};
       }
-    } else if (!is_alive(link.node) || is_damaged(raft_.get_condition()) || must_keep_cells(link)) {
+    } else if (!is_alive(link.node) || is_damaged(raft_.get_condition()) ||
+               leader_.get_progress().must_keep_cells(link)) {
       continue;
     } else if (lacks_space(link.node)) {
       send_offer(link);

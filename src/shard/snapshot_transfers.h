@@ -22,7 +22,6 @@ class SnapshotTransfers {
   // Passes cells that a checkpoint writes to the transfers in progress.
   void handle_written_cells(std::string_view pairs);
   void run_timers();
-  void set_hash_conflict(bool has_conflict) { has_hash_conflict_ = has_conflict; }
   [[nodiscard]] bool is_empty() const { return senders_.empty(); }
   [[nodiscard]] bool has_hung_read() const;
   // The member has refused its last snapshot or offer, or is suspended.
@@ -40,9 +39,6 @@ class SnapshotTransfers {
   void send_offer(const FollowerLink& link);
   void remove_ended_senders();
   [[nodiscard]] bool needs_transfer(const FollowerLink& link) const;
-  // D4: a snapshot or an offer could erase one of the two versions between which an operator
-  // chooses.
-  [[nodiscard]] bool must_keep_cells(const FollowerLink& link) const;
   // Has no effect while the node sends too many snapshots.
   void start_transfer(FollowerLink& link);
 
@@ -53,7 +49,6 @@ class SnapshotTransfers {
   std::map<NodeId, SnapshotSender> senders_;
   std::map<NodeId, Receiver> receivers_;  // The followers that have needed a snapshot or an offer.
   std::uint64_t last_transfer_id_ = 0;
-  bool has_hash_conflict_ = false;
   // The commit index when a transfer became necessary. Under load, no checkpoint reaches the
   // current one.
   std::optional<LogIndex> awaited_checkpoint_index_;

@@ -553,6 +553,28 @@ TEST_F(ConflictScenario, ReplaysNoWriteOnRecordThatDiffers) {
   rebuild_replica(suspect);
 }
 
+TEST_F(ConflictScenario, RepairKeepsAbsentVersionUntilItsNodeReturnsEmpty) {
+  options_.spare_node_count = 1;
+  SimulatedNode& suspect = start_with_conflict();
+  SimulatedNode& leader = wait_for_leader();
+  suspect.stop_process(Failure::PowerLoss);
+  std::vector<NodeId> placement = cluster_->get_map().placement[0];
+  std::ranges::replace(placement, suspect.get_id(), cluster_->get_nodes().back().get_id());
+  cluster_->set_placement(first_shard, placement);
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.set_cluster_map(cluster_->get_map());
+  }
+  run_for(20s);
+
+  EXPECT_TRUE(leader.get_raft_state(first_shard).get_last_view().has_voter(suspect.get_id()));
+  EXPECT_THAT(execute_request(open_idle_session(), make_get(Strong, "owner")).status.message,
+              HasSubstr("is damaged"));
+  suspect.get_storage().wipe_disk();
+  suspect.start_process();
+  cluster_->check_convergence(60s);
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
 TEST_F(ConflictScenario, ReplacesNeitherVersionBySnapshot) {
   options_.settings.retained_log_bytes = 16 * kibibyte;
   options_.settings.retained_wal_bytes = 0;
@@ -686,6 +708,26 @@ TEST_F(DamageScenario, MoveKeepsOnlyReplicaIfItsCopyDiffers) {
   target.find_replica(first_shard)->get_integrity().record_damage(CellCondition::Diverged);
   cluster_->check_convergence(60s);
   EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+TEST_F(DamageScenario, MoveKeepsOnlyReplicaUntilItsCopyIsCompared) {
+  options_.replica_count = 1;
+  options_.spare_node_count = 1;
+  start_with_cold_record();
+  SimulatedNode& source = wait_for_leader();
+  SimulatedNode& target = cluster_->get_nodes().back();
+  cluster_->set_placement(first_shard, {target.get_id()});
+  cluster_->end_faults();
+  filter_messages<ScrubRequest>(FilterAction::Drop,
+                                [](const Envelope&, const auto&) { return true; });
+  run_for(5s);
+  source.get_process().post_event([&] {
+    source.find_replica(first_shard)->get_raft_leader()->transfer_leadership(target.get_id());
+  });
+  run_for(5s);
+
+  ASSERT_TRUE(target.is_serving(first_shard));
+  EXPECT_TRUE(target.get_raft_state(first_shard).get_last_view().has_voter(source.get_id()));
 }
 
 TEST_F(DamageScenario, SnapshotsOfDivergedLeaderDoNotOutvoteIntactReplicas) {
