@@ -6,4 +6,8 @@ Found by a model-labelled tester. `tests/reproductions/gateway_reader_defers_can
 
 **Cause.** Rule T10 now covers read-only transactions. A node refuses a deferral from `reader` credentials, but a gateway sends it with its own.
 
-**Open.**
+**Fix.** The gateway marks the requests of a connection with `reader` credentials, and its client defers nothing for them.
+
+**Cost.** Such a read fails if it always outlasts `lock_timeout`, as that of a native `reader` does.
+
+**Test.** `SlowTransactionScenario.DefersNoCancellationForReaderOfGateway`, which fails under the mutation `T10_defer_for_reader`. Only the script covers the gateway's part.

@@ -37,8 +37,10 @@ class ClientCore {
                       ReplyCallback callback, Delivery delivery = Delivery::AtCallback);
   // Like submit_request, for a write that was built from get_strong_only_fields. Unless
   // settings_version_bound is 0, it fails with Unavailable if the stored settings have reached it.
+  // is_from_reader says that the request is that of a gateway's client with reader credentials.
   void submit_bounded_request(SessionId session, RequestNumber number, Request request,
-                              std::uint64_t settings_version_bound, ReplyCallback callback);
+                              std::uint64_t settings_version_bound, ReplyCallback callback,
+                              bool is_from_reader = false);
   // May precede submit_request. is_independent says that the program has so many other sessions
   // that a short wait of this request would not delay its next submission.
   void record_submission(bool is_independent);

@@ -64,6 +64,7 @@ std::optional<RequestPlan> plan_confirmation(const RequestPlan& plan,
                            .operation_count = plan.operation_count + 2,
                            .settings_version_bound = plan.settings_version_bound,
                            .named_decider = failure.shard,
+                           .is_from_reader = plan.is_from_reader,
                            .retries_conflicts = plan.retries_conflicts,
                            .reserves_results = plan.reserves_results};
   bool has_false_condition = false;

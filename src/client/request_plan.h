@@ -35,6 +35,7 @@ struct RequestPlan {
   std::size_t operation_count = 0;
   std::uint64_t settings_version_bound = 0;  // For the ClientRequest of each part.
   std::optional<ShardId> named_decider;      // From Request::set_decider.
+  bool is_from_reader = false;               // T10: it must defer no cancellation.
   bool retries_conflicts = true;
   bool reserves_results =
       false;  // The client has a budget, and an operation returns stored values.

@@ -83,13 +83,15 @@ void SessionScheduler::wake_waiting_tasks() {
 
 void SessionScheduler::submit_request(SessionId session, RequestNumber number, Request request,
                                       std::optional<ShardId> fixed_shard, ReplyCallback callback,
-                                      Delivery delivery, std::uint64_t settings_version_bound) {
+                                      Delivery delivery, std::uint64_t settings_version_bound,
+                                      bool is_from_reader) {
   Task& task = create_task(session, number, std::move(callback), delivery,
                            request.get_timeout().value_or(context_.options.default_timeout));
   if (!request.get_conflict_retry()) {
     task.retry_deadline = {};
   }
   task.plan.settings_version_bound = settings_version_bound;
+  task.plan.is_from_reader = is_from_reader;
   // A refused request needs its plan too, which says whether it is a write (L2).
   if (Status status = planner_.plan_request(request, fixed_shard, task.plan); !status.is_ok()) {
     task.reply.status = std::move(status);

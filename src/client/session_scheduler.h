@@ -26,7 +26,7 @@ class SessionScheduler final : private WriteListener {
   // fixed_shard, if set, is the shard of every key.
   void submit_request(SessionId session, RequestNumber number, Request request,
                       std::optional<ShardId> fixed_shard, ReplyCallback callback, Delivery delivery,
-                      std::uint64_t settings_version_bound = 0);
+                      std::uint64_t settings_version_bound = 0, bool is_from_reader = false);
   void submit_flush(SessionId session, RequestNumber number, ReplyCallback callback,
                     Delivery delivery);
   void refuse_request(SessionId session, RequestNumber number, Status error, ReplyCallback callback,

@@ -126,7 +126,7 @@ void TransactionCoordinator::defer_cancellation(Transaction& transaction) {
                transaction.start_time +
                    std::min<Duration>(transaction.history.cancellation_deferral,
                                       std::chrono::milliseconds(max_cancellation_deferral_ms)));
-  if (now >= end_time || context_.is_closed) {
+  if (now >= end_time || context_.is_closed || transaction.plan.is_from_reader) {
     return;
   }
   if (const TransactionId& id = transaction.listed_parts.front();

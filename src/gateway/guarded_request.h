@@ -74,7 +74,8 @@ void submit_guarded_request(const Environment& environment, const ConnectionStat
           remove_guard_results(reply, guard_size);
           callback(std::move(reply));
         }
-      });
+      },
+      /*is_from_reader=*/state.is_read_only);
 }
 
 }  // namespace tandemkv::gateway

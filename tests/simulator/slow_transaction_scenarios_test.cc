@@ -96,6 +96,25 @@ TEST_F(SlowTransactionScenario, CompletesSlowReadOfSeveralShards) {
   EXPECT_GT(*cancellation_count, 0);
 }
 
+TEST_F(SlowTransactionScenario, DefersNoCancellationForReaderOfGateway) {
+  const auto cancellation_count = count_requests(RequestKind::Cancel);
+  const auto deferral_count = count_requests(RequestKind::DeferCancellation);
+  Request read =
+      make_get(Strong, "count").get_field(get_key(third_shard), "count").set_timeout(10s);
+  for (int count = 0; count < 256; ++count) {
+    read.count_prefix(get_key(second_shard), "");
+  }
+  const auto reply = std::make_shared<std::optional<Reply>>();
+
+  session_.client->get_core().submit_bounded_request(
+      session_.client->open_unrecorded_session(), 1, read, 0,
+      [reply](Reply result) { *reply = std::move(result); }, /*is_from_reader=*/true);
+
+  EXPECT_FALSE(wait_for_reply(reply).is_ok());
+  EXPECT_GT(*cancellation_count, 1);
+  EXPECT_EQ(*deferral_count, 0);
+}
+
 TEST_F(SlowTransactionScenario, ReleasesLocksOfClientThatCrashesAfterDeferral) {
   const auto deferral_count = count_requests(RequestKind::DeferCancellation);
   SimulatedClient* const client = open_session().client;
