@@ -27,7 +27,7 @@ std::map<int, std::string> partial_frames;  // By descriptor.
 // Returns the frames that bytes complete, each with the added field.
 std::string extend_frames(int descriptor, std::string_view bytes) {
   // Optional fields that precede an added one must be present, and their defaults are zero bytes.
-  constexpr std::size_t max_optional_field_count = 5;
+  constexpr std::size_t max_optional_field_count = 6;
   const std::string added_field = std::string(max_optional_field_count, '\0') +
                                   encode_to_string(std::string_view("added field"));
   const std::lock_guard lock(partial_frames_mutex);
