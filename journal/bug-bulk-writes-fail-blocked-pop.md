@@ -4,4 +4,6 @@ Found by a model-labelled tester. In `tests/reproductions/bulk_writes_fail_block
 
 **Cause.** `holds_awaited_memory` (src/gateway/connection.cc) is true for any reservation while the pool for queued commands is full, even if other connections fill it and it drains continuously.
 
-Open.
+**Fix.** A pop fails only if the connections with a blocking pop fill that pool by themselves. Otherwise it drains without them. This has no cost.
+
+**Test.** `test_writes_of_other_connections_fail_no_blocked_pop` in `tests/gateway/test_memory.py`.

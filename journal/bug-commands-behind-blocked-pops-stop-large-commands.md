@@ -4,7 +4,7 @@ Found by a model-labelled tester. In `tests/reproductions/commands_behind_blocke
 
 **Cause.** Commands behind a blocked pop hold their share of `MemoryPool::WaitingRequests` without a deadline (`Connection::update_reservation`, src/gateway/connection.cc). `InputScheduler::can_reserve` (src/net/input_scheduler.cc) grants no large read while that pool is full, and nothing ends the pops.
 
-**Fix.** A blocked pop checks each second whether the commands behind it hold a part of that pool while it is full and input waits. After two such checks in a row it gets `TRYAGAIN`, and those commands get `ABORTED`, which frees their memory.
+**Fix.** A blocked pop checks each second whether the commands behind it hold a part of that pool while such commands fill it and input waits. After two such checks in a row it gets `TRYAGAIN`, and those commands get `ABORTED`, which frees their memory.
 
 **Cost.** Large commands still wait for up to 2 s, and the connection of such a pop is closed.
 

@@ -195,6 +195,7 @@ bool Connection::must_wait_for_output() const {
 void Connection::update_reservation() {
   const std::size_t byte_count = queued_bytes_ + plans_.size() * sizeof(Plan);
   reservation_.set_byte_count(std::max(byte_count, unreserved_plan_bytes) - unreserved_plan_bytes);
+  blocked_reservation_.set_byte_count(may_block() ? reservation_.get_byte_count() : 0);
 }
 
 void Connection::queue_plan(Plan plan) {
@@ -374,7 +375,8 @@ DetachedTask Connection::run_procedure() {
   context.may_have_unseen_end = [this] { return services_.streams.may_have_unseen_end(id_); };
   context.holds_awaited_memory = [this] {
     return plans_.size() > 1 && reservation_.get_byte_count() > 0 &&
-           services_.environment.memory_budget.is_full(MemoryPool::WaitingRequests) &&
+           services_.blocked_bytes >=
+               services_.environment.memory_budget.get_limit(MemoryPool::WaitingRequests) &&
            services_.streams.has_input_waiters();
   };
   procedure_context_ = &context;

@@ -34,6 +34,8 @@ struct ConnectionServices {
   std::vector<ConnectionId> finished_connections;
   LatencyHistogram command_latency;
   SessionId last_session_id = 0;
+  // The part of MemoryPool::WaitingRequests that connections with a blocking pop hold.
+  std::size_t blocked_bytes = 0;
 };
 
 // One Redis client connection and its session. Plans run and are answered in order.
@@ -101,7 +103,8 @@ class Connection {
   ProcedureContext* procedure_context_ = nullptr;  // While the first plan's procedure runs.
 
   std::deque<Plan> plans_;
-  Reservation reservation_;         // Of plans_.
+  Reservation reservation_;  // Of plans_.
+  Reservation blocked_reservation_{services_.blocked_bytes, 0};
   std::size_t queued_bytes_ = 0;    // Of plans_.
   std::size_t running_count_ = 0;   // The first plans_, which the session is executing.
   std::size_t unmerged_count_ = 0;  // The first plans_, which failed as one request.

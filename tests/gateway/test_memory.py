@@ -4,6 +4,7 @@ import contextlib
 import pathlib
 import re
 import select
+import signal
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from gateway_process import start_gateway
-from resp_connection import RespConnection
+from resp_connection import RespConnection, encode_command
 from stock_client import wait_until
 from test_security import make_tls_context
 
@@ -197,6 +198,27 @@ def test_commands_behind_a_blocked_pop_do_not_stop_a_large_push(cluster, key):
         assert producer.run_command(["RPUSH", f"{key}:other", VALUE[:MEBIBYTE]]) == 1
         assert consumer.read_reply().startswith("TRYAGAIN overloaded: the gateway needs")
         assert all(consumer.read_reply().startswith("ABORTED") for _ in range(2))
+
+
+def test_writes_of_other_connections_fail_no_blocked_pop(make_cluster):
+    cluster = make_cluster("--nodes", "2", "--shards", "2", "--set", "replica_count=1")
+    with (start_gateway(cluster, "--memory-bytes", "512MiB") as gateway,
+          contextlib.ExitStack() as stack):
+        consumer, producer, waiter, *writers = (
+            stack.enter_context(RespConnection(gateway.port)) for _ in range(6))
+        consumer.send_commands("BLPOP {0}jobs 0", ["SET", "{0}result", VALUE[:8000]])
+        cluster.signal_nodes(signal.SIGSTOP, 2)
+        stack.callback(cluster.signal_nodes, signal.SIGCONT, 2)
+        # These wait for the paused node, and fill the 16 MiB for queued commands.
+        for writer in writers:
+            writer.send_commands(["SET", "{2}save", VALUE[:6 * MEBIBYTE]])
+        for _ in range(1000):
+            producer.run_command("PING")
+        waiter.socket.sendall(encode_command("SET", "{2}save", VALUE[:MEBIBYTE])[:8000])
+        waiter.socket.sendall(VALUE[:30000])
+        assert not select.select([consumer.socket], [], [], 3)[0]  # Three checks of the pop.
+        assert producer.run_command("RPUSH {0}jobs job") == 1
+        assert consumer.read_reply() == [b"{0}jobs", b"job"]
 
 
 @pytest.fixture(scope="module")
