@@ -41,6 +41,10 @@ void RaftLeader::append_first_view() {
 
 // The followers report their conditions within failure_timeout.
 bool RaftLeader::may_serve_without_view() const {
+  // A scrub of an earlier term has read all cells since, so D2 no longer makes this leader resign.
+  if (!is_damaged(state_.get_condition())) {
+    return true;
+  }
   return state_.get_condition() == CellCondition::Unreadable &&
          environment_.clock.get_time() - start_time_ >= environment_.settings.failure_timeout &&
          std::ranges::none_of(progress_.get_links(), [&](const FollowerLink& link) {

@@ -198,7 +198,7 @@ void Replay::handle_load(bool is_loaded) {
 bool Replay::awaits_leader_vote() const {
   constexpr std::uint64_t max_election_count = 8;
   const NodeId view_leader = raft_.find_view_leader();
-  return !has_leader_vote_ && view_leader != NodeId::None &&
+  return is_damaged(raft_.get_condition()) && !has_leader_vote_ && view_leader != NodeId::None &&
          environment_.peers.get_peer(view_leader).is_alive &&
          to_integer(raft_.get_term()) <
              to_integer(raft_.get_last_view().position.term) + max_election_count;

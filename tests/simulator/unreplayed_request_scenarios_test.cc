@@ -206,6 +206,24 @@ TEST_F(UnreplayedRequestScenario, KeepsTheLogThatTheIntactReplicaNeeds) {
   EXPECT_EQ(read_value("owner"), "player:7");
 }
 
+TEST_F(UnreplayedRequestScenario, RepeatsReplayIfDamageEndsWhileItIsBlocked) {
+  start_with_cold_record();
+  const FilterId filter = drop_appends();
+  ASSERT_TRUE(execute_request(session_, make_set(Strong, "owner", "player:7")).used_fast_path);
+  SimulatedNode& successor = *followers_.front();
+  damage_owner(successor);
+  restrict_elections(&successor);
+  leader_->stop_process(Failure::ProcessCrash);
+  CellIntegrity& integrity = successor.find_replica(first_shard)->get_integrity();
+  wait_until("its replay has failed", [&] { return integrity.has_damage(); });
+  get_network().remove_filter(filter);
+  successor.get_storage().clear_damage();
+  integrity.record_complete_read();
+  run_for(5s);
+
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
 TEST_F(UnreplayedRequestScenario, KeepsBothPartsOfCommittedTransaction) {
   options_.settings.client_expiry = 10s;  // Afterwards only a kept result holds the other vote.
   start_with_cold_record();
