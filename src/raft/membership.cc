@@ -45,6 +45,12 @@ void change_one_voter(const RaftEnvironment& environment, const RaftState& state
   const std::size_t voter_count = state.get_last_view().get_voter_count();
   const std::size_t ready_count = absl::c_count_if(
       members, [&](const Member& member) { return member.is_voter && is_ready(member); });
+  // D4: a new voter would not know of the conflict, and a removal would erase the absent version.
+  if (absl::c_any_of(progress.get_links(), [&](const FollowerLink& link) {
+        return progress.must_keep_cells(link) && !progress.is_ready(link);
+      })) {
+    return;
+  }
   if (voter_count <= environment.replica_count) {
     for (Member& member : members) {
       if (!member.is_voter && is_ready(member) && ready_count + 1 > (voter_count + 1) / 2 &&
@@ -63,7 +69,6 @@ void change_one_voter(const RaftEnvironment& environment, const RaftState& state
     const auto surplus = absl::c_find_if(members, [&](const Member& member) {
       return member.is_voter && member.node != environment.node_id &&
              !state.is_placed(member.node) && is_ready(member) == may_be_ready &&
-             !progress.must_keep_cells(*progress.find_link(member.node)) &&
              !(may_be_ready && is_needed_for_confirmation(progress, member.node));
     });
     if (surplus != members.end() && ready_count - (may_be_ready ? 1 : 0) > (voter_count - 1) / 2) {

@@ -14,8 +14,10 @@ namespace {
 
 // Logs with a lower value lose their retained entries first.
 int get_retention_priority(const Replica& replica) {
-  // D2: it can send no snapshot to a member that falls behind its log.
-  if (replica.get_integrity().get_condition() == CellCondition::Unreadable) {
+  // D7: its leader has appended no view, and can send no snapshot to a member that falls behind.
+  const RaftState& raft = replica.get_raft_state();
+  if (replica.get_integrity().get_condition() == CellCondition::Unreadable &&
+      raft.get_last_view().position.term < raft.get_log().get_last_position().term) {
     return 3;
   }
   ShardLeader* const leader = replica.get_leader();

@@ -233,8 +233,13 @@ void ScrubCoordinator::advance_scrub() {
 bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
   RaftLeader& leader = *replica.get_raft_leader();
   HashTally tally;
+  // The cells of a diverged replica are known to be wrong, or discarded (W4).
+  HashTally disputed_versions;
   for (const auto& [node, reply] : scrub.replies) {
     tally.add_hash(reply.hash, reply.condition == CellCondition::Intact);
+    if (reply.condition != CellCondition::Diverged) {
+      disputed_versions.add_hash(reply.hash, /*is_intact=*/false);
+    }
   }
   const std::optional<std::uint64_t> hash =
       tally.find_agreed_hash(leader.get_progress().get_links().size());
@@ -248,7 +253,7 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
   if (hash) {
     scrub.request.agreed_hash = *hash;
     scrub.request.verdict_time_ms = environment_.clock.get_wall_time_ms();
-  } else if (tally.has_difference()) {
+  } else if (disputed_versions.has_difference()) {
     COVER_BRANCH("D4_replicas_conflict");
     spdlog::error("the replicas of shard {} differ, and no version has a majority; see `status`",
                   scrub.request.shard);

@@ -567,8 +567,10 @@ TEST_F(ConflictScenario, RepairKeepsAbsentVersionUntilItsNodeReturnsEmpty) {
   run_for(20s);
 
   EXPECT_TRUE(leader.get_raft_state(first_shard).get_last_view().has_voter(suspect.get_id()));
+  EXPECT_EQ(leader.get_raft_state(first_shard).get_last_view().get_voter_count(), 3);
   EXPECT_THAT(execute_request(open_idle_session(), make_get(Strong, "owner")).status.message,
               HasSubstr("is damaged"));
+  get_network().end_faults();
   suspect.get_storage().wipe_disk();
   suspect.start_process();
   cluster_->check_convergence(60s);
@@ -662,6 +664,26 @@ TEST(HashConflictTest, KeepsDifferencesOfMemberThatTookNoPart) {
 
   conflict.apply_verdict({"third", {2, 3}}, /*has_all_members=*/true);
   EXPECT_THAT(conflict.agreed_buckets, testing::ElementsAre(2, 3));
+}
+
+TEST_F(DamageScenario, ReplicaThatIsKnownToBeDivergedCausesNoConflict) {
+  options_.settings.scrub_interval = 1s;
+  start_with_cold_record();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  // No transfer starts, as if the snapshot did not fit, so the follower takes part in scrubs.
+  rewrite_messages<AppendReply>([](AppendReply& reply) {
+    return std::exchange(reply.condition, CellCondition::Intact) != CellCondition::Intact;
+  });
+  followers[0]->get_storage().lose_key(get_owner_key(*followers[0]));
+  wait_for_condition(*followers[0], CellCondition::Diverged);
+  followers[1]->stop_process(Failure::ProcessCrash);
+  const auto conflict_count =
+      count_messages<ScrubRequest>([](const Envelope&, const auto& request) {
+        return !request.hash_conflict.description.empty();
+      });
+  run_for(60s);
+
+  EXPECT_EQ(*conflict_count, 0);
 }
 
 TEST_F(DamageScenario, MoveFindsDivergentOneOfThreeReplicas) {
