@@ -318,6 +318,27 @@ def test_corrupt_store_on_mount_point_is_rebuilt(tmp_path):
         assert (store_directory / "store.corrupt-1" / "catalog.0").exists()
 
 
+def test_start_names_end_record_that_has_no_space(tmp_path):
+    with (run_small_cluster(tmp_path, [DISK_BYTES] * 3, "--replicas=1",
+                            wal_bytes=DISK_BYTES) as cluster,
+          concurrent.futures.ThreadPoolExecutor(1) as pool):
+        keys = write_records(cluster, "first", 10)
+        cluster.signal_nodes(signal.SIGKILL)
+        disk = cluster.get_disk(1)
+        moved_directory = (disk / "store").rename(disk / "moved")
+        cluster.mount_disk(tmp_path / "node-1" / "data" / "store", f"size={DISK_BYTES},mode=700")
+        shutil.copytree(moved_directory, disk / "store", dirs_exist_ok=True)
+        (disk / "wal-end").unlink()
+        (disk / "reserve").unlink(missing_ok=True)
+        cluster.fill_disk(1)
+        start = pool.submit(cluster.start_nodes)
+        wait_until(lambda: "wal-end: No space left" in read_logs(cluster))
+
+        (disk / "filler").unlink()
+        start.result()
+        check_records(cluster, keys)
+
+
 def test_lack_of_inodes_counts_as_full_disk(tmp_path):
     with run_small_cluster(tmp_path, [DISK_BYTES] * 3, mount_options=",nr_inodes=1000") as cluster:
         filler_directory = cluster.get_disk(1) / "filler"

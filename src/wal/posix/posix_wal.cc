@@ -342,9 +342,16 @@ class PosixWalDisk final : public WalDisk {
       while (!write_block() && wait_for_space()) {
       }
     } else {
-      while (!(end_file_.emplace(end_path_, O_WRONLY | O_CREAT | O_DSYNC).is_open() &&
-               write_block()) &&
-             wait_for_space()) {
+      const auto create_file = [&] {
+        return end_file_.emplace(end_path_, O_WRONLY | O_CREAT | O_DSYNC).is_open() &&
+               write_block();
+      };
+      if (!create_file()) {
+        // The file may be on another file system than the segments, whose space `status` reports.
+        spdlog::error("{}; the node waits for space",
+                      make_file_error("cannot write", end_path_).message);
+        while (wait_for_space() && !create_file()) {
+        }
       }
       if (const Status status = sync_directory_entries(end_path_.parent_path()); !status.is_ok()) {
         exit_on_storage_error(status.message);
