@@ -8,6 +8,6 @@ Found by a model-labelled tester. `tests/reproductions/new_replica_leads_without
 
 **Fix.** A leader with a conflict changes no voter while a disputed one is absent.
 
-**Cost.** The repair waits for the operator. A voter that is rebuilt from an empty disk during that absence still learns of the conflict only in the next scrub.
+**Cost.** The repair waits for the operator. That rule was [not enough](bug-promotion-during-conflict.md).
 
 **Test.** `ConflictScenario.RepairKeepsAbsentVersionUntilItsNodeReturnsEmpty`.

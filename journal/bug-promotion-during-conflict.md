@@ -7,4 +7,8 @@ If the right replica was down by then, it was removed, and the wrong value staye
 
 **Cause.** `change_one_voter` (src/raft/membership.cc) [waits](bug-new-replica-leads-without-conflict.md) only while a disputed voter is absent. Otherwise it promotes a learner at once, which learns of the conflict only from the verdict of a scrub.
 
-Open.
+**Fix.** A leader with a conflict changes no voter at all. Its snapshots also carry the conflict, which the receiver stores at once. That covers a voter that is rebuilt from an empty disk.
+
+**Cost.** Moves and repairs of such a shard wait for the operator. One added field in `SnapshotChunk`, which earlier releases ignore.
+
+**Tests.** `ConflictScenario.MoveChangesNoVoterUntilTheConflictEnds` and `ReplicaThatIsRebuiltFromEmptyDiskKnowsOfConflict`.

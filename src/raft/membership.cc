@@ -45,10 +45,8 @@ void change_one_voter(const RaftEnvironment& environment, const RaftState& state
   const std::size_t voter_count = state.get_last_view().get_voter_count();
   const std::size_t ready_count = absl::c_count_if(
       members, [&](const Member& member) { return member.is_voter && is_ready(member); });
-  // D4: a new voter would not know of the conflict, and a removal would erase the absent version.
-  if (absl::c_any_of(progress.get_links(), [&](const FollowerLink& link) {
-        return progress.must_keep_cells(link) && !progress.is_ready(link);
-      })) {
+  // D4: a new voter may not know of the conflict, and a removal may erase one of the versions.
+  if (progress.has_hash_conflict()) {
     return;
   }
   if (voter_count <= environment.replica_count) {

@@ -63,8 +63,9 @@ class ProgressTracker {
   // D4: a voter with intact cells does not follow the log, so more entries may cost it those cells.
   [[nodiscard]] bool has_absent_intact_voter() const;
   void set_hash_conflict(bool has_conflict) { has_hash_conflict_ = has_conflict; }
+  [[nodiscard]] bool has_hash_conflict() const { return has_hash_conflict_; }
   // D4: the member may hold one of the two versions between which an operator must choose, so
-  // neither a snapshot nor its removal may erase them.
+  // no snapshot may erase them.
   [[nodiscard]] bool must_keep_cells(const FollowerLink& link) const;
   // Another voter is able to take over.
   [[nodiscard]] bool has_successor() const;

@@ -188,6 +188,12 @@ void Replica::handle_message(NodeId sender, const SnapshotChunk& message) {
   if (!raft_.is_following(message.term)) {
     return;
   }
+  // D4: this replica may lead with the sender's cells before it has taken part in a scrub.
+  if (message.has_hash_conflict && integrity_.get_hash_conflict().description.empty()) {
+    integrity_.apply_verdict(
+        {fmt::format("node {} has a copy of a disputed version", environment_.node_id)},
+        /*has_all_members=*/false);
+  }
   if (snapshot_receiver_ && snapshot_receiver_->get_transfer_id() < message.transfer_id) {
     end_snapshot_reception();
   }

@@ -577,6 +577,45 @@ TEST_F(ConflictScenario, RepairKeepsAbsentVersionUntilItsNodeReturnsEmpty) {
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
+TEST_F(ConflictScenario, MoveChangesNoVoterUntilTheConflictEnds) {
+  options_.spare_node_count = 1;
+  SimulatedNode& suspect = start_with_conflict();
+  SimulatedNode& leader = wait_for_leader();
+  const NodeId target = cluster_->get_nodes().back().get_id();
+  std::vector<NodeId> placement = cluster_->get_map().placement[0];
+  std::ranges::replace(placement, suspect.get_id(), target);
+  cluster_->set_placement(first_shard, placement);
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.set_cluster_map(cluster_->get_map());
+  }
+  run_for(20s);
+
+  EXPECT_FALSE(leader.get_raft_state(first_shard).get_last_view().has_voter(target));
+  get_network().end_faults();
+  rebuild_replica(suspect);
+}
+
+TEST_F(ConflictScenario, ReplicaThatIsRebuiltFromEmptyDiskKnowsOfConflict) {
+  SimulatedNode& suspect = start_with_conflict();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  SimulatedNode& copy = *followers[followers[0] == &suspect ? 1 : 0];
+  filter_messages<ScrubRequest>(FilterAction::Drop,
+                                [](const Envelope&, const auto&) { return true; });
+  copy.stop_process(Failure::PowerLoss);
+  copy.get_storage().wipe_disk();
+  copy.start_process();
+  run_for(10s);
+  ASSERT_EQ(copy.get_raft_state(first_shard).get_trust(), Trust::Verified);
+  copy.stop_process(Failure::ProcessCrash);
+  copy.start_process();
+  run_for(1s);
+
+  EXPECT_TRUE(
+      copy.find_replica(first_shard)->get_integrity().get_hash_conflict().may_differ("~other"));
+  get_network().end_faults();
+  rebuild_replica(suspect);
+}
+
 TEST_F(ConflictScenario, ReplacesNeitherVersionBySnapshot) {
   options_.settings.retained_log_bytes = 16 * kibibyte;
   options_.settings.retained_wal_bytes = 0;
