@@ -6,4 +6,6 @@ Found by a model's reading, and shown by a model-labelled tester with `tests/rep
 
 **Cause.** As [for a new replica](bug-new-replica-leads-without-conflict.md), a snapshot does not carry the conflict.
 
-Open.
+**Fix.** [Snapshots carry it](bug-promotion-during-conflict.md), which has the cost.
+
+**Test.** `ConflictScenario.ReplicaThatIsRebuiltFromEmptyDiskKnowsOfConflict`.
