@@ -20,6 +20,7 @@ test: configure
 
 faults: programs
 	scripts/install-packages test
+	cmake --build $(BUILD_DIRECTORY) --target disk_stall
 	python3 -B tests/faults --bin-directory $(BUILD_DIRECTORY)/bin
 
 reproductions: programs
