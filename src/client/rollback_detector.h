@@ -12,12 +12,15 @@
 namespace tandemkv {
 
 // N6: detects that the disks of a shard were put back to a copy from before the client's view.
-// A quorum has stored the term of that view, so otherwise some voter reports it or a later one.
+// A quorum has stored the term of that view, so otherwise some voter reports that term or a later
+// one, and the leader of that term has the view. A later term proves nothing: the client's view may
+// never have committed, and a new leader appends its own only after the replay, or not at all (D7).
 class RollbackDetector {
  public:
-  // Returns true once every voter of an earlier view than known_view has named a leader in it.
+  // Returns true once the leader and every voter of an earlier view than known_view have named a
+  // leader in it, in no later term than that of known_view.
   bool add_report(NodeId sender, const ShardInfo& info, Position known_view, Instant now) {
-    if (info.view >= known_view) {
+    if (info.view >= known_view || info.term > known_view.term) {
       first_time_.reset();
       reporters_.clear();
       return false;
@@ -30,8 +33,11 @@ class RollbackDetector {
       return false;
     }
     reporters_.insert(sender);
-    return std::ranges::all_of(
-        info.voters, [&](const NodeAddress& voter) { return reporters_.contains(voter.node); });
+    // V5: a learner can lead.
+    return reporters_.contains(info.leader) &&
+           std::ranges::all_of(info.voters, [&](const NodeAddress& voter) {
+             return reporters_.contains(voter.node);
+           });
   }
 
  private:

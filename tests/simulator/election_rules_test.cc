@@ -35,6 +35,51 @@ class ElectionRuleScenario : public ScenarioTest {
   }
 };
 
+// N6: the client knows a view that never committed, and the next leader's replay is slow.
+TEST_F(ElectionRuleScenario, ClientReportsNoRollbackBeforeFirstViewOfLaterTerm) {
+  options_.settings.leader_return_delay = 1min;
+  start_cluster();
+  const TestSession session = open_session();
+  SimulatedNode& first = wait_for_leader();
+  SimulatedNode& second = *get_followers()[0];
+  SimulatedNode& third = *get_followers()[1];
+  // The replay must read the record from the store.
+  write_value("coins", "1");
+  const std::uint64_t checkpoint_count = third.get_counters().checkpoints;
+  third.request_checkpoint();
+  wait_until("a checkpoint ends",
+             [&] { return third.get_counters().checkpoints > checkpoint_count; });
+  third.stop_process(Failure::ProcessCrash);
+  third.start_process();
+  run_for(1s);
+  const Position first_view = first.get_raft_state(first_shard).get_last_view().position;
+  const auto old_disk = second.get_storage().copy_disk();
+  complete_unlogged_write(make_claim("replayed"));
+  restrict_elections(&second);
+  first.stop_process(Failure::ProcessCrash);
+  const auto report_count = count_messages<ShardInfo>([&](const Envelope&, const ShardInfo& info) {
+    return info.shard == first_shard && info.view > first_view;
+  });
+  const PendingReply reply =
+      submit_request(session, make_get(Consistency::Strong, "owner").set_timeout(30s));
+  wait_until("the client gets the uncommitted view", [&] { return *report_count > 0; });
+  run_for(10ms);
+  second.stop_process(Failure::PowerLoss);
+  second.get_storage().restore_disk(*old_disk);
+  get_network().end_faults();
+  restrict_elections(&third);
+  first.start_process();
+  third.get_storage().set_extra_latency(DiskOperation::Read, 1min);
+  second.start_process();
+  wait_until("the third node leads", [&] { return third.is_leader(first_shard); });
+  run_for(20s);
+  ASSERT_EQ(third.get_raft_state(first_shard).get_last_view().position, first_view);
+  third.get_storage().clear_extra_latencies();
+
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  EXPECT_TRUE(execute_request(session, make_get(Consistency::Strong, "owner")).is_ok());
+}
+
 TEST_F(ElectionRuleScenario, DoesNotCommitEntryOfEarlierTermByCountingReplicas) {
   options_.replica_count = 3;
   start_cluster();

@@ -200,6 +200,20 @@ TEST_F(RollbackTest, NamesEarlierViewInSameTerm) {
             ErrorCode::InvalidArgument);
 }
 
+TEST_F(RollbackTest, IgnoresEarlierViewInLaterTerm) {
+  info.term = Term{6};
+  info.view = {Term{4}, 50};
+  run_strong_read();
+  EXPECT_EQ(get_code(submit_request(make_write(Consistency::Strong, 0))), std::nullopt);
+}
+
+TEST_F(RollbackTest, WaitsWhileLeadingLearnerMayHaveTheKnownView) {
+  info.view = {Term{4}, 50};
+  info.voters.erase(info.voters.begin());
+  silent_nodes = {info.leader};
+  EXPECT_EQ(run_strong_read(), ErrorCode::Unavailable);
+}
+
 TEST_F(RollbackTest, WaitsWhileOneVoterMayHaveTheLaterTerm) {
   info.term = Term{2};
   info.view = {Term{2}, 50};
