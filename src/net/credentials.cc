@@ -128,7 +128,7 @@ void Credentials::reload_files() {
     warning_handler_(
         fmt::format("cannot reload the credentials in {}: a read of them has not returned",
                     directory_.native()));
-    restart_read();
+    start_read();  // Unlike restart_read, it does not double the interval of the automatic reads.
     return;
   }
   pending_hash_ = {};  // It may be of the previous files.

@@ -65,7 +65,8 @@ class Credentials {
   std::uint64_t loaded_hash_ = 0;            // Of the files that context_ is from.
   std::uint64_t polled_hash_ = 0;            // Of the files at the last poll.
   std::future<std::uint64_t> pending_hash_;  // Valid during a poll.
-  // Earlier reads that hang. The files may have been replaced, so each may never return.
+  // Reads that became overdue, and hang. The files may have been replaced, so each may never
+  // return.
   std::vector<std::future<std::uint64_t>> hung_reads_;
   Instant read_start_time_;
   Instant next_poll_time_;

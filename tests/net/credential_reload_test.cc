@@ -1,3 +1,9 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <thread>
+
 #include "common/files.h"
 #include "net/certificate_authority.h"
 #include "tests/net/transport_fixture.h"
@@ -180,6 +186,35 @@ TEST_F(CredentialReloadTest, GatewayKeepsItsCertificateIfTheRenewalLacksAHostNam
   renew_certificate("second", {"10.0.0.1"});
   gateway.credentials->reload_files();
   EXPECT_THAT(gateway.credentials->get_status().warning, HasSubstr("lacks a host name"));
+}
+
+TEST_F(CredentialReloadTest, RefusedReloadsDoNotDelayTheRetryOfAHungRead) {
+  using namespace std::chrono_literals;
+  const std::shared_ptr<Credentials> credentials = load_role(Role::Operator).credentials;
+  const auto first_context = credentials->get_context();
+  ASSERT_EQ(issue_credential(old_root, Role::Operator, old_root / "renewed").message, "");
+  const fs::path key_path = old_root / "operator" / "tls.key";
+  const fs::path pipe_path = old_root / "pipe";
+  ASSERT_EQ(::mkfifo(pipe_path.c_str(), 0600), 0);
+  fs::remove(key_path);
+  fs::create_hard_link(pipe_path, key_path);
+  Instant now = Instant() + 1s;
+  credentials->poll_files(now);
+  credentials->poll_files(now += 1s);
+  // Doubling the interval for each would make it 22 hours.
+  for (int count = 0; count < 13; ++count) {
+    credentials->reload_files();
+  }
+  EXPECT_THAT(warnings, HasSubstr("a read of them has not returned"));
+  std::this_thread::sleep_for(100ms);  // Lets the last read reach the pipe.
+  fs::remove(key_path);
+  install_certificate(old_root / "renewed", old_root / "operator");
+  for (const Instant end = now + 10min; now < end && credentials->get_context() == first_context;
+       std::this_thread::sleep_for(5ms)) {
+    credentials->poll_files(now += 100ms);
+  }
+  EXPECT_NE(credentials->get_context(), first_context);
+  ::close(::open(pipe_path.c_str(), O_RDWR | O_CLOEXEC));  // Ends the hung reads.
 }
 
 TEST_F(CredentialReloadTest, KeepsServingWhileTheChangedFilesAreUnusable) {
