@@ -90,6 +90,20 @@ def test_id_is_written_once_all_nodes_but_removed_founders_answer():
         assert cluster.get_status()["cluster_id"] in cluster.config_path.read_text()
 
 
+@pytest.mark.parametrize("founder_count, replica_count", [(3, 3), (4, 1)])
+def test_id_is_not_written_while_a_founder_of_another_cluster_is_silent(founder_count,
+                                                                        replica_count):
+    # With replica_count 1, the added founder has no replica, so the placement is the same.
+    with prepare_cluster(founder_count, replica_count, shard_count=1) as cluster:
+        cluster.create_cluster(*range(1, founder_count + 1))
+        cluster.remove_cluster_id()
+        cluster.declare_nodes(founder_count + 1, is_founder=True)
+
+        output = cluster.try_command("cluster", "create")[1]
+        assert f"not written, since node {founder_count + 1} does not" in output
+        assert "cluster_id" not in cluster.config_path.read_text()
+
+
 def test_interrupted_replacement_can_be_repeated():
     with prepare_cluster(1, 1) as cluster:
         cluster.create_cluster(1)

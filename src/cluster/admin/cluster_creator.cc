@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "cluster/admin/map_client.h"
+#include "cluster/founder_hosts.h"
+#include "cluster/initial_map.h"
 #include "common/check.h"
 #include "common/cluster_id.h"
 #include "common/config_file.h"
@@ -51,8 +53,28 @@ std::vector<NodeId> list_unconfirmed_nodes(const IdentityReports& reports) {
   return nodes;
 }
 
+// True if a node reports that its cluster was created with the founders of the configuration.
+bool has_configured_founders(AdminClient& admin) {
+  ClusterConfig config = admin.get_config();
+  for (const auto& [node, reply] :
+       admin.execute_on_all("get_identity", {{"lists_founder_hosts", true}})) {
+    if (reply.is_ok() && reply->contains("founder_hosts")) {
+      const std::vector<std::string> hosts = reply->at("founder_hosts");
+      const std::uint64_t placement_hash = reply->at("placement_hash");
+      // A founder without a replica has no effect on placement_hash.
+      if (hosts.size() != list_founder_hosts(config).size() ||
+          hosts.size() < config.replica_count) {
+        return false;
+      }
+      restore_founder_hosts(hosts, placement_hash, config);
+      return hash_placement(make_initial_map(config).placement) == placement_hash;
+    }
+  }
+  return false;
+}
+
 // A removed founder stays in the configuration, and never answers again. Any other node that the
-// map lacks may belong to another cluster.
+// map lacks may belong to another cluster, and so may a founder that was never in the map.
 void erase_removed_founders(AdminClient& admin, std::vector<NodeId>& nodes) {
   const Result<ClusterMap> map = MapClient(admin).fetch_map();
   for (const NodeConfig& node : admin.get_config().nodes) {
@@ -88,7 +110,7 @@ Result<CreationOutcome> create_cluster(AdminClient& admin, Duration timeout,
         }
         if (have_all_nodes_confirmed) {
           unconfirmed_nodes.clear();
-        } else if (expected_id == ClusterId::None) {
+        } else if (expected_id == ClusterId::None && has_configured_founders(admin)) {
           erase_removed_founders(admin, unconfirmed_nodes);
         }
         return CreationOutcome{cluster_id, cluster_id == proposed_id, std::move(unconfirmed_nodes)};
