@@ -52,13 +52,22 @@ std::vector<Request> split_request(const Request& request) {
   return requests;
 }
 
-// Returns the operations that load the record of an idempotency key, or none if it has no deadline.
-// They keep a later deadline, with its outcome: the key has been used again since it was saved.
-std::vector<Operation> make_outcome_operations(const std::vector<Operation>& record) {
-  if (record.back().kind != ExpireAt) {
-    return {};
-  }
+// Returns the operations that load the record of an idempotency key. They keep a later deadline,
+// with its outcome: the key has been used again since it was saved.
+std::vector<Operation> make_outcome_operations(std::vector<Operation> record) {
   const std::string_view key = record[0].key;
+  // No request writes such a record, so it replaces no key that is in use.
+  if (record.back().kind != ExpireAt ||
+      std::ranges::none_of(record, [](const Operation& operation) {
+        return operation.kind == Set && operation.field == outcome_field;
+      })) {
+    const Operation condition{.kind = RequireAbsent,
+                              .key = key,
+                              .field = outcome_field,
+                              .skip_count = static_cast<std::uint32_t>(record.size())};
+    record.insert(record.begin(), condition);
+    return record;
+  }
   const std::int64_t deadline_ms = record.back().integer;
   std::vector<Operation> operations = make_claim_operations(key, replaced_marker, deadline_ms);
   operations.push_back({.kind = RequireExpiryAtMost,
@@ -166,12 +175,8 @@ void RecordLoader::finish_record(bool has_more_operations) {
     batch.request.set_field(record_key_, loader_field_, "");
     ++batch.operation_count;
   } else if (is_idempotency_record(record_key_)) {
-    if (const std::vector<Operation> operations =
-            make_outcome_operations(batch.request.get_operations());
-        !operations.empty()) {
-      append_operations(operations);
-      return;
-    }
+    append_operations(make_outcome_operations(batch.request.get_operations()));
+    return;
   }
   append_operations(get_shard(record_key_), batch);
 }

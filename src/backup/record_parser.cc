@@ -8,9 +8,12 @@
 #include <set>
 #include <stdexcept>
 
+#include "backup/tool_requests.h"
 #include "common/check.h"
+#include "common/config.h"
 #include "common/keys.h"
 #include "wire/collection_arguments.h"
+#include "wire/idempotency_record.h"
 
 namespace tandemkv {
 namespace {
@@ -202,6 +205,28 @@ void parse_fields(std::string_view key, element fields, Request& request) {
   }
 }
 
+// Any other record would delete a key that is in use, or bypass the comparison of the deadlines,
+// which RecordLoader makes only within one request.
+void check_idempotency_record(std::string_view key, const Request& record) {
+  constexpr std::size_t max_record_operation_count = 64;
+  constexpr std::size_t max_record_bytes = max_request_bytes - mebibyte;
+  const std::string_view field = is_idempotency_record(key) ? outcome_field : version_1_field;
+  const std::vector<Operation> operations = record.get_operations();
+  if (operations.back().kind != OperationKind::ExpireAt ||
+      std::ranges::none_of(operations, [&](const Operation& operation) {
+        return operation.kind == OperationKind::Set && operation.field == field;
+      })) {
+    throw SchemaError("key {} is of an idempotency key, so it needs expires_at_ms and the field {}",
+                      quote_bytes(key), quote_bytes(field));
+  }
+  if (operations.size() > max_record_operation_count ||
+      record.get_encoded_operations().size() > max_record_bytes) {
+    throw SchemaError(
+        "key {} is of an idempotency key, whose limits are {} operations and {} bytes",
+        quote_bytes(key), max_record_operation_count, max_record_bytes);
+  }
+}
+
 Request parse_object(element record) {
   if (!record.is_object()) {
     reject_value(record, "the record", "one JSON object per line");
@@ -219,6 +244,9 @@ Request parse_object(element record) {
     const std::int64_t deadline_ms = parse_number(
         record["expires_at_ms"], "expires_at_ms, a Unix time in ms,", min_deadline_ms, INT64_MAX);
     request.add_operation({.kind = OperationKind::ExpireAt, .key = key, .integer = deadline_ms});
+  }
+  if (holds_idempotency_key(key)) {
+    check_idempotency_record(key, request);
   }
   return request;
 }

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "backup/feature_check.h"
 #include "backup/load_fence.h"
 #include "backup/record_loader.h"
 #include "backup/tool_requests.h"
@@ -11,6 +12,7 @@
 #include "common/keys.h"
 #include "wire/codec.h"
 #include "wire/collection_arguments.h"
+#include "wire/idempotency_record.h"
 #include "wire/key_scan.h"
 
 namespace tandemkv {
@@ -212,12 +214,29 @@ Result<RecordSummary> read_summary(Session& session, std::string_view key) {
 
 }  // namespace
 
+Status KeySelection::check_names() const {
+  for (const auto* names : {&keys, &key_prefixes}) {
+    for (const std::string& name : *names) {
+      if (Status status = check_deletion_target(name); !status.is_ok()) {
+        return status;
+      }
+    }
+  }
+  return {};
+}
+
 Status Rollback::select_records(BackupReader& backup, const KeySelection& selection) {
   for (const auto* names : {&selection.keys, &selection.key_prefixes}) {
     for (const std::string& name : *names) {
       if (Status status = select_keys(backup, name, names == &selection.keys); !status.is_ok()) {
         return status;
       }
+    }
+  }
+  FeatureCheck check(client_);
+  for (const auto& [key, record] : records_) {
+    if (Status status = check.check_operations(record.get_operations()); !status.is_ok()) {
+      return status;
     }
   }
   return records_.empty() ? make_error(ErrorCode::InvalidArgument,
@@ -238,7 +257,8 @@ Status Rollback::select_keys(BackupReader& backup, const std::string& key_prefix
                              bool is_whole_key) {
   bool has_match = false;
   const auto select_operation = [&](const Operation& operation) {
-    if (is_whole_key ? operation.key == key_prefix : is_scanned_key(operation.key, key_prefix)) {
+    if ((is_whole_key ? operation.key == key_prefix : is_scanned_key(operation.key, key_prefix)) &&
+        !holds_idempotency_key(operation.key)) {
       has_match = true;
       add_operation(operation);
     }

@@ -12,16 +12,21 @@ namespace tandemkv {
 struct KeySelection {
   std::vector<std::string> keys;
   std::vector<std::string> key_prefixes;
+
+  // Fails if a name selects only the records of idempotency keys, or internal records.
+  [[nodiscard]] Status check_names() const;
 };
 
 // Returns selected records of a running cluster to their state in a backup. That deletes those
-// which the backup lacks. It holds the selected records of the backup in memory.
+// which the backup lacks. It holds the selected records of the backup in memory. It changes no
+// idempotency key, since the effects of that key's request may remain.
 class Rollback {
  public:
   // client must have no I/O thread.
   explicit Rollback(Client& client) : client_(client), session_(client.open_session()) {}
 
   // Reads only. Fails if it finds no record, or none for one of selection.keys.
+  // Precondition: selection.check_names has succeeded.
   Status select_records(BackupReader& backup, const KeySelection& selection);
   // Passes a line for each record that differs, and one for each of its differences. Returns the
   // number of such records.

@@ -2,9 +2,31 @@
 
 #include <thread>
 
+#include "common/check.h"
+#include "common/keys.h"
+#include "wire/idempotency_record.h"
 #include "wire/key_scan.h"
 
 namespace tandemkv {
+
+bool holds_idempotency_key(std::string_view record_key) {
+  return is_idempotency_record(record_key) || parse_version_1_record_key(record_key).has_value();
+}
+
+Status check_deletion_target(std::string_view name) {
+  return holds_idempotency_key(name)
+             ? make_error(ErrorCode::InvalidArgument,
+                          "{} selects idempotency keys, which are read-only until they expire, so "
+                          "that no request is applied twice",
+                          quote_bytes(name))
+             : check_key_writable(name);
+}
+
+bool is_unknown_kind_error(const Status& status) {
+  return status.code == ErrorCode::InvalidArgument &&
+         status.message.find(" is unknown") != std::string::npos &&
+         status.message.find("kind=") != std::string::npos;
+}
 
 Reply execute_with_retries(Session& session, Request request, std::chrono::milliseconds timeout) {
   request.set_timeout(timeout);
@@ -25,6 +47,11 @@ Status scan_keys(Client& client, const ScanOptions& options,
                          options.key_prefix, *cursor, max_scan_key_count};
     const Reply reply = execute_with_retries(
         session, Request(options.consistency).add_operation(scan), options.timeout);
+    if (is_unknown_kind_error(reply.status)) {
+      return {
+          ErrorCode::InvalidArgument,
+          "a shard's leader runs release 0.2.0, which has no key scan; upgrade all nodes first"};
+    }
     if (!reply.is_ok() || !handle_keys(reply.results.front().elements)) {
       return reply.status;
     }

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <functional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "tandemkv/client.h"
@@ -20,6 +21,14 @@ inline bool is_refusal(ErrorCode code) {
   return code == ErrorCode::Overloaded || code == ErrorCode::Unavailable ||
          code == ErrorCode::Conflict;
 }
+
+// True for the record of an idempotency key, in today's format or that of release 0.1.
+bool holds_idempotency_key(std::string_view record_key);
+// Fails if no command may delete or roll back the records with the key or key prefix `name`.
+Status check_deletion_target(std::string_view name);
+
+// True if a node of an earlier release has refused a kind of operation that it lacks.
+bool is_unknown_kind_error(const Status& status);
 
 // Blocks, and repeats request while it is refused, for up to timeout.
 Reply execute_with_retries(Session& session, Request request,

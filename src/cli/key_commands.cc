@@ -1,5 +1,6 @@
 #include <absl/strings/escaping.h>
 
+#include "backup/feature_check.h"
 #include "backup/record_loader.h"
 #include "backup/tool_requests.h"
 #include "cli/transfer_support.h"
@@ -12,6 +13,7 @@ struct KeyOptions : ScanOptions {
   ConnectionOptions connection;
   std::uint64_t max_key_count = UINT64_MAX;
   bool is_dry_run = false;
+  bool omits_idempotency_keys = false;
 };
 
 // Returns their number.
@@ -20,6 +22,9 @@ Result<std::uint64_t> print_keys(const ConnectionOptions& connection, const KeyO
   std::uint64_t key_count = 0;
   const auto print_page = [&](const std::vector<std::string>& keys) {
     return std::ranges::all_of(keys, [&](const std::string& key) {
+      if (options.omits_idempotency_keys && holds_idempotency_key(key)) {
+        return true;
+      }
       // set_action reports an error.
       return std::puts(absl::CHexEscape(key).c_str()) != EOF && ++key_count < options.max_key_count;
     });
@@ -30,6 +35,9 @@ Result<std::uint64_t> print_keys(const ConnectionOptions& connection, const KeyO
 }
 
 Status run_deletion(const KeyOptions& options) {
+  if (Status status = check_deletion_target(options.key_prefix); !status.is_ok()) {
+    return status;
+  }
   if (options.is_dry_run) {
     const Result<std::uint64_t> key_count = print_keys(options.connection, options);
     if (key_count.is_ok()) {
@@ -41,6 +49,9 @@ Status run_deletion(const KeyOptions& options) {
   if (!client.is_ok()) {
     return client.get_status();
   }
+  if (Status status = FeatureCheck(*client).check_prefix(options.key_prefix); !status.is_ok()) {
+    return status;
+  }
   RecordLoader loader(*client);
   if (Status status = loader.raise_fences(options.key_prefix); !status.is_ok()) {
     return status;
@@ -48,6 +59,9 @@ Status run_deletion(const KeyOptions& options) {
   ProgressPrinter report_progress;
   std::uint64_t key_count = 0;
   const auto delete_record = [&](const std::string& key) {
+    if (holds_idempotency_key(key)) {
+      return true;
+    }
     if (++key_count % max_scan_key_count == 0) {
       report_progress(fmt::format("{} records", key_count));
     }
@@ -97,6 +111,7 @@ void add_key_commands(CLI::App& program) {
   deletion.add_flag("--dry-run", options->is_dry_run, "Only list the keys");
   set_action(deletion, [options] {
     options->lists_deadlines = true;
+    options->omits_idempotency_keys = true;
     return run_deletion(*options);
   });
 }

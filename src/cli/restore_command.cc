@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 
+#include "backup/feature_check.h"
 #include "backup/record_loader.h"
 #include "backup/rollback.h"
 #include "backup/tool_requests.h"
@@ -151,6 +152,16 @@ Status invalidate_outcomes(Client& client, const BackupReader& backup) {
   return loader.finish_records();
 }
 
+// Rollback tests the shards of --key, which needs no scan.
+Status check_features(Client& client, const RestoreOptions& options) {
+  FeatureCheck check(client);
+  Status status = options.has_selection() ? Status() : check.check_prefix("");
+  for (const std::string& key_prefix : options.selection.key_prefixes) {
+    status = status.is_ok() ? check.check_prefix(key_prefix) : status;
+  }
+  return status;
+}
+
 Status raise_fences(Client& client, const RestoreOptions& options) {
   RecordLoader loader(client);
   Status status = options.has_selection() ? Status() : loader.raise_fences("");
@@ -235,6 +246,9 @@ Status restore_all_records(AdminClient& admin, Client& client, const ConnectionO
 
 Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
                    const RestoreOptions& options) {
+  if (Status status = options.selection.check_names(); !status.is_ok()) {
+    return status;
+  }
   Result<BackupReader> backup = BackupReader::open_files(options.paths);
   if (!backup.is_ok()) {
     return backup.get_status();
@@ -249,6 +263,9 @@ Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
   Result<Client> client = open_tool_client(connection);
   if (!client.is_ok()) {
     return client.get_status();
+  }
+  if (Status status = check_features(*client, options); !status.is_ok()) {
+    return status;
   }
   if (Status status = options.is_dry_run ? Status() : raise_fences(*client, options);
       !status.is_ok()) {

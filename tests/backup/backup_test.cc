@@ -12,6 +12,8 @@
 #include "tests/backup/delaying_proxy.h"
 #include "tests/support/command_matchers.h"
 #include "tests/support/test_cluster.h"
+#include "wire/frame.h"
+#include "wire/messages.h"
 
 namespace tandemkv {
 namespace {
@@ -263,6 +265,59 @@ TEST(BackupTest, FailsIfAByteChangesOnItsWayFromTheNode) {
   EXPECT_THAT(run_tandemkv({"backup", path, "--config", config_path}),
               fails_with("differs from what its replicas have hashed"));
   EXPECT_FALSE(std::filesystem::exists(path));
+}
+
+TEST(BackupTest, RepeatsAnUnauthorizedReadOnce) {
+  const TestCluster cluster({.node_count = 1});
+  const std::string value(100, 'v');
+  ASSERT_THAT(cluster.run_command({"set", "player", "save", value}), succeeds_with(""));
+  ClusterConfig config = cluster.get_config();
+  std::atomic<int> remaining_refusal_count = 0;
+  const DelayingProxy proxy(config.nodes.front().address, 0ms, [&](std::string& bytes) {
+    if (bytes.find(value) != std::string::npos && remaining_refusal_count > 0) {
+      --remaining_refusal_count;
+      ByteBuffer frame;
+      append_frame(frame, Refusal{ErrorCode::Unauthorized, "the certificate is replaced"});
+      bytes = frame.get_view();
+    }
+  });
+  config.nodes.front().address = proxy.get_address();
+  const std::string config_path = cluster.get_directory() / "proxy.toml";
+  ASSERT_TRUE(write_config(config_path, config).is_ok());
+  const std::string path = cluster.get_directory() / "backup";
+
+  remaining_refusal_count = 3;
+  EXPECT_THAT(run_tandemkv({"backup", path, "--config", config_path}),
+              fails_with("the certificate is replaced"));
+  EXPECT_EQ(remaining_refusal_count, 1);
+  remaining_refusal_count = 1;
+  EXPECT_THAT(run_tandemkv({"backup", path, "--config", config_path}), succeeds_with(""));
+  EXPECT_EQ(remaining_refusal_count, 0);
+  EXPECT_THAT(run_tandemkv({"export", "--backup", path}), succeeds_with(value));
+}
+
+TEST(BackupTest, LoaderKeepsAnIdempotencyKeyThatIsInUse) {
+  const TestCluster cluster({.node_count = 1, .shard_count = 1});
+  Client client = cluster.open_client({.use_io_thread = false});
+  Session session = client.open_session();
+  Request reward;
+  reward.increment_field("player", "coins", 100).set_idempotency_key("reward");
+  execute_request(session, reward);
+  const std::string key = "idempotency:v2:reward";
+  for (const Request& record :
+       {Request().delete_record(key), Request().delete_record(key).set_field(key, "other", ""),
+        Request()
+            .delete_record(key)
+            .set_field(key, "other", "")
+            .add_operation(
+                {.kind = OperationKind::ExpireAt, .key = key, .integer = INT64_MAX / 2})}) {
+    RecordLoader loader(client);
+    for (const Operation& operation : record.get_operations()) {
+      EXPECT_EQ(loader.add_operation(operation).message, "");
+    }
+    EXPECT_EQ(loader.finish_records().message, "");
+    EXPECT_EQ(execute_request(session, reward).at(0).get_integer(), 100);
+  }
 }
 
 TEST(BackupTest, RefusesToRestoreFromAPipe) {

@@ -233,20 +233,21 @@ def test_load_keeps_an_idempotency_key_that_was_used_again(target, tmp_path, com
         return (Request().increment_field(key, "coins", 100)
                 .set_idempotency_key("reward", time_to_live))
 
-    execute_request(target, make_reward("monday", 3600))
-    [line] = export_lines(target, "--prefix=idempotency:v2:")
-    record = json.loads(line)
-    record["fields"].update(added_fields)
-    line = json.dumps(record).encode()
-    get_output(target, "import", input_bytes=line)
-    assert list(map(json.loads, export_lines(target, "--prefix=idempotency:v2:"))) == [record]
-    # This stands for the expiry of the key.
-    deletion = json.dumps({**json.loads(line), "fields": {}}).encode()
-    if command == ["import"]:
-        (tmp_path / "saved").write_text(json.dumps({**json.loads(line), "expires_at_ms": 10**12}))
-    else:
-        get_output(target, "backup", tmp_path / "saved")
-    get_output(target, "import", input_bytes=deletion)
+    # The first use of the key is in another cluster, which stands for the time before its expiry.
+    with run_cluster("--nodes=1", "--shards=3") as first_cluster:
+        execute_request(first_cluster, make_reward("monday", 3600))
+        [line] = export_lines(first_cluster, "--prefix=idempotency:v2:")
+        record = json.loads(line)
+        record["fields"].update(added_fields)
+        get_output(first_cluster, "import", input_bytes=json.dumps(record).encode())
+        assert list(map(json.loads,
+                        export_lines(first_cluster, "--prefix=idempotency:v2:"))) == [record]
+        if command == ["import"]:
+            (tmp_path / "saved").write_text(json.dumps({**record, "expires_at_ms": 10**12}))
+        else:
+            get_output(first_cluster, "backup", tmp_path / "saved")
+            status = json.loads(get_output(first_cluster, "status", "--json"))
+            command = [*command, "--source-cluster", status["cluster_id"]]
     execute_request(target, make_reward("tuesday", 7200))
     [later_line] = export_lines(target, "--prefix=idempotency:v2:")
     get_output(target, *command, tmp_path / "saved")

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <cerrno>
+#include <cstdlib>
 #include <map>
 #include <mutex>
 #include <string>
@@ -17,7 +18,11 @@ namespace tandemkv {
 
 const char* get_version() { return "99.0.0"; }
 
-std::uint32_t get_feature_level() { return 4; }
+// With TANDEMKV_TEST_FIRST_LEVEL, it reports the level of release 0.2.0 instead.
+std::uint32_t get_feature_level() {
+  static const std::uint32_t level = std::getenv("TANDEMKV_TEST_FIRST_LEVEL") != nullptr ? 1 : 4;
+  return level;
+}
 
 namespace {
 
