@@ -7,13 +7,15 @@
 namespace tandemkv {
 namespace {
 
-constexpr std::size_t max_deferral_count = 256;
+constexpr std::size_t min_deferral_capacity = 256;
 constexpr Duration min_renewal_timeout = 5 * deferral_renewal_interval;
 
 }  // namespace
 
 void CancellationDeferrals::add_deferral(ConnectionId connection, const ClientRequest& request) {
-  if (deferrals_.size() >= max_deferral_count && !deferrals_.contains(request.id)) {
+  const std::size_t capacity =
+      std::max(min_deferral_capacity, settings_.get_max_shard_waiting_requests());
+  if (deferrals_.size() >= capacity && !deferrals_.contains(request.id)) {
     return;
   }
   const Instant deadline =

@@ -117,6 +117,32 @@ void Replay::unload_if_overfull(Record& record) {
   }
 }
 
+// U3. Only an evaluation that has made progress unloads, so a step of any size completes. A store
+// that hangs delays the failover by at most the stall timeout per unloading.
+bool Replay::limit_loaded_cells() {
+  const CacheAccount& account = environment_.cache_account;
+  const std::uint64_t loaded_bytes = executor_.get_cache().get_loaded_bytes();
+  const std::size_t step_count = evaluator_->count_completed_steps();
+  if (loaded_bytes - unload_point_.loaded_bytes <= account.max_record_bytes / 2 ||
+      step_count <= unload_point_.step_count || !environment_.admission.is_cache_overfull()) {
+    return true;
+  }
+  if (std::ranges::any_of(records_, [&](const Record* record) {
+        return record->store_batch > account.durable_store_batch;
+      })) {
+    const Instant now = environment_.clock.get_time();
+    const Instant start_time = unload_point_.store_wait_start_time.value_or(now);
+    unload_point_.store_wait_start_time = start_time;
+    environment_.checkpoint_signals.request_batch_submission();
+    return now - start_time >= environment_.settings.get_stall_timeout();
+  }
+  for (Record* record : records_) {
+    unload_if_overfull(*record);
+  }
+  unload_point_ = {loaded_bytes, step_count};
+  return true;
+}
+
 // B1. Witnesses record requests that no leader has admitted, and each may make a large entry.
 // Those entries can commit before the view, which is what frees the witnesses' records.
 bool Replay::reserve_capacity() {
@@ -157,7 +183,7 @@ bool Replay::may_commit_need_view() const {
 }
 
 void Replay::resume_requests() {
-  if (wait_start_time_) [[unlikely]] {
+  if (wait_start_time_ || (evaluator_ && unload_point_.store_wait_start_time)) [[unlikely]] {
     environment_.work_scheduler.schedule_slice(raft_.get_shard());
   }
 }
@@ -248,6 +274,9 @@ std::size_t Replay::run_slice(std::size_t max_work) {
         environment_.work_scheduler.schedule_slice(raft_.get_shard());
         return work;
       case SliceEnd::MissingCells:
+        if (!limit_loaded_cells()) {
+          return work;
+        }
         is_loading_ = true;
         executor_.load_cells(evaluator_->list_missing_cells(),
                              std::bind_front(&Replay::handle_load, this));
@@ -296,6 +325,7 @@ bool Replay::begin_request(const std::string& encoded_request) {
     return false;
   }
   evaluator_ = std::make_unique<Evaluator>();
+  unload_point_ = {executor_.get_cache().get_loaded_bytes()};
   executor_.begin_evaluation(
       *evaluator_, {operations_, records_, {}, request.witness_time_ms, /*is_replay=*/true});
   return true;

@@ -55,6 +55,8 @@ class Replay {
   bool reserve_capacity();
   [[nodiscard]] bool may_commit_need_view() const;
   void unload_if_overfull(Record& record);
+  // Call before evaluator_ loads more cells. Returns false if that load must wait for the store.
+  bool limit_loaded_cells();
 
   const ShardEnvironment& environment_;
   const RaftState& raft_;
@@ -78,6 +80,13 @@ class Replay {
   WorkScheduler::Permit permit_;
   std::optional<Instant> wait_start_time_;  // Set while the replay waits for capacity.
   bool ignores_backlog_ = false;
+  // U3: the state when evaluator_ began, or when its records were last unloaded.
+  struct UnloadPoint {
+    std::uint64_t loaded_bytes = 0;
+    std::size_t step_count = 0;
+    std::optional<Instant> store_wait_start_time = std::nullopt;
+  };
+  UnloadPoint unload_point_;
   // Of the request that was opened last.
   std::vector<Operation> operations_;
   std::vector<Record*> records_;

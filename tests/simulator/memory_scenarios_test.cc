@@ -436,6 +436,89 @@ TEST_F(LargeValueScenario, PacedCheckpointDoesNotKeepARecordThatReadsFill) {
   }
 }
 
+class ReplayedScanScenario : public LargeValueScenario {
+ protected:
+  void store_list() {
+    options_.settings.cache_bytes = mebibyte;
+    start_client();
+    session_.id = session_.client->open_unrecorded_session();  // A history has no removals.
+    followers_ = get_followers();
+    for (int index = 0; index < value_count; ++index) {
+      execute_write(Request().push_back(
+          make_key(0), "list", index == value_count / 2 ? "a" : std::string(value_bytes, 'x')));
+    }
+    request_follower_checkpoints();
+    run_for(2s);
+  }
+
+  void request_follower_checkpoints() {
+    for (SimulatedNode* follower : followers_) {
+      follower->request_checkpoint();
+    }
+  }
+
+  void stall_stores(Duration duration) {
+    for (SimulatedNode* follower : followers_) {
+      follower->get_storage().set_extra_latency(DiskOperation::StoreWrite, duration);
+    }
+    execute_write(Request().increment_field(make_key(0), "version", 1));
+    run_for(200ms);
+    request_follower_checkpoints();
+    run_for(100ms);
+  }
+
+  // Only the witnesses get the request, which compares every element. Sets max_cache_bytes_
+  // and failover_duration_.
+  void replay_removal(std::int64_t max_count) {
+    SimulatedClient& client = *open_session().client;
+    filter_requests(FilterAction::Drop, RequestKind::StrongWrite, leader_);
+    submit_request({&client, client.open_unrecorded_session()},
+                   Request().remove_elements(make_key(0), "list", "a", max_count));
+    wait_for_witness_records(followers_, 1);
+    client.crash_process(Failure::ProcessCrash);
+    leader_->stop_process(Failure::ProcessCrash);
+    while (failover_duration_ < 2min && cluster_->find_leader(first_shard) == nullptr) {
+      run_for(50us);
+      failover_duration_ += 50us;
+      for (SimulatedNode* node : followers_) {
+        max_cache_bytes_ = std::max(max_cache_bytes_,
+                                    node->get_node().get_worker().get_cache_account().total_bytes);
+      }
+    }
+    const Request read = Request().get_size(make_key(0), "list").set_timeout(10s);
+    EXPECT_EQ(execute_request(session_, read).results.at(0).get_integer(), value_count - 1);
+  }
+
+  std::vector<SimulatedNode*> followers_;
+  Duration failover_duration_{};
+};
+
+TEST_F(ReplayedScanScenario, ReleasesPassedElements) {
+  store_list();
+  replay_removal(2);
+  EXPECT_LT(max_cache_bytes_, 5 * mebibyte);  // The list takes 12.5 MiB.
+}
+
+TEST_F(ReplayedScanScenario, ReleasesPassedElementsFromTheBack) {
+  store_list();
+  replay_removal(-2);
+  EXPECT_LT(max_cache_bytes_, 5 * mebibyte);
+}
+
+TEST_F(ReplayedScanScenario, WaitsForTheStoreOfAChangedRecord) {
+  store_list();
+  stall_stores(1500ms);
+  replay_removal(2);
+  EXPECT_LT(max_cache_bytes_, 5 * mebibyte);
+}
+
+TEST_F(ReplayedScanScenario, CompletesWhileTheStoreHangs) {
+  store_list();
+  stall_stores(2 * options_.settings.get_stall_timeout());
+  replay_removal(2);
+  EXPECT_LT(failover_duration_, options_.settings.get_stall_timeout() + 10s);
+}
+
 class StalledStoreScenario : public LargeValueScenario {
  protected:
   static constexpr Duration stall_duration = 1500ms;

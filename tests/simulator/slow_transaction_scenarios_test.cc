@@ -1,5 +1,7 @@
 // T10: transactions with a part that outlasts lock_timeout.
 
+#include <algorithm>
+
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -156,6 +158,30 @@ TEST_F(SlowDeciderScenario, LimitOfLockWaitDoesNotEndEvaluation) {
 }
 
 class DeferredLockScenario : public ScenarioTest {};
+
+TEST_F(DeferredLockScenario, ThousandsOfConcurrentSlowReadsSucceed) {
+  options_.shard_count = 2;
+  options_.replica_count = 3;
+  options_.settings.lock_timeout = 10ms;
+  start_cluster();
+  SimulatedClient* const client = open_session().client;
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    get_network().delay_route(client->get_host(), node.get_host(), 150ms);
+  }
+  const auto deferral_count = count_requests(RequestKind::DeferCancellation);
+  std::vector<PendingReply> replies(2000);
+  for (PendingReply& reply : replies) {
+    reply = submit_request({client, client->open_unrecorded_session()},
+                           make_get(Strong, "price")
+                               .get_field(get_key(second_shard), "coins")
+                               .set_decider(get_key(second_shard)));
+  }
+
+  EXPECT_EQ(std::ranges::count_if(
+                replies, [&](const PendingReply& reply) { return !wait_for_reply(reply).is_ok(); }),
+            0);
+  EXPECT_GE(*deferral_count, std::ssize(replies));
+}
 
 TEST_F(DeferredLockScenario, LockEndsWithinTwoLockTimeoutsOfClientCrash) {
   options_.shard_count = 2;
