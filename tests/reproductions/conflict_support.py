@@ -31,15 +31,15 @@ ssize_t read(int descriptor, void* buffer, size_t size) {
 
 
 class ConflictCluster(StorageCluster):
-    """Node 1 changes one digit of the first BALANCE that it receives, as a memory error would."""
+    """One node changes a digit of the first BALANCE that it receives, as a memory error would."""
 
-    def start_cluster(self):
+    def start_cluster(self, faulty_node_id=1):
         library_path = self.directory / "change_value.so"
         subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-o", library_path, "-", "-ldl"],
                        input=LIBRARY_SOURCE, text=True, check=True)
-        self.extra_environments[1] = {"LD_PRELOAD": str(library_path)}
+        self.extra_environments[faulty_node_id] = {"LD_PRELOAD": str(library_path)}
         super().start_cluster()
-        del self.extra_environments[1]
+        del self.extra_environments[faulty_node_id]
 
     def transfer_leadership(self, node_id):
         self.require_command("shard", "transfer", 0, node_id)
