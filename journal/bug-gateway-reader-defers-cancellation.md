@@ -10,4 +10,5 @@ Found by a model-labelled tester. `tests/reproductions/gateway_reader_defers_can
 
 **Cost.** Such a read fails if it always outlasts `lock_timeout`, as that of a native `reader` does.
 
-**Test.** `SlowTransactionScenario.DefersNoCancellationForReaderOfGateway`, which fails under the mutation `T10_defer_for_reader`. Only the script covers the gateway's part.
+**Test.** `SlowTransactionScenario.DefersNoCancellationForReaderOfGateway`, which fails under the mutation `T10_defer_for_reader`.
+`test_slow_block_of_a_reader_defers_no_cancellation` in `tests/gateway/test_security.py` covers the gateway's part, and fails if the gateway does not mark the requests.

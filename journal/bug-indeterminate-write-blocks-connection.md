@@ -9,7 +9,7 @@ Found by a model-labelled tester of the gateway. `tests/reproductions/indetermin
 **Why the connection cannot accept the write.** Its commands take effect in order, and none behind a failed write. The indeterminate write can take effect when its shard returns, which is after
 any write that runs now. The gateway also cannot tell a new write from the rest of a slow pipeline. Only a new connection has neither promise.
 
-**Fix.** The gateway closes the connection once it has refused a later write. `UnresolvedWrites` keeps the write's session and footprint. The connections that the same host opens afterward, of which one is the
+**Fix.** The gateway closes the connection once it has refused a later write. `UnresolvedWrites` keeps the write's session and footprint. The connections that the same host opens [after its timeout](bug-flush-misses-write-after-client-reconnects.md), of which one is the
 library's reconnection, inherit it: their `SESSION FLUSH` and their conflicting commands wait for its resolution. So a repeat of `SET` is not overwritten by the first.
 The same rule replaces the second session for reads, which did not cover `WATCH`, scripts or the writes of scripts. That session was never closed, which leaked nothing, since an idle session has no state.
 

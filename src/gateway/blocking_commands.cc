@@ -112,6 +112,14 @@ void require_present_client(const ProcedureContext& context) {
   }
 }
 
+// The push that would end this pop may be among the input that waits for memory.
+void require_no_awaited_memory(const ProcedureContext& context) {
+  if (context.holds_awaited_memory()) {
+    throw RequestFailure{
+        {ErrorCode::Overloaded, "the gateway needs the memory of the commands behind this one"}};
+  }
+}
+
 // Returns the reply of another send with the idempotency key of plan, if there is one.
 Task<std::optional<std::string>> poll_stored_reply(ProcedureContext& context, const Plan& plan) {
   try {
@@ -145,7 +153,6 @@ Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const 
   const KeyQueues::Entry entry(context, Words(1, std::string(gateway_record_prefix) +
                                                      encode_to_string(is_sorted_set, keys)));
   bool has_changed = false;
-  bool held_awaited_memory = false;  // At the last poll.
   Instant poll_time = context.get_time() + reply_poll_interval;
   Status failure;
   std::list<KeySubscription> subscriptions;
@@ -170,12 +177,7 @@ Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const 
       if (context.get_time() < poll_time) {
         continue;
       }
-      // The push that would end this pop may be among that input.
-      if (std::exchange(held_awaited_memory, context.holds_awaited_memory()) &&
-          held_awaited_memory) {
-        throw RequestFailure{{ErrorCode::Overloaded,
-                              "the gateway needs the memory of the commands behind this one"}};
-      }
+      require_no_awaited_memory(context);
       // Another send can take an item or time out without a notification to this one.
       if (plan.has_idempotency_key) {
         reply = co_await poll_stored_reply(context, plan);
@@ -194,6 +196,7 @@ Task<std::string> run_blocking_pop(ProcedureContext& context, const Plan& plan) 
   std::optional<std::string> reply = co_await try_pop(context, plan);
   if (!reply) {
     context.has_blocked = true;
+    require_no_awaited_memory(context);
     reply = co_await wait_for_item(context, plan, deadline);
   }
   if (!reply) {

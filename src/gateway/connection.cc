@@ -1,6 +1,7 @@
 #include "gateway/connection.h"
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "client/client_core.h"
@@ -14,6 +15,7 @@
 #include "gateway/transaction.h"
 #include "gateway/unresolved_writes.h"
 #include "wire/idempotency_record.h"
+#include "wire/results.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -28,6 +30,7 @@ constexpr std::size_t unreserved_plan_bytes = 4 * kibibyte;
 constexpr std::size_t max_interrupted_plan_count = 16384;
 // With more unsent, a client may be blocked in sending, and closing would stop reading it.
 constexpr std::size_t max_closing_output_bytes = 16 * kibibyte;
+constexpr Duration memory_check_interval = std::chrono::seconds(1);
 
 constexpr std::string_view interrupted_error =
     "ABORTED not executed; an earlier write of this connection failed, so writes need a new one";
@@ -196,6 +199,22 @@ void Connection::update_reservation() {
   const std::size_t byte_count = queued_bytes_ + plans_.size() * sizeof(Plan);
   reservation_.set_byte_count(std::max(byte_count, unreserved_plan_bytes) - unreserved_plan_bytes);
   blocked_reservation_.set_byte_count(may_block() ? reservation_.get_byte_count() : 0);
+  held_awaited_memory_ &= reservation_.get_byte_count() > 0;
+}
+
+// The checks span consecutive pops, since each of those may end before the next check.
+bool Connection::poll_awaited_memory() {
+  const Instant time = clock_.get_time();
+  if (time < memory_check_time_) {
+    return false;
+  }
+  memory_check_time_ = time + memory_check_interval;
+  const bool holds_memory =
+      plans_.size() > 1 && reservation_.get_byte_count() > 0 &&
+      services_.blocked_bytes >=
+          services_.environment.memory_budget.get_limit(MemoryPool::WaitingRequests) &&
+      services_.streams.has_input_waiters();
+  return std::exchange(held_awaited_memory_, holds_memory) && holds_memory;
 }
 
 void Connection::queue_plan(Plan plan) {
@@ -230,7 +249,7 @@ void Connection::begin_interruption() {
 
 void Connection::close_if_interrupted() {
   const Instant time = clock_.get_time();
-  UnresolvedWrites& unresolved_writes = services_.environment.unresolved_writes;
+  const UnresolvedWrites& unresolved_writes = services_.environment.unresolved_writes;
   // On another connection, EXEC would run without its WATCH. Another gateway would not wait for an
   // indeterminate write, so that connection stays open unless its client needs to write.
   if (!interruption_.has_begun() || is_closed_ || is_closing_ || !is_stream_open() ||
@@ -246,10 +265,7 @@ void Connection::close_if_interrupted() {
   } else if (interruption_.has_timed_out(time)) {
     is_closing_ = true;
     is_shutting_down_ = true;
-  } else {
-    return;
   }
-  unresolved_writes.add_successors(state_, services_.last_session_id);
 }
 
 void Connection::interrupt_pipeline() {
@@ -373,12 +389,7 @@ DetachedTask Connection::run_procedure() {
   ProcedureContext context(services_.environment, state_, last_request_number_, plan.protocol);
   context.is_abandoned = is_closed_ || is_reset_ || has_input_ended_;
   context.may_have_unseen_end = [this] { return services_.streams.may_have_unseen_end(id_); };
-  context.holds_awaited_memory = [this] {
-    return plans_.size() > 1 && reservation_.get_byte_count() > 0 &&
-           services_.blocked_bytes >=
-               services_.environment.memory_budget.get_limit(MemoryPool::WaitingRequests) &&
-           services_.streams.has_input_waiters();
-  };
+  context.holds_awaited_memory = [this] { return poll_awaited_memory(); };
   procedure_context_ = &context;
   ByteBuffer output;
   RespWriter writer(output, plan.protocol);
@@ -454,10 +465,7 @@ void Connection::submit_plans() {
           run_plans();
         } else if (const Plan& plan = plans_.front();
                    reply->is_ok() && plan.has_idempotency_key && !plan.publications.empty()) {
-          store_receiver_counts(services_.environment, state_.session, ++last_request_number_, plan,
-                                [this, success = *reply](const Status& status) {
-                                  status.is_ok() ? handle_reply(success) : handle_reply({status});
-                                });
+          finish_publications(*reply);
         } else {
           services_.environment.unresolved_writes.add_write(state_, plans_.front().request);
           handle_reply(*reply,
@@ -466,9 +474,33 @@ void Connection::submit_plans() {
       });
 }
 
+void Connection::finish_publications(const Reply& success) {
+  MemoryBudget& budget = services_.environment.memory_budget;
+  std::size_t byte_count = 0;
+  for (const OperationResult& result : success.results) {
+    byte_count += count_result_bytes(result);
+  }
+  if (byte_count > unreserved_plan_bytes &&
+      budget.is_full_for(MemoryPool::Transactions, byte_count)) {
+    // Every other error would say that the command was not applied.
+    handle_reply(
+        {{ErrorCode::Indeterminate,
+          "the gateway's memory for results is full; repeat it with its idempotency key"}});
+    return;
+  }
+  const auto reservation =
+      std::make_shared<Reservation>(budget.reserve_bytes(MemoryPool::Transactions, byte_count));
+  store_receiver_counts(services_.environment, state_.session, ++last_request_number_,
+                        plans_.front(), [this, success, reservation](const Status& status) {
+                          reservation->set_byte_count(0);
+                          status.is_ok() ? handle_reply(success) : handle_reply({status});
+                        });
+}
+
 void Connection::handle_reply(const Reply& reply, bool has_write_failed) {
   const bool is_indeterminate = reply.status.code == ErrorCode::Indeterminate;
   if (client_.has_unresolved_write(state_.session)) {
+    services_.environment.unresolved_writes.add_successors(state_, services_.last_session_id);
     client_.close_session(std::exchange(state_.session, ++services_.last_session_id));
   }
   if (reply.is_interruption() || has_write_failed || is_indeterminate) {

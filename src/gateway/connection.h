@@ -69,6 +69,8 @@ class Connection {
   [[nodiscard]] bool is_queue_full() const;
   [[nodiscard]] bool must_wait_for_output() const;
   void update_reservation();
+  // See ProcedureContext::holds_awaited_memory.
+  bool poll_awaited_memory();
   std::size_t translate_input(std::string_view input);
   void queue_plan(Plan plan);
   void discard_waiting_plans();
@@ -86,6 +88,8 @@ class Connection {
   bool close_if_finished();
   void flush_writes();
   void submit_plans();
+  // Stores the receiver counts of the first plan, and then answers it with success.
+  void finish_publications(const Reply& success);
   DetachedTask run_procedure();
   void abandon_procedure();
   void handle_reply(const Reply& reply, bool has_write_failed = false);
@@ -105,9 +109,11 @@ class Connection {
   std::deque<Plan> plans_;
   Reservation reservation_;  // Of plans_.
   Reservation blocked_reservation_{services_.blocked_bytes, 0};
-  std::size_t queued_bytes_ = 0;    // Of plans_.
-  std::size_t running_count_ = 0;   // The first plans_, which the session is executing.
-  std::size_t unmerged_count_ = 0;  // The first plans_, which failed as one request.
+  std::size_t queued_bytes_ = 0;      // Of plans_.
+  std::size_t running_count_ = 0;     // The first plans_, which the session is executing.
+  std::size_t unmerged_count_ = 0;    // The first plans_, which failed as one request.
+  Instant memory_check_time_;         // The earliest time of the next check of poll_awaited_memory.
+  bool held_awaited_memory_ = false;  // At the last of those checks.
 
   bool is_closing_ = false;  // No further input is translated.
   bool is_shutting_down_ = false;

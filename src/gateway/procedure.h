@@ -80,7 +80,8 @@ class ProcedureContext {
   bool has_blocked = false;
   bool is_abandoned = false;  // The connection is closing, so nothing may wait indefinitely.
   std::function<bool()> may_have_unseen_end;  // See TcpStreams.
-  // Whether the commands behind this one hold memory for which input waits.
+  // Whether the commands behind this one hold memory for which input waits, and did so at the
+  // connection's last check. It checks at most once per second, and returns false in between.
   std::function<bool()> holds_awaited_memory;
 
  private:

@@ -25,7 +25,9 @@ void UnresolvedWrites::add_write(const ConnectionState& state, const Request& re
 
 void UnresolvedWrites::add_successors(const ConnectionState& state, std::uint64_t last_id) {
   std::for_each(writes_.lower_bound({state.id, 0}), writes_.lower_bound({state.id + 1, 0}),
-                [&](auto& item) { item.second.last_unrelated_id = last_id; });
+                [&](auto& item) {
+                  item.second.last_unrelated_id = std::min(item.second.last_unrelated_id, last_id);
+                });
 }
 
 void UnresolvedWrites::remove_resolved_writes() {

@@ -17,9 +17,9 @@ namespace tandemkv::gateway {
 // R5: the indeterminate writes that can still take effect. Each keeps its session, so a flush of
 // that session waits for it, and its connection continues in a new one.
 //
-// A write precedes the later commands of its connection. If the gateway closes that connection, it
-// also precedes those of the successors: the connections that the same host opens afterward. One of
-// them is the silent reconnection of the client library.
+// A write precedes the later commands of its connection, and those of the successors: the
+// connections that the same host opens after its timeout. One of them can be the silent
+// reconnection of the client library, even before the gateway sees the first connection end.
 class UnresolvedWrites {
  public:
   explicit UnresolvedWrites(const ClientCore& client) : client_(client) {}

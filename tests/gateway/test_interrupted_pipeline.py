@@ -128,6 +128,24 @@ def test_indeterminate_write_delays_only_the_reads_of_its_shard(make_cluster):
         assert writer.run_command("SESSION FLUSH").startswith("TRYAGAIN")
 
 
+@pytest.mark.parametrize("sees_close", [True, False])
+def test_reconnection_by_the_client_waits_for_its_indeterminate_write(make_cluster, sees_close):
+    cluster = make_cluster("--nodes", "2", "--shards", "2", "--set", "replica_count=1")
+    with (start_gateway(cluster, "--timeout-ms", "1000") as gateway,
+          RespConnection(gateway.port) as writer):
+        wait_until(lambda: writer.run_pipeline("GET {0}", "GET {2}") == [None, None])
+        cluster.signal_nodes(signal.SIGSTOP, 2)
+        assert writer.run_command("SET {2} 1").startswith("INDETERMINATE")
+        if sees_close:
+            writer.close()
+        with RespConnection(gateway.port) as successor:
+            for command in ("SESSION FLUSH", "WAIT 0 0", "SESSION EXPORT", "GET {2}"):
+                assert "indeterminate write" in str(successor.run_command(command))
+            wait_until(lambda: successor.run_command("GET {0}") is None)
+            cluster.signal_nodes(signal.SIGCONT, 2)
+            wait_until(lambda: successor.run_command("SESSION FLUSH") == "OK")
+
+
 @pytest.mark.parametrize("write", ["SET {2} 1", "APPLY ID {2}:id SET {2} field 1"])
 def test_connection_with_an_indeterminate_write_is_closed_for_its_next_write(make_cluster, write):
     cluster = make_cluster("--nodes", "2", "--shards", "2", "--set", "replica_count=1")

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from gateway_process import start_gateway
-from resp_connection import RespConnection, encode_command
+from resp_connection import NULL_ARRAY, RespConnection, encode_command
 from stock_client import wait_until
 from test_security import make_tls_context
 
@@ -200,6 +200,21 @@ def test_commands_behind_a_blocked_pop_do_not_stop_a_large_push(cluster, key):
         assert all(consumer.read_reply().startswith("ABORTED") for _ in range(2))
 
 
+def test_commands_behind_pops_with_short_timeouts_do_not_stop_a_large_push(cluster, key):
+    value = VALUE[:6 * MEBIBYTE]
+    commands = [*[f"BLPOP {key} 0.5"] * 400, ["SET", f"{key}:1", value],
+                ["MSET", f"{key}:2", value, f"{key}:3", value]]
+    with (start_gateway(cluster, "--memory-bytes", "512MiB") as gateway,
+          RespConnection(gateway.port) as consumer, RespConnection(gateway.port) as producer):
+        consumer.send_commands(*commands)
+        for _ in range(1000):
+            producer.run_command("PING")
+        assert producer.run_command(["RPUSH", f"{key}:other", VALUE[:MEBIBYTE]]) == 1
+        replies = [consumer.read_reply() for _ in commands]
+        errors = [reply.split()[0] for reply in replies if reply != NULL_ARRAY]
+        assert errors == ["TRYAGAIN", *["ABORTED"] * (len(errors) - 1)]
+
+
 def test_writes_of_other_connections_fail_no_blocked_pop(make_cluster):
     cluster = make_cluster("--nodes", "2", "--shards", "2", "--set", "replica_count=1")
     with (start_gateway(cluster, "--memory-bytes", "512MiB") as gateway,
@@ -260,3 +275,22 @@ def test_held_data_counts_toward_the_memory_of_transactions(cluster, save_keys, 
             if holder.run_pipeline("MULTI", ["SET", "save", VALUE])[-1] != "QUEUED":
                 break
         assert "memory for" in str(connection.run_command(command))[:200]
+
+
+def test_results_of_a_keyed_block_with_publish_count_toward_the_memory_of_transactions(
+        make_cluster):
+    # With one shard, the block has no partial results that could be refused first.
+    cluster = make_cluster("--nodes", "1", "--shards", "1", "--set", "settings.memory_bytes=512MiB")
+    value = VALUE[:MEBIBYTE]
+    block = ["MULTI", "APPLY ID report", "INCR reports", "GET report", "PUBLISH news 1", "EXEC"]
+    with start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection:
+        assert connection.run_command(["SET", "report", value]) == "OK"
+        with contextlib.ExitStack() as stack:
+            *holders, publisher = [stack.enter_context(RespConnection(gateway.port))
+                                   for _ in range(5)]
+            for holder in holders:
+                assert holder.run_pipeline("MULTI", ["SET", "save", VALUE])[-1] == "QUEUED"
+            assert publisher.run_command("APPLY ID small PUBLISH news 1") == 0
+            assert str(publisher.run_pipeline(*block)[-1])[:100].startswith("INDETERMINATE")
+            holders[0].run_command("DISCARD")
+        assert connection.run_pipeline(*block)[-1] == [[], 1, value, 0]

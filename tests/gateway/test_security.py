@@ -1,3 +1,4 @@
+import itertools
 import signal
 import socket
 import ssl
@@ -7,6 +8,7 @@ import pytest
 
 from gateway_process import start_gateway
 from resp_connection import RespConnection, encode_command
+from stock_client import wait_until
 
 
 def make_tls_context(authority_directory, certificate_directory=None):
@@ -52,6 +54,24 @@ def test_commands_before_a_tls_close_notify_are_answered(make_cluster):
         connection.socket.settimeout(30)
         cluster.signal_nodes(signal.SIGCONT)
         assert [connection.read_reply() for _ in range(2)] == [1, 2]
+
+
+def test_slow_block_of_a_reader_defers_no_cancellation(make_cluster):
+    """T10. The block takes many lock timeouts, so it would succeed only with a deferral."""
+    cluster = make_cluster("--nodes", "1", "--shards", "8", "--tls",
+                           "--set", "settings.lock_timeout=10ms")
+    client, reader = (cluster.directory / "credentials" / name for name in ("client", "reader"))
+    keys = [f"guild:{index}" for index in range(16)]
+    with start_gateway(cluster) as gateway:
+        with RespConnection(gateway.port, make_tls_context(client, client)) as connection:
+            for key, first in itertools.product(keys, range(0, 10000, 1000)):
+                words = (word for index in range(first, first + 1000) for word in (index, 1))
+                assert connection.run_command(["HSET", key, *words]) == 1000
+    block = ["MULTI", *(f"HLEN {key}" for key in keys * 20), "EXEC"]
+    with (start_gateway(cluster, "--timeout-ms", "4000") as gateway,
+          RespConnection(gateway.port, make_tls_context(reader, reader)) as connection):
+        # A stall of the node can delay the cancellation until one block has succeeded.
+        wait_until(lambda: str(connection.run_pipeline(*block)[-1]).startswith("TRYAGAIN"))
 
 
 def test_gateway_refuses_to_listen_beyond_loopback_without_tls(cluster):
