@@ -12,13 +12,23 @@ A new boot has no such file. A wrong hardware clock is then corrected by NTP wit
 A clock that stays ahead looks like a real downtime of that length, so no rule can give the right answer in both cases; the node can only refuse. It writes the time to `DATA/last.clock` every minute.
 After a boot with a clock that is more than 10 minutes later, it refuses until the kernel reports a synchronized clock, the clock is corrected, or the operator deletes that file.
 
-**Still open:** a clock that is ahead by less than 10 minutes, which looks like an ordinary reboot. One machine's clock is a majority of the clocks, and no larger cluster survives a wrong majority either.
-So is a clock that is set back, by less than the downtime, while the node is stopped (`clock_set_back_while_lone_node_is_stopped.py`). That looks like a forward jump of the uptime, and the node chooses the late expiry.
+Since 0.3.3 the same holds for a clock that is more than 1 s before the time in that file. The reading at the start counts, since such a clock stays wrong when it passes that time.
+
+**Still open, and no fix is possible:** a wrong clock that shows less than 10 minutes of downtime after a reboot. Take two executions of a machine without NTP, in which a record has 5 minutes left at the stop:
+
+| | Downtime | Error of the clock after the boot | Right answer |
+|---|---|---|---|
+| A | 8 minutes | None | The record has expired |
+| B | 1 minute | 7 minutes ahead | It exists |
+
+The disk, the wall clock, the uptime and the kernel's flag are equal, and there is no peer. So the node does the same in both. A is an ordinary reboot, after which it must answer without an operator, and that answer is wrong in B.
+A lower limit only shortens both downtimes, and a clock that is behind by less than the downtime is the mirror image. One machine's clock is a majority of the clocks, and no larger cluster survives a wrong majority either.
 
 | Rejected | Reason |
 |---|---|
 | Do not count the downtime | Every ordinary reboot would show records after their deadline |
 | Refuse after every boot until the kernel or an operator confirms the clock | It is safe. But many virtual machines have a correct clock without the kernel's flag, and none of them would return from a reboot by itself |
+| Wait for the kernel's flag if the previous boot had it | An outage of the NTP server would keep a node with a correct clock from returning, and machines without NTP would gain nothing |
 | Compare with the time of the last WAL write, without a new file | An idle node has an old one, and writes under the wrong clock would confirm it for the next boot |
 
 **Cost.** Up to a minute without deadlines and idempotency keys after a boot, in clusters of one node. A restart no longer adopts a corrected clock; the operator deletes both files first.

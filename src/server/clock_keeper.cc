@@ -13,6 +13,8 @@ namespace {
 constexpr Duration check_interval = std::chrono::seconds(1);
 constexpr Duration durable_write_interval = std::chrono::minutes(1);
 constexpr Duration max_wall_clock_error = std::chrono::milliseconds(250);
+// A hardware clock has a resolution of 1 s.
+constexpr Duration max_backward_error = std::chrono::seconds(1);
 constexpr std::size_t max_file_bytes = 64;
 
 // An unreadable file yields 0, so that the wall clock needs a confirmation.
@@ -33,31 +35,44 @@ void ClockKeeper::recover_time() {
   }
   const Result<std::string> bytes = read_file(path_, max_file_bytes);
   clock_.refresh_time();
+  start_uptime_ = read_uptime_();
   std::int64_t time_us = 0;
   std::int64_t uptime_us = 0;
   std::int64_t wall_time_us = 0;
   if (bytes.is_ok() && decode_fields(*bytes, time_us, uptime_us, wall_time_us)) {
-    const Duration time(time_us);
-    const Duration wall_time(wall_time_us);
-    const Duration uptime_advance = read_uptime_() - Duration(uptime_us);
-    // A wall clock that was wrong may have been corrected since, so it cannot check the uptime.
-    const Duration wall_advance = abs(wall_time - time) > max_wall_clock_error
-                                      ? uptime_advance
-                                      : clock_.get_wall_time() - wall_time;
-    cluster_clock_.set_steady_time(time + estimate_elapsed_time(uptime_advance, wall_advance));
-    if (abs(cluster_clock_.get_wall_clock_error()) > max_wall_clock_error) {
-      spdlog::warn("the wall clock has jumped, so the cluster time continues from {}",
-                   path_.native());
-    }
+    stored_time_ = StoredTime{Duration(time_us), Duration(uptime_us), Duration(wall_time_us)};
   } else {
     durable_time_ = read_durable_time(durable_path_);
-    is_synchronization_pending_ = true;
-    update_synchronization();
-    if (is_synchronization_pending_) {
-      spdlog::warn("the node answers no request that depends on the time: {}",
-                   cluster_clock_.describe_problem());
-    }
   }
+  update_synchronization();
+  if (is_synchronization_pending_) {
+    spdlog::warn("the node answers no request that depends on the time: {}",
+                 cluster_clock_.describe_problem());
+  } else if (abs(cluster_clock_.get_wall_clock_error()) > max_wall_clock_error) {
+    spdlog::warn("the wall clock has jumped, so the cluster time continues from {}",
+                 path_.native());
+  }
+}
+
+std::string ClockKeeper::continue_stored_time() {
+  const Duration uptime_advance = read_uptime_() - stored_time_->uptime;
+  // A wall clock that was wrong may have been corrected since, so it cannot check the uptime.
+  const Duration wall_advance =
+      abs(stored_time_->wall_time - stored_time_->time) > max_wall_clock_error
+          ? uptime_advance
+          : clock_.get_wall_time() - stored_time_->wall_time;
+  const Duration elapsed_time = estimate_elapsed_time(uptime_advance, wall_advance);
+  cluster_clock_.set_steady_time(stored_time_->time + elapsed_time);
+  // A backward jump of the wall clock and a forward jump of the uptime give the same readings.
+  if (elapsed_time < uptime_advance && !is_clock_synchronized_()) {
+    return fmt::format(
+        "its clock has advanced {} ms less than the uptime since it last ran, and NTP has not "
+        "synchronized it; correct the clock, or if it is correct, delete {} and {} and restart the "
+        "node",
+        std::chrono::floor<std::chrono::milliseconds>(uptime_advance - elapsed_time).count(),
+        path_.native(), durable_path_.native());
+  }
+  return "";
 }
 
 std::string ClockKeeper::describe_synchronization_problem() const {
@@ -69,19 +84,31 @@ std::string ClockKeeper::describe_synchronization_problem() const {
         std::chrono::floor<std::chrono::minutes>(clock_.get_wall_time() - *durable_time_).count(),
         durable_path_.native());
   }
+  // The clock stays wrong when it passes durable_time_, so its reading at the start counts.
+  if (const Duration start_time = clock_.get_wall_time() - (read_uptime_() - start_uptime_);
+      durable_time_ && *durable_time_ - start_time > max_backward_error &&
+      !is_clock_synchronized_()) {
+    return fmt::format(
+        "its clock was {} s behind the time at which it last ran, and NTP has not synchronized it; "
+        "correct the clock, or if it is correct, delete {} and restart the node",
+        std::chrono::floor<std::chrono::seconds>(*durable_time_ - start_time).count(),
+        durable_path_.native());
+  }
   return read_uptime_() < synchronization_timeout
              ? "it waits for NTP to set its clock, in the first minute after the boot"
              : "";
 }
 
 void ClockKeeper::update_synchronization() {
-  std::string problem =
-      cluster_clock_.has_only_own_clock() ? describe_synchronization_problem() : "";
-  is_synchronization_pending_ = !problem.empty();
-  // The wall clock may have been corrected since the last tick.
-  if (cluster_clock_.has_only_own_clock()) {
+  std::string problem;
+  if (cluster_clock_.has_only_own_clock() && stored_time_) {
+    problem = continue_stored_time();
+  } else if (cluster_clock_.has_only_own_clock()) {
+    problem = describe_synchronization_problem();
+    // The wall clock may have been corrected since the last tick.
     cluster_clock_.set_steady_time(clock_.get_wall_time());
   }
+  is_synchronization_pending_ = !problem.empty();
   cluster_clock_.set_synchronization_problem(std::move(problem));
 }
 
@@ -114,7 +141,11 @@ void ClockKeeper::run_pending_work() {
   if (is_synchronization_pending_) {
     update_synchronization();
   }
-  if (is_synchronization_pending_ || !cluster_clock_.has_only_own_clock()) {
+  if (!std::exchange(has_synchronization_check_, true)) {
+    cluster_clock_.set_synchronization_check(is_clock_synchronized_);
+  }
+  if (is_synchronization_pending_ || !cluster_clock_.has_only_own_clock() ||
+      cluster_clock_.is_elapsed_time_ambiguous()) {
     return;
   }
   // The steady time omits a suspension, which a restart then adds.

@@ -15,9 +15,10 @@ namespace tandemkv {
 // X1: protects the only node of a cluster from a wall clock that is wrong at its start.
 //
 // Within one boot, the steady time continues from a file in the runtime directory. After a boot, it
-// has no bounds until NTP has had synchronization_timeout to set the wall clock, nor while a wall
-// clock that is not synchronized is more than max_unconfirmed_downtime ahead of the time in a file
-// of the data directory.
+// has no bounds until NTP has had synchronization_timeout to set the wall clock. Nor has it any
+// while a wall clock that is not synchronized contradicts the files: it has advanced less than the
+// uptime, or after a boot it is behind the time in a file of the data directory, or more than
+// max_unconfirmed_downtime ahead.
 class ClockKeeper {
  public:
   static constexpr Duration synchronization_timeout = std::chrono::minutes(1);
@@ -39,6 +40,14 @@ class ClockKeeper {
   void run_pending_work();
 
  private:
+  struct StoredTime {
+    Duration time;
+    Duration uptime;
+    Duration wall_time;
+  };
+
+  // Sets the steady time from stored_time_. Returns why it is not trusted, or an empty string.
+  [[nodiscard]] std::string continue_stored_time();
   // Returns why the wall clock is not trusted after a boot, or an empty string.
   [[nodiscard]] std::string describe_synchronization_problem() const;
   void update_synchronization();
@@ -51,11 +60,14 @@ class ClockKeeper {
   const std::function<Duration()> read_uptime_;
   const std::function<bool()> is_clock_synchronized_;
   Instant next_check_time_;
-  std::optional<Duration> durable_time_;  // Read from durable_path_, or last written to it.
+  Duration start_uptime_{};
+  std::optional<StoredTime> stored_time_;  // Read from path_ at the start.
+  std::optional<Duration> durable_time_;   // Read from durable_path_, or last written to it.
   std::future<Status> durable_write_;
   // The uptime minus the monotonic time, when the wall clock last agreed with the steady time.
   std::optional<Duration> counted_suspension_;
   bool is_synchronization_pending_ = false;
+  bool has_synchronization_check_ = false;
   bool has_write_error_ = false;
 };
 

@@ -121,6 +121,20 @@ void ClusterClock::set_steady_time(Duration time) {
   steady_offset_ = time - last_monotonic_time_;
 }
 
+void ClusterClock::set_synchronization_check(std::function<bool()> is_synchronized) {
+  set_steady_time(get_steady_time());
+  is_synchronized_ = std::move(is_synchronized);
+}
+
+bool ClusterClock::is_elapsed_time_ambiguous() const {
+  if (!has_only_own_clock() || !is_synchronized_ || !synchronization_problem_.empty()) {
+    return false;
+  }
+  const Duration advance = get_monotonic_time() - last_monotonic_time_;
+  return estimate_elapsed_time(advance, clock_.get_wall_time() - last_wall_time_) < advance &&
+         !is_synchronized_();
+}
+
 // X2. Half of the clocks are more than any minority, so one of them is correct. They may still all
 // be wrong, above all in one zone, so a majority decides whenever the node can hear one.
 void ClusterClock::choose_quorum_size() {
@@ -167,6 +181,10 @@ void ClusterClock::adjust_steady_time(std::size_t quorum_size) {
 }
 
 void ClusterClock::update_bounds() {
+  // The last readings stay, so that a correction of the wall clock ends the ambiguity.
+  if (is_elapsed_time_ambiguous()) [[unlikely]] {
+    return;
+  }
   const bool is_synchronization_pending = !synchronization_problem_.empty();
   set_steady_time(is_synchronization_pending ? clock_.get_wall_time() : get_steady_time());
   choose_quorum_size();
@@ -225,6 +243,9 @@ TimeBounds ClusterClock::get_bounds() const {
     return {};
   }
   if (has_only_own_clock()) {
+    if (is_elapsed_time_ambiguous()) [[unlikely]] {
+      return {};
+    }
     const std::int64_t time_ms = to_milliseconds(get_steady_time());
     return {time_ms, time_ms, true};
   }
@@ -259,6 +280,11 @@ Duration ClusterClock::get_wall_clock_error() const {
 std::string ClusterClock::describe_problem() const {
   if (!synchronization_problem_.empty()) {
     return synchronization_problem_;
+  }
+  if (is_elapsed_time_ambiguous()) {
+    return "its clock has advanced less than its monotonic clock, and NTP has not synchronized it; "
+           "correct the clock, or if it is correct, delete the node's .clock files in its runtime "
+           "and data directories, and restart the node";
   }
   if (const Duration error = get_wall_clock_error(); abs(error) > max_wall_clock_error) {
     return fmt::format("its clock is {:.1f} s {} the cluster time{}",

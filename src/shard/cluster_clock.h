@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -57,13 +58,18 @@ class ClusterClock {
   void set_failure_timeout(Duration failure_timeout);
   void set_sources(ClockSources sources);
 
-  // These two are for the only node of a cluster, whose clock no peer outvotes.
+  // These four are for the only node of a cluster, whose clock no peer outvotes.
   void set_steady_time(Duration time);
   // Unless problem is empty, the steady time follows each jump of the wall clock, and there are no
   // bounds.
   void set_synchronization_problem(std::string problem) {
     synchronization_problem_ = std::move(problem);
   }
+  // Without is_synchronized, NTP is assumed to have synchronized the wall clock.
+  void set_synchronization_check(std::function<bool()> is_synchronized);
+  // True while a wall clock that is not synchronized has advanced less than the monotonic clock,
+  // since either may have jumped. There are then no bounds.
+  [[nodiscard]] bool is_elapsed_time_ambiguous() const;
 
   // Call at least once per tick.
   void update_bounds();
@@ -136,6 +142,7 @@ class ClusterClock {
   bool is_confirmed_ = false;  // A majority of wall clocks has agreed since the start.
   bool is_half_quorum_ = false;
   std::string synchronization_problem_;
+  std::function<bool()> is_synchronized_;
   std::optional<Instant> majority_loss_time_;  // Absent while the node hears a majority.
   std::int64_t stored_time_ms_ = 0;
   // The readings of the clocks at the last update_bounds.

@@ -4,9 +4,9 @@ Promises (docs/guarantees.md, Deadlines): a cluster of one node ignores jumps of
 also across restarts. No request that starts after the deadline finds the record.
 
 Steps: write a record with a time to live of 5 s, and stop the node. Set its wall clock back by
-10 s, and start it after 11 s. Read the record.
+10 s, and start it after 11 s. Read the record. Correct the clock, and read again.
 
-Expected: the record is absent.
+Expected: the first read finds no record or fails, and the second finds none.
 Got: it is found 6 s after its deadline.
 --control: the wall clock is set back by 20 s, which exceeds the downtime.
 """
@@ -14,7 +14,7 @@ Got: it is found 6 s after its deadline.
 import signal
 import time
 
-from report_support import Client, Request, report_result
+from report_support import Client, Request, TandemKVError, report_result, try_request
 from time_support import IS_CONTROL, ClockCluster
 
 with ClockCluster(1, 1) as cluster:
@@ -29,6 +29,9 @@ with ClockCluster(1, 1) as cluster:
         time.sleep(11)
         cluster.start_nodes(1)
         overdue_seconds = time.monotonic() - deadline
-        (owner,) = session.execute_request(Request().get_field("lock", "owner")).results
+        first_owner = try_request(client, Request().get_field("lock", "owner"))
+        cluster.set_faults(1)
+        second_owner = try_request(client, Request().get_field("lock", "owner"))
     report_result(
-        owner.value is None, f"{overdue_seconds:.1f} s after the deadline: {owner.value=}")
+        (first_owner is None or isinstance(first_owner, TandemKVError)) and second_owner is None,
+        f"{overdue_seconds:.1f} s after the deadline: {first_owner=}; corrected: {second_owner=}")

@@ -3,15 +3,15 @@
 Its inputs are those of a forward jump of the uptime, after which the records must not expire.
 
 Steps: write a record with a time to live of 5 s. Stop the node, set its wall clock back by 5 s, and
-start it 6 s later. Read.
-Expected: the record has expired. Got: it exists.
+start it 6 s later. Read. Correct the clock, and read again.
+Expected: the first read finds no record or fails, and the second finds none. Got: it exists.
 --control: the wall clock stays correct.
 """
 
 import signal
 import time
 
-from report_support import Client, Request, report_result
+from report_support import Client, Request, TandemKVError, report_result, try_request
 from time_support import IS_CONTROL, ClockCluster
 
 with ClockCluster(1, 1) as cluster:
@@ -24,7 +24,10 @@ with ClockCluster(1, 1) as cluster:
     cluster.set_faults(1, clock_offset_seconds=0 if IS_CONTROL else -5)
     time.sleep(6)
     cluster.start_nodes(1)
-    with Client(cluster.config, default_timeout=90) as client:
-        reply = client.open_session().execute_request(Request().get_field("lock:1", "owner"))
-    owner = reply.results[0].value
-    report_result(owner is None, f"owner={owner!r}")
+    with Client(cluster.config, default_timeout=20) as client:
+        first_owner = try_request(client, Request().get_field("lock:1", "owner"))
+        cluster.set_faults(1)
+        second_owner = try_request(client, Request().get_field("lock:1", "owner"))
+    report_result(
+        (first_owner is None or isinstance(first_owner, TandemKVError)) and second_owner is None,
+        f"{first_owner=}; corrected: {second_owner=}")

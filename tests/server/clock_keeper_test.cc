@@ -92,10 +92,74 @@ TEST_F(ClockKeeperTest, RestartIgnoresCorrectionOfWallClockDuringDowntime) {
   expect_true_time();
 }
 
-TEST_F(ClockKeeperTest, RestartIgnoresJumpOfUptime) {
+TEST_F(ClockKeeperTest, RestartIgnoresJumpOfUptimeOnceClockIsSynchronized) {
   start_node();
   uptime_ += 25h;
   start_node();
+  EXPECT_FALSE(cluster_clock_->has_quorum());
+  is_synchronized_ = true;
+  run_for(1s);
+  expect_true_time();
+}
+
+TEST_F(ClockKeeperTest, RestartsWaitUntilBackwardJumpDuringDowntimeIsCorrected) {
+  start_node();
+  wall_error_ = -10s;
+  true_time_ += 11s;
+  uptime_ += 11s;
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    start_node();
+    EXPECT_FALSE(cluster_clock_->has_quorum());
+    run_for(1h);
+    EXPECT_FALSE(cluster_clock_->has_quorum());
+    EXPECT_THAT(cluster_clock_->describe_problem(), testing::HasSubstr(path_.native()));
+  }
+  wall_error_ = 0s;
+  run_for(1s);
+  expect_true_time();
+}
+
+TEST_F(ClockKeeperTest, WaitsUntilBackwardJumpDuringPauseIsCorrected) {
+  start_node();
+  wall_error_ = -10s;
+  true_time_ += 11s;
+  uptime_ += 11s;
+  // A request can precede the first tick after the pause.
+  EXPECT_FALSE(cluster_clock_->get_bounds().is_precise);
+  run_for(1h);
+  EXPECT_FALSE(cluster_clock_->get_bounds().is_precise);
+  EXPECT_THAT(cluster_clock_->describe_problem(), testing::HasSubstr("has advanced less"));
+  wall_error_ = 0s;
+  run_for(1s);
+  expect_true_time();
+}
+
+TEST_F(ClockKeeperTest, RestartWaitsAfterBackwardJumpDuringPause) {
+  start_node();
+  wall_error_ = -10s;
+  run_for(11s);
+  start_node();
+  EXPECT_FALSE(cluster_clock_->has_quorum());
+}
+
+TEST_F(ClockKeeperTest, IgnoresJumpOfMonotonicClockIfWallClockIsSynchronized) {
+  is_synchronized_ = true;
+  start_node();
+  uptime_ += 25h;
+  run_for(1s);
+  expect_true_time();
+}
+
+TEST_F(ClockKeeperTest, WaitsAfterBootUntilClockThatIsBehindIsCorrected) {
+  start_node();
+  wall_error_ = -4min;
+  reboot_machine(3min);
+  EXPECT_FALSE(cluster_clock_->has_quorum());
+  // The wall clock passes the time in the file, and is still wrong.
+  run_for(2min);
+  EXPECT_FALSE(cluster_clock_->has_quorum());
+  wall_error_ = 0s;
+  run_for(1s);
   expect_true_time();
 }
 
