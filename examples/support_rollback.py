@@ -2,6 +2,7 @@
 """Returns one player to the state in a backup, while the cluster serves."""
 
 import argparse
+import base64
 import json
 import os
 import pathlib
@@ -17,10 +18,12 @@ def run_tandemkv(config: str, *arguments: str) -> bytes:
 def save_player(config: str, player_key: str, path: pathlib.Path) -> None:
     """Create path with the present records of the player, for `tandemkv import`."""
     lines = run_tandemkv(config, "export", "--prefix", player_key).splitlines(keepends=True)
+    player_bytes = os.fsencode(player_key)
     with path.open("xb") as file:
         for line in lines:
             key = json.loads(line)["key"]
-            if key == player_key or str(key).startswith(player_key + ":"):
+            key_bytes = key.encode() if isinstance(key, str) else base64.b64decode(key["base64"])
+            if key_bytes == player_bytes or key_bytes.startswith(player_bytes + b":"):
                 file.write(line)
         file.flush()
         os.fsync(file.fileno())

@@ -4,8 +4,10 @@ Found by a model-labelled tester of the operator's tools.
 
 **Symptom.** The record `player:42:item:` with a binary id was deleted by the rollback, and was not in the saved file. Both the example and the later `import` exited with 0.
 
-**Cause.** `save_player` (examples/support_rollback.py:23) compares `str(key)` with the prefix, but the export has such a key as `{"base64":...}`.
+**Cause.** `save_player` compares `str(key)` with the prefix, but the export has such a key as `{"base64":...}`.
 
-**Test.** `tests/reproductions/support_rollback_omits_binary_keys.py`.
+**Fix.** It compares the bytes of the keys.
 
-Open.
+**Cost.** None.
+
+**Tests.** `test_support_saves_a_record_whose_key_is_not_utf_8`, and `tests/reproductions/support_rollback_omits_binary_keys.py`.

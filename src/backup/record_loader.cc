@@ -78,6 +78,13 @@ std::vector<Operation> make_outcome_operations(std::vector<Operation> record) {
   return operations;
 }
 
+// True if no read at time_ms would have found a field of record. See RecordExporter::finish_record.
+bool is_absent_at(const std::vector<Operation>& record, std::int64_t time_ms) {
+  return (record.back().kind == ExpireAt && record.back().integer <= time_ms) ||
+         (record.size() == 4 && record[1].kind == Set && record[2].kind == ExpireAt &&
+          record[3].kind == DeleteField);
+}
+
 Status describe_interference(const Request& request, std::size_t operation_index) {
   return make_error(ErrorCode::Conflict,
                     "another command or client deleted or replaced key {} while it was loaded",
@@ -86,9 +93,11 @@ Status describe_interference(const Request& request, std::size_t operation_index
 
 }  // namespace
 
-RecordLoader::RecordLoader(Client& client, bool is_version_1_backup)
+RecordLoader::RecordLoader(Client& client, bool is_version_1_backup,
+                           std::optional<std::int64_t> cut_time_ms)
     : client_(client),
       is_version_1_backup_(is_version_1_backup),
+      cut_time_ms_(cut_time_ms),
       fence_keys_(make_fence_keys(client.get_shard_count())),
       loader_field_(fmt::format("tandemkv:loading:{:016x}", make_random_seed())) {}
 
@@ -177,6 +186,16 @@ void RecordLoader::finish_record(bool has_more_operations) {
   } else if (is_idempotency_record(record_key_)) {
     append_operations(make_outcome_operations(batch.request.get_operations()));
     return;
+  } else if (cut_time_ms_) {
+    if (std::vector<Operation> operations = batch.request.get_operations();
+        is_absent_at(operations, *cut_time_ms_)) {
+      // This takes the place of DeleteRecord.
+      operations.front() = {.kind = RequireNoPrefix,
+                            .key = record_key_,
+                            .skip_count = static_cast<std::uint32_t>(operations.size() - 1)};
+      append_operations(operations);
+      return;
+    }
   }
   append_operations(get_shard(record_key_), batch);
 }

@@ -26,7 +26,10 @@ class RecordLoader final : public RecordSink {
  public:
   // client must have no I/O thread.
   // is_version_1_backup: the source has no idempotency record in today's format.
-  explicit RecordLoader(Client& client, bool is_version_1_backup = false);
+  // With cut_time_ms, a record of one request replaces none if it had expired at that time, or has
+  // only a deadline.
+  explicit RecordLoader(Client& client, bool is_version_1_backup = false,
+                        std::optional<std::int64_t> cut_time_ms = std::nullopt);
   RecordLoader(const RecordLoader&) = delete;
   RecordLoader& operator=(const RecordLoader&) = delete;
   // Waits for the requests that were sent, and sends no others.
@@ -74,6 +77,7 @@ class RecordLoader final : public RecordSink {
 
   Client& client_;
   const bool is_version_1_backup_;
+  const std::optional<std::int64_t> cut_time_ms_;
   const std::vector<std::string> fence_keys_;
   const std::string loader_field_;  // Its name is random.
   std::map<std::uint32_t, Shard> shards_;

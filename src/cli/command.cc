@@ -70,7 +70,15 @@ void set_action(CLI::App& command, std::function<Status()> action) {
 }
 
 void add_connection_options(CLI::App& command, ConnectionOptions& options) {
-  command.add_option("--config", options.config_path, "Node addresses, or the configuration file")
+  // CLI11 also applies $TANDEMKV_CONFIG to the other subcommands, which may share options.
+  const auto set_config_path = [&command, &options](const std::string& locator) {
+    if (command.parsed()) {
+      options.config_path = locator;
+    }
+  };
+  command
+      .add_option_function<std::string>("--config", set_config_path,
+                                        "Node addresses, or the configuration file")
       ->type_name("HOST:PORT,...|FILE")
       ->envname("TANDEMKV_CONFIG")
       ->required();

@@ -3,6 +3,7 @@
 
 #include <exception>
 
+#include "cli/argument_parser.h"
 #include "cli/command.h"
 #include "net/socket.h"
 #include "server/version.h"
@@ -29,7 +30,11 @@ int main(int argument_count, char** arguments) try {
   program.set_version_flag("--version", tandemkv::get_version());
   program.require_subcommand(1);
   tandemkv::CommandFamily::add_all_commands(program);
-  CLI11_PARSE(program, argument_count, arguments);
+  try {
+    tandemkv::parse_arguments(program, {arguments + 1, arguments + argument_count});
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error);
+  }
   return 0;
 } catch (const std::exception& error) {
   tandemkv::print_diagnostic("tandemkv: {}\n", error.what());

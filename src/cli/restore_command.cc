@@ -1,5 +1,8 @@
 #include <absl/algorithm/container.h>
 
+#include <algorithm>
+#include <ctime>
+
 #include "backup/feature_check.h"
 #include "backup/record_loader.h"
 #include "backup/rollback.h"
@@ -210,9 +213,13 @@ Status load_backup(const ConnectionOptions& connection, BackupReader& backup,
     }
     clients.push_back(std::move(*client));
   }
+  // An earlier release took the backup's time from the machine of the command.
+  const std::int64_t cut_time_ms =
+      std::min(static_cast<std::int64_t>(backup.get_summary().creation_time_ms),
+               std::int64_t{std::time(nullptr) + 1} * 1000);
   const auto make_sink = [&](std::size_t job_index, ShardId) {
-    return std::make_unique<RecordLoader>(clients[job_index],
-                                          backup.get_summary().cluster_id == ClusterId::None);
+    return std::make_unique<RecordLoader>(
+        clients[job_index], backup.get_summary().cluster_id == ClusterId::None, cut_time_ms);
   };
   const Status status =
       copy_records(backup, "", clients.size(), make_sink, ProgressPrinter()).get_status();

@@ -320,6 +320,27 @@ TEST(BackupTest, LoaderKeepsAnIdempotencyKeyThatIsInUse) {
   }
 }
 
+TEST(BackupTest, LoaderReplacesNoRecordByOneThatHadExpiredAtTheCut) {
+  constexpr std::int64_t cut_time_ms = 1'000'000'000'000;
+  const TestCluster cluster({.node_count = 1, .shard_count = 1});
+  Client client = cluster.open_client({.use_io_thread = false});
+  Session session = client.open_session();
+  execute_request(session, Request().set_field("old", "a", "new").set_field("later", "a", "new"));
+  RecordLoader loader(client, /*is_version_1_backup=*/false, cut_time_ms);
+  for (const auto& [key, deadline_ms] :
+       {std::pair("old", cut_time_ms), {"later", cut_time_ms + 1}, {"absent", cut_time_ms}}) {
+    std::ignore = loader.add_operation({OperationKind::DeleteRecord, key});
+    std::ignore = loader.add_operation({OperationKind::Set, key, "a", "saved"});
+    std::ignore = loader.add_operation({OperationKind::ExpireAt, key, {}, {}, deadline_ms});
+  }
+  EXPECT_EQ(loader.finish_records().message, "");
+  const std::vector<OperationResult> results = execute_request(
+      session, Request().get_field("old", "a").get_field("later", "a").get_field("absent", "a"));
+  EXPECT_EQ(results.at(0).value, "new");
+  EXPECT_EQ(results.at(1).value, std::nullopt);
+  EXPECT_EQ(results.at(2).value, std::nullopt);
+}
+
 TEST(BackupTest, RefusesToRestoreFromAPipe) {
   const TestCluster cluster({.node_count = 1});
   const std::string path = cluster.get_directory() / "pipe";

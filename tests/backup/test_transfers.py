@@ -306,6 +306,19 @@ def test_backup_keeps_the_deadline_of_a_record_without_fields(target, tmp_path):
         assert read_records(target, ["cart"]) == saved_record
 
 
+def test_overwrite_keeps_a_record_of_which_the_backup_has_only_a_deadline(target, tmp_path):
+    execute_request(target, Request().set_field("cart", "axe", 1).set_expiry("cart", 3600))
+    execute_request(target, Request().delete_field("cart", "axe"))
+    saved_record = read_records(target, ["cart"])
+    get_output(target, "backup", tmp_path / "backup")
+    execute_request(target, Request().delete_record("cart").set_field("cart", "sword", 1))
+    later_record = read_records(target, ["cart"])
+    get_output(target, "restore", "--overwrite", tmp_path / "backup")
+    assert read_records(target, ["cart"]) == later_record
+    get_output(target, "restore", "--key=cart", tmp_path / "backup")
+    assert read_records(target, ["cart"]) == saved_record
+
+
 @pytest.mark.parametrize("key", [b"tandemkv:gateway:v1:a", b"\xff\xfftandemkv:fence:{0}"])
 def test_key_that_backups_omit_cannot_be_written(source, key):
     with pytest.raises(tandemkv.InvalidArgumentError, match="is reserved"):

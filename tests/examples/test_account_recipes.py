@@ -82,6 +82,17 @@ def test_receipt_is_credited_once(cluster):
     assert cluster.run_client_command("get", "player:bob", "coins") == "100\n"
 
 
+def test_support_saves_a_record_whose_key_is_not_utf_8(cluster, tmp_path):
+    item_key = b"player:7:item:\x9f\xff"
+    cluster.run_client_command("set", "player:7", "coins", "100")
+    cluster.run_client_command("backup", tmp_path / "backup")
+    cluster.run_client_command("set", item_key, "name", "sword")
+    assert "Restored 2 records" in run_example("support_rollback.py", cluster, "7",
+                                               tmp_path / "backup", "--apply", tmp_path / "saved")
+    cluster.run_client_command("import", tmp_path / "saved")
+    assert cluster.run_client_command("get", item_key, "name") == "sword\n"
+
+
 def test_support_rolls_one_player_back_and_can_undo_that(cluster, tmp_path):
     keys = ["player:42", "player:42:bank", "player:420"]
 
