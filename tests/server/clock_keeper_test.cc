@@ -204,6 +204,12 @@ TEST_F(ClockKeeperTest, AcceptsShortDowntimeAfterLongRun) {
   start_node();
   reboot_machine(9min);
   expect_true_time();
+
+  // The file is current at this start, so only the periodic write renews it.
+  reboot_machine(0s);
+  run_for(24h);
+  reboot_machine(9min);
+  expect_true_time();
 }
 
 TEST_F(ClockKeeperTest, AcceptsLongDowntimeOnceClockIsSynchronized) {
