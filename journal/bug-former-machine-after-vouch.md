@@ -15,6 +15,13 @@ On another one the node refuses the vouch, until the operator declares with `--f
 
 **Cost.** One field in `HardState`, and so data format 5. A node that has not moved needs the flag too if its host name has changed, or if 0.3.1 has not verified it yet.
 
-**Still open.** A machine that is equal in all of these looks like the same one after a reboot. Only refusing every vouch would close that. `vouch_misses_former_machine.py` shows it.
+**Still open, and no check can close it.** A machine that is equal in all of these looks like the same one after a reboot. `vouch_misses_former_machine.py` shows it. With node 3 down, take three executions:
+
+- A: node 1 reboots, and an operator truly vouches. Nodes 1 and 2 must take writes.
+- B: node 1 moves to a clone instead, and the operator does the same. Later the former machine and node 3 start, while the clone and node 2 are down.
+- C: node 1 only stops, with no move and no vouch, and later starts with node 3 while node 2 is down. They must serve (P5).
+
+Up to the write, nodes 1 and 2 have the same inputs in A and B, so they acknowledge it in B. The former machine and node 3 have the same inputs in B and C, so they serve in B, without that write.
+Only the operator can tell A from B. Requiring `--former-machine-is-reset` for every vouch would detect nothing more. It would break every recovery procedure, and once the flag is in all of them, it also disables the check that does detect other moves.
 
 **Test.** `test_vouch_refuses_moved_node_until_its_former_machine_is_reset` in `tests/identity/test_wrong_files.py`.

@@ -23,5 +23,11 @@ Other nodes can. A sole replica's heartbeats carry the end of its WAL, and befor
 That delays a start by one round of lookups, at most twice `failure_timeout`. The end first went into `IdentityReply`, whose map ends with optional fields and so misread it; it has a message of its own.
 The test is `WrongFilesScenario.OtherNodeNoticesOldDiskOfSoleReplica`.
 
-**Still open.** The old copy goes unnoticed in a cluster of one node, if its peers have restarted too or do not answer, or if it is younger than the last heartbeat. Closing that would make each write and each start wait for
-another node, which is replication. `sole_replica_loses_wal_end_unnoticed.py` shows it as `old_disk`.
+**Still open, and no fix is possible.** The old copy goes unnoticed in a cluster of one node, if its peers have restarted too or do not answer, or if it is younger than the last heartbeat. Take two executions:
+
+- A: the node stops with disk D, and the machine reboots. A strong read must return the value in D, without an operator.
+- B: D is copied at that stop. The node starts, acknowledges a strong write, and stops. D is put back, and the machine reboots. The read must not return the value in D.
+
+Give both the same total downtime. At the last start, the disk, the empty runtime directory and the clocks are equal, and no peer that answers has heard of the write. So the node does the same in both, which is wrong in one.
+A reboot keeps nothing but the disk, and file system metadata such as inode numbers and change times returns with a snapshot of the volume. Only a second store that each write and each start wait for separates A from B, and that is a second replica.
+`sole_replica_loses_wal_end_unnoticed.py` shows it as `old_disk`.
