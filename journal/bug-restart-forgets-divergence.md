@@ -1,0 +1,9 @@
+# An outvoted replica forgets its divergence if it restarts before that is stored
+
+Found by a model-labelled tester, with `tests/reproductions/restart_on_full_disk_forgets_divergence.py`.
+
+**How it showed.** A scrub found a silently changed value on a node whose disk had just become full, and `status` showed `damaged data`. After a planned restart the replica counted as intact, led the shard and served the wrong value.
+
+**Cause.** `CellIntegrity::record_damage` (src/shard/cell_integrity.cc) only queues a write to the store. Nothing waits for it, and the leader believes the condition that the restarted replica reports.
+
+Open.
