@@ -8,7 +8,7 @@ Found by 30 runs of `uplink_overload`, three at a time, on a machine with a load
 
 **Failed attempts.** Pausing the generator 0.2 to 2.2 s into the overload did not reproduce it in 5 runs; a pause after 0.05 s did, in its one run. With the fix, that passed 6 of 6 runs. Simply lowering the 2.7 s would slow the failover after every mild congestion, which `KeepsLeaderOnCongestedLinksAndReplacesItOnIdleOnes` forbids.
 
-**Limit.** If a queue of seconds builds up between two heartbeats, with no earlier congestion, the peers see exactly what a partition shows. No rule can keep that leader and still replace a cut-off one in time.
+**Limit.** If a queue of seconds builds up between two heartbeats, with no earlier congestion, the peers see exactly what a partition shows. No rule can keep that leader and still replace a cut-off one in time. That is a [known issue](bug-sudden-link-delay-causes-failover.md).
 
 **Cost.** A silent failure within 15 s of such a congestion is detected 5.4 s later.
 
