@@ -13,7 +13,7 @@ Found by a model-labelled tester in 0.3.2, who attacked the fix for [`--overwrit
 | The loader, for a backup that holds such a record | The same | Keeps a key that has an outcome. A record too large for a request, which only an earlier `import` could create, is still loaded as it is |
 
 Shorter prefixes, such as `i`, never selected these records. 25 gateway commands, with `FLUSHALL` among them, changed none: alone, in blocks and in scripts, in databases 0 and 3.
-Records under `tandemkv:redis:` stay selectable, since they hold databases 1 to 15 and clients may write them.
+Records under `tandemkv:redis:` have [a rule of their own](bug-short-prefix-deletes-gateway-databases.md).
 
 **Rejected.** A rollback that compares deadlines. In the backup's own cluster a saved key is unchanged, expired or used again, so it would hardly ever write. `export --backup` and `import` copy keys to another cluster.
 

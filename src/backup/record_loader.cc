@@ -99,7 +99,7 @@ RecordLoader::RecordLoader(Client& client, bool is_version_1_backup,
       is_version_1_backup_(is_version_1_backup),
       cut_time_ms_(cut_time_ms),
       fence_keys_(make_fence_keys(client.get_shard_count())),
-      loader_field_(fmt::format("tandemkv:loading:{:016x}", make_random_seed())) {}
+      loader_field_(fmt::format("{}{:016x}", loader_field_prefix, make_random_seed())) {}
 
 RecordLoader::~RecordLoader() {
   status_.code = ErrorCode::Unavailable;

@@ -13,6 +13,9 @@
 
 namespace tandemkv {
 
+// Of the field that a record has until its last request.
+inline constexpr std::string_view loader_field_prefix = "tandemkv:loading:";
+
 // Writing such an operation back would deliver its message again.
 inline bool is_published_message(const Operation& operation) {
   return operation.kind != OperationKind::DeleteRecord &&

@@ -12,7 +12,6 @@
 #include "common/keys.h"
 #include "wire/codec.h"
 #include "wire/collection_arguments.h"
-#include "wire/idempotency_record.h"
 #include "wire/key_scan.h"
 
 namespace tandemkv {
@@ -257,8 +256,8 @@ Status Rollback::select_keys(BackupReader& backup, const std::string& key_prefix
                              bool is_whole_key) {
   bool has_match = false;
   const auto select_operation = [&](const Operation& operation) {
-    if ((is_whole_key ? operation.key == key_prefix : is_scanned_key(operation.key, key_prefix)) &&
-        !holds_idempotency_key(operation.key)) {
+    if (is_whole_key ? operation.key == key_prefix
+                     : is_deleted_by_prefix(operation.key, key_prefix)) {
       has_match = true;
       add_operation(operation);
     }

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "common/check.h"
+#include "common/gateway_record.h"
 #include "common/keys.h"
 #include "wire/idempotency_record.h"
 #include "wire/key_scan.h"
@@ -11,6 +12,11 @@ namespace tandemkv {
 
 bool holds_idempotency_key(std::string_view record_key) {
   return is_idempotency_record(record_key) || parse_version_1_record_key(record_key).has_value();
+}
+
+bool is_deleted_by_prefix(std::string_view key, std::string_view key_prefix) {
+  return is_scanned_key(key, key_prefix) && !holds_idempotency_key(key) &&
+         (!key.starts_with(gateway_record_prefix) || key_prefix.starts_with("tandemkv:"));
 }
 
 Status check_deletion_target(std::string_view name) {

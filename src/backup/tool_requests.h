@@ -24,6 +24,9 @@ inline bool is_refusal(ErrorCode code) {
 
 // True for the record of an idempotency key, in today's format or that of release 0.1.
 bool holds_idempotency_key(std::string_view record_key);
+// True if a deletion or rollback of key_prefix includes key. It includes a gateway's records, such
+// as its other databases, only if key_prefix starts with "tandemkv:".
+bool is_deleted_by_prefix(std::string_view key, std::string_view key_prefix);
 // Fails if no command may delete or roll back the records with the key or key prefix `name`.
 Status check_deletion_target(std::string_view name);
 

@@ -13,7 +13,7 @@ struct KeyOptions : ScanOptions {
   ConnectionOptions connection;
   std::uint64_t max_key_count = UINT64_MAX;
   bool is_dry_run = false;
-  bool omits_idempotency_keys = false;
+  bool is_deletion = false;
 };
 
 // Returns their number.
@@ -22,7 +22,7 @@ Result<std::uint64_t> print_keys(const ConnectionOptions& connection, const KeyO
   std::uint64_t key_count = 0;
   const auto print_page = [&](const std::vector<std::string>& keys) {
     return std::ranges::all_of(keys, [&](const std::string& key) {
-      if (options.omits_idempotency_keys && holds_idempotency_key(key)) {
+      if (options.is_deletion && !is_deleted_by_prefix(key, options.key_prefix)) {
         return true;
       }
       // set_action reports an error.
@@ -59,7 +59,7 @@ Status run_deletion(const KeyOptions& options) {
   ProgressPrinter report_progress;
   std::uint64_t key_count = 0;
   const auto delete_record = [&](const std::string& key) {
-    if (holds_idempotency_key(key)) {
+    if (!is_deleted_by_prefix(key, options.key_prefix)) {
       return true;
     }
     if (++key_count % max_scan_key_count == 0) {
@@ -111,7 +111,7 @@ void add_key_commands(CLI::App& program) {
   deletion.add_flag("--dry-run", options->is_dry_run, "Only list the keys");
   set_action(deletion, [options] {
     options->lists_deadlines = true;
-    options->omits_idempotency_keys = true;
+    options->is_deletion = true;
     return run_deletion(*options);
   });
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "backup/expired_records.h"
 #include "backup/feature_check.h"
 #include "backup/record_loader.h"
 #include "backup/rollback.h"
@@ -83,9 +84,10 @@ Status check_cluster_empty(Client& client, const BackupReader& backup) {
     return found_key.empty();
   };
   for (const std::string_view key_prefix : {std::string_view(), idempotency_record_prefix}) {
-    Status status =
-        scan_keys(client, {.key_prefix = std::string(key_prefix), .reads_only_first_keys = true},
-                  [&](const auto& keys) { return std::ranges::all_of(keys, is_of_other_part); });
+    // The first keys of a shard may all be of other parts.
+    Status status = scan_keys(
+        client, {.key_prefix = std::string(key_prefix), .reads_only_first_keys = !is_partial},
+        [&](const auto& keys) { return std::ranges::all_of(keys, is_of_other_part); });
     if (!found_key.empty()) {
       return make_error(ErrorCode::InvalidArgument,
                         "the cluster is not empty: it has key {}; --overwrite replaces the records "
@@ -204,9 +206,9 @@ Status restore_selection(Client& client, BackupReader& backup, const RestoreOpti
 }
 
 Status load_backup(const ConnectionOptions& connection, BackupReader& backup,
-                   std::size_t job_count) {
+                   const RestoreOptions& options) {
   std::vector<Client> clients;
-  while (clients.size() < std::min<std::size_t>(job_count, backup.get_shard_count())) {
+  while (clients.size() < std::min<std::size_t>(options.job_count, backup.get_shard_count())) {
     Result<Client> client = open_tool_client(connection);
     if (!client.is_ok()) {
       return client.get_status();
@@ -217,12 +219,20 @@ Status load_backup(const ConnectionOptions& connection, BackupReader& backup,
   const std::int64_t cut_time_ms =
       std::min(static_cast<std::int64_t>(backup.get_summary().creation_time_ms),
                std::int64_t{std::time(nullptr) + 1} * 1000);
+  const Result<KeySet> superseded_keys =
+      options.can_overwrite ? find_superseded_keys(clients.front(), backup, cut_time_ms,
+                                                   clients.size(), [](std::string_view) {})
+                            : Result(KeySet());
   const auto make_sink = [&](std::size_t job_index, ShardId) {
-    return std::make_unique<RecordLoader>(
-        clients[job_index], backup.get_summary().cluster_id == ClusterId::None, cut_time_ms);
+    return make_filtering_sink(
+        std::make_unique<RecordLoader>(
+            clients[job_index], backup.get_summary().cluster_id == ClusterId::None, cut_time_ms),
+        *superseded_keys);
   };
   const Status status =
-      copy_records(backup, "", clients.size(), make_sink, ProgressPrinter()).get_status();
+      !superseded_keys.is_ok()
+          ? superseded_keys.get_status()
+          : copy_records(backup, "", clients.size(), make_sink, ProgressPrinter()).get_status();
   return status.is_ok() ? status
                         : make_error(status.code,
                                      "{}; the restore is incomplete, repeat it with --overwrite {}",
@@ -241,7 +251,7 @@ Status restore_all_records(AdminClient& admin, Client& client, const ConnectionO
   if (!options.is_dry_run) {
     status = status.is_ok() ? restore_strong_only_fields(admin, backup.get_summary()) : status;
     status = status.is_ok() && options.can_overwrite ? invalidate_outcomes(client, backup) : status;
-    status = status.is_ok() ? load_backup(connection, backup, options.job_count) : status;
+    status = status.is_ok() ? load_backup(connection, backup, options) : status;
   }
   if (status.is_ok()) {
     fmt::print("{} {}.{}\n", options.is_dry_run ? "Would restore" : "Restored",

@@ -11,12 +11,11 @@
 #include <cstdint>
 #include <string_view>
 
+#include "common/gateway_record.h"
 #include "gateway/command.h"
 
 namespace tandemkv::gateway {
 
-// Of the records that hold scripts, published messages and the databases from 1 on.
-inline constexpr std::string_view gateway_record_prefix = "tandemkv:redis:";
 inline constexpr std::string_view content_field;
 inline constexpr std::string_view marker_field = "list_order";
 inline constexpr std::string_view wrong_type_error =

@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "backup/backup_writer.h"
 #include "backup/cluster_snapshot.h"
 #include "backup/record_loader.h"
 #include "common/config_file.h"
@@ -339,6 +340,36 @@ TEST(BackupTest, LoaderReplacesNoRecordByOneThatHadExpiredAtTheCut) {
   EXPECT_EQ(results.at(0).value, "new");
   EXPECT_EQ(results.at(1).value, std::nullopt);
   EXPECT_EQ(results.at(2).value, std::nullopt);
+}
+
+TEST(BackupTest, OverwriteKeepsARecordWhoseLargePredecessorHadExpiredAtTheCut) {
+  constexpr std::int64_t cut_time_ms = 1'000'000'000'000;
+  const TestCluster cluster({.node_count = 1, .shard_count = 1});
+  const std::string path = cluster.get_directory() / "backup";
+  BackupWriter writer(path);
+  ASSERT_TRUE(writer.create_file().is_ok());
+  ASSERT_TRUE(writer.write_header(/*is_time_imprecise=*/false).is_ok());
+  const std::unique_ptr<RecordSink> sink = writer.make_sink(ShardId{0});
+  Request later_writes;
+  for (const std::string key : {"expired", "incomplete", "unexpired"}) {
+    ASSERT_TRUE(sink->add_operation({OperationKind::DeleteRecord, key}).is_ok());
+    for (std::size_t index = 0; index < max_operation_count; ++index) {
+      ASSERT_TRUE(sink->add_operation({OperationKind::Set, key, std::to_string(index)}).is_ok());
+    }
+    const std::int64_t deadline_ms = key == "unexpired" ? cut_time_ms + 1 : cut_time_ms;
+    ASSERT_TRUE(sink->add_operation({OperationKind::ExpireAt, key, {}, {}, deadline_ms}).is_ok());
+    later_writes.set_field(key, key == "incomplete" ? "tandemkv:loading:1" : "a", "new");
+  }
+  ASSERT_TRUE(sink->finish_records().is_ok());
+  ASSERT_TRUE(writer.finish_file({.shard_count = 1, .summary = {"source", cut_time_ms}}).is_ok());
+  Client client = cluster.open_client();
+  Session session = client.open_session();
+  execute_request(session, later_writes);
+
+  EXPECT_THAT(cluster.run_command({"restore", path, "--overwrite", "--source-cluster=source"}),
+              succeeds_with("Restored"));
+  EXPECT_EQ(cluster.run_command({"export"}).output, R"({"key":"expired","fields":{"a":"new"}})"
+                                                    "\n");
 }
 
 TEST(BackupTest, RefusesToRestoreFromAPipe) {

@@ -63,6 +63,18 @@ def test_wider_prefix_selects_only_the_keys_of_the_application(cluster, tmp_path
     check_keys_unchanged(cluster, expected_lines)
 
 
+@pytest.mark.parametrize("is_rollback", [False, True])
+def test_only_their_own_prefix_selects_the_databases_of_a_gateway(cluster, tmp_path, is_rollback):
+    database_key = "tandemkv:redis:db:3:cart"
+    execute_request(cluster, Request().set_field(database_key, "", 1).set_field("team", "a", 1))
+    command = ["restore", tmp_path / "backup", "--prefix"] if is_rollback else ["delete-prefix"]
+    assert database_key not in get_output(cluster, *command, "t", "--dry-run").decode()
+    get_output(cluster, *command, "t")
+    assert get_output(cluster, "scan", "t").decode().split() == [database_key]
+    get_output(cluster, *command, "tandemkv:redis:db:3:")
+    assert get_output(cluster, "scan", "t") == b""
+
+
 def test_import_refuses_a_record_that_would_delete_an_idempotency_key(cluster):
     expected_lines = export_keys(cluster)
     for key, field in ((RECORD, "outcome"), (VERSION_1_RECORD, "applied")):

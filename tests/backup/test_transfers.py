@@ -92,6 +92,25 @@ def test_parts_form_one_backup_that_is_complete_only_with_all(source, target, tm
     assert read_records(target, KEYS) == expected
 
 
+def test_partial_restore_finds_its_key_behind_those_of_other_parts(tmp_path):
+    paths = [tmp_path / f"part-{number}" for number in (1, 2)]
+    with run_cluster("--nodes=1", "--shards=2") as source:
+        request = Request()
+        for index in range(4000):
+            request.set_field(f"player:{index:04}", "coins", 100)
+        execute_request(source, request)
+        for number, path in enumerate(paths, 1):
+            get_output(source, "backup", path, "--name=a", f"--part={number}/2")
+    with run_cluster("--nodes=1", "--shards=1") as target:
+        get_output(target, "restore", paths[0], "--partial")
+        loaded_keys = set(get_output(target, "scan").decode().split())
+        last_key = max({f"player:{index:04}" for index in range(4000)} - loaded_keys)
+        assert sum(key < last_key for key in loaded_keys) > 1000  # The size of a page.
+        get_output(target, "set", last_key, "coins", "5")
+        assert "not empty" in get_error(target, "restore", paths[1], "--partial")
+        assert get_output(target, "get", last_key, "coins") == b"5\n"
+
+
 def test_parts_with_different_counts_form_no_backup(source, tmp_path):
     paths = [tmp_path / f"part-{number}" for number in (1, 2)]
     get_output(source, "backup", paths[0], "--part=1/2", "--name=counts")
