@@ -5,6 +5,19 @@ Found by a model-labelled tester, with `tests/reproductions/catch_up_during_conf
 **How it showed.** One follower silently changed a value while the third replica was down. It became the leader, and a scrub reported the conflict.
 The third replica was started, as the operator is told to. The next scrub agreed on the wrong value, and the right replica was rebuilt. Version 0.3.1 does the same.
 
-**Cause.** Only a snapshot makes its receiver unconfirmed, or carries the conflict. A replica that takes the disputed entry from the leader's log or WAL stays intact, so `HashTally` (src/common/hash_tally.h) counts it as separate evidence.
+**Cause.** Only a snapshot made its receiver unconfirmed, or carried the conflict. A replica that took the disputed entry from the leader's log or WAL stayed intact, so the scrub counted it as separate evidence.
 
-Open.
+**Fix.** A leader's Appends carry the conflict. A follower that takes a write of an earlier term from one stores the conflict, and that its entries are disputed.
+A verdict must then also hold if such replicas count as unconfirmed where they agree with it. The entries of the leader's own term do not count, since every follower has them from that source.
+
+**Rejected.** Making that follower unconfirmed, or sending it a snapshot. If it has the only right version, the leader and a copy of the leader would then outvote it.
+
+**Failed attempt.** The first version discounted those that disagree too, so a right replica that had also caught up was outvoted. A model-labelled tester found that with `second_catch_up_during_conflict_outvotes_right_replica.py`.
+
+**Cost.** Such a replica no longer ends the conflict, even if the entries were right; the operator runs `shard rebuild`. Append and ScrubReply have an added field, which earlier releases ignore, so both nodes need 0.3.3.
+The stored mark is a scrub time of -1, since earlier releases abort on an added field there.
+
+**Still open.** Nothing tells the receiver of an entry whether its sender's copy has changed, short of a checksum from the entry's author, which is another log format.
+So a replica that catches up before any scrub has found the difference still counts (`catch_up_before_scrub_outvotes_right_replica.py` is expected to fail), as does one that crashes between the sync of those entries and that of the mark.
+
+**Test.** `DamageScenario.ReplicaThatCatchesUpDuringConflictOutvotesNoOther`.

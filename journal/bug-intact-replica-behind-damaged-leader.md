@@ -10,9 +10,14 @@ Release 0.3.1 does the same unless a write waits, which stopped its shard and so
 
 **Fix.** An unreadable replica is the last to lose its log in memory. While an intact voter is absent, a leader without a view refuses writes once that log has a quarter of `retained_log_bytes`.
 
-**Cost.** Such a shard then only serves reads, until the voter returns.
+That left a leader without a waiting write, a restart, and five such shards on one node. So a replica that is damaged, or knows of a conflict, also retains its WAL beyond `retained_wal_bytes`, as far as disk space permits (W2).
 
-**Test.** `UnreplayedRequestScenario.KeepsTheLogThatTheIntactReplicaNeeds`.
+**Rejected.** Refusing writes behind every damaged leader. It would stop a whole shard for good after the loss of the intact machine, for the sake of a few records, and would not keep the WAL, which all shards share.
 
-**Still open.** If no write waits, the leader takes writes without that limit, as in 0.3.1: it would stop a whole shard for good after the loss of the intact machine, for the sake of a few records.
-`intact_replica_without_waiting_write_cannot_return.py` is expected to fail. A restart also empties the log in memory, so that only the retained WAL has the entries. A snapshot that skips the unreadable records would close both, and was not attempted.
+**Cost.** A shard with a waiting write only serves reads beyond that quarter, until the voter returns. The WAL can take half of the spare disk space meanwhile.
+
+**Tests.** `UnreplayedRequestScenario.KeepsTheLogThatTheIntactReplicaNeeds`, `.SecondDamagedShardDoesNotTrimTheLogOfTheWrite` and `.KeepsTheWalThatTheIntactReplicaNeedsThroughRestarts`,
+`DamageScenario.DamagedReplicasKeepTheWalThatTheIntactOneNeeds`, and `ConflictScenario.KeepsTheWalThatTheAbsentVersionNeeds`.
+
+**Still open.** The WAL is gone if the damage comes or shows too late, if disk space runs short, or with `retained_wal_bytes = 0`. `intact_replica_behind_later_damage_cannot_return.py` is expected to fail.
+The intact replica keeps its old cells. A snapshot that skips the unreadable records would need to know that none of them has changed since, and was not attempted.

@@ -6,4 +6,8 @@ Found by a model-labelled tester, with `tests/reproductions/move_of_sole_replica
 
 **Cause.** `rebuild_replica` (src/node/admin/admin_service.cc) tests `replica_count` instead of the view. The target is a voter before its scrub, and `change_one_voter` (src/raft/membership.cc) removes none during a conflict.
 
-Open.
+**Fix.** The command refuses only the sole member of a view. During a move it applies the rule of larger groups: an undamaged replica on another node must lead.
+
+**Cost.** None.
+
+**Test.** The script, which CI runs.

@@ -6,4 +6,8 @@ Found by a model-labelled tester, with `tests/reproductions/stop_on_full_wal_dis
 
 **Cause.** `PosixWalDisk::write_blocks` (src/wal/posix/posix_wal.cc) returns without having written once the node is closing. `SegmentedWal::write_fragments` (src/wal/segmented_wal.cc) then notes that batch in the end record.
 
-Open.
+**Fix.** A closing node writes no end record. It acknowledges no batch from then on either.
+
+**Cost.** None.
+
+**Test.** The script, which CI runs.

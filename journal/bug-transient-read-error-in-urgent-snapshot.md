@@ -6,4 +6,10 @@ Found by a model-labelled tester, with `tests/reproductions/transient_read_error
 
 **Cause.** The replica stores that it is unreadable, and then sends no snapshot (src/shard/snapshot_transfers.cc). Only a scrub clears that, and its marker needs the commit that waits for the snapshot.
 
-Open.
+**Fix.** An unreadable leader without a successor reads all of its cells by itself while a follower needs a snapshot. If that succeeds, it becomes unconfirmed, as after a scrub.
+
+**Rejected.** Letting it send the snapshot anyway. It would resign before a long transfer ends, and the receiver may discard its own cells to make space.
+
+**Cost.** With lasting damage, it repeats that read up to the damaged record, within `scrub_bytes_per_second`.
+
+**Test.** `DamageScenario.SendsSnapshotThatQuorumNeedsAfterTransientReadError`.

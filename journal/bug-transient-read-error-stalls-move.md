@@ -6,4 +6,6 @@ Found by a model-labelled tester, with `tests/reproductions/transient_read_error
 
 **Cause.** `ScrubCoordinator::needs_confirmation` (src/worker/scrub_coordinator.cc) starts the scrub that would clear the condition only if two replicas are intact or all members can take part. The target cannot, since it waits for the snapshot. By reading, only the periodic scrub ends that, also for three replicas of which the two running ones have had such an error.
 
-Open.
+**Fix.** That of [the urgent snapshot](bug-transient-read-error-in-urgent-snapshot.md), with the same cost.
+
+**Test.** `DamageScenario.MovesSoleReplicaAfterTransientReadError`.

@@ -15,8 +15,6 @@ using namespace std::chrono_literals;
 using SteadyClock = std::chrono::steady_clock;
 
 constexpr int max_attempt_count = 5;
-// A replica writes its dirty cells to the store before it holds the snapshot.
-constexpr Duration holder_timeout = 30s;
 // Covers a late start of the process that takes the cut, and all of its attempts.
 constexpr std::chrono::seconds join_timeout = 300s;
 constexpr Duration failover_timeout = 10s;

@@ -18,6 +18,8 @@ namespace tandemkv {
 
 // A node reports a disk read that hangs well before this.
 inline constexpr Duration snapshot_read_timeout = std::chrono::seconds(15);
+// A replica writes its dirty cells to the store before it holds the snapshot.
+inline constexpr Duration holder_timeout = std::chrono::seconds(30);
 
 // The states of shards at marker entries, and the replicas that hold them. They do so until no
 // process has made a call for a minute. Unless the cut is shared, they stop earlier when this

@@ -139,7 +139,8 @@ Status run_vouch(AdminClient& admin, const ShardOptions& options, const ClusterS
 
 // Returns Conflict if another attempt may succeed.
 Status request_rebuild(AdminClient& admin, NodeId node, const ShardStatus& shard) {
-  if (admin.get_config().replica_count == 1 || shard.has_undamaged_leader) {
+  // A sole voter refuses the request itself.
+  if (shard.voters == std::vector{node} || shard.has_undamaged_leader) {
     return admin.execute_call({node, "rebuild", {{"shard", shard.shard}, {"term", shard.term}}})
         .get_status();
   }
@@ -176,6 +177,13 @@ Status run_compare(AdminClient& admin, const ShardOptions& options, const Cluste
   }
   snapshot.wait_for_holders([&](ShardId shard) { return status.get_shard(shard).voters.size(); },
                             5s);
+  // Every voter of a healthy shard reaches the marker, but its store may be busy.
+  snapshot.wait_for_holders(
+      [&](ShardId shard) {
+        const ShardStatus& item = status.get_shard(shard);
+        return item.problem.empty() ? item.voters.size() : 0;
+      },
+      holder_timeout);
   const ClusterSnapshot::Hashes hashes = snapshot.compute_hashes(ProgressPrinter());
   std::size_t differing_count = 0;
   std::size_t incomplete_count = 0;

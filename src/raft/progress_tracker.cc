@@ -269,6 +269,14 @@ NodeId ProgressTracker::choose_intact_successor() const {
   return link != nullptr && link->condition == CellCondition::Intact ? link->node : NodeId::None;
 }
 
+NodeId ProgressTracker::choose_rebuild_source() const {
+  const auto source = absl::c_find_if(links_, [&](const FollowerLink& link) {
+    return link.is_voter && link.node != environment_.node_id && is_ready(link) &&
+           link.condition == CellCondition::Intact;
+  });
+  return has_hash_conflict_ && source != links_.end() ? source->node : choose_successor();
+}
+
 bool ProgressTracker::is_snapshot_urgent(NodeId receiver) const {
   QuorumCounter counter;
   std::vector<NodeId> outdated_nodes;

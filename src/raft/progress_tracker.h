@@ -76,6 +76,9 @@ class ProgressTracker {
   [[nodiscard]] NodeId choose_successor() const;
   // D4: the same, but None if its cells are unconfirmed. Only a failure lets such a replica lead.
   [[nodiscard]] NodeId choose_intact_successor() const;
+  // D4: the successor that will send this leader a snapshot. In a conflict, an intact voter comes
+  // first even if it is unfit or not placed, since an unconfirmed one may be a copy of this leader.
+  [[nodiscard]] NodeId choose_rebuild_source() const;
   // The voters that need no snapshot are no quorum, and receiver is the one selected to add to
   // them.
   [[nodiscard]] bool is_snapshot_urgent(NodeId receiver) const;

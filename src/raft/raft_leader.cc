@@ -102,7 +102,8 @@ Append RaftLeader::make_header() const {
           .replicated_index = replicated_index_,
           .view_index = view_index,
           .pending_view = state_.has_pending_view() ? state_.get_log().get_entry(view_index)
-                                                    : std::string_view()};
+                                                    : std::string_view(),
+          .has_hash_conflict = progress_.has_hash_conflict()};
 }
 
 LogIndex RaftLeader::get_send_limit() const {

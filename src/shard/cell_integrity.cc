@@ -1,5 +1,7 @@
 #include "shard/cell_integrity.h"
 
+#include <fmt/format.h>
+
 #include <utility>
 
 #include "store/store_keys.h"
@@ -54,6 +56,20 @@ void CellIntegrity::record_confirmation(std::int64_t scrub_time_ms) {
   raft_.set_condition(CellCondition::Intact);
   scrub_time_ms_ = scrub_time_ms;
   write_to_store();
+}
+
+void CellIntegrity::record_disputed_copy(NodeId node) {
+  if (hash_conflict_.description.empty()) {
+    apply_verdict({fmt::format("node {} has a copy of a disputed version", node)},
+                  /*has_all_members=*/false);
+  }
+}
+
+void CellIntegrity::record_disputed_entries(NodeId node) {
+  if (std::exchange(scrub_time_ms_, disputed_scrub_time_ms) != disputed_scrub_time_ms) {
+    write_to_store();
+  }
+  record_disputed_copy(node);
 }
 
 void CellIntegrity::apply_verdict(const HashConflict& verdict, bool has_all_members) {

@@ -20,7 +20,13 @@ class CellIntegrity {
   [[nodiscard]] CellCondition get_condition() const { return raft_.get_condition(); }
   [[nodiscard]] bool has_damage() const { return is_damaged(get_condition()); }
   // The Unix time at which a scrub last confirmed the replica, or 0.
-  [[nodiscard]] std::int64_t get_scrub_time_ms() const { return scrub_time_ms_; }
+  [[nodiscard]] std::int64_t get_scrub_time_ms() const {
+    return std::max<std::int64_t>(scrub_time_ms_, 0);
+  }
+  // D4: since the last confirmation, its log has taken writes from that of a disputed version.
+  [[nodiscard]] bool has_disputed_entries() const {
+    return scrub_time_ms_ == disputed_scrub_time_ms;
+  }
   // D4: it outlasts a snapshot, whose sender is one of the suspects.
   [[nodiscard]] const HashConflict& get_hash_conflict() const { return hash_conflict_; }
 
@@ -31,11 +37,16 @@ class CellIntegrity {
   // A scrub has read all cells, so an earlier read error was transient.
   void record_complete_read();
   void record_confirmation(std::int64_t scrub_time_ms);
+  // D4: this replica may lead with a sender's data before it has taken part in a scrub.
+  void record_disputed_copy(NodeId node);
+  void record_disputed_entries(NodeId node);
   // As HashConflict::apply_verdict.
   void apply_verdict(const HashConflict& verdict, bool has_all_members);
   void write_to_store(StoreBatch batch = {});
 
  private:
+  static constexpr std::int64_t disputed_scrub_time_ms = -1;
+
   RecordStore& store_;
   RaftState& raft_;
   const ShardState& state_;

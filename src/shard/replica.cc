@@ -5,6 +5,23 @@
 #include "common/instrumentation.h"
 
 namespace tandemkv {
+namespace {
+
+bool has_missing_write(const Log& log, const EntryRun& run) {
+  Position position{run.term, run.previous.index};
+  for (Decoder decoder(run.entries); !decoder.is_at_end();) {
+    std::string_view encoded_entry;
+    decoder(encoded_entry);
+    ++position.index;
+    const auto entry = decode_trusted<Entry>(encoded_entry);
+    if ((entry.has_request() || !entry.effects.empty()) && !log.has_position(position)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 Replica::Replica(const ShardEnvironment& environment, ShardId shard,
                  const std::vector<NodeId>& initial_voters, std::size_t& node_log_bytes)
@@ -86,7 +103,7 @@ void Replica::handle_events(RaftEvents events) {
     apply_entries();
     state_.apply_effect_slice(SIZE_MAX);
     leader_ = std::make_unique<ShardLeader>(environment_, raft, *raft_.get_leader(), state_,
-                                            witness_, retention_);
+                                            witness_, retention_, integrity_.get_hash_conflict());
     leader_->set_hash_conflict(integrity_.get_hash_conflict());
   }
   if (events.has_committed && (leader_ || has_full_batch())) {
@@ -159,6 +176,15 @@ void Replica::erase_state() {
 }
 
 void Replica::handle_message(NodeId sender, const Append& message) {
+  if (message.term >= get_term()) {
+    has_leader_conflict_ = message.has_hash_conflict;
+  }
+  // D4: the sender has received the entries of earlier terms as a follower, perhaps with the
+  // defect.
+  if (message.has_hash_conflict && message.term >= get_term() && message.run.term < message.term &&
+      has_missing_write(get_raft_state().get_log(), message.run)) [[unlikely]] {
+    integrity_.record_disputed_entries(environment_.node_id);
+  }
   received_bytes_ += message.run.entries.size();
   handle_events(raft_.handle_message(
       sender, message, environment_.admission.admit_entries(message.run.entries.size())));
@@ -188,11 +214,8 @@ void Replica::handle_message(NodeId sender, const SnapshotChunk& message) {
   if (!raft_.is_following(message.term)) {
     return;
   }
-  // D4: this replica may lead with the sender's cells before it has taken part in a scrub.
-  if (message.has_hash_conflict && integrity_.get_hash_conflict().description.empty()) {
-    integrity_.apply_verdict(
-        {fmt::format("node {} has a copy of a disputed version", environment_.node_id)},
-        /*has_all_members=*/false);
+  if (message.has_hash_conflict) {
+    integrity_.record_disputed_copy(environment_.node_id);
   }
   if (snapshot_receiver_ && snapshot_receiver_->get_transfer_id() < message.transfer_id) {
     end_snapshot_reception();
@@ -262,6 +285,9 @@ SlowReason Replica::record_request(const ClientRequest& request, Operations oper
         return conflict.may_differ(operation.key);
       })) [[unlikely]] {
     return SlowReason::Unverified;
+  }
+  if (has_leader_conflict_ && integrity_.get_hash_conflict().description.empty()) [[unlikely]] {
+    return SlowReason::Unverified;  // It has missed the verdict, which names those records.
   }
   const RaftState& raft = raft_.get_state();
   const SlowReason reason =

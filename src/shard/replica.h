@@ -106,7 +106,8 @@ class Replica {
   std::size_t received_bytes_ = 0;  // Of entries, since apply_entries last ran.
   std::unique_ptr<SnapshotReceiver> snapshot_receiver_;
   LogIndex previous_tick_commit_index_ = 0;
-  bool has_progress_ = false;  // Between the last two ticks.
+  bool has_progress_ = false;         // Between the last two ticks.
+  bool has_leader_conflict_ = false;  // D4: Append::has_hash_conflict of the last Append.
   Instant next_report_time_;
   AgeTimer lock_timer_;
   LockResolver lock_resolver_;  // For a follower.

@@ -12,7 +12,7 @@ namespace tandemkv {
 
 ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& raft,
                          RaftLeader& leader, ShardState& state, Witness& witness,
-                         LogRetention& retention)
+                         LogRetention& retention, const HashConflict& conflict)
     : environment_(environment),
       raft_(raft),
       leader_(leader),
@@ -34,7 +34,8 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
       key_scanner_(environment, raft.get_shard(), executor_, state.get_committed(), queues_),
       snapshot_transfers_(environment, raft, leader, state),
       unreplayed_(raft, leader, executor_, replies_, gate_),
-      replay_(environment, raft, executor_, gate_, leader.get_progress(), leader.get_votes()) {
+      replay_(environment, raft, executor_, gate_, leader.get_progress(), leader.get_votes(),
+              conflict) {
   leader.start_term(std::max(executor_.get_latest().get_entry_epoch(), replay_.get_epoch()));
   replay_.replay_requests([this] { finish_replay(); });
   leader.flush_log();

@@ -18,7 +18,8 @@ class ShardLeader {
  public:
   // Starts the failover (F2, F3). Precondition: state has applied every committed entry.
   ShardLeader(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
-              ShardState& state, Witness& witness, LogRetention& retention);
+              ShardState& state, Witness& witness, LogRetention& retention,
+              const HashConflict& conflict);
   ~ShardLeader();
 
   // As Replica::handle_request, for the leader's own term.

@@ -24,6 +24,12 @@ void DamageHandler::mark_replica(Replica& replica, CellCondition condition,
   }
 }
 
+void DamageHandler::mark_outvoted_replica(Replica& replica) {
+  COVER_BRANCH("D3_replica_diverged");
+  mark_replica(replica, CellCondition::Diverged,
+               "its state hash differs from that of the other replicas");
+}
+
 void DamageHandler::handle_failed_read(std::string_view key, const Status& error) {
   const std::optional<KeyOwner> owner = find_key_owner(key);
   Replica* const replica = owner ? replicas_.find_replica(owner->shard) : nullptr;

@@ -17,6 +17,8 @@ class DamageHandler {
 
   // The replica's leader then rebuilds it (D2). Precondition: is_damaged(condition).
   void mark_replica(Replica& replica, CellCondition condition, std::string_view cause);
+  // D3: its hash is not the agreed one.
+  void mark_outvoted_replica(Replica& replica);
   // Returns true once after metadata was unreadable. The caller then stores its map again.
   bool take_node_key_damage() { return std::exchange(has_node_key_damage_, false); }
 

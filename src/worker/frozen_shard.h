@@ -25,6 +25,7 @@ struct FrozenShard {
   ControlState control_state;
   std::string generation_prefix;
   CellCondition condition = CellCondition::Intact;
+  bool has_hash_conflict = false;  // D4: its cells are one of the versions that differ.
   std::shared_ptr<const StoreSnapshot> snapshot;
 
   [[nodiscard]] TransactionsReply get_transactions() const;

@@ -48,6 +48,18 @@ std::vector<std::uint32_t> list_agreed_buckets(const ScrubReplies& replies) {
   return buckets;
 }
 
+// D4: a replica with disputed entries may be a copy, so it cannot vouch for hash. It still counts
+// against hash, since it may also have the only right version.
+bool has_independent_majority(const ScrubReplies& replies, std::uint64_t hash,
+                              std::size_t member_count) {
+  HashTally tally;
+  for (const auto& [node, reply] : replies) {
+    tally.add_hash(reply.hash, reply.condition == CellCondition::Intact &&
+                                   (!reply.has_disputed_entries || reply.hash != hash));
+  }
+  return tally.find_agreed_hash(member_count) == hash;
+}
+
 // D4: a move waits for this scrub, and may be meant to relieve a slow disk. The hash of its source
 // cannot change a verdict on which all others agree, among them two intact replicas.
 void omit_departing_member(const Replica& replica, ScrubReplies& replies) {
@@ -241,16 +253,17 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
       disputed_versions.add_hash(reply.hash, /*is_intact=*/false);
     }
   }
-  const std::optional<std::uint64_t> hash =
-      tally.find_agreed_hash(leader.get_progress().get_links().size());
+  const std::size_t member_count = leader.get_progress().get_links().size();
+  const std::optional<std::uint64_t> hash = tally.find_agreed_hash(member_count);
+  const bool is_agreed = hash && has_independent_majority(scrub.replies, *hash, member_count);
   History& history = histories_[scrub.request.shard];
   // The shortest delay lets the followers report their new conditions.
-  history.retry_delay = hash || history.failed_conditions != scrub.conditions
+  history.retry_delay = is_agreed || history.failed_conditions != scrub.conditions
                             ? environment_.settings.get_shard_timeout()
                             : std::min(2 * history.retry_delay, max_retry_delay);
   history.retry_time = environment_.clock.get_time() + history.retry_delay;
-  history.failed_conditions = hash ? std::nullopt : std::optional(scrub.conditions);
-  if (hash) {
+  history.failed_conditions = is_agreed ? std::nullopt : std::optional(scrub.conditions);
+  if (is_agreed) {
     scrub.request.agreed_hash = *hash;
     scrub.request.verdict_time_ms = environment_.clock.get_wall_time_ms();
   } else if (disputed_versions.has_difference()) {
@@ -263,14 +276,21 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
     return false;
   }
   scrub.request.has_verdict = true;
-  scrub.request.has_all_members = scrub.replies.size() == leader.get_progress().get_links().size();
+  scrub.request.has_all_members = scrub.replies.size() == member_count;
   // The leader answers from its own cells, so they must be among those that agree.
   HashConflict conflict = replica.get_integrity().get_hash_conflict();
   conflict.apply_verdict(scrub.request.hash_conflict, scrub.request.has_all_members);
-  if (!scrub.replies.contains(environment_.node_id)) {
+  const auto own_reply = scrub.replies.find(environment_.node_id);
+  const bool has_own_hash = own_reply != scrub.replies.end();
+  if (!has_own_hash) {
     conflict.agreed_buckets.clear();
+  } else if (is_agreed && own_reply->second.hash != scrub.request.agreed_hash) {
+    // Its own verdict arrives only after a sync of the WAL.
+    damage_handler_.mark_outvoted_replica(*replicas_.find_replica(replica.get_shard()));
   }
-  replica.get_leader()->set_hash_conflict(std::move(conflict));
+  if (has_own_hash || !is_agreed) {
+    replica.get_leader()->set_hash_conflict(std::move(conflict));
+  }
   send_requests(scrub);
   return true;
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "worker/damage_handler.h"
 #include "worker/replica_set.h"
 #include "worker/scrub_messages.h"
 
@@ -14,8 +15,12 @@ using ScrubReplies = std::map<NodeId, ScrubReply>;
 // D3: the leader's part of a scrub. It scrubs the shards that this node leads, one at a time.
 class ScrubCoordinator {
  public:
-  ScrubCoordinator(const ShardEnvironment& environment, const ReplicaSet& replicas)
-      : environment_(environment), replicas_(replicas), start_time_(environment.clock.get_time()) {}
+  ScrubCoordinator(const ShardEnvironment& environment, const ReplicaSet& replicas,
+                   DamageHandler& damage_handler)
+      : environment_(environment),
+        replicas_(replicas),
+        damage_handler_(damage_handler),
+        start_time_(environment.clock.get_time()) {}
 
   void run_timers();
   void handle_reply(NodeId sender, const ScrubReply& reply);
@@ -53,6 +58,7 @@ class ScrubCoordinator {
 
   const ShardEnvironment& environment_;
   const ReplicaSet& replicas_;
+  DamageHandler& damage_handler_;
   const Instant start_time_;
   Instant next_timer_time_;
   std::uint64_t last_sequence_ = 0;

@@ -76,6 +76,7 @@ void ScrubWorker::enter_stage(Job& job, ScrubStage stage) {
   }
   job.reply.stage = stage;
   job.reply.condition = job.replica->get_integrity().get_condition();
+  job.reply.has_disputed_entries = job.replica->get_integrity().has_disputed_entries();
   environment_.peers.send_after_sync(job.leader, job.reply);
 }
 
@@ -144,19 +145,16 @@ void ScrubWorker::hash_next_chunk(const Job& job) {
   });
 }
 
+// The conflict ends last, so that no crash leaves an outvoted replica without either mark.
 void ScrubWorker::apply_verdict(Job& job, const ScrubRequest& request) {
-  job.replica->get_integrity().apply_verdict(request.hash_conflict, request.has_all_members);
-  if (!request.hash_conflict.description.empty()) {
-    return;
-  }
-  if (job.reply.hash == request.agreed_hash) {
+  const bool is_agreed = request.hash_conflict.description.empty();
+  if (is_agreed && job.reply.hash == request.agreed_hash) {
     COVER_BRANCH("D3_replica_confirmed");
     job.replica->get_integrity().record_confirmation(request.verdict_time_ms);
-  } else {
-    COVER_BRANCH("D3_replica_diverged");
-    damage_handler_.mark_replica(*job.replica, CellCondition::Diverged,
-                                 "its state hash differs from that of the other replicas");
+  } else if (is_agreed) {
+    damage_handler_.mark_outvoted_replica(*job.replica);
   }
+  job.replica->get_integrity().apply_verdict(request.hash_conflict, request.has_all_members);
 }
 
 }  // namespace tandemkv

@@ -9,6 +9,13 @@ namespace {
 // Each has a few bytes per shard, and every checkpoint stores them.
 constexpr std::size_t max_index_entries = 64;
 
+// W2: no snapshot could replace these entries. A damaged leader sends none (D2), and in a conflict
+// it would erase one of the versions (D4).
+bool needs_unlimited_retention(const Replica& replica) {
+  const CellIntegrity& integrity = replica.get_integrity();
+  return integrity.has_damage() || !integrity.get_hash_conflict().description.empty();
+}
+
 }  // namespace
 
 std::vector<WalIndexEntry>::const_reverse_iterator find_entry_before(
@@ -57,10 +64,13 @@ const WalBoundary* WalHistory::find_start(const Replica& replica, LogIndex index
     const LogEnd& end = other.log_ends[to_integer(replica.get_shard())];
     return end.last_index < index && end.generation == replica.get_state().get_generation();
   });
-  return entry == index_.rend() ||
-                 wal_.count_bytes_from(entry->boundary.position) > settings_.retained_wal_bytes
-             ? nullptr
-             : &entry->boundary;
+  if (entry == index_.rend()) {
+    return nullptr;
+  }
+  const bool is_retained =
+      wal_.count_bytes_from(entry->boundary.position) <= settings_.retained_wal_bytes ||
+      (settings_.retained_wal_bytes != 0 && needs_unlimited_retention(replica));
+  return is_retained ? &entry->boundary : nullptr;
 }
 
 bool WalHistory::has_entry(ShardId shard, LogIndex index) const {

@@ -59,7 +59,7 @@ Worker::Worker(const WorkerEnvironment& environment)
       disk_limiter_(environment_, wal_, wal_history_, checkpoint_pacer_),
       damage_handler_(environment_, replicas_, checkpointer_),
       scrub_worker_(environment_, replicas_, damage_handler_),
-      scrub_coordinator_(environment_, replicas_) {
+      scrub_coordinator_(environment_, replicas_, damage_handler_) {
   freezer_.add_subscriber(std::bind_front(&ScrubWorker::is_awaiting_marker, &scrub_worker_),
                           std::bind_front(&ScrubWorker::handle_frozen_shard, &scrub_worker_));
 }
@@ -289,6 +289,7 @@ void Worker::start_tick() {
       });
   wal_catch_up_.start_tick();
   scrub_coordinator_.run_timers();
+  readability_checker_.run_timers();
   balancer_.run_timers();
   commit_notices_.send_to_idle_connections(std::bind_front(&Worker::send_commit_notice, this));
 }
@@ -296,6 +297,7 @@ void Worker::start_tick() {
 Instant Worker::run_replicas() {
   const bool has_more_timers = replicas_.run_timers();
   scrub_worker_.run_pending_work();
+  readability_checker_.run_pending_work();
   const Instant wal_read_time =
       std::min({wal_catch_up_.run_pending_work(), history_reader_.run_pending_work()});
   flush_schedule_.take_due_shards(shards_);

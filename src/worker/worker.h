@@ -5,6 +5,7 @@
 #include "worker/disk_limiter.h"
 #include "worker/history_reader.h"
 #include "worker/leader_balancer.h"
+#include "worker/readability_checker.h"
 #include "worker/replica_set.h"
 #include "worker/request_batch.h"
 #include "worker/scrub_coordinator.h"
@@ -140,6 +141,7 @@ class Worker {
   DamageHandler damage_handler_;
   ScrubWorker scrub_worker_;
   ScrubCoordinator scrub_coordinator_;
+  ReadabilityChecker readability_checker_{environment_, replicas_};
   LeaderBalancer balancer_{environment_, replicas_};
   // These two keep their capacity between calls.
   std::vector<ShardId> shards_;

@@ -90,6 +90,17 @@ class DamageTest : public testing::Test {
         BatchWriter(**open_store_files({get_store(node)}), ignore_transfer).write_batch(batch));
   }
 
+  // Only nodes[2] then has all cells of shard 0, and nodes[1] is a copy of nodes[0].
+  void start_with_conflict(const std::vector<NodeId>& nodes) {
+    lose_field(nodes[0], 0);
+    cluster_->start_all_nodes();
+    ASSERT_TRUE(wait_until([&] { return get_status(*cluster_).shards[0].leader == nodes[0]; }));
+    cluster_->kill_node(nodes[1]);
+    remove_all(get_store(nodes[1]).parent_path());
+    cluster_->start_node(nodes[1]);
+    ASSERT_TRUE(wait_for_status(*cluster_, fmt::format("1920 cells on node {}", nodes[2])));
+  }
+
   // Returns the errors. Every reply without one must be right.
   [[nodiscard]] std::vector<std::string> read_all_records() const {
     Client client = cluster_->open_client();
@@ -225,14 +236,8 @@ TEST_F(DamageTest, BackupIsCompleteWhicheverReplicaSilentlyLacksData) {
 TEST_F(DamageTest, SnapshotOfReplicaThatSilentlyLacksDataDoesNotBecomeMajority) {
   create_cluster({.shard_count = 1});
   const std::vector<NodeId> nodes = make_initial_map(cluster_->get_config()).placement[0];
-  lose_field(nodes[0], 0);
-  cluster_->start_all_nodes();
-  ASSERT_TRUE(wait_until([&] { return get_status(*cluster_).shards[0].leader == nodes[0]; }));
-  cluster_->kill_node(nodes[1]);
-  remove_all(get_store(nodes[1]).parent_path());
-  cluster_->start_node(nodes[1]);
+  ASSERT_NO_FATAL_FAILURE(start_with_conflict(nodes));
 
-  ASSERT_TRUE(wait_for_status(*cluster_, fmt::format("1920 cells on node {}", nodes[2])));
   EXPECT_FALSE(get_status(*cluster_).is_healthy);
   EXPECT_THAT(read_all_records(), testing::ElementsAre(HasSubstr("is damaged")));
   // The two equal replicas can reach the marker before the third.
@@ -242,6 +247,44 @@ TEST_F(DamageTest, SnapshotOfReplicaThatSilentlyLacksDataDoesNotBecomeMajority) 
   EXPECT_THAT(cluster_->run_command({"shard", "rebuild", "0", fmt::to_string(nodes[0])}),
               succeeds_with("gets a new copy"));
   expect_complete_cluster();
+}
+
+TEST_F(DamageTest, BackupFailsDuringConflictWhileTheOtherVersionIsAbsent) {
+  create_cluster({.shard_count = 1});
+  const std::vector<NodeId> nodes = make_initial_map(cluster_->get_config()).placement[0];
+  ASSERT_NO_FATAL_FAILURE(start_with_conflict(nodes));
+  cluster_->kill_node(nodes[2]);
+
+  EXPECT_THAT(create_backup(), fails_with("the replicas of shard 0 differ"));
+}
+
+TEST_F(DamageTest, RebuildOfLeaderCopiesOtherVersionAlthoughItsNodeIsBeingReplaced) {
+  create_cluster({.node_count = 4, .shard_count = 1});
+  const std::vector<NodeId> nodes = make_initial_map(cluster_->get_config()).placement[0];
+  ASSERT_NO_FATAL_FAILURE(start_with_conflict(nodes));
+  ASSERT_THAT(cluster_->run_command({"node", "drain", fmt::to_string(nodes[2]), "--no-wait"}),
+              succeeds_with(""));
+  // The target of the move then has a third copy of the wrong version.
+  ASSERT_TRUE(wait_until([&] {
+    const std::string problem = get_status(*cluster_).shards[0].problem;
+    return std::ranges::count(problem, ',') == 3;
+  }));
+
+  const auto rebuild_replica = [&](NodeId node) {
+    return cluster_->run_command({"shard", "rebuild", "0", fmt::to_string(node)}).exit_status == 0;
+  };
+  // On a loaded machine, the right replica may not be ready for the first handover.
+  ASSERT_TRUE(wait_until([&] {
+    const NodeId leader = get_status(*cluster_).shards[0].leader;
+    if (leader != nodes[2]) {
+      rebuild_replica(leader);
+    }
+    return leader == nodes[2];
+  }));
+  for (const NodeId node : {nodes[0], nodes[1]}) {
+    ASSERT_TRUE(wait_until([&] { return rebuild_replica(node); }));
+  }
+  EXPECT_TRUE(wait_until([&] { return read_all_records().empty(); }));
 }
 
 TEST_F(DamageTest, OnlyReplicaServesItsReadableRecordsAndIsNotErased) {

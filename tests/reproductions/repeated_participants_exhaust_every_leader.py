@@ -20,31 +20,12 @@ import time
 from pathlib import Path
 
 from report_support import BASE_PORT, FaultCluster, report_result
+from wire_support import (GET_KIND, HELLO_TYPE, REPLY_TYPE, REQUEST_TYPE, STRONG_WRITE_KIND,
+                          WIRE_VERSION, encode_frame, encode_integers, encode_string)
 
 MEMORY_LIMIT_MIB = 512
 PARTICIPANT_COUNT = 1 if "--control" in sys.argv else 16_000_000
 SHARD_COUNT = 2
-WIRE_VERSION = 3
-HELLO_TYPE, REQUEST_TYPE, REPLY_TYPE = 1, 5, 6
-STRONG_WRITE_KIND, GET_KIND = 4, 32
-
-
-def encode_integers(*values):
-    output = bytearray()
-    for value in values:
-        while value >= 128:
-            output.append(value & 127 | 128)
-            value >>= 7
-        output.append(value)
-    return bytes(output)
-
-
-def encode_string(data):
-    return encode_integers(len(data)) + data
-
-
-def encode_frame(message_type, fields):
-    return struct.pack("<IB", len(fields) + 1, message_type) + fields
 
 
 def send_request(shard):

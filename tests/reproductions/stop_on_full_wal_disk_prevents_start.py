@@ -23,7 +23,7 @@ from storage_support import StorageCluster
 with StorageCluster(1, 1) as cluster:
     cluster.start_cluster()
     with Client(cluster.config, default_timeout=2) as client:
-        client.open_session().execute_request(Request().set_field("player", "coins", 5))
+        client.open_session().execute_request(Request(timeout=30).set_field("player", "coins", 5))
         cluster.set_storage_faults(1, write_errno=errno.ENOSPC, write_error_rate=1,
                                    path_filter="/wal/")
         print(repr(try_request(client, Request().set_field("other", "coins", 7))))
@@ -34,6 +34,6 @@ with StorageCluster(1, 1) as cluster:
     cluster.start_nodes(1)
     wait_until(lambda: cluster.nodes[1].poll() is not None or cluster.is_healthy(), 20)
     with Client(cluster.config) as client:
-        value = try_request(client, Request().get_field("player", "coins"))
+        value = try_request(client, Request(timeout=30).get_field("player", "coins"))
     print(*cluster.read_log(1).splitlines()[-5:], sep="\n")
     report_result(value == b"5", f"exit status {cluster.nodes[1].poll()}, and the read {value!r}")

@@ -23,11 +23,13 @@ REGRESSION_SCRIPTS = [
     "gevent_callback_hangs_forked_child",
     "gevent_thread_pool_hangs_shared_client",
     "map_change_asks_only_three_highest_nodes",
+    "move_of_sole_replica_leaves_lasting_conflict",
     "node_command_waits_for_cut_off_contact",
     "reboot_of_lone_node_with_wrong_clock_expires_records",
     "repeated_restore_skips_strong_only_fields",
     "returning_node_never_gets_cluster_map",
     "slow_reader_of_history_gets_undecided_error",
+    "stop_on_full_wal_disk_prevents_start",
 ]
 PORT_COUNT = 200
 TIMEOUT_SECONDS = 420

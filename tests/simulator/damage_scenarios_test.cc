@@ -45,6 +45,25 @@ class DamageScenario : public ScenarioTest {
   static void damage_owner(SimulatedNode& node) {
     node.get_storage().damage_key(get_owner_key(node));
   }
+  void limit_retention() {
+    options_.settings.retained_log_bytes = 16 * kibibyte;
+    options_.settings.retained_wal_bytes = 128 * kibibyte;
+    options_.settings.wal_segment_bytes = 64 * kibibyte;
+  }
+  void write_beyond_retention(ShardId shard) {
+    const TestSession session = open_idle_session();
+    const std::string key = fmt::format("~{{{}}}", get_key(shard));
+    for (int count = 0; count < 60; ++count) {
+      const std::string value = std::to_string(count) + std::string(10000, 'x');
+      ASSERT_TRUE(execute_request(session, Request(Strong).set_field(key, "f", value)).is_ok());
+    }
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      if (node.is_running()) {
+        complete_checkpoint(node);
+      }
+    }
+    run_for(2s);
+  }
   // Makes every replica read all of its cells.
   void append_marker() {
     SimulatedNode& leader = wait_for_leader();
@@ -339,6 +358,62 @@ TEST_F(DamageScenario, KeepsAllCopiesIfEveryReplicaIsDamaged) {
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
+TEST_F(DamageScenario, DamagedReplicasKeepTheWalThatTheIntactOneNeeds) {
+  limit_retention();
+  start_with_cold_record();
+  SimulatedNode& intact_node = wait_for_leader();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  intact_node.stop_process(Failure::ProcessCrash);
+  for (SimulatedNode* follower : followers) {
+    damage_owner(*follower);
+  }
+  ASSERT_FALSE(execute_request(open_idle_session(), make_get(Strong, "owner")).is_ok());
+  write_beyond_retention(first_shard);
+
+  intact_node.start_process();
+  wait_until("it leads again", [&] { return intact_node.is_serving(first_shard); });
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+TEST_F(DamageScenario, SendsSnapshotThatQuorumNeedsAfterTransientReadError) {
+  limit_retention();
+  options_.settings.retained_wal_bytes = 0;
+  start_with_cold_record();
+  SimulatedNode& leader = wait_for_leader();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  followers[0]->stop_process(Failure::ProcessCrash);
+  write_beyond_retention(first_shard);
+  followers[1]->stop_process(Failure::ProcessCrash);
+  damage_owner(leader);
+  followers[0]->start_process();
+  wait_for_condition(leader, CellCondition::Unreadable);
+  run_for(10s);
+  ASSERT_EQ(get_condition(leader), CellCondition::Unreadable);
+  leader.get_storage().clear_damage();
+
+  wait_until("the follower has a snapshot",
+             [&] { return followers[0]->get_counters().installed_snapshots > 0; });
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+TEST_F(DamageScenario, MovesSoleReplicaAfterTransientReadError) {
+  options_.replica_count = 1;
+  options_.spare_node_count = 1;
+  options_.settings.scrub_interval = 1h;
+  start_with_cold_record();
+  SimulatedNode& source = wait_for_leader();
+  SimulatedNode& target = cluster_->get_nodes().back();
+  cluster_->set_placement(first_shard, {target.get_id()});
+  cluster_->end_faults();
+  damage_owner(source);
+  wait_for_condition(source, CellCondition::Unreadable);
+  run_for(10s);
+  source.get_storage().clear_damage();
+
+  wait_until("the target leads", [&] { return target.is_serving(first_shard); });
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
 TEST_F(DamageScenario, WriteToRecordThatNoReplicaCanReadDoesNotStopShard) {
   start_with_cold_record();
   const TestSession session = open_idle_session();
@@ -429,6 +504,70 @@ TEST_F(DamageScenario, TwoReplicasThatDifferAnswerNothingUntilThirdReturns) {
 
   follower.start_process();
   run_for(2s);
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+TEST_F(DamageScenario, OutvotedLeaderAnswersNothingBeforeItHasItsOwnVerdict) {
+  options_.settings.scrub_interval = 1s;
+  start_with_cold_record();
+  SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& follower = *get_followers().front();
+  restrict_elections(&leader);
+  follower.stop_process(Failure::ProcessCrash);
+  leader.get_storage().lose_key(get_owner_key(leader));
+  const auto has_conflict = [&] {
+    return !leader.get_replica(first_shard).get_leader()->get_hash_conflict().empty();
+  };
+  wait_until("the scrub has ended", has_conflict);
+  leader.get_storage().set_extra_latency(DiskOperation::WalWrite, 20ms);
+  follower.start_process();
+  // The writes keep a batch of the WAL open, behind whose sync the leader's verdict waits.
+  SimulatedClient& client = *open_idle_session().client;
+  for (int step = 0; step < 10'000 && has_conflict(); ++step) {
+    submit_request({&client, client.open_session()},
+                   Request(Causal).set_field(fmt::format("~other{}", step), "f", "v"));
+    run_for(2ms);
+  }
+
+  EXPECT_EQ(get_condition(leader), CellCondition::Diverged);
+  get_network().end_faults();
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+// The third replica gets the write from a log that may have had the defect of the leader's cells.
+TEST_F(DamageScenario, ReplicaThatCatchesUpDuringConflictOutvotesNoOther) {
+  options_.settings.scrub_interval = 1s;
+  start_cluster();
+  const std::array nodes{get_followers().front(), &wait_for_leader()};
+  SimulatedNode& third = *get_followers().back();
+  third.stop_process(Failure::ProcessCrash);
+  write_value("owner", "player:42");
+  const FilterId votes = restrict_elections(nodes[0]);
+  complete_checkpoint(*nodes[1]);
+  restart_node(*nodes[1]);
+  wait_until("it leads", [&] { return nodes[0]->is_serving(first_shard); });
+  nodes[1]->get_storage().lose_key(get_owner_key(*nodes[1]));
+  wait_until("the scrub has ended", [&] {
+    return !nodes[0]->get_replica(first_shard).get_leader()->get_hash_conflict().empty();
+  });
+  const FilterId scrubs = filter_messages<ScrubRequest>(
+      FilterAction::Drop, [](const Envelope&, const auto&) { return true; });
+  third.start_process();
+  run_for(1s);
+  restart_node(third);
+  EXPECT_TRUE(third.find_replica(first_shard)->get_integrity().get_hash_conflict().may_differ("~"));
+  get_network().remove_filter(scrubs);
+  get_network().remove_filter(votes);
+  run_for(30s);
+  // The same holds if the replica that differs has also taken such a write.
+  nodes[1]->find_replica(first_shard)->get_integrity().record_disputed_entries(nodes[1]->get_id());
+  run_for(60s);
+
+  EXPECT_EQ(nodes[1]->get_counters().damaged_replicas, 0);
+  EXPECT_THAT(execute_request(open_idle_session(), make_get(Strong, "owner")).status.message,
+              HasSubstr("is damaged"));
+  nodes[1]->find_replica(first_shard)->get_integrity().record_damage(CellCondition::Diverged);
+  cluster_->check_convergence(60s);
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
@@ -553,6 +692,73 @@ TEST_F(ConflictScenario, ReplaysNoWriteOnRecordThatDiffers) {
   rebuild_replica(suspect);
 }
 
+class MissedConflictScenario : public DamageScenario {
+ protected:
+  // suspect_ lacks "owner". third_ has missed the verdict, and takes part in no later scrub.
+  void SetUp() override {
+    options_.settings.scrub_interval = 1s;
+    start_with_cold_record();
+    leader_ = &wait_for_leader();
+    suspect_ = get_followers().front();
+    third_ = get_followers().back();
+    session_ = open_idle_session();
+    for (int count = 0; count < 3; ++count) {  // The client then uses the witnesses.
+      ASSERT_TRUE(execute_request(session_, Request(Strong).set_field("~other", "f", "v")).is_ok());
+    }
+    run_for(100ms);
+    filter_messages<ScrubRequest>(FilterAction::Drop,
+                                  [this](const Envelope& envelope, const auto&) {
+                                    return envelope.destination == &third_->get_host();
+                                  });
+    append_filter_ = drop_appends(first_shard, {third_});
+    restrict_elections(suspect_);
+    suspect_->get_storage().lose_key(get_owner_key(*suspect_));
+    wait_until("the suspect has the verdict", [&] {
+      return suspect_->find_replica(first_shard)
+          ->get_integrity()
+          .get_hash_conflict()
+          .may_differ(get_key());
+    });
+    filter_requests(FilterAction::Drop, RequestKind::StrongWrite, leader_);
+  }
+  std::size_t count_witness_records() {
+    return third_->find_replica(first_shard)->get_witness().get_records().get_items().size();
+  }
+  void TearDown() override {
+    get_network().end_faults();
+    run_for(20s);
+    EXPECT_EQ(read_value("owner"), "player:42");
+    DamageScenario::TearDown();
+  }
+
+  SimulatedNode* leader_ = nullptr;
+  SimulatedNode* suspect_ = nullptr;
+  SimulatedNode* third_ = nullptr;
+  TestSession session_;
+  FilterId append_filter_{};
+};
+
+TEST_F(MissedConflictScenario, LeaderReplaysNoIncompleteWriteOnRecordThatDiffers) {
+  const PendingReply reply = submit_request(session_, make_claim("player:7"));
+  wait_for_witness_records({third_}, 1);
+  leader_->stop_process(Failure::ProcessCrash);
+  get_network().remove_filter(append_filter_);
+
+  EXPECT_FALSE(wait_for_reply(reply).is_ok());
+  leader_->start_process();
+}
+
+TEST_F(MissedConflictScenario, WitnessLearnsOfConflictFromItsLeader) {
+  get_network().remove_filter(append_filter_);
+  run_for(2s);
+  const auto witness_count = count_requests(RequestKind::Witness);
+  submit_request(session_, make_claim("player:7"));
+  run_for(10ms);
+
+  ASSERT_EQ(*witness_count, 2);
+  EXPECT_EQ(count_witness_records(), 0);
+}
+
 TEST_F(ConflictScenario, RepairKeepsAbsentVersionUntilItsNodeReturnsEmpty) {
   options_.spare_node_count = 1;
   SimulatedNode& suspect = start_with_conflict();
@@ -641,6 +847,23 @@ TEST_F(ConflictScenario, ReplacesNeitherVersionBySnapshot) {
                   .find_link(suspect.get_id())
                   ->needs_snapshot());
   EXPECT_EQ(suspect.get_counters().installed_snapshots, 0);
+  rebuild_replica(suspect);
+}
+
+TEST_F(ConflictScenario, KeepsTheWalThatTheAbsentVersionNeeds) {
+  limit_retention();
+  options_.shard_count = 2;
+  SimulatedNode& suspect = start_with_conflict();
+  SimulatedNode& leader = wait_for_leader();
+  suspect.stop_process(Failure::ProcessCrash);
+  append_marker();
+  write_beyond_retention(second_shard);
+  const LogIndex index = leader.get_raft_state(first_shard).get_commit_index();
+
+  suspect.start_process();
+  wait_until("it has caught up",
+             [&] { return suspect.get_raft_state(first_shard).get_commit_index() >= index; });
+  get_network().end_faults();
   rebuild_replica(suspect);
 }
 

@@ -226,6 +226,27 @@ TEST_F(LargeReplayScenario, NextLeaderCompletesAReplayWhoseBeginningHasCommitted
   expect_each_write_once();
 }
 
+// V2: without the third voter's log, the two unverified ones are a quorum only after the view.
+TEST_F(LargeReplayScenario, ExceedsTheBacklogIfOnlyTheViewCanCommit) {
+  crash_leader_before_writes();
+  restrict_elections(followers_[0]);
+  filter_messages<Append>(FilterAction::Drop, [&](const Envelope& envelope, const Append& append) {
+    return envelope.destination == &leader_->get_host() && append.shard == first_shard &&
+           !append.run.entries.empty();
+  });
+  for (SimulatedNode* node : followers_) {
+    node->stop_process(Failure::PowerLoss);
+    node->start_process();
+  }
+  leader_->start_process();
+
+  wait_until(
+      "a leader serves", [&] { return cluster_->find_leader(first_shard) != nullptr; },
+      2 * options_.settings.get_stall_timeout());
+  get_network().end_faults();
+  expect_each_write_once();
+}
+
 class MultiShardResultScenario : public MemoryScenario,
                                  public testing::WithParamInterface<Consistency> {};
 

@@ -206,6 +206,47 @@ TEST_F(UnreplayedRequestScenario, KeepsTheLogThatTheIntactReplicaNeeds) {
   EXPECT_EQ(read_value("owner"), "player:7");
 }
 
+TEST_F(UnreplayedRequestScenario, SecondDamagedShardDoesNotTrimTheLogOfTheWrite) {
+  options_.settings.retained_log_bytes = 128 * kibibyte;
+  options_.settings.retained_wal_bytes = 0;
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7"));
+  write_value("save", "0", second_shard);  // Its leader has appended a view.
+  for (SimulatedNode* follower : followers_) {
+    follower->find_replica(second_shard)->get_integrity().record_damage(CellCondition::Unreadable);
+  }
+  for (int count = 0; count < 60; ++count) {
+    write_value("save", std::to_string(count) + std::string(5000, 'x'), second_shard);
+  }
+  ASSERT_TRUE(followers_[0]->find_replica(second_shard)->get_integrity().has_damage());
+  for (SimulatedNode* follower : followers_) {
+    follower->find_replica(second_shard)->get_integrity().record_complete_read();
+  }
+
+  restart_former_leader();
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+TEST_F(UnreplayedRequestScenario, KeepsTheWalThatTheIntactReplicaNeedsThroughRestarts) {
+  options_.settings.retained_wal_bytes = 128 * kibibyte;
+  options_.settings.wal_segment_bytes = 64 * kibibyte;
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7"));
+  for (int count = 0; count < 60; ++count) {
+    write_value("save", std::to_string(count) + std::string(10000, 'x'), second_shard);
+  }
+  for (SimulatedNode* follower : followers_) {
+    follower->request_checkpoint();
+    run_for(2s);
+    follower->stop_process(Failure::ProcessCrash);
+    follower->start_process();
+    wait_for_unreplayed_request();
+  }
+
+  restart_former_leader();
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
 TEST_F(UnreplayedRequestScenario, RepeatsReplayIfDamageEndsWhileItIsBlocked) {
   start_with_cold_record();
   const FilterId filter = drop_appends();

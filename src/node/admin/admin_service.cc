@@ -156,7 +156,7 @@ void rebuild_replica(Node& node, const Json& arguments, const AdminResponder& re
   if (replica == nullptr || replica->get_raft_state().is_inactive()) {
     responder.send_error(
         make_error(ErrorCode::InvalidArgument, "has no replica of shard {}", shard));
-  } else if (node.get_config().replica_count == 1) {
+  } else if (replica->get_raft_state().get_last_view().members.size() == 1) {
     responder.send_error(
         make_error(ErrorCode::InvalidArgument, "has the only replica of shard {}", shard));
   } else if (replica->get_term() != term) {
@@ -164,7 +164,7 @@ void rebuild_replica(Node& node, const Json& arguments, const AdminResponder& re
         make_error(ErrorCode::Conflict, "its replica of shard {} is not in term={}", shard, term));
   } else if (RaftLeader* leader = replica->get_raft_leader()) {
     if (!leader->is_paused()) {
-      leader->transfer_leadership(leader->get_progress().choose_successor());
+      leader->transfer_leadership(leader->get_progress().choose_rebuild_source());
     }
     responder.send_error(make_error(
         ErrorCode::Conflict,

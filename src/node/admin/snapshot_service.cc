@@ -332,6 +332,10 @@ void SnapshotService::start_reads() {
       read.responder.send_error(
           make_error(ErrorCode::IoError, "another run of this part has read and released shard {}",
                      read.shard));
+    } else if (frozen != nullptr && frozen->has_hash_conflict) {
+      read.responder.send_error(make_error(ErrorCode::IoError,
+                                           "the replicas of shard {} differ; see `tandemkv status`",
+                                           read.shard));
     } else if (frozen != nullptr) {
       KeyRange range = get_key_prefix_range(frozen->generation_prefix, read.key_prefix);
       range.begin = std::clamp(frozen->generation_prefix + read.cursor, range.begin, range.end);

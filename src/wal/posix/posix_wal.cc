@@ -332,6 +332,9 @@ class PosixWalDisk final : public WalDisk {
   }
 
   void write_end_record(const WalBoundary& end) override {
+    if (is_closing_) {
+      return;  // write_blocks may have given up on the batch that precedes end.
+    }
     EndBlock block{end};
     block.checksum = block.compute_end_checksum();
     const auto write_block = [&] {
