@@ -211,12 +211,8 @@ bool ProgressTracker::has_absent_intact_voter() const {
 
 bool ProgressTracker::must_keep_cells(const FollowerLink& link) const {
   const bool is_excluded = link.boot_id != BootId::None && link.trust == Trust::Excluded;
-  const auto is_other_intact_member = [&](const FollowerLink& other) {
-    return other.node != link.node && get_condition(other) == CellCondition::Intact &&
-           (other.node == environment_.node_id || is_available(other));
-  };
-  return has_hash_conflict_ && link.is_voter && link.condition == CellCondition::Intact &&
-         !is_excluded && absl::c_count_if(links_, is_other_intact_member) < 2;
+  return has_hash_conflict_ && link.is_voter && !is_excluded &&
+         (link.condition == CellCondition::Intact || link.condition == CellCondition::Unreadable);
 }
 
 bool ProgressTracker::has_successor() const {

@@ -47,7 +47,10 @@ void CellIntegrity::record_discarded_cells(StoreBatch batch) {
 
 void CellIntegrity::record_complete_read() {
   if (get_condition() == CellCondition::Unreadable) {
-    raft_.set_condition(CellCondition::Unconfirmed);
+    // D4: in a conflict, it may have been a copy, or the only replica with the right version.
+    const bool is_disputed = !hash_conflict_.description.empty();
+    scrub_time_ms_ = is_disputed ? disputed_scrub_time_ms : scrub_time_ms_;
+    raft_.set_condition(is_disputed ? CellCondition::Intact : CellCondition::Unconfirmed);
     write_to_store();
   }
 }

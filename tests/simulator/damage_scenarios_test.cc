@@ -867,6 +867,41 @@ TEST_F(ConflictScenario, KeepsTheWalThatTheAbsentVersionNeeds) {
   rebuild_replica(suspect);
 }
 
+TEST_F(ConflictScenario, KeepsVersionWhoseReplicaHasHadReadError) {
+  SimulatedNode& suspect = start_with_conflict();
+  suspect.find_replica(first_shard)->get_integrity().record_damage(CellCondition::Unreadable);
+  ASSERT_TRUE(execute_request(open_idle_session(), make_write("1")).is_ok());
+  run_for(60s);
+
+  EXPECT_EQ(suspect.get_counters().installed_snapshots, 0);
+  EXPECT_FALSE(is_damaged(get_condition(suspect)));
+  rebuild_replica(suspect);
+}
+
+TEST_F(ConflictScenario, DisputedCopyIsNoReasonToReplaceTheOtherVersion) {
+  options_.settings.retained_wal_bytes = 0;
+  SimulatedNode& suspect = start_with_conflict();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  CellIntegrity& copy =
+      followers[followers[0] == &suspect ? 1 : 0]->find_replica(first_shard)->get_integrity();
+  copy.record_confirmation(0);
+  copy.record_disputed_entries(NodeId::None);
+  suspect.stop_process(Failure::ProcessCrash);
+  append_marker();
+  run_for(1s);
+  wait_for_leader()
+      .find_replica(first_shard)
+      ->get_raft()
+      .get_state()
+      .trim_log(wait_for_leader().get_state(first_shard).get_cached_index());
+  suspect.start_process();
+  run_for(10s);
+
+  EXPECT_EQ(suspect.get_state(first_shard).get_generation(), 0);
+  get_network().end_faults();
+  rebuild_replica(suspect);
+}
+
 class SlowHashScenario : public DamageScenario {
  protected:
   void SetUp() override {
