@@ -275,15 +275,12 @@ TEST_F(DamageTest, RebuildOfLeaderCopiesOtherVersionAlthoughItsNodeIsBeingReplac
   };
   // On a loaded machine, the right replica may not be ready for the first handover.
   ASSERT_TRUE(wait_until([&] {
-    const NodeId leader = get_status(*cluster_).shards[0].leader;
-    if (leader != nodes[2]) {
-      rebuild_replica(leader);
-    }
-    return leader == nodes[2];
+    const ProgramResult transfer =
+        cluster_->run_command({"shard", "transfer", "0", fmt::to_string(nodes[0])});
+    return transfer.exit_status == 0 && rebuild_replica(nodes[0]) &&
+           get_status(*cluster_).shards[0].leader == nodes[2];
   }));
-  for (const NodeId node : {nodes[0], nodes[1]}) {
-    ASSERT_TRUE(wait_until([&] { return rebuild_replica(node); }));
-  }
+  ASSERT_TRUE(wait_until([&] { return rebuild_replica(nodes[1]); }));
   EXPECT_TRUE(wait_until([&] { return read_all_records().empty(); }));
 }
 
