@@ -6,4 +6,8 @@ Found by a model-labelled tester, with `tests/reproductions/restart_on_full_disk
 
 **Cause.** `CellIntegrity::record_damage` (src/shard/cell_integrity.cc) only queues a write to the store. Nothing waits for it, and the leader believes the condition that the restarted replica reports.
 
-Open.
+**Open.** Three fixes were considered, and none was built:
+
+- The verdict in the WAL. That is the full fix, but needs a record that earlier releases cannot read.
+- A leader that keeps a follower diverged until it has a snapshot. The follower could still win an election, and the next leader would not know.
+- A mark before each scrub that makes the replica unconfirmed after a restart. Every restart during a scrub would then remove an intact replica, and with it the protection against copies of a wrong one.
