@@ -3,7 +3,8 @@
 **Open.** Found by traces of [extreme requests](availability-faults.md#extreme-requests).
 
 **How it shows.** One node of 512 MiB on a loaded machine took 2,000 writes of 10 KB a second, and one request deleted 50 lists of 65,536 elements.
-In five of six runs, 572 to 7,849 of the other writes got `backlog`. Three runs without the deletion had no failure, nor had one with half of the rate.
+In five of seven runs, 572 to 7,849 of the other writes got `backlog`. Three runs without the deletion had no failure, nor had one with half of the rate.
+At twice the rate, two of two runs failed, but so did one of two without the deletion, so the test keeps the lower rate.
 
 **Cause.** The deletion's entry is small (U4), so it pays almost nothing of the write rate. Its checkpoint then writes 3.2 million deletions, and stores no other shard meanwhile.
 The other writes fill the cache, and the backlog ratio rose to 0.94.

@@ -2,7 +2,7 @@
 
 Promise (docs/guarantees.md, Fault suite): no request fails while a minority of nodes is down.
 Steps: three nodes serve 3,000 causal reads a second from 30,000 cached records. Restart node 2.
-Once the cluster is healthy, make each read of node 2's disk take 10 ms, and kill node 1.
+Once the cluster is healthy, make each read of node 2's disk take 50 ms, and kill node 1.
 Expected: no request is refused. Got: `overloaded` with the reason load_queue.
 --control leaves out the restart.
 """
@@ -31,7 +31,7 @@ with MembershipCluster(3, shard_count=6, checkpoint_interval="1s") as cluster:
         cluster.terminate_nodes(2)
         cluster.start_nodes(2)
         cluster.require_health()
-    cluster.set_faults(2, read_delay_us=10_000)
+    cluster.set_faults(2, read_delay_us=50_000)
     cluster.stop_nodes(1)
     report = load.wait_for_report()
 report_result("overloaded" not in report["errors"], f"errors={report['errors']}")
