@@ -1,6 +1,6 @@
 # `restore --partial` replaces records without `--overwrite`
 
-Found by reading, in a model-labelled review of 0.3.2. The test then showed it.
+Found by reading, in a model-labelled review of 0.3.2. A model-labelled tester found it too, with `tests/reproductions/partial_restore_overwrites_record.py`.
 
 **How it showed.** Part 1 had been restored, and a client had written a key of part 2. The restore of part 2 took the cluster for empty, and replaced that record.
 
