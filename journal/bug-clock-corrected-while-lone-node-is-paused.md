@@ -4,6 +4,10 @@ Found by a model-labelled tester in the [fix for backward jumps](bug-backward-ju
 
 **Symptom.** The wall clock was 3 s ahead, which the node ignored. It was corrected during a pause of 4 s, without NTP. Requests that depend on the time then failed, and `status` asked for a correction.
 
-**Cause.** `ClusterClock::is_elapsed_time_ambiguous` compares with the last reading of the wall clock, even if that was known to be wrong. `ClockKeeper::continue_stored_time` makes that exception at a start.
+**Cause.** `ClusterClock::is_elapsed_time_ambiguous` compared with the last reading of the wall clock, even if that was known to be wrong. `ClockKeeper::continue_stored_time` makes that exception at a start.
 
-Open.
+**Fix.** A wall clock that agrees again with the steady time, as the monotonic clock continues it, confirms that clock. The steady time then omits no part of the pause either, as it did in 0.3.2.
+
+**Cost.** None.
+
+**Test.** `ClockKeeperTest.AcceptsCorrectionOfWallClockDuringPause`.

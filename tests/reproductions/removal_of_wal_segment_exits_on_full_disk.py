@@ -28,7 +28,7 @@ with PowerCluster(1, 1, checkpoint_interval="1s", wal_segment_bytes="1MiB",
             try_request(client, Request().set_field("player", "save", os.urandom(1_000_000)))
             return cluster.get_remaining_fault_count() == 0
 
-        is_injected = wait_until(write_until_fault, 10)
+        is_injected = wait_until(write_until_fault, 10 if IS_CONTROL else 120)
     assert is_injected or wait_until(lambda: cluster.get_remaining_fault_count() == 0, 40)
     has_exited = wait_until(lambda: cluster.nodes[1].poll() is not None, 3)
     report_result(not has_exited, cluster.read_last_log_line(1))

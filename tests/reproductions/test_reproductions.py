@@ -26,6 +26,7 @@ REGRESSION_SCRIPTS = [
     "move_of_sole_replica_leaves_lasting_conflict",
     "node_command_waits_for_cut_off_contact",
     "reboot_of_lone_node_with_wrong_clock_expires_records",
+    "removal_of_wal_segment_exits_on_full_disk",
     "repeated_restore_skips_strong_only_fields",
     "returning_node_never_gets_cluster_map",
     "slow_reader_of_history_gets_undecided_error",

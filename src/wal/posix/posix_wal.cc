@@ -76,11 +76,6 @@ bool check_space(bool is_ok, std::string_view operation, const std::filesystem::
   return is_ok;
 }
 
-// Leaves the contents to any other name of the file. A missing name is no error.
-void remove_name(const std::filesystem::path& path) {
-  check_call(unlink(path.c_str()) == 0 || errno == ENOENT, "cannot remove", path);
-}
-
 // A file system without direct I/O refuses this, and then uses the page cache.
 void enable_direct_io(const FileDescriptor& file) { fcntl(file.get_number(), F_SETFL, O_DIRECT); }
 
@@ -136,15 +131,17 @@ class SegmentFile {
     return sync_contents();
   }
 
-  void remove_gradually() const {
-    check_call(unlink(path_.c_str()) == 0, "cannot remove", path_);
+  // Call after the removal of the name. Closing the file frees what a full disk has left.
+  void truncate_gradually() const {
     const struct stat attributes = read_attributes();
     // A remaining name belongs to a copy of the directory.
     std::uintmax_t byte_count = attributes.st_nlink == 0 ? attributes.st_size : 0;
     while (byte_count > max_freed_bytes) {
       byte_count -= max_freed_bytes;
-      check_call(ftruncate(file_.get_number(), static_cast<off_t>(byte_count)) == 0,
-                 "cannot truncate", path_);
+      if (!check_space(ftruncate(file_.get_number(), static_cast<off_t>(byte_count)) == 0,
+                       "cannot truncate", path_)) {
+        return;
+      }
       std::ignore = sync_contents();  // It only paces the truncation.
     }
   }
@@ -283,7 +280,9 @@ class PosixWalDisk final : public WalDisk {
   }
 
   void remove_segment(SegmentNumber segment) override {
-    SegmentFile(get_path(segment), O_WRONLY).remove_gradually();
+    const SegmentFile file(get_path(segment), O_WRONLY);
+    remove_name(get_path(segment));
+    file.truncate_gradually();
   }
 
   void sync_directory() override {
@@ -386,9 +385,16 @@ class PosixWalDisk final : public WalDisk {
   }
 
   // After a power loss, a remaining file of this name can also be a live segment.
-  [[nodiscard]] SegmentFile create_temporary_file() const {
+  [[nodiscard]] SegmentFile create_temporary_file() {
     remove_name(get_temporary_path());
     return {get_temporary_path(), O_WRONLY | O_CREAT | O_EXCL};
+  }
+
+  // Leaves the contents to any other name of the file. A missing name is no error.
+  void remove_name(const std::filesystem::path& path) {
+    while (!check_space(unlink(path.c_str()) == 0 || errno == ENOENT, "cannot remove", path) &&
+           wait_for_space()) {
+    }
   }
 
   void rename_file(const std::filesystem::path& old_path, const std::filesystem::path& new_path) {
