@@ -6,4 +6,7 @@ Found by a model-labelled tester, with `tests/reproductions/history_keeps_value_
 
 **Cause.** `HistoryReader::make_scan` (src/worker/history_reader.cc) also reads the WAL from before the snapshot that replaced the diverged cells.
 
-Open.
+**Attempt, not released.** A scan began at the first entry of the WAL's index that has the replica's current generation. The script and `HistoryScenario` passed.
+But that applies to every snapshot, and by reading it also hides the correct writes between the snapshot and the next entry of the index. After the move of a sole replica, or once each replica has had a snapshot, `tandemkv changes` would report gaps for writes that it prints now.
+
+**Open.** A fix is possible: a replica would store the log index of the snapshot that replaced its diverged cells, and treat earlier entries as a gap (Y2). That needs a new stored field, and was not built.
