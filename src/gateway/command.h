@@ -97,7 +97,7 @@ struct ConnectionState {
   std::uint64_t id = 0;
   SessionId session = 0;  // Equal to id until a write is indeterminate. See UnresolvedWrites.
   ConnectionId connection{};
-  std::string remote;  // The client's host and certificate.
+  std::string remote;  // The client's host. Its certificate can change at a reconnection.
   Protocol protocol = Protocol::Resp2;
   Consistency default_consistency = Consistency::Strong;
   int database = 0;

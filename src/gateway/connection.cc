@@ -57,7 +57,7 @@ Connection::Connection(ConnectionId id, std::uint64_t session_id, ConnectionServ
       state_{.id = session_id,
              .session = session_id,
              .connection = id,
-             .remote = services.streams.describe_remote(id),
+             .remote = services.streams.get_host(id),
              .is_read_only = !services.streams.get_rights(id).is_client},
       reservation_(
           services.environment.memory_budget.reserve_bytes(MemoryPool::WaitingRequests, 0)) {}

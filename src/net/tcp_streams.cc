@@ -119,6 +119,11 @@ std::string TcpStreams::describe_remote(ConnectionId id) const {
   return connection != nullptr ? connection->describe_remote() : "a closed connection";
 }
 
+std::string TcpStreams::get_host(ConnectionId id) const {
+  const TcpConnection* connection = connections_.find_connection(id);
+  return connection != nullptr ? get_remote_host(connection->socket) : "";
+}
+
 bool TcpStreams::is_readable(ConnectionId id) const {
   const TcpConnection* connection = connections_.find_connection(id);
   return connection != nullptr && connection->is_readable();

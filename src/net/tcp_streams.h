@@ -56,6 +56,8 @@ class TcpStreams final : EventLoop::DescriptorHandler, EventLoop::IoHook {
   [[nodiscard]] std::size_t get_unconsumed_bytes(ConnectionId id) const;
   [[nodiscard]] Rights get_rights(ConnectionId id) const;
   [[nodiscard]] std::string describe_remote(ConnectionId id) const;
+  // Returns an empty string if the connection is closed.
+  [[nodiscard]] std::string get_host(ConnectionId id) const;
   // False if the connection is closed, paused or has too much queued output. handle_input should
   // then return; it gets the unconsumed input again when the connection is readable.
   [[nodiscard]] bool is_readable(ConnectionId id) const;

@@ -74,6 +74,24 @@ def test_slow_block_of_a_reader_defers_no_cancellation(make_cluster):
         wait_until(lambda: str(connection.run_pipeline(*block)[-1]).startswith("TRYAGAIN"))
 
 
+def test_reconnection_with_a_renewed_certificate_waits_for_an_indeterminate_write(make_cluster,
+                                                                                  tmp_path):
+    cluster = make_cluster("--nodes", "2", "--shards", "2", "--tls", "--set", "replica_count=1")
+    authority, renewal = cluster.directory / "credentials", tmp_path / "renewal"
+    client = authority / "client"
+    cluster.run_tandemkv("credentials", "issue", "--role", "client",
+                         "--authority-directory", authority, "--output-directory", renewal)
+    with start_gateway(cluster, "--timeout-ms", "1000") as gateway:
+        with RespConnection(gateway.port, make_tls_context(client, client)) as writer:
+            wait_until(lambda: writer.run_pipeline("GET {0}", "GET {2}") == [None, None])
+            cluster.signal_nodes(signal.SIGSTOP, 2)
+            assert writer.run_command("SET {2} 1").startswith("INDETERMINATE")
+        with RespConnection(gateway.port, make_tls_context(client, renewal)) as successor:
+            assert "indeterminate write" in successor.run_command("SESSION FLUSH")
+            cluster.signal_nodes(signal.SIGCONT, 2)
+            wait_until(lambda: successor.run_command("SESSION FLUSH") == "OK")
+
+
 def test_gateway_refuses_to_listen_beyond_loopback_without_tls(cluster):
     with pytest.raises(subprocess.CalledProcessError) as failure:
         cluster.run_client_command("gateway", "--host", "0.0.0.0", "--port", "0")
