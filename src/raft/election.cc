@@ -308,6 +308,9 @@ bool Election::send_missing_entries(NodeId candidate, const VoteRequest& request
   const Log& log = state_.get_log();
   const PeerState& peer = environment_.peers.get_peer(candidate);
   LogIndex index = request.last_entry.index;
+  if (state_.has_hash_conflict()) {
+    return false;  // D4: only an Append tells its receiver that the entries are disputed.
+  }
   if (attempt_count_ > max_preferred_attempts || peer.feature_level < 2 ||
       peer.timeout_extension > Duration(0) || state_.get_trust() == Trust::Excluded ||
       state_.get_succession_order(environment_.node_id) < state_.get_succession_order(candidate) ||

@@ -27,6 +27,7 @@ void CellIntegrity::read_from_store() {
   const auto stored = bytes ? decode_trusted<StoredIntegrity>(*bytes) : StoredIntegrity{};
   scrub_time_ms_ = stored.scrub_time_ms;
   hash_conflict_ = {stored.hash_conflict};
+  raft_.set_hash_conflict(!stored.hash_conflict.empty());
   raft_.set_condition(stored.generation == state_.get_generation() ? stored.condition
                                                                    : CellCondition::Unconfirmed);
 }
@@ -78,6 +79,7 @@ void CellIntegrity::record_disputed_entries(NodeId node) {
 void CellIntegrity::apply_verdict(const HashConflict& verdict, bool has_all_members) {
   const bool is_changed = hash_conflict_.description != verdict.description;
   hash_conflict_.apply_verdict(verdict, has_all_members);
+  raft_.set_hash_conflict(!verdict.description.empty());
   if (is_changed) {
     write_to_store();
   }
