@@ -867,6 +867,30 @@ TEST_F(ConflictScenario, KeepsTheWalThatTheAbsentVersionNeeds) {
   rebuild_replica(suspect);
 }
 
+TEST_F(ConflictScenario, VoterSendsNoMissingEntriesToCandidate) {
+  SimulatedNode& suspect = start_with_conflict();
+  SimulatedNode& leader = wait_for_leader();
+  std::vector<SimulatedNode*> followers = get_followers();
+  std::ranges::sort(followers, {}, [&](const SimulatedNode* node) {
+    return leader.get_raft_state(first_shard).get_succession_order(node->get_id());
+  });
+  run_for(1s);
+  get_network().end_faults();
+  const auto message_count = count_messages<MissingEntries>(
+      [](const Envelope&, const auto& message) { return message.shard == first_shard; });
+  const FilterId filter = drop_appends(first_shard, {followers[0]});
+  ASSERT_TRUE(execute_request(open_idle_session(), make_write("1")).is_ok());
+  run_for(20ms);  // The other follower then has the entry.
+  leader.stop_process(Failure::ProcessCrash);
+  get_network().remove_filter(filter);
+  wait_for_leader();
+
+  EXPECT_EQ(*message_count, 0);
+  leader.start_process();
+  run_for(2s);
+  rebuild_replica(suspect);
+}
+
 TEST_F(ConflictScenario, KeepsVersionWhoseReplicaHasHadReadError) {
   SimulatedNode& suspect = start_with_conflict();
   suspect.find_replica(first_shard)->get_integrity().record_damage(CellCondition::Unreadable);
