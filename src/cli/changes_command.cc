@@ -145,10 +145,11 @@ Status run_feed(AdminClient& admin, ClusterMap map, ChangeFeed& feed, bool follo
     if (!shard || (feed.has_progress() && !follows_log)) {
       available_time = now;
     } else if (now - available_time > max_outage) {
-      Status error = make_error(ErrorCode::Unavailable,
-                                "shard {} has no reachable leader, so its latest writes may be "
-                                "missing; the last error was {}",
-                                *shard, last_error.is_ok() ? "none" : last_error.message);
+      Status error = make_error(
+          ErrorCode::Unavailable,
+          "shard {} has no reachable leader, or its replicas differ, so its latest writes may be "
+          "missing; the last error was {}",
+          *shard, last_error.is_ok() ? "none" : last_error.message);
       if (!follows_log) {
         return error;
       }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "store/store_keys.h"
@@ -14,9 +15,11 @@ struct StoredIntegrity {
   CellCondition condition = CellCondition::Intact;
   std::int64_t scrub_time_ms = 0;
   std::string hash_conflict;
+  LogIndex first_trusted_index = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.generation, self.condition, self.scrub_time_ms, self.hash_conflict);
+    visit.visit_added_if(self.first_trusted_index != 0, self.first_trusted_index);
   }
 };
 
@@ -26,6 +29,7 @@ void CellIntegrity::read_from_store() {
   const std::optional<std::string> bytes = store_.read_value(get_integrity_key(raft_.get_shard()));
   const auto stored = bytes ? decode_trusted<StoredIntegrity>(*bytes) : StoredIntegrity{};
   scrub_time_ms_ = stored.scrub_time_ms;
+  first_trusted_index_ = stored.first_trusted_index;
   hash_conflict_ = {stored.hash_conflict};
   raft_.set_hash_conflict(!stored.hash_conflict.empty());
   raft_.set_condition(stored.generation == state_.get_generation() ? stored.condition
@@ -35,6 +39,9 @@ void CellIntegrity::read_from_store() {
 bool CellIntegrity::record_damage(CellCondition condition) {
   if (condition <= get_condition()) {
     return false;
+  }
+  if (condition == CellCondition::Diverged) {
+    first_trusted_index_ = std::max(first_trusted_index_, raft_.get_log().get_last_index() + 1);
   }
   raft_.set_condition(condition);
   write_to_store();
@@ -87,7 +94,7 @@ void CellIntegrity::apply_verdict(const HashConflict& verdict, bool has_all_memb
 
 void CellIntegrity::write_to_store(StoreBatch batch) {
   const StoredIntegrity stored{state_.get_generation(), get_condition(), scrub_time_ms_,
-                               hash_conflict_.description};
+                               hash_conflict_.description, first_trusted_index_};
   encode_fields(batch.pairs,
                 StorePair{get_integrity_key(raft_.get_shard()), encode_to_string(stored)});
   store_.write_batch(std::move(batch), [] {});

@@ -27,6 +27,8 @@ class CellIntegrity {
   [[nodiscard]] bool has_disputed_entries() const {
     return scrub_time_ms_ == disputed_scrub_time_ms;
   }
+  // Y1: the earlier entries of this replica's WAL may be those of a diverged version.
+  [[nodiscard]] LogIndex get_first_trusted_index() const { return first_trusted_index_; }
   // D4: it outlasts a snapshot, whose sender is one of the suspects.
   [[nodiscard]] const HashConflict& get_hash_conflict() const { return hash_conflict_; }
 
@@ -52,6 +54,7 @@ class CellIntegrity {
   const ShardState& state_;
   std::int64_t scrub_time_ms_ = 0;
   HashConflict hash_conflict_;
+  LogIndex first_trusted_index_ = 0;
 };
 
 }  // namespace tandemkv

@@ -25,6 +25,12 @@ bool is_selected(const ChangeFilter& filter, std::string_view key) {
          !is_internal_record(key) && !is_idempotency_record(key);
 }
 
+// D4: no replica knows whether its entries for those records are the right ones.
+bool is_disputed(const HashConflict& conflict, const ChangeFilter& filter) {
+  return filter.is_whole_key ? conflict.may_differ(filter.key_prefix)
+                             : !conflict.description.empty();
+}
+
 // Y5.
 LogIndex find_first_lock_index(const LockTable& locks, const ChangeFilter& filter) {
   LogIndex first_index = 0;
@@ -84,7 +90,8 @@ HistoryReader::ShardScan HistoryReader::make_scan(const Replica& replica, Change
            .last_index = raft.get_log().get_last_index()},
           start,
           is_scanning,
-          raft.get_log().get_term_starts(raft.get_commit_index())};
+          raft.get_log().get_term_starts(raft.get_commit_index()),
+          replica.get_integrity().get_first_trusted_index()};
 }
 
 Status HistoryReader::add_query(ChangeQuery query, PageCallback callback) {
@@ -103,7 +110,8 @@ Status HistoryReader::add_query(ChangeQuery query, PageCallback callback) {
                         cursor.shard, environment_.metadata_shard);
     }
     if (const Replica* const replica = replicas_.find_replica(cursor.shard);
-        replica != nullptr && replica->get_raft_state().get_commit_index() > 0) {
+        replica != nullptr && replica->get_raft_state().get_commit_index() > 0 &&
+        !is_disputed(replica->get_integrity().get_hash_conflict(), job.filter)) {
       job.scans[cursor.shard] = make_scan(*replica, cursor, job.filter.start_time_ms);
       if (const ShardLeader* const leader = replica->get_leader()) {
         job.leaders.push_back(
@@ -209,6 +217,9 @@ void HistoryReader::scan_run(Job& job, ShardScan& scan, const EntryRun& run, std
     if (run.term != committed_term) {
       COVER_BRANCH("Y1_replaced_entry_skipped");
       return;
+    }
+    if (index < scan.first_trusted_index) {
+      continue;
     }
     if (next_index == 0) {
       next_index = std::min(index, scan.start.first_later_index);

@@ -43,6 +43,7 @@ class HistoryReader {
     ScanStart start;
     bool is_scanning = false;
     std::vector<Position> term_starts;  // Up to commit_index.
+    LogIndex first_trusted_index = 0;   // See CellIntegrity.
     bool has_pending_entry = false;     // The slice has an entry beyond commit_index.
   };
 

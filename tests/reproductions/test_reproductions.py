@@ -22,6 +22,8 @@ REGRESSION_SCRIPTS = [
     "database_prefix_shortens_key_limit",
     "gevent_callback_hangs_forked_child",
     "gevent_thread_pool_hangs_shared_client",
+    "history_during_conflict_prints_disputed_value",
+    "history_keeps_value_of_outvoted_replica",
     "map_change_asks_only_three_highest_nodes",
     "move_of_sole_replica_leaves_lasting_conflict",
     "node_command_waits_for_cut_off_contact",
