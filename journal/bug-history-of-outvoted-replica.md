@@ -13,6 +13,6 @@ But that applies to every snapshot, and by reading it also hides the correct wri
 
 **The same kind.** During a conflict, the command printed the leader's version, with exit status 0. The lead model found that by reading, and reproduced it on 0.3.2. A replica in a conflict now gives no history of records that may differ.
 
-**Cost.** An added field of the stored condition. `shard rebuild` also ends that replica's earlier history, so a rebuild of every replica leaves a gap. During a conflict, a query by prefix fails.
+**Cost.** An added field of the stored condition, and so data format 6. `shard rebuild` also ends that replica's earlier history, so a rebuild of every replica leaves a gap. During a conflict, a query by prefix fails.
 
 **Tests.** `history_keeps_value_of_outvoted_replica.py`, which now also restarts the node, and `history_during_conflict_prints_disputed_value.py`. Both fail on 0.3.2, and CI runs them.
