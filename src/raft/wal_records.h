@@ -28,6 +28,8 @@ struct HardState {
   bool is_exclusion_revocable = false;
   View announced_view;  // V10: the latest that a leader has announced before the log had it.
   std::uint64_t verified_machine_id = 0;  // V10: where the replica was last verified. 0 if unknown.
+  // D3: one more than the generation whose cells are diverged, or 0. The store may lack that.
+  std::uint64_t diverged_generation_number = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.voted_node, self.voted_boot_id, self.epoch, self.is_excluded,
@@ -37,6 +39,7 @@ struct HardState {
     visit.visit_added(self.is_exclusion_revocable);
     visit.visit_added(self.announced_view);
     visit.visit_added(self.verified_machine_id);
+    visit.visit_added_if(self.diverged_generation_number != 0, self.diverged_generation_number);
   }
 };
 

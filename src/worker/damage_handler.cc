@@ -8,6 +8,23 @@
 #include "store/store_keys.h"
 
 namespace tandemkv {
+namespace {
+
+std::uint64_t get_generation_number(Replica& replica) {
+  return std::uint64_t{replica.get_state().get_generation()} + 1;
+}
+
+// A store batch can wait for a long time, as on a full disk, and a restart would then lose it.
+void write_diverged_generation(Replica& replica, std::uint64_t generation_number) {
+  RaftState& state = replica.get_raft().get_state();
+  if (HardState hard_state = state.get_hard_state();
+      std::exchange(hard_state.diverged_generation_number, generation_number) !=
+      generation_number) {
+    state.set_hard_state(hard_state);
+  }
+}
+
+}  // namespace
 
 DamageHandler::DamageHandler(const ShardEnvironment& environment, ReplicaSet& replicas,
                              Checkpointer& checkpointer)
@@ -18,6 +35,9 @@ DamageHandler::DamageHandler(const ShardEnvironment& environment, ReplicaSet& re
 void DamageHandler::mark_replica(Replica& replica, CellCondition condition,
                                  std::string_view cause) {
   if (replica.get_integrity().record_damage(condition)) {
+    if (condition == CellCondition::Diverged) {
+      write_diverged_generation(replica, get_generation_number(replica));
+    }
     ++environment_.counters.damaged_replicas;
     spdlog::error("the replica of shard {} on node {} is damaged: {}", replica.get_shard(),
                   environment_.node_id, cause);
@@ -28,6 +48,18 @@ void DamageHandler::mark_outvoted_replica(Replica& replica) {
   COVER_BRANCH("D3_replica_diverged");
   mark_replica(replica, CellCondition::Diverged,
                "its state hash differs from that of the other replicas");
+}
+
+void DamageHandler::confirm_replica(Replica& replica, std::int64_t scrub_time_ms) {
+  replica.get_integrity().record_confirmation(scrub_time_ms);
+  write_diverged_generation(replica, 0);
+}
+
+void DamageHandler::recover_divergence(Replica& replica) {
+  if (replica.get_raft_state().get_hard_state().diverged_generation_number ==
+      get_generation_number(replica)) {
+    replica.get_integrity().record_damage(CellCondition::Diverged);
+  }
 }
 
 void DamageHandler::handle_failed_read(std::string_view key, const Status& error) {

@@ -19,6 +19,10 @@ class DamageHandler {
   void mark_replica(Replica& replica, CellCondition condition, std::string_view cause);
   // D3: its hash is not the agreed one.
   void mark_outvoted_replica(Replica& replica);
+  // D3: its hash is the agreed one.
+  static void confirm_replica(Replica& replica, std::int64_t scrub_time_ms);
+  // Restores a divergence that only the WAL has. Precondition: the store accepts batches.
+  static void recover_divergence(Replica& replica);
   // Returns true once after metadata was unreadable. The caller then stores its map again.
   bool take_node_key_damage() { return std::exchange(has_node_key_damage_, false); }
 

@@ -150,7 +150,7 @@ void ScrubWorker::apply_verdict(Job& job, const ScrubRequest& request) {
   const bool is_agreed = request.hash_conflict.description.empty();
   if (is_agreed && job.reply.hash == request.agreed_hash) {
     COVER_BRANCH("D3_replica_confirmed");
-    job.replica->get_integrity().record_confirmation(request.verdict_time_ms);
+    DamageHandler::confirm_replica(*job.replica, request.verdict_time_ms);
   } else if (is_agreed) {
     damage_handler_.mark_outvoted_replica(*job.replica);
   }

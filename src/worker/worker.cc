@@ -113,6 +113,9 @@ Status Worker::finish_recovery(const WalRecovery& recovery) {
   if (Status status = store.start_writing(); !status.is_ok()) {
     return status;
   }
+  for (Replica* replica : replicas_.get_replicas()) {
+    DamageHandler::recover_divergence(*replica);
+  }
   replicas_.delete_partial_snapshots();
   if (recovery.condition == WalCondition::Damaged || store.has_lost_contents()) {
     COVER_BRANCH("V3_damaged_disk");
