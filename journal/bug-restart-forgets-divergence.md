@@ -9,7 +9,7 @@ Found by a model-labelled tester, with `tests/reproductions/restart_on_full_disk
 **Fix.** The verdict, or that of `shard rebuild`, also goes to the hard state in the WAL, with its generation. A start restores it if the store still has that generation, and a confirmation removes it.
 A crash within one WAL sync of the verdict still loses it, like a crash just before the verdict, and the next scrub finds the difference again.
 
-**Cost.** The field is written only from a divergence until the next confirmation. Release 0.3.2 cannot decode such a record, so by reading it aborts on that WAL. No message between nodes has changed.
+**Cost.** The field is written only from a divergence until the next confirmation. Release 0.3.2 cannot decode such a record, so the data format is now 6, which it refuses. No message between nodes has changed.
 
 **Rejected.**
 
