@@ -8,6 +8,6 @@ Found by a model-labelled tester in the [fix for backward jumps](bug-backward-ju
 
 **Fix.** A wall clock that agrees again with the steady time, as the monotonic clock continues it, confirms that clock. The steady time then omits no part of the pause either, as it did in 0.3.2.
 
-**Cost.** None.
+**Cost.** The node accepts [equal jumps of both clocks](bug-equal-clock-jumps-of-lone-node.md).
 
 **Test.** `ClockKeeperTest.AcceptsCorrectionOfWallClockDuringPause`.
