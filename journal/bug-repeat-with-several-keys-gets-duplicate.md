@@ -1,0 +1,16 @@
+# A repeat of a request with several idempotency keys can get `DUPLICATE`
+
+Found by a model-labelled tester, in histories of blocks with several keys. Release 0.3.2 has it too.
+
+**How it showed.** A block was applied once, and its repeat was told that a different command had the key. An application that then sends the block with new keys applies it twice. A later repeat with the same keys gets the first reply.
+
+| Script in `tests/reproductions/` | Trigger |
+|---|---|
+| `concurrent_repeat_with_several_keys_gets_duplicate.py` | Two concurrent sends of a block with a script, `WATCH` or a command that runs like a script. No fault |
+| `repeat_with_several_keys_in_outage_gets_duplicate.py` | The shard of the first key does not answer, and that of a later key does. This is in the client library, so it concerns `add_idempotency_key` too |
+
+**Cause.** Only the first key stores the outcome, and the others have a marker. Both paths take such a marker for a different request without having seen the first key's final state.
+`find_stored_reply` reads the keys one at a time, so the other send can commit after the read of the first key.
+`TransactionCoordinator::fetch_stored_outcome` keeps another part's `Duplicate` when its read of the first key fails, and `rank_outcome` prefers that to `Unavailable`.
+
+**Open.**
