@@ -6,8 +6,7 @@ Found by a model-labelled tester in the [fix for backward jumps](bug-backward-ju
 
 **Cause.** `ClusterClock::is_elapsed_time_ambiguous` compared with the last reading of the wall clock, even if that was known to be wrong. `ClockKeeper::continue_stored_time` makes that exception at a start.
 
-**Fix.** A wall clock that agrees again with the steady time, as the monotonic clock continues it, confirms that clock. The steady time then omits no part of the pause either, as it did in 0.3.2.
+**Failed attempt.** A wall clock that agreed again with the steady time, as the monotonic clock continued it, confirmed that clock. [Equal jumps of both clocks](bug-equal-clock-jumps-of-lone-node.md) give the same readings, and then expired records early.
+That loss is worse than a refusal, so the change was undone.
 
-**Cost.** The node accepts [equal jumps of both clocks](bug-equal-clock-jumps-of-lone-node.md).
-
-**Test.** `ClockKeeperTest.AcceptsCorrectionOfWallClockDuringPause`.
+**Open.** The node cannot tell the two cases apart without NTP. A restart ends the refusal.

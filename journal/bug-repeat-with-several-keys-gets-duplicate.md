@@ -13,4 +13,8 @@ Found by a model-labelled tester, in histories of blocks with several keys. Rele
 `find_stored_reply` reads the keys one at a time, so the other send can commit after the read of the first key.
 `TransactionCoordinator::fetch_stored_outcome` keeps another part's `Duplicate` when its read of the first key fails, and `rank_outcome` prefers that to `Unavailable`.
 
-**Open.**
+**Fix.** The gateway reads the first key again after it has found a later one. The client reports the error of a failed read of the first key instead of `Duplicate`.
+
+**Cost.** One more read in that case. A different request with a used key also gets that error while the shard of its first key is unavailable.
+
+**Tests.** Both scripts, which CI runs.

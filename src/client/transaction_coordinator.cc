@@ -541,6 +541,10 @@ void TransactionCoordinator::fetch_stored_outcome(const TransactionPointer& tran
                        if (result.reply.outcome == ErrorCode::Duplicate) {
                          COVER_BRANCH("I4_outcome_found");
                          merge_part_result(transaction->plan, result, {}, transaction->reply);
+                       } else if (!result.status.is_ok() &&
+                                  transaction->reply.status.code == ErrorCode::Duplicate) {
+                         // Only the first key tells a repeat from a different request.
+                         transaction->reply = {.status = result.status};
                        }
                        transaction->callback({});
                      });

@@ -44,16 +44,6 @@ std::int64_t to_milliseconds(Duration time) {
   return std::chrono::floor<std::chrono::milliseconds>(time).count();
 }
 
-// wall_error is that of the wall clock at the start of the interval. A wall clock that has lost
-// that error has been corrected, and confirms the monotonic clock.
-Duration estimate_steady_advance(Duration monotonic_advance, Duration wall_advance,
-                                 Duration wall_error) {
-  const bool is_confirmed =
-      monotonic_advance >= 0s &&
-      abs(wall_error + wall_advance - monotonic_advance) <= agreement_tolerance;
-  return is_confirmed ? monotonic_advance : estimate_elapsed_time(monotonic_advance, wall_advance);
-}
-
 }  // namespace
 
 // A pause advances both clocks.
@@ -120,10 +110,9 @@ Duration ClusterClock::get_steady_time() const {
     return now + steady_offset_;
   }
   // X1: no peer outvotes a jump of the monotonic clock.
-  const Duration last_time = last_monotonic_time_ + steady_offset_;
-  return last_time + estimate_steady_advance(now - last_monotonic_time_,
-                                             clock_.get_wall_time() - last_wall_time_,
-                                             last_wall_time_ - last_time);
+  return last_monotonic_time_ + steady_offset_ +
+         estimate_elapsed_time(now - last_monotonic_time_,
+                               clock_.get_wall_time() - last_wall_time_);
 }
 
 void ClusterClock::set_steady_time(Duration time) {
@@ -141,7 +130,9 @@ bool ClusterClock::is_elapsed_time_ambiguous() const {
   if (!has_only_own_clock() || !is_synchronized_ || !synchronization_problem_.empty()) {
     return false;
   }
-  return get_steady_time() < get_monotonic_time() + steady_offset_ && !is_synchronized_();
+  const Duration advance = get_monotonic_time() - last_monotonic_time_;
+  return estimate_elapsed_time(advance, clock_.get_wall_time() - last_wall_time_) < advance &&
+         !is_synchronized_();
 }
 
 // X2. Half of the clocks are more than any minority, so one of them is correct. They may still all

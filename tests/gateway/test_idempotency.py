@@ -145,3 +145,20 @@ def test_imported_outcome_with_invalid_indexes_is_an_error(cluster, connection, 
     (tmp_path / "records.jsonl").write_text(json.dumps(record))
     cluster.run_client_command("import", tmp_path / "records.jsonl")
     assert str(connection.run_command(command)).startswith("INDETERMINATE")
+
+
+@pytest.mark.parametrize("applied_keys, other_keys", [("a b", "a c"), ("a b", "c a")])
+def test_block_with_other_keys_is_no_repeat(make_cluster, applied_keys, other_keys):
+    def run_block(keys):
+        claims = [f"APPLY ID {key}" for key in keys.split()]
+        reply = connection.run_pipeline("MULTI", "HINCRBYFLOAT player coins 100", *claims,
+                                        "EXEC")[-1]
+        return reply[0] if isinstance(reply, list) else reply
+
+    cluster = make_cluster("--nodes", "1", "--shards", "2")
+    with start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection:
+        first_reply = run_block(applied_keys)
+        assert float(first_reply) == 100
+        assert "DUPLICATE" in str(run_block(other_keys))
+        assert run_block(applied_keys) == first_reply
+        assert float(connection.run_command("HGET player coins")) == 100

@@ -19,7 +19,9 @@ KNOWN_ISSUES = tomllib.loads((SCRIPT_DIRECTORY / "known_issues.toml").read_text(
 REGRESSION_SCRIPTS = [
     "append_only_import_drops_deadline",
     "cluster_create_drops_file_permissions",
+    "concurrent_repeat_with_several_keys_gets_duplicate",
     "database_prefix_shortens_key_limit",
+    "equal_clock_jumps_of_lone_node_expire_records",
     "gevent_callback_hangs_forked_child",
     "gevent_thread_pool_hangs_shared_client",
     "history_during_conflict_prints_disputed_value",
@@ -29,6 +31,7 @@ REGRESSION_SCRIPTS = [
     "node_command_waits_for_cut_off_contact",
     "reboot_of_lone_node_with_wrong_clock_expires_records",
     "removal_of_wal_segment_exits_on_full_disk",
+    "repeat_with_several_keys_in_outage_gets_duplicate",
     "repeated_restore_skips_strong_only_fields",
     "returning_node_never_gets_cluster_map",
     "slow_reader_of_history_gets_undecided_error",

@@ -134,15 +134,6 @@ TEST_F(ClockKeeperTest, WaitsUntilBackwardJumpDuringPauseIsCorrected) {
   expect_true_time();
 }
 
-TEST_F(ClockKeeperTest, AcceptsCorrectionOfWallClockDuringPause) {
-  start_node();
-  wall_error_ = 3s;
-  run_for(1s);
-  wall_error_ = 0s;
-  run_for(4s);
-  expect_true_time();
-}
-
 TEST_F(ClockKeeperTest, RestartWaitsAfterBackwardJumpDuringPause) {
   start_node();
   wall_error_ = -10s;
