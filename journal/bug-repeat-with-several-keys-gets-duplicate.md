@@ -14,6 +14,7 @@ Found by a model-labelled tester, in histories of blocks with several keys. Rele
 `TransactionCoordinator::fetch_stored_outcome` keeps another part's `Duplicate` when its read of the first key fails, and `rank_outcome` prefers that to `Unavailable`.
 
 **Fix.** The gateway reads the first key again after it has found a later one. The client reports the error of a failed read of the first key instead of `Duplicate`.
+The tester still saw 3 such replies in 2,200 blocks with a `lock_timeout` of 20 ms, so the client now also reads the first key if its part had voted yes: that lock may have timed out.
 
 **Cost.** One more read in that case. A different request with a used key also gets that error while the shard of its first key is unavailable.
 

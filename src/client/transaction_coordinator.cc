@@ -528,7 +528,9 @@ void TransactionCoordinator::store_failure(const TransactionPointer& transaction
 
 // I4. The read also waits for the decision of another attempt that has locked the key.
 void TransactionCoordinator::fetch_stored_outcome(const TransactionPointer& transaction) {
-  if (transaction->parts[0].vote == Vote::Yes || context_.is_closed) {
+  // The first key's lock may have timed out since its vote, and another attempt then committed.
+  const bool is_duplicate = transaction->reply.status.code == ErrorCode::Duplicate;
+  if ((transaction->parts[0].vote == Vote::Yes && !is_duplicate) || context_.is_closed) {
     transaction->callback({});
     return;
   }

@@ -64,7 +64,7 @@ Worker::Worker(const WorkerEnvironment& environment)
                           std::bind_front(&ScrubWorker::handle_frozen_shard, &scrub_worker_));
 }
 
-Result<WalRecovery> Worker::recover_replicas(NodeMetadata metadata,
+Result<WalRecovery> Worker::recover_replicas(const NodeMetadata& metadata,
                                              const UsageListener& follow_usage) {
   RecordStore& store = environment_.store;
   for (ShardId shard{}; shard <= config_.get_metadata_shard(); shard = get_successor(shard)) {
@@ -76,7 +76,7 @@ Result<WalRecovery> Worker::recover_replicas(NodeMetadata metadata,
   if (!metadata.wal_index.empty()) {
     environment_.cluster_clock.add_stored_time(metadata.wal_index.back().time_ms);
   }
-  wal_history_.set_index(std::exchange(metadata.wal_index, {}));
+  wal_history_.set_index(metadata.wal_index);
   const auto recover_record = [&](std::string_view payload) {
     wal_history_.follow_wal();
     if (get_frame_type<std::uint8_t>(payload) == WalTime::type) {

@@ -43,7 +43,8 @@ class Worker {
 
   // Rebuilds the replicas from the store and the WAL, and changes no file. Checkpoints then store
   // metadata, with a new cursor.
-  Result<WalRecovery> recover_replicas(NodeMetadata metadata, const UsageListener& follow_usage);
+  Result<WalRecovery> recover_replicas(const NodeMetadata& metadata,
+                                       const UsageListener& follow_usage);
   // Call once the WAL has started writing. Starts the store's writes, and excludes a bad disk (V3).
   Status finish_recovery(const WalRecovery& recovery);
   // The memory of the cache and the logs.

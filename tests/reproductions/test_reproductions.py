@@ -36,6 +36,7 @@ REGRESSION_SCRIPTS = [
     "returning_node_never_gets_cluster_map",
     "slow_reader_of_history_gets_undecided_error",
     "stop_on_full_wal_disk_prevents_start",
+    "two_restarts_of_sole_replica_discard_history",
 ]
 PORT_COUNT = 200
 TIMEOUT_SECONDS = 420
