@@ -18,4 +18,4 @@ The tester still saw 3 such replies in 2,200 blocks with a `lock_timeout` of 20 
 
 **Cost.** One more read in that case. A different request with a used key also gets that error while the shard of its first key is unavailable.
 
-**Tests.** Both scripts, which CI runs.
+**Tests.** Both scripts, and `delayed_repeat_with_several_keys_gets_duplicate.py` for the lock that has timed out, with default settings. CI runs them.

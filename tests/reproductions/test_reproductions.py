@@ -37,6 +37,7 @@ REGRESSION_SCRIPTS = [
     "slow_reader_of_history_gets_undecided_error",
     "stop_on_full_wal_disk_prevents_start",
     "two_restarts_of_sole_replica_discard_history",
+    "delayed_repeat_with_several_keys_gets_duplicate",
 ]
 PORT_COUNT = 200
 TIMEOUT_SECONDS = 420
