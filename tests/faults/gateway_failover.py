@@ -34,6 +34,10 @@ def run_gateway_failover(run: Run) -> None:
                 observer.run_pipeline(*(f"HSET {cell} old" for _, cell in cells))
                 connection.run_pipeline(*(f"HGET {cell}" for _, cell in cells))
             network.partition_nodes([node_id], [other for other in NODE_IDS if other != node_id])
+            # An isolated leader completes writes on the fast path. Witnesses keep these ones, so
+            # the next write to each of their fields needs a commit.
+            observer.run_pipeline(*(f"STRONG HSET {cells[0][1]} old"
+                                    for cells in list(players.values())[:PLAYER_COUNT]))
             for connection, cells in players.items():
                 connection.send_commands(*(f"{level} HSET {cell} new" for level, cell in cells))
             outcomes = {
