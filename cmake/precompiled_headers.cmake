@@ -7,7 +7,7 @@ function(tandemkv_precompile_headers target)
     <spdlog/spdlog.h> ${ARGN})
 endfunction()
 
-tandemkv_precompile_headers(tandemkv_shard <shard/executor.h>)
+tandemkv_precompile_headers(tandemkv_shard <shard/request/executor.h>)
 tandemkv_precompile_headers(tandemkv_worker <worker/replica_set.h>)
 tandemkv_precompile_headers(tandemkv <cli/admin_support.h> <cli/command.h>)
 tandemkv_precompile_headers(tandemkv_bench <nlohmann/json.hpp>)

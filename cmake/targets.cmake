@@ -1,9 +1,14 @@
 # Builds the .cc files of the current directory into the static library tandemkv_<name>.
+# RECURSIVE adds those of its subdirectories.
 # DETERMINISTIC marks code without I/O. The simulator compiles those sources a second time with
 # TANDEMKV_SIMULATION defined, and finds them in the global property TANDEMKV_DETERMINISTIC_SOURCES.
 function(tandemkv_add_library name)
-  cmake_parse_arguments(PARSE_ARGV 1 library "DETERMINISTIC" "" "DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  cmake_parse_arguments(PARSE_ARGV 1 library "DETERMINISTIC;RECURSIVE" "" "DEPENDS")
+  set(glob_mode GLOB)
+  if(library_RECURSIVE)
+    set(glob_mode GLOB_RECURSE)
+  endif()
+  file(${glob_mode} sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "main\\.cc$")
   add_library(tandemkv_${name} STATIC ${sources})
   target_include_directories(tandemkv_${name} PUBLIC

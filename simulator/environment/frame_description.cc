@@ -11,7 +11,7 @@
 #include "node/identity_poll.h"
 #include "raft/messages.h"
 #include "raft/window_messages.h"
-#include "shard/entry.h"
+#include "shard/state/entry.h"
 #include "wire/frame.h"
 #include "wire/operations.h"
 #include "wire/subscriptions.h"

@@ -14,7 +14,7 @@ constexpr std::uint32_t max_score = 64;
 // A part with this many times the score of another is the decider despite the order of their
 // shards.
 constexpr std::uint32_t dominant_score_ratio = 4;
-// A wait that can deadlock delays the holder of the lock, and so all of its rivals. Therefore only
+// A wait that can deadlock delays the holder of the lock, and so all of its waiters. Therefore only
 // one retry in this many waits. The wait doubles each time, so that it outlasts slow holders.
 constexpr std::uint32_t retries_per_wait = 4;
 constexpr Duration initial_decider_wait = milliseconds(10);

@@ -13,7 +13,7 @@ namespace tandemkv {
 // The gateways of release 0.2 stored records with this key prefix. See ObsoleteRecordRemover.
 inline constexpr std::string_view obsolete_record_prefix = "tandemkv:gateway:v1:";
 
-// See shard/result_record.h. No request may name a key with this prefix.
+// See shard/state/result_record.h. No request may name a key with this prefix.
 inline constexpr std::string_view result_record_prefix = "\xFF\xFFtandemkv:result:";
 
 // See backup/load_fence.h.

@@ -99,7 +99,7 @@ void FitnessMonitor::run_timers(Duration lateness) {
                              return replica->get_leader() != nullptr;
                            }));
   Fitness fitness = find_fault();
-  if (fitness == Fitness::Fit && peers_.probation_time > Duration(0)) {
+  if (fitness == Fitness::Fit && peers_.leader_backoff_time > Duration(0)) {
     fitness = Fitness::Unstable;
   }
   const bool has_changed = fitness != get_fitness();
@@ -120,8 +120,9 @@ std::string FitnessMonitor::describe_problem() const {
     case Fitness::Fit:
       break;
     case Fitness::Unstable:
-      return fmt::format("it must be stable for {} s more after a fault, a pause or a crash",
-                         std::chrono::ceil<std::chrono::seconds>(peers_.probation_time).count());
+      return fmt::format(
+          "it must be stable for {} s more after a fault, a pause or a crash",
+          std::chrono::ceil<std::chrono::seconds>(peers_.leader_backoff_time).count());
     case Fitness::Unreachable:
       return unreachable_node_message;
     case Fitness::SlowWal:

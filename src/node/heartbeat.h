@@ -15,12 +15,13 @@ struct HealthReport {
   std::uint32_t disk_delay_ms = 0;  // H2: of its slowest recent disk operation.
   std::uint32_t loop_delay_ms = 0;  // B5: how late its recent ticks were.
   // These two describe the receiver.
-  std::uint32_t probation_ms = 0;  // H3: what remains after the outages that the sender has seen.
+  std::uint32_t leader_backoff_ms =
+      0;  // H3: what remains after the outages that the sender has seen.
   // H4: since a client last told the sender that it cannot reach the receiver.
   std::uint32_t client_report_age_ms = UINT32_MAX;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.fitness, self.disk_delay_ms, self.loop_delay_ms, self.probation_ms,
+    visit(self.fitness, self.disk_delay_ms, self.loop_delay_ms, self.leader_backoff_ms,
           self.client_report_age_ms);
   }
 };

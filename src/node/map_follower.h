@@ -5,7 +5,7 @@
 #include "client/client_core.h"
 #include "cluster/address_book.h"
 #include "cluster/cluster_map.h"
-#include "shard/cluster_clock.h"
+#include "shard/time/cluster_clock.h"
 #include "worker/replica_set.h"
 
 namespace tandemkv {

@@ -108,7 +108,7 @@ void PeerLinks::send_heartbeat(NodeId node, Link& link, bool requests_reply) {
   const HealthReport health{
       own_state_.fitness, to_saturated_milliseconds(disk_delay_),
       to_saturated_milliseconds(loop_delay_),
-      to_saturated_milliseconds(probation_.get_remaining_time(node, clock_.get_time())),
+      to_saturated_milliseconds(leader_backoff_.get_remaining_time(node, clock_.get_time())),
       to_saturated_milliseconds(link.client_report_time
                                     ? clock_.get_time() - *link.client_report_time
                                     : Duration::max())};
@@ -162,10 +162,10 @@ void PeerLinks::update_liveness(NodeId node, Link& link) {
     const bool was_established =
         clock_.get_time() - std::exchange(link.state.change_time, clock_.get_time()) >=
             settings_.failure_timeout ||
-        probation_.get_remaining_time(node, clock_.get_time()) > Duration(0);
+        leader_backoff_.get_remaining_time(node, clock_.get_time()) > Duration(0);
     if (is_alive && link.is_peer_at_fault) {
       COVER_BRANCH("H3_outage_recorded");
-      probation_.record_fault(node, clock_.get_time());
+      leader_backoff_.record_fault(node, clock_.get_time());
     }
     link.is_peer_at_fault =
         !is_alive && was_established && !link.state.is_stopping && is_recent(link.needed_time);
@@ -321,11 +321,11 @@ void PeerLinks::spread_settings() {
 }
 
 void PeerLinks::set_fitness(NodeId node, PeerState& state, Fitness fitness) {
-  // This node's own probation must exist before its fault ends, or it would briefly seem fit.
+  // This node's own leader backoff must exist before its fault ends, or it would briefly seem fit.
   if (is_faulty(std::exchange(state.fitness, fitness)) &&
       (node == node_id_ || !is_faulty(fitness))) {
     state.change_time = clock_.get_time();
-    probation_.record_fault(node, clock_.get_time());
+    leader_backoff_.record_fault(node, clock_.get_time());
   }
 }
 
@@ -354,8 +354,8 @@ PeerSummary PeerLinks::summarize_peers() const {
   if (disk_delays.empty()) {
     return {};
   }
-  const auto probation_times =
-      list_sorted([](const Link& link) { return milliseconds(link.health.probation_ms); });
+  const auto leader_backoff_times =
+      list_sorted([](const Link& link) { return milliseconds(link.health.leader_backoff_ms); });
   const std::size_t median_index = (disk_delays.size() - 1) / 2;
   // A node of release 0.2 reports no load.
   absl::InlinedVector<const NodeLoad*, 16> loads;
@@ -372,8 +372,8 @@ PeerSummary PeerLinks::summarize_peers() const {
   return {loads.size(),
           disk_delays[median_index],
           disk_delays.back(),
-          std::max<Duration>(probation_times[median_index],
-                             probation_.get_remaining_time(node_id_, clock_.get_time())),
+          std::max<Duration>(leader_backoff_times[median_index],
+                             leader_backoff_.get_remaining_time(node_id_, clock_.get_time())),
           list_sorted([](const Link& link) { return link.state.timeout_extension; })[median_index],
           client_report_time_,
           get_upper_median(&NodeLoad::busy_percent),

@@ -8,9 +8,9 @@
 #include "cluster/address_book.h"
 #include "cluster/cluster_map.h"
 #include "node/heartbeat.h"
-#include "node/probation.h"
+#include "node/leader_backoff.h"
 #include "raft/peer_channel.h"
-#include "shard/cluster_clock.h"
+#include "shard/time/cluster_clock.h"
 
 namespace tandemkv {
 
@@ -19,8 +19,8 @@ struct PeerSummary {
   std::size_t load_report_count = 0;  // The live peers that report their load.
   Duration median_disk_delay{};       // At least half of the peers have at most this.
   Duration max_disk_delay{};
-  Duration probation_time{};     // This node itself, or more than half of the peers, impose it.
-  Duration timeout_extension{};  // More than half of the links have at least this.
+  Duration leader_backoff_time{};  // This node itself, or more than half of the peers, impose it.
+  Duration timeout_extension{};    // More than half of the links have at least this.
   std::optional<Instant> client_report_time;
   // At least half of the peers that report their load have at least these.
   std::uint32_t busy_percent = 0;
@@ -168,7 +168,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   const std::function<void(NodeId)> handle_change_;
   const std::function<void(NodeId, ShardId)> resume_link_;
   std::map<NodeId, Link> links_;
-  Probation probation_{settings_};
+  LeaderBackoff leader_backoff_{settings_};
   Duration disk_delay_{};
   Duration loop_delay_{};
   std::optional<Instant> client_report_time_;  // About this node.

@@ -46,7 +46,7 @@ void change_one_voter(const RaftEnvironment& environment, const RaftState& state
   const std::size_t ready_count = absl::c_count_if(
       members, [&](const Member& member) { return member.is_voter && is_ready(member); });
   // D4: a new voter may not know of the conflict, and a removal may erase one of the versions.
-  if (progress.has_hash_conflict()) {
+  if (progress.has_hash_mismatch()) {
     return;
   }
   if (voter_count <= environment.replica_count) {

@@ -41,16 +41,16 @@ struct Append {
   std::string_view pending_view;  // V10: the entry at view_index, until it has committed.
   // V10: for a receiver that lacks that entry, its boot id if the committed view has the same.
   BootId view_boot_id = BootId::None;
-  bool has_hash_conflict = false;  // D4: the sender's log may be that of the wrong version.
+  bool has_hash_mismatch = false;  // D4: the sender's log may be that of the wrong version.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.epoch, self.commit_index, self.replicated_index,
           self.view_index, self.needs_reply, self.sequence, self.run);
     visit.visit_added(self.is_awaited);
-    const bool has_view_boot_id = self.view_boot_id != BootId::None || self.has_hash_conflict;
+    const bool has_view_boot_id = self.view_boot_id != BootId::None || self.has_hash_mismatch;
     visit.visit_added_if(!self.pending_view.empty() || has_view_boot_id, self.pending_view);
     visit.visit_added_if(has_view_boot_id, self.view_boot_id);
-    visit.visit_added_if(self.has_hash_conflict, self.has_hash_conflict);
+    visit.visit_added_if(self.has_hash_mismatch, self.has_hash_mismatch);
   }
 };
 

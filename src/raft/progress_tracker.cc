@@ -211,7 +211,7 @@ bool ProgressTracker::has_absent_intact_voter() const {
 
 bool ProgressTracker::must_keep_cells(const FollowerLink& link) const {
   const bool is_excluded = link.boot_id != BootId::None && link.trust == Trust::Excluded;
-  return has_hash_conflict_ && link.is_voter && !is_excluded &&
+  return has_hash_mismatch_ && link.is_voter && !is_excluded &&
          (link.condition == CellCondition::Intact || link.condition == CellCondition::Unreadable);
 }
 
@@ -270,7 +270,7 @@ NodeId ProgressTracker::choose_rebuild_source() const {
     return link.is_voter && link.node != environment_.node_id && is_ready(link) &&
            link.condition == CellCondition::Intact;
   });
-  return has_hash_conflict_ && source != links_.end() ? source->node : choose_successor();
+  return has_hash_mismatch_ && source != links_.end() ? source->node : choose_successor();
 }
 
 bool ProgressTracker::is_snapshot_urgent(NodeId receiver) const {

@@ -62,8 +62,8 @@ class ProgressTracker {
   [[nodiscard]] bool is_undamaged_candidate(const FollowerLink& link) const;
   // D4: a voter with intact cells does not follow the log, so more entries may cost it those cells.
   [[nodiscard]] bool has_absent_intact_voter() const;
-  void set_hash_conflict(bool has_conflict) { has_hash_conflict_ = has_conflict; }
-  [[nodiscard]] bool has_hash_conflict() const { return has_hash_conflict_; }
+  void set_hash_mismatch(bool has_conflict) { has_hash_mismatch_ = has_conflict; }
+  [[nodiscard]] bool has_hash_mismatch() const { return has_hash_mismatch_; }
   // D4: the member may hold one of the two versions between which an operator must choose, so
   // no snapshot may erase them.
   [[nodiscard]] bool must_keep_cells(const FollowerLink& link) const;
@@ -94,7 +94,7 @@ class ProgressTracker {
   const RaftState& state_;
   std::vector<FollowerLink> links_;
   std::size_t voter_count_ = 0;
-  bool has_hash_conflict_ = false;
+  bool has_hash_mismatch_ = false;
   bool is_out_of_space_ = false;
   bool lacks_outcome_space_ = false;
   std::uint64_t max_pending_bytes_ = 0;

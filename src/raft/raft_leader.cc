@@ -103,7 +103,7 @@ Append RaftLeader::make_header() const {
           .view_index = view_index,
           .pending_view = state_.has_pending_view() ? state_.get_log().get_entry(view_index)
                                                     : std::string_view(),
-          .has_hash_conflict = progress_.has_hash_conflict()};
+          .has_hash_mismatch = progress_.has_hash_mismatch()};
 }
 
 LogIndex RaftLeader::get_send_limit() const {

@@ -122,8 +122,8 @@ class RaftState {
   [[nodiscard]] CellCondition get_condition() const { return condition_; }
   void set_condition(CellCondition condition) { condition_ = condition; }
   // D4: this replica knows of a conflict, so its log may be that of the wrong version.
-  [[nodiscard]] bool has_hash_conflict() const { return has_hash_conflict_; }
-  void set_hash_conflict(bool has_conflict) { has_hash_conflict_ = has_conflict; }
+  [[nodiscard]] bool has_hash_mismatch() const { return has_hash_mismatch_; }
+  void set_hash_mismatch(bool has_conflict) { has_hash_mismatch_ = has_conflict; }
   // True while a snapshot is about to replace the log, which must not change or be voted with.
   [[nodiscard]] bool is_frozen() const { return is_frozen_; }
   // Lasts until reset_log.
@@ -147,7 +147,7 @@ class RaftState {
   LogIndex commit_index_ = 0;  // Invariant: between the log's base index and its last index.
   NodeId leader_node_ = NodeId::None;
   CellCondition condition_ = CellCondition::Intact;
-  bool has_hash_conflict_ = false;
+  bool has_hash_mismatch_ = false;
   bool is_frozen_ = false;
   bool is_vouched_ = false;  // In this process.
   std::map<NodeId, Term> log_conflicts_;

@@ -59,8 +59,8 @@ void SendWindow::run_turns(absl::FunctionRef<void(ShardId)> resume_shard) {
     const auto turn_bytes = static_cast<std::ptrdiff_t>(size_ / 4);
     std::ptrdiff_t& credit_bytes = turns_.front().credit_bytes;
     if (credit_bytes <= 0) {
-      const bool has_rivals = turns_.size() > 1;
-      credit_bytes = (has_rivals ? credit_bytes : 0) + turn_bytes;
+      const bool has_other_senders = turns_.size() > 1;
+      credit_bytes = (has_other_senders ? credit_bytes : 0) + turn_bytes;
     }
     needs_next_turn_ = credit_bytes <= 0;
     if (!needs_next_turn_) {

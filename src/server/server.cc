@@ -19,7 +19,6 @@
 #include "runtime/disk_space.h"
 #include "runtime/event_loop.h"
 #include "runtime/random_seed.h"
-#include "server/clock_keeper.h"
 #include "server/cluster_id_file.h"
 #include "server/data_directory.h"
 #include "server/founder_lookup.h"
@@ -27,6 +26,7 @@
 #include "server/http_endpoint.h"
 #include "server/metrics.h"
 #include "server/obsolete_record_remover.h"
+#include "server/single_node_clock.h"
 #include "server/version.h"
 #include "store/posix/table_store.h"
 #include "store/store_keys.h"
@@ -71,7 +71,7 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   FileSystems file_systems = open_file_systems(options.data_directory);
   const MemoryPlan plan(config.settings);
   auto store = open_table_store({.directory = options.data_directory / "store",
-                                 .can_set_aside_corrupt_store = config.replica_count > 1,
+                                 .can_quarantine_corrupt_store = config.replica_count > 1,
                                  .last_shard = config.get_metadata_shard(),
                                  .index_cache_bytes = plan.index_cache_bytes,
                                  .max_loaded_bytes = plan.max_loaded_bytes,
@@ -112,7 +112,7 @@ HttpEndpoint::Page make_health_page(const Node& node, const Security& security) 
     return {503, fmt::format("{} replicas know no leader\n", report.leaderless_count)};
   }
   HttpEndpoint::Page page = make_credentials_health_page(security);
-  // A supervisor that restarted the node because of its probation would only prolong that.
+  // A supervisor that restarted the node because of its leader backoff would only prolong that.
   if (!report.fitness_problem.empty()) {
     page.text += fmt::format("unfit to lead: {}\n", report.fitness_problem);
   }
@@ -231,19 +231,19 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   ObsoleteRecordRemover record_remover(**node);
   admin.get_map_controller().is_shard_converted =
       std::bind_front(&ObsoleteRecordRemover::is_shard_converted, &record_remover);
-  ClockKeeper clock_keeper(
+  SingleNodeClock single_node_clock(
       get_runtime_path(".clock"), options.data_directory / "last.clock",
       (*node)->get_cluster_clock(), loop, [] { return read_clock(CLOCK_BOOTTIME); },
       is_clock_synchronized);
   if ((*node)->has_cluster()) {
-    clock_keeper.recover_time();
+    single_node_clock.recover_time();
   }
   loop.add_work_hook([&] {
     if (!(*node)->get_identity_poll().has_foreign_disk()) {
       cluster_id_file.store_cluster_id((*node)->get_identity().get_chosen_cluster_id());
     }
     if ((*node)->has_cluster()) {
-      clock_keeper.run_pending_work();
+      single_node_clock.run_pending_work();
     }
     record_remover.run_pending_work();
     heap_reserve.follow_usage((*node)->get_worker().count_used_bytes());

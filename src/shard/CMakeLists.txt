@@ -1,2 +1,2 @@
-tandemkv_add_library(shard DETERMINISTIC DEPENDS
+tandemkv_add_library(shard DETERMINISTIC RECURSIVE DEPENDS
   tandemkv_raft tandemkv_data tandemkv_client tandemkv_cluster tandemkv_runtime)

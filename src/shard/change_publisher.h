@@ -8,10 +8,10 @@
 #include <string_view>
 
 #include "common/string_map.h"
-#include "shard/entry_changes.h"
-#include "shard/expiry_scanner.h"
 #include "shard/log_retention.h"
-#include "shard/reply_queue.h"
+#include "shard/request/reply_queue.h"
+#include "shard/state/entry_changes.h"
+#include "shard/time/expiry_scanner.h"
 
 namespace tandemkv {
 

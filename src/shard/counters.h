@@ -8,7 +8,7 @@
 #include "common/latency_histogram.h"
 #include "common/types.h"
 #include "raft/raft_environment.h"
-#include "shard/entry.h"
+#include "shard/state/entry.h"
 #include "wire/refusal_reason.h"
 #include "wire/slow_request_log.h"
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "shard/executor.h"
+#include "shard/request/executor.h"
 
 namespace tandemkv {
 

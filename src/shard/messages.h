@@ -24,7 +24,7 @@ struct SnapshotChunk {
   std::uint64_t total_bytes = 0;  // An estimate of the disk space of the whole snapshot.
   bool is_optional = false;
   bool may_discard_cells = false;  // A majority of the voters has the shard without the receiver.
-  bool has_hash_conflict = false;  // D4: the sender's cells are one of the versions that differ.
+  bool has_hash_mismatch = false;  // D4: the sender's cells are one of the versions that differ.
 
   [[nodiscard]] SnapshotPriority get_priority() const {
     return is_urgent     ? SnapshotPriority::Urgent
@@ -35,7 +35,7 @@ struct SnapshotChunk {
     visit(self.shard, self.term, self.transfer_id, self.sequence, self.pairs, self.metadata,
           self.newest_cell_index, self.is_urgent);
     visit.visit_added(self.total_bytes, self.is_optional, self.may_discard_cells);
-    visit.visit_added(self.has_hash_conflict);
+    visit.visit_added(self.has_hash_mismatch);
   }
 };
 

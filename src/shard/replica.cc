@@ -103,8 +103,8 @@ void Replica::handle_events(RaftEvents events) {
     apply_entries();
     state_.apply_effect_slice(SIZE_MAX);
     leader_ = std::make_unique<ShardLeader>(environment_, raft, *raft_.get_leader(), state_,
-                                            witness_, retention_, integrity_.get_hash_conflict());
-    leader_->set_hash_conflict(integrity_.get_hash_conflict());
+                                            witness_, retention_, integrity_.get_hash_mismatch());
+    leader_->set_hash_mismatch(integrity_.get_hash_mismatch());
   }
   if (events.has_committed && (leader_ || has_full_batch())) {
     apply_entries();
@@ -177,11 +177,11 @@ void Replica::erase_state() {
 
 void Replica::handle_message(NodeId sender, const Append& message) {
   if (message.term >= get_term()) {
-    has_leader_conflict_ = message.has_hash_conflict;
+    has_leader_conflict_ = message.has_hash_mismatch;
   }
   // D4: the sender has received the entries of earlier terms as a follower, perhaps with the
   // defect.
-  if (message.has_hash_conflict && message.term >= get_term() && message.run.term < message.term &&
+  if (message.has_hash_mismatch && message.term >= get_term() && message.run.term < message.term &&
       has_missing_write(get_raft_state().get_log(), message.run)) [[unlikely]] {
     integrity_.record_disputed_entries(environment_.node_id);
   }
@@ -214,7 +214,7 @@ void Replica::handle_message(NodeId sender, const SnapshotChunk& message) {
   if (!raft_.is_following(message.term)) {
     return;
   }
-  if (message.has_hash_conflict) {
+  if (message.has_hash_mismatch) {
     integrity_.record_disputed_copy(environment_.node_id);
   }
   if (snapshot_receiver_ && snapshot_receiver_->get_transfer_id() < message.transfer_id) {
@@ -279,14 +279,14 @@ SlowReason Replica::record_request(const ClientRequest& request, Operations oper
     return SlowReason::OldView;  // The leader's own witness decides when it executes (S2).
   }
   // D4: a replay would evaluate the request on one version, and overwrite the others.
-  if (const HashConflict& conflict = integrity_.get_hash_conflict();
+  if (const HashMismatch& conflict = integrity_.get_hash_mismatch();
       !conflict.description.empty() &&
       std::ranges::any_of(operations, [&](const Operation& operation) {
         return conflict.may_differ(operation.key);
       })) [[unlikely]] {
     return SlowReason::Unverified;
   }
-  if (has_leader_conflict_ && integrity_.get_hash_conflict().description.empty()) [[unlikely]] {
+  if (has_leader_conflict_ && integrity_.get_hash_mismatch().description.empty()) [[unlikely]] {
     return SlowReason::Unverified;  // It has missed the verdict, which names those records.
   }
   const RaftState& raft = raft_.get_state();

@@ -4,11 +4,11 @@
 #include <optional>
 
 #include "raft/raft.h"
-#include "shard/cell_integrity.h"
+#include "shard/integrity/cell_integrity.h"
 #include "shard/leader_watchers.h"
 #include "shard/messages.h"
 #include "shard/shard_leader.h"
-#include "shard/snapshot_receiver.h"
+#include "shard/snapshot/snapshot_receiver.h"
 
 namespace tandemkv {
 
@@ -107,7 +107,7 @@ class Replica {
   std::unique_ptr<SnapshotReceiver> snapshot_receiver_;
   LogIndex previous_tick_commit_index_ = 0;
   bool has_progress_ = false;         // Between the last two ticks.
-  bool has_leader_conflict_ = false;  // D4: Append::has_hash_conflict of the last Append.
+  bool has_leader_conflict_ = false;  // D4: Append::has_hash_mismatch of the last Append.
   Instant next_report_time_;
   AgeTimer lock_timer_;
   LockResolver lock_resolver_;  // For a follower.

@@ -4,7 +4,7 @@
 #include "cluster/cluster_map.h"
 #include "net/transport.h"
 #include "raft/raft_state.h"
-#include "shard/cluster_clock.h"
+#include "shard/time/cluster_clock.h"
 #include "wire/messages.h"
 
 namespace tandemkv {

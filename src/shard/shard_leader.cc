@@ -6,13 +6,13 @@
 
 #include "common/instrumentation.h"
 #include "shard/change_publisher.h"
-#include "shard/request_validation.h"
+#include "shard/request/request_validation.h"
 
 namespace tandemkv {
 
 ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& raft,
                          RaftLeader& leader, ShardState& state, Witness& witness,
-                         LogRetention& retention, const HashConflict& conflict)
+                         LogRetention& retention, const HashMismatch& conflict)
     : environment_(environment),
       raft_(raft),
       leader_(leader),
@@ -183,7 +183,7 @@ bool ShardLeader::is_expiry_due() const {
       raft_.get_condition() == CellCondition::Unreadable && environment_.replica_count == 1;
   return expiry_scanner_.is_due() && leader_.is_serving() && !leader_.is_paused() &&
          (!is_damaged(raft_.get_condition()) || is_unreadable_sole_replica) &&
-         get_hash_conflict().empty() && !leader_.omits_view();
+         get_hash_mismatch().empty() && !leader_.omits_view();
 }
 
 void ShardLeader::handle_commit() {
@@ -253,7 +253,7 @@ void ShardLeader::run_timers() {
     for (; is_overdue && item != end; ++item) {
       if (Waiter* waiter = queues_.find_waiter(item->second)) {
         queues_.revoke_precedence(*waiter);
-        queues_.release_rival(*waiter);
+        queues_.release_lock_waiter(*waiter);
       }
     }
     item = end;

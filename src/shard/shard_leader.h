@@ -1,12 +1,12 @@
 #pragma once
 
-#include "shard/expiry_scanner.h"
-#include "shard/key_scanner.h"
 #include "shard/log_retention.h"
 #include "shard/maintenance.h"
-#include "shard/replay.h"
-#include "shard/request_rules.h"
-#include "shard/snapshot_transfers.h"
+#include "shard/recovery/replay.h"
+#include "shard/request/key_scanner.h"
+#include "shard/request/request_rules.h"
+#include "shard/snapshot/snapshot_transfers.h"
+#include "shard/time/expiry_scanner.h"
 
 namespace tandemkv {
 
@@ -19,7 +19,7 @@ class ShardLeader {
   // Starts the failover (F2, F3). Precondition: state has applied every committed entry.
   ShardLeader(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
               ShardState& state, Witness& witness, LogRetention& retention,
-              const HashConflict& conflict);
+              const HashMismatch& conflict);
   ~ShardLeader();
 
   // As Replica::handle_request, for the leader's own term.
@@ -59,10 +59,10 @@ class ShardLeader {
   LogIndex append_marker(std::string_view label);
 
   // See RequestGate.
-  [[nodiscard]] const std::string& get_hash_conflict() const { return gate_.get_hash_conflict(); }
-  void set_hash_conflict(HashConflict conflict) {
-    leader_.get_progress().set_hash_conflict(!conflict.description.empty());
-    gate_.set_hash_conflict(std::move(conflict));
+  [[nodiscard]] const std::string& get_hash_mismatch() const { return gate_.get_hash_mismatch(); }
+  void set_hash_mismatch(HashMismatch conflict) {
+    leader_.get_progress().set_hash_mismatch(!conflict.description.empty());
+    gate_.set_hash_mismatch(std::move(conflict));
   }
 
   [[nodiscard]] const ControlState& get_latest() const { return executor_.get_latest(); }

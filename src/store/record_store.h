@@ -77,7 +77,7 @@ class RecordStore {
 
   virtual ~RecordStore() = default;
 
-  // True if a corrupt store was set aside, and nothing has been written to this empty one.
+  // True if a corrupt store was quarantined, and nothing has been written to this empty one.
   [[nodiscard]] virtual bool has_lost_contents() const = 0;
   // Blocks. Call once recovery has accepted the store, before any batch or snapshot. A store may
   // keep its files unchanged until then.

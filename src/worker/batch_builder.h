@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/config.h"
-#include "shard/deferred_pairs.h"
+#include "shard/state/deferred_pairs.h"
 #include "store/cell_cache.h"
 
 namespace tandemkv {

@@ -8,8 +8,8 @@ namespace tandemkv {
 
 std::string DiskLimiter::describe_problem() const {
   const std::string condition = describe_condition();
-  const std::string shortage = environment_.admission.describe_disk_shortage();
-  return condition + (condition.empty() || shortage.empty() ? "" : "; ") + shortage;
+  const std::string deficit = environment_.admission.describe_disk_deficit();
+  return condition + (condition.empty() || deficit.empty() ? "" : "; ") + deficit;
 }
 
 std::string DiskLimiter::describe_condition() const {

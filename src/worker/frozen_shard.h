@@ -8,7 +8,7 @@
 
 #include "cluster/snapshot_replies.h"
 #include "common/cell_condition.h"
-#include "shard/control_state.h"
+#include "shard/state/control_state.h"
 #include "store/pair_hash.h"
 #include "store/record_store.h"
 
@@ -25,7 +25,7 @@ struct FrozenShard {
   ControlState control_state;
   std::string generation_prefix;
   CellCondition condition = CellCondition::Intact;
-  bool has_hash_conflict = false;  // D4: its cells are one of the versions that differ.
+  bool has_hash_mismatch = false;  // D4: its cells are one of the versions that differ.
   std::shared_ptr<const StoreSnapshot> snapshot;
 
   [[nodiscard]] TransactionsReply get_transactions() const;

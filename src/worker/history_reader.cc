@@ -26,7 +26,7 @@ bool is_selected(const ChangeFilter& filter, std::string_view key) {
 }
 
 // D4: no replica knows whether its entries for those records are the right ones.
-bool is_disputed(const HashConflict& conflict, const ChangeFilter& filter) {
+bool is_disputed(const HashMismatch& conflict, const ChangeFilter& filter) {
   return filter.is_whole_key ? conflict.may_differ(filter.key_prefix)
                              : !conflict.description.empty();
 }
@@ -111,7 +111,7 @@ Status HistoryReader::add_query(ChangeQuery query, PageCallback callback) {
     }
     if (const Replica* const replica = replicas_.find_replica(cursor.shard);
         replica != nullptr && replica->get_raft_state().get_commit_index() > 0 &&
-        !is_disputed(replica->get_integrity().get_hash_conflict(), job.filter)) {
+        !is_disputed(replica->get_integrity().get_hash_mismatch(), job.filter)) {
       job.scans[cursor.shard] = make_scan(*replica, cursor, job.filter.start_time_ms);
       if (const ShardLeader* const leader = replica->get_leader()) {
         job.leaders.push_back(

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "cluster/change_query.h"
-#include "shard/entry_changes.h"
+#include "shard/state/entry_changes.h"
 #include "worker/wal_history.h"
 
 namespace tandemkv {

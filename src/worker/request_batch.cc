@@ -6,7 +6,7 @@
 #include "data/cells.h"
 #include "data/footprint.h"
 #include "data/lists.h"
-#include "shard/request_validation.h"
+#include "shard/request/request_validation.h"
 
 namespace tandemkv {
 namespace {

@@ -118,7 +118,7 @@ bool ScrubCoordinator::needs_confirmation(const Replica& replica) const {
     return std::ranges::count(conditions, condition, &Conditions::value_type::second);
   };
   return (count_members(CellCondition::Unconfirmed) > 0 ||
-          !replica.get_leader()->get_hash_conflict().empty() ||
+          !replica.get_leader()->get_hash_mismatch().empty() ||
           (replica.get_integrity().has_damage() && !leader.get_progress().has_successor())) &&
          (count_members(CellCondition::Intact) >= 2 ||
           conditions.size() == leader.get_progress().get_links().size());
@@ -270,7 +270,7 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
     COVER_BRANCH("D4_replicas_conflict");
     spdlog::error("the replicas of shard {} differ, and no version has a majority; see `status`",
                   scrub.request.shard);
-    scrub.request.hash_conflict = {describe_conflict(scrub.replies),
+    scrub.request.hash_mismatch = {describe_conflict(scrub.replies),
                                    list_agreed_buckets(scrub.replies)};
   } else {
     return false;
@@ -278,8 +278,8 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
   scrub.request.has_verdict = true;
   scrub.request.has_all_members = scrub.replies.size() == member_count;
   // The leader answers from its own cells, so they must be among those that agree.
-  HashConflict conflict = replica.get_integrity().get_hash_conflict();
-  conflict.apply_verdict(scrub.request.hash_conflict, scrub.request.has_all_members);
+  HashMismatch conflict = replica.get_integrity().get_hash_mismatch();
+  conflict.apply_verdict(scrub.request.hash_mismatch, scrub.request.has_all_members);
   const auto own_reply = scrub.replies.find(environment_.node_id);
   const bool has_own_hash = own_reply != scrub.replies.end();
   if (!has_own_hash) {
@@ -289,7 +289,7 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
     damage_handler_.mark_outvoted_replica(*replicas_.find_replica(replica.get_shard()));
   }
   if (has_own_hash || !is_agreed) {
-    replica.get_leader()->set_hash_conflict(std::move(conflict));
+    replica.get_leader()->set_hash_mismatch(std::move(conflict));
   }
   send_requests(scrub);
   return true;

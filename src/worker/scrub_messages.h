@@ -9,7 +9,7 @@
 
 #include "common/cell_condition.h"
 #include "common/types.h"
-#include "shard/hash_conflict.h"
+#include "shard/integrity/hash_mismatch.h"
 #include "wire/codec.h"
 #include "wire/messages.h"
 
@@ -32,13 +32,13 @@ struct ScrubRequest {
   bool has_verdict = false;  // Without one, the receiver joins the scrub and reports its stage.
   std::uint64_t agreed_hash = 0;
   std::int64_t verdict_time_ms = 0;
-  HashConflict hash_conflict;    // Set if the verdict is that the hashes differ and none is agreed.
+  HashMismatch hash_mismatch;    // Set if the verdict is that the hashes differ and none is agreed.
   bool has_all_members = false;  // Each member has answered with a hash.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.id, self.has_verdict, self.agreed_hash, self.verdict_time_ms,
-          self.hash_conflict.description);
-    visit.visit_added(self.hash_conflict.agreed_buckets, self.has_all_members);
+          self.hash_mismatch.description);
+    visit.visit_added(self.hash_mismatch.agreed_buckets, self.has_all_members);
   }
 };
 

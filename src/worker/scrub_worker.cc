@@ -147,14 +147,14 @@ void ScrubWorker::hash_next_chunk(const Job& job) {
 
 // The conflict ends last, so that no crash leaves an outvoted replica without either mark.
 void ScrubWorker::apply_verdict(Job& job, const ScrubRequest& request) {
-  const bool is_agreed = request.hash_conflict.description.empty();
+  const bool is_agreed = request.hash_mismatch.description.empty();
   if (is_agreed && job.reply.hash == request.agreed_hash) {
     COVER_BRANCH("D3_replica_confirmed");
     DamageHandler::confirm_replica(*job.replica, request.verdict_time_ms);
   } else if (is_agreed) {
     damage_handler_.mark_outvoted_replica(*job.replica);
   }
-  job.replica->get_integrity().apply_verdict(request.hash_conflict, request.has_all_members);
+  job.replica->get_integrity().apply_verdict(request.hash_mismatch, request.has_all_members);
 }
 
 }  // namespace tandemkv

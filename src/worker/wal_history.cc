@@ -13,7 +13,7 @@ constexpr std::size_t max_index_entries = 64;
 // it would erase one of the versions (D4).
 bool needs_unlimited_retention(const Replica& replica) {
   const CellIntegrity& integrity = replica.get_integrity();
-  return integrity.has_damage() || !integrity.get_hash_conflict().description.empty();
+  return integrity.has_damage() || !integrity.get_hash_mismatch().description.empty();
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "shard/cluster_clock.h"
+#include "shard/time/cluster_clock.h"
 #include "wal/wal.h"
 #include "worker/node_metadata.h"
 #include "worker/replica_set.h"

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "data/record_deletion.h"
-#include "shard/entry.h"
+#include "shard/state/entry.h"
 #include "store/store_keys.h"
 #include "tests/data_model/evaluator_fixture.h"
 #include "tests/support/reference_record.h"

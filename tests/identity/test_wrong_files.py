@@ -113,7 +113,7 @@ def test_refused_start_deletes_no_unlisted_table(cluster):
     expect_refusal(cluster, 2, "belongs to node 1", directory)
 
 
-def test_corrupt_store_is_set_aside_with_its_wal(cluster):
+def test_corrupt_store_is_quarantined_with_its_wal(cluster):
     directory = cluster.get_data_directory(1)
     segments = {path.name: path.read_bytes() for path in directory.glob("wal/*.wal")}
     for path in directory.glob("store/catalog.?"):

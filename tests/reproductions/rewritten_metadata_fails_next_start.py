@@ -54,7 +54,7 @@ with StorageCluster(node_count, 4) as cluster:
     cluster.start_nodes(1)
     wait_until(lambda: cluster.nodes[1].poll() is not None or cluster.is_healthy(), 30)
     exit_status = cluster.nodes[1].poll()
-    set_aside_names = [path.name for path in cluster.get_data_directory(1).glob("store.corrupt-*")]
+    quarantine_names = [path.name for path in cluster.get_data_directory(1).glob("store.corrupt-*")]
     print(
         *[
             line
@@ -64,6 +64,6 @@ with StorageCluster(node_count, 4) as cluster:
         sep="\n",
     )
     report_result(
-        exit_status is None and not set_aside_names,
-        f"after the restart: exit_status={exit_status}, set aside: {set_aside_names}",
+        exit_status is None and not quarantine_names,
+        f"after the restart: exit_status={exit_status}, set aside: {quarantine_names}",
     )

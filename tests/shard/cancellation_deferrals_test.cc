@@ -1,4 +1,4 @@
-#include "shard/cancellation_deferrals.h"
+#include "shard/locks/cancellation_deferrals.h"
 
 #include <gtest/gtest.h>
 

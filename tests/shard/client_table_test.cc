@@ -1,4 +1,4 @@
-#include "shard/client_table.h"
+#include "shard/state/client_table.h"
 
 #include <gtest/gtest.h>
 

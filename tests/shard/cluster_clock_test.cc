@@ -1,4 +1,4 @@
-#include "shard/cluster_clock.h"
+#include "shard/time/cluster_clock.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "shard/commit_notices.h"
+#include "shard/request/commit_notices.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "shard/control_state.h"
+#include "shard/state/control_state.h"
 
 #include <gtest/gtest.h>
 

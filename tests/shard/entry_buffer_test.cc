@@ -1,4 +1,4 @@
-#include "shard/entry_buffer.h"
+#include "shard/state/entry_buffer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "shard/fair_queue.h"
+#include "shard/admission/fair_queue.h"
 
 #include <gmock/gmock.h>
 

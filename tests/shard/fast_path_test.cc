@@ -1,4 +1,4 @@
-#include "shard/fast_path.h"
+#include "shard/request/fast_path.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "shard/lock_intents.h"
+#include "shard/locks/lock_intents.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "runtime/memory_budget.h"
-#include "shard/work_scheduler.h"
+#include "shard/admission/work_scheduler.h"
 
 namespace tandemkv {
 namespace {

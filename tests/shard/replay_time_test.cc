@@ -1,4 +1,4 @@
-#include "shard/replay_time.h"
+#include "shard/recovery/replay_time.h"
 
 #include <gtest/gtest.h>
 

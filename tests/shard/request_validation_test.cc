@@ -1,4 +1,4 @@
-#include "shard/request_validation.h"
+#include "shard/request/request_validation.h"
 
 #include <gmock/gmock.h>
 

@@ -516,7 +516,7 @@ TEST_F(DamageScenario, OutvotedLeaderAnswersNothingBeforeItHasItsOwnVerdict) {
   follower.stop_process(Failure::ProcessCrash);
   leader.get_storage().lose_key(get_owner_key(leader));
   const auto has_conflict = [&] {
-    return !leader.get_replica(first_shard).get_leader()->get_hash_conflict().empty();
+    return !leader.get_replica(first_shard).get_leader()->get_hash_mismatch().empty();
   };
   wait_until("the scrub has ended", has_conflict);
   leader.get_storage().set_extra_latency(DiskOperation::WalWrite, 20ms);
@@ -548,14 +548,14 @@ TEST_F(DamageScenario, ReplicaThatCatchesUpDuringConflictOutvotesNoOther) {
   wait_until("it leads", [&] { return nodes[0]->is_serving(first_shard); });
   nodes[1]->get_storage().lose_key(get_owner_key(*nodes[1]));
   wait_until("the scrub has ended", [&] {
-    return !nodes[0]->get_replica(first_shard).get_leader()->get_hash_conflict().empty();
+    return !nodes[0]->get_replica(first_shard).get_leader()->get_hash_mismatch().empty();
   });
   const FilterId scrubs = filter_messages<ScrubRequest>(
       FilterAction::Drop, [](const Envelope&, const auto&) { return true; });
   third.start_process();
   run_for(1s);
   restart_node(third);
-  EXPECT_TRUE(third.find_replica(first_shard)->get_integrity().get_hash_conflict().may_differ("~"));
+  EXPECT_TRUE(third.find_replica(first_shard)->get_integrity().get_hash_mismatch().may_differ("~"));
   get_network().remove_filter(scrubs);
   get_network().remove_filter(votes);
   run_for(30s);
@@ -610,7 +610,7 @@ TEST_F(DamageScenario, ReplicasThatDifferBesideSnapshotServeTheRecordsOnWhichThe
   follower.get_storage().wipe_disk();
   follower.start_process();
   wait_until("the scrub has ended", [&] {
-    return !leader.get_replica(first_shard).get_leader()->get_hash_conflict().empty();
+    return !leader.get_replica(first_shard).get_leader()->get_hash_mismatch().empty();
   });
   get_network().remove_filter(filter);
 
@@ -641,7 +641,7 @@ class ConflictScenario : public DamageScenario {
     followers[1]->get_storage().wipe_disk();
     followers[1]->start_process();
     wait_until("the scrub has ended", [&] {
-      return !leader.get_replica(first_shard).get_leader()->get_hash_conflict().empty();
+      return !leader.get_replica(first_shard).get_leader()->get_hash_mismatch().empty();
     });
     return *followers[0];
   }
@@ -716,7 +716,7 @@ class MissedConflictScenario : public DamageScenario {
     wait_until("the suspect has the verdict", [&] {
       return suspect_->find_replica(first_shard)
           ->get_integrity()
-          .get_hash_conflict()
+          .get_hash_mismatch()
           .may_differ(get_key());
     });
     filter_requests(FilterAction::Drop, RequestKind::StrongWrite, leader_);
@@ -817,7 +817,7 @@ TEST_F(ConflictScenario, ReplicaThatIsRebuiltFromEmptyDiskKnowsOfConflict) {
   run_for(1s);
 
   EXPECT_TRUE(
-      copy.find_replica(first_shard)->get_integrity().get_hash_conflict().may_differ("~other"));
+      copy.find_replica(first_shard)->get_integrity().get_hash_mismatch().may_differ("~other"));
   get_network().end_faults();
   rebuild_replica(suspect);
 }
@@ -977,8 +977,8 @@ TEST_F(SlowHashScenario, MoveDoesNotWaitForPeriodicScrub) {
   expect_prompt_move(source);
 }
 
-TEST(HashConflictTest, KeepsDifferencesOfMemberThatTookNoPart) {
-  HashConflict conflict;
+TEST(HashMismatchTest, KeepsDifferencesOfMemberThatTookNoPart) {
+  HashMismatch conflict;
   conflict.apply_verdict({"first", {1, 2}}, /*has_all_members=*/false);
   conflict.apply_verdict({"second", {2, 3}}, /*has_all_members=*/false);
   EXPECT_THAT(conflict.agreed_buckets, testing::ElementsAre(2));
@@ -1000,7 +1000,7 @@ TEST_F(DamageScenario, ReplicaThatIsKnownToBeDivergedCausesNoConflict) {
   followers[1]->stop_process(Failure::ProcessCrash);
   const auto conflict_count =
       count_messages<ScrubRequest>([](const Envelope&, const auto& request) {
-        return !request.hash_conflict.description.empty();
+        return !request.hash_mismatch.description.empty();
       });
   run_for(60s);
 

@@ -87,7 +87,7 @@ INSTANTIATE_TEST_SUITE_P(, UnfitDiskScenario,
                                          DiskCase{"SlowWal", 5, WalWrite, 250ms, Fitness::SlowWal}),
                          [](const auto& item) { return item.param.name; });
 
-TEST_P(UnfitDiskScenario, HandsOverWithinTwoSecondsAndReturnsAfterProbation) {
+TEST_P(UnfitDiskScenario, HandsOverWithinTwoSecondsAndReturnsAfterLeaderBackoff) {
   SimulatedNode& leader = start_with_stored_value();
   const Term term = get_term(leader);
   leader.get_storage().set_extra_latency(GetParam().operation, GetParam().latency);
@@ -233,7 +233,7 @@ TEST_F(FitnessScenario, ReturnsNoLeadershipToUnstableNodeThatIsOnlyFollower) {
       "the leadership returns", [&] { return node.is_serving(first_shard); }, 3s);
 }
 
-TEST_F(FitnessScenario, LengthensProbationBeyondPeriodOfCrashes) {
+TEST_F(FitnessScenario, LengthensLeaderBackoffBeyondPeriodOfCrashes) {
   options_.replica_count = 3;
   start_cluster();
   run_for(1s);  // The links are then established.

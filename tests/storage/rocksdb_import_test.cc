@@ -173,11 +173,11 @@ TEST_F(RocksdbImportTest, CopyOfCompressibleValuesIsCompressed) {
 // A default iterator of RocksDB 7.8 skips the rest of the run here, without an error.
 TEST_F(RocksdbImportTest, DamageInSecondFileOfSortedRunCostsOnlyItsShard) {
   flip_bit(sorted_run_.at(1), 500);
-  options.can_set_aside_corrupt_store = false;
+  options.can_quarantine_corrupt_store = false;
   EXPECT_THAT(open_store().get_status().message, HasSubstr("is corrupt and no other replica"));
   EXPECT_TRUE(exists(sorted_run_.at(1)));
 
-  options.can_set_aside_corrupt_store = true;
+  options.can_quarantine_corrupt_store = true;
   for (int start = 0; start < 2; ++start) {
     reopen_store();
     expect_first_shard();

@@ -151,8 +151,8 @@ void write_after_power_loss(const DiskState& state, const fs::path& directory,
 class StoreCrashTest : public testing::Test {
  protected:
   StoreCrashTest() {
-    driver_.options.can_set_aside_corrupt_store = false;
-    survivor_.options.can_set_aside_corrupt_store = false;
+    driver_.options.can_quarantine_corrupt_store = false;
+    survivor_.options.can_quarantine_corrupt_store = false;
   }
   ~StoreCrashTest() override {
     driver_.store.reset();

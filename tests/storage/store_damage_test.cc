@@ -30,7 +30,7 @@ class StoreDamageTest : public testing::Test, protected TableStoreDriver {
  protected:
   StoreDamageTest() {
     options.last_shard = ShardId{shard_count - 1};
-    options.can_set_aside_corrupt_store = false;
+    options.can_quarantine_corrupt_store = false;
     reopen_store();
     write_fields(20);
     Pairs saves;

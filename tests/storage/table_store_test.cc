@@ -38,22 +38,22 @@ class TableStoreDeathTest : public testing::Test, protected TableStoreDriver {
     std::fstream(find_file(name_part), std::ios::in | std::ios::out).seekp(offset) << "corrupt";
   }
 
-  [[nodiscard]] fs::path get_set_aside_path() const {
+  [[nodiscard]] fs::path get_quarantine_path() const {
     return directory.get_path() / "store.corrupt-1";
   }
 
-  void expect_store_is_set_aside() {
-    options.can_set_aside_corrupt_store = false;
+  void expect_store_is_quarantined() {
+    options.can_quarantine_corrupt_store = false;
     EXPECT_THAT(open_store().get_status().message, HasSubstr("is corrupt and no other replica"));
-    EXPECT_FALSE(exists(get_set_aside_path()));
+    EXPECT_FALSE(exists(get_quarantine_path()));
 
-    options.can_set_aside_corrupt_store = true;
+    options.can_quarantine_corrupt_store = true;
     for (int start = 0; start < 2; ++start) {
       reopen_store();
       EXPECT_TRUE(store->has_lost_contents());
       EXPECT_EQ(store->read_value(prefix_), std::nullopt);
     }
-    EXPECT_TRUE(exists(get_set_aside_path() / "CURRENT"));
+    EXPECT_TRUE(exists(get_quarantine_path() / "CURRENT"));
     write_pairs({{"key", "value"}});
     EXPECT_FALSE(store->has_lost_contents());
     reopen_store();
@@ -75,13 +75,13 @@ class TableStoreTest : public TableStoreDeathTest {
 TEST_F(TableStoreTest, SetsAsideStoreWhoseCatalogsAreBothDamaged) {
   overwrite_bytes("catalog.0", 10);
   flip_bit(find_file("catalog.1"), file_size(find_file("catalog.1")) - 1);
-  expect_store_is_set_aside();
+  expect_store_is_quarantined();
 }
 
 TEST_F(TableStoreTest, SetsAsideStoreWhoseCopiesOfMetadataAreBothDamaged) {
   flip_bit(find_file(".copy"), 0);
   flip_bit(list_files(".table").back(), 0);
-  expect_store_is_set_aside();
+  expect_store_is_quarantined();
 }
 
 TEST_F(TableStoreTest, RefusesStoreUntilItsCatalogOrMetadataIsReadable) {
@@ -97,7 +97,7 @@ TEST_F(TableStoreTest, RefusesStoreUntilItsCatalogOrMetadataIsReadable) {
         }
       }
       EXPECT_THAT(open_store().get_status().message, HasSubstr("cannot open the record store"));
-      ASSERT_FALSE(exists(get_set_aside_path()));
+      ASSERT_FALSE(exists(get_quarantine_path()));
 
       for (const fs::path& path : paths) {
         remove_all(path);
@@ -118,7 +118,7 @@ TEST_F(TableStoreTest, RefusesStoreWhoseOnlyCopyOfMetadataIsTruncated) {
   for (const std::uintmax_t byte_count : {std::uintmax_t{10}, std::uintmax_t{0}}) {
     resize_file(table, byte_count);
     EXPECT_THAT(open_store().get_status().message, HasSubstr("unreadable metadata"));
-    EXPECT_FALSE(exists(get_set_aside_path()));
+    EXPECT_FALSE(exists(get_quarantine_path()));
     EXPECT_EQ(file_size(table), byte_count);
   }
 
@@ -172,7 +172,7 @@ TEST_F(TableStoreTest, RefusesLaterFormatVersionWithoutSettingItAside) {
   encode_fields(record, payload);
   std::ofstream(find_file("catalog.0")) << record.get_view();
   EXPECT_THAT(open_store().get_status().message, HasSubstr("has format version 3"));
-  EXPECT_FALSE(exists(get_set_aside_path()));
+  EXPECT_FALSE(exists(get_quarantine_path()));
 }
 
 TEST_F(TableStoreTest, CatalogDoesNotGrowWithBatchCount) {
@@ -246,7 +246,7 @@ TEST_F(TableStoreTest, LockedStoreIsNeverSetAside) {
   overwrite_bytes("catalog.0", 10);
   overwrite_bytes("catalog.1", 10);
   EXPECT_THAT(open_store().get_status().message, HasSubstr("in use by another process"));
-  EXPECT_FALSE(exists(get_set_aside_path()));
+  EXPECT_FALSE(exists(get_quarantine_path()));
 }
 
 TEST_F(TableStoreTest, UnreadableFileIsNotCorruption) {
@@ -255,7 +255,7 @@ TEST_F(TableStoreTest, UnreadableFileIsNotCorruption) {
   remove(table);
   create_symlink(table, table);
   EXPECT_THAT(open_store().get_status().message, HasSubstr("cannot open the record store"));
-  EXPECT_FALSE(exists(get_set_aside_path()));
+  EXPECT_FALSE(exists(get_quarantine_path()));
 }
 
 TEST_F(TableStoreTest, ReclaimsSpaceOfDeletedRange) {

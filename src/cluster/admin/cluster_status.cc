@@ -90,8 +90,8 @@ std::string explain_outage(const ReplicaReport& newest, const ShardStatus& statu
     if (!status.vouchable_nodes.empty()) {
       reason += ", or run `tandemkv shard vouch --all --disk-is-current`";
     }
-  } else if (!newest.hash_conflict.empty()) {
-    reason = fmt::format("replicas differ, see `shard rebuild` ({})", newest.hash_conflict);
+  } else if (!newest.hash_mismatch.empty()) {
+    reason = fmt::format("replicas differ, see `shard rebuild` ({})", newest.hash_mismatch);
   } else if (newest.leader != NodeId::None) {
     reason = fmt::format(replicas.contains(newest.leader)
                              ? fmt::runtime("leader {} cannot commit yet")
@@ -273,7 +273,7 @@ bool is_shard_available(const ReplicaReport& leader) {
   }
   // D4: a leader with a hash conflict refuses every request for records.
   return leader.is_serving && quorum.has_quorum(leader.voters.size()) &&
-         leader.hash_conflict.empty();
+         leader.hash_mismatch.empty();
 }
 
 ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {

@@ -47,7 +47,7 @@ struct ReplicaReport {
   // Of a leader only.
   std::vector<FollowerReport> followers;
   std::uint64_t waiting_request_count = 0;
-  std::string hash_conflict;  // D4: the versions among which the last scrub could not choose.
+  std::string hash_mismatch;  // D4: the versions among which the last scrub could not choose.
   std::uint64_t unreplayed_count = 0;  // D7
 };
 
@@ -116,7 +116,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicaReport, shard, term, lead
                                                 trust, commit_index, last_index, last_term,
                                                 view_index, voters, stored_indexes, followers,
                                                 waiting_request_count, condition, scrub_time_ms,
-                                                hash_conflict, is_suspended, has_log_conflict,
+                                                hash_mismatch, is_suspended, has_log_conflict,
                                                 is_exclusion_revocable, unreplayed_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second, busy_us_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(

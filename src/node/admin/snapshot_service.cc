@@ -332,7 +332,7 @@ void SnapshotService::start_reads() {
       read.responder.send_error(
           make_error(ErrorCode::IoError, "another run of this part has read and released shard {}",
                      read.shard));
-    } else if (frozen != nullptr && frozen->has_hash_conflict) {
+    } else if (frozen != nullptr && frozen->has_hash_mismatch) {
       read.responder.send_error(make_error(ErrorCode::IoError,
                                            "the replicas of shard {} differ; see `tandemkv status`",
                                            read.shard));

@@ -11,8 +11,8 @@
 #include "common/files.h"
 #include "runtime/file_operations.h"
 #include "store/posix/posix_directory.h"
+#include "store/posix/quarantine.h"
 #include "store/posix/rocksdb_import.h"
-#include "store/posix/set_aside.h"
 #include "store/tables/store_reads.h"
 
 namespace tandemkv {
@@ -102,9 +102,10 @@ std::optional<OpenFailure> begin_conversion(StoreDirectory& directory) {
 void commit_conversion(OpenedStore& store) {
   const fs::path& directory = store.files.directory->get_path();
   if (store.has_unconverted_groups) {
-    const fs::path path = set_aside_files(directory, SetAsideMode::Link, [](const fs::path& file) {
-      return is_rocksdb_file(file) || file.filename() == current_name;
-    });
+    const fs::path path =
+        quarantine_files(directory, QuarantineMode::Link, [](const fs::path& file) {
+          return is_rocksdb_file(file) || file.filename() == current_name;
+        });
     spdlog::error("keeping the files of the damaged store in {}", path.native());
   }
   remove(directory / current_name);
@@ -156,7 +157,7 @@ std::optional<OpenFailure> open_locked_store(const TableStoreOptions& options, F
   if (needs_upgrade) {
     spdlog::info("converting the record store of release 0.1 once");
     store->start_writing();
-    if (auto failure = import_rocksdb(*store, options.can_set_aside_corrupt_store,
+    if (auto failure = import_rocksdb(*store, options.can_quarantine_corrupt_store,
                                       store->has_unconverted_groups)) {
       remove_conversion(directory);
       return failure;
@@ -168,7 +169,7 @@ std::optional<OpenFailure> open_locked_store(const TableStoreOptions& options, F
     prepare_writing(*store);
   }
   store->has_lost_contents =
-      store->catalog.get_groups()->empty() && exists(get_set_aside_path(options.directory, 1));
+      store->catalog.get_groups()->empty() && exists(get_quarantine_path(options.directory, 1));
   return std::nullopt;
 }
 
@@ -177,7 +178,7 @@ bool is_store_file(const fs::path& path) {
          path.filename() == current_name || path.filename() == conversion_marker_name;
 }
 
-Result<std::unique_ptr<OpenedStore>> open_or_set_aside(const TableStoreOptions& options) {
+Result<std::unique_ptr<OpenedStore>> open_or_quarantine(const TableStoreOptions& options) {
   const fs::path& directory = options.directory;
   Result<FileDescriptor> lock = lock_directory(directory);
   if (!lock.is_ok()) {
@@ -189,7 +190,7 @@ Result<std::unique_ptr<OpenedStore>> open_or_set_aside(const TableStoreOptions& 
                              store);
   };
   std::optional<OpenFailure> failure = open_store();
-  if (failure && failure->is_corrupt && options.can_set_aside_corrupt_store) {
+  if (failure && failure->is_corrupt && options.can_quarantine_corrupt_store) {
     spdlog::error("the record store {} is corrupt ({})", directory.native(), failure->message);
     // The WAL goes first, since a store without it is refused, while a new store would recycle it.
     if (has_file_with_extension(options.wal_directory, ".wal")) {
@@ -200,10 +201,10 @@ Result<std::unique_ptr<OpenedStore>> open_or_set_aside(const TableStoreOptions& 
       const auto is_segment = [](const fs::path& path) { return path.extension() == ".wal"; };
       spdlog::error(
           "moved its WAL to {}",
-          set_aside_files(options.wal_directory, SetAsideMode::Move, is_segment).native());
+          quarantine_files(options.wal_directory, QuarantineMode::Move, is_segment).native());
     }
     spdlog::error("moved the corrupt record store to {}",
-                  set_aside_files(directory, SetAsideMode::Move, is_store_file).native());
+                  quarantine_files(directory, QuarantineMode::Move, is_store_file).native());
     failure = open_store();
   }
   if (!failure) {
@@ -217,7 +218,7 @@ Result<std::unique_ptr<OpenedStore>> open_or_set_aside(const TableStoreOptions& 
   }
   return make_error(ErrorCode::IoError, "cannot open the record store {}: {}{}", directory.native(),
                     failure->message,
-                    options.can_set_aside_corrupt_store
+                    options.can_quarantine_corrupt_store
                         ? "; if that cannot be corrected, empty both wal/ and store/ so that the "
                           "other replicas rebuild the node"
                         : "");
@@ -236,7 +237,7 @@ std::invoke_result_t<Function> catch_file_errors(const Function& function) {
 }  // namespace
 
 Result<std::unique_ptr<OpenedStore>> open_store_files(const TableStoreOptions& options) {
-  return catch_file_errors([&] { return open_or_set_aside(options); });
+  return catch_file_errors([&] { return open_or_quarantine(options); });
 }
 
 Status finish_opening(OpenedStore& store) {

@@ -10,10 +10,10 @@ namespace tandemkv {
 class DiskSpace;
 
 struct TableStoreOptions {
-  // Created if it is missing. A store that is too corrupt to open is set aside (set_aside.h).
+  // Created if it is missing. A store that is too corrupt to open is quarantined (quarantine.h).
   std::filesystem::path directory;
   // False if no other replica exists. Opening a corrupt store then fails and leaves it in place.
-  bool can_set_aside_corrupt_store = false;
+  bool can_quarantine_corrupt_store = false;
   // The store opens only if the metadata of the node and of the shards up to this one is readable.
   ShardId last_shard{};
   std::size_t index_cache_bytes = 64 * mebibyte;
@@ -24,7 +24,7 @@ struct TableStoreOptions {
   // If true, opening removes and replaces no file of an intact store, and no batch or snapshot may
   // precede RecordStore::start_writing.
   bool defers_writing = false;
-  // If set, its segments are set aside with a corrupt store, whose latest writes they hold.
+  // If set, its segments are quarantined with a corrupt store, whose latest writes they hold.
   std::filesystem::path wal_directory;
 };
 

@@ -13,7 +13,7 @@ namespace tandemkv {
 
 inline constexpr std::array<const char*, 2> catalog_names = {"catalog.0", "catalog.1"};
 
-// Why a store does not open. One that is corrupt may be set aside.
+// Why a store does not open. One that is corrupt may be quarantined.
 struct OpenFailure {
   std::string message;
   bool is_corrupt = false;

@@ -1,0 +1,372 @@
+#include "shard/recovery/replay.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "common/instrumentation.h"
+#include "shard/recovery/replay_time.h"
+#include "shard/request/transaction_parts.h"
+
+namespace tandemkv {
+
+Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Executor& executor,
+               const RequestGate& gate, const ProgressTracker& progress,
+               const std::vector<Vote>& votes, const HashMismatch& conflict)
+    : environment_(environment),
+      raft_(raft),
+      executor_(executor),
+      gate_(gate),
+      progress_(progress) {
+  const std::size_t threshold = get_replay_threshold(environment.replica_count);
+  // Voters have sent only the records that are stamped with this log's last view entry.
+  std::map<RequestId, WitnessCopies> copies_by_id;
+  std::size_t verified_vote_count = 0;
+  std::map<RequestId, std::set<NodeId>> verified_holders;  // Only in a conflict.
+  for (const Vote& vote : votes) {
+    verified_vote_count += vote.trust == Trust::Verified ? 1 : 0;
+    for (const std::string& encoded_request : vote.witness_records) {
+      const auto request = decode_trusted<ClientRequest>(encoded_request);
+      copies_by_id[request.id].emplace_back(request.witness_time_ms, encoded_request);
+      if (!conflict.description.empty() && vote.trust == Trust::Verified) {
+        verified_holders[request.id].insert(vote.node);
+      }
+    }
+    collect_overlapping_ids(vote);
+  }
+  // S2, S3: a request completes early only after the view's leader has recorded it durably.
+  const auto leader_vote = std::ranges::find_if(votes, [&](const Vote& vote) {
+    return vote.node == raft.find_view_leader() && vote.trust == Trust::Verified;
+  });
+  has_leader_vote_ = leader_vote != votes.end();
+  std::set<RequestId> leader_ids;
+  if (leader_vote != votes.end()) {
+    for (const std::string& encoded_request : leader_vote->witness_records) {
+      leader_ids.insert(decode_trusted<ClientRequest>(encoded_request).id);
+    }
+  }
+  // D4: a witness that has missed the conflict accepts writes to the records that differ. Such a
+  // write has no superquorum (S3) if threshold verified voters lack it.
+  const auto is_disputed_and_incomplete = [&](const RequestId& id,
+                                              std::string_view encoded_request) {
+    if (conflict.description.empty() ||
+        verified_vote_count - verified_holders[id].size() < threshold) {
+      return false;
+    }
+    decode_trusted_operations(decode_trusted<ClientRequest>(encoded_request).operations,
+                              operations_);
+    return std::ranges::any_of(operations_, [&](const Operation& operation) {
+      return conflict.may_differ(operation.key);
+    });
+  };
+  for (const auto& [id, copies] : copies_by_id) {
+    if (copies.size() >= threshold && !is_disputed_and_incomplete(id, copies.front().second)) {
+      requests_.emplace_back(select_replay_copy(copies, threshold));
+      if (leader_vote != votes.end() && !leader_ids.contains(id)) {
+        incomplete_ids_.insert(id);
+      }
+      epoch_ = std::max(epoch_, decode_trusted<ClientRequest>(requests_.back()).epoch);
+    }
+  }
+}
+
+// T9. Only a witness of release 0.3.0 or earlier holds a prepare and such a mutation. The latter
+// may have completed, so the prepare's lock must not exclude it. Two requests that reach the
+// threshold without a common voter are both incomplete (S3).
+void Replay::collect_overlapping_ids(const Vote& vote) {
+  std::map<std::string_view, RequestId> first_writers;  // By key.
+  for (const std::string& encoded_request : vote.witness_records) {
+    const auto request = decode_trusted<ClientRequest>(encoded_request);
+    // A restarted witness can also hold records that it had dropped.
+    if (is_logged(request)) {
+      continue;
+    }
+    decode_trusted_operations(request.operations, operations_);
+    for (const Operation& operation : operations_) {
+      if (!operation.is_mutation()) {
+        continue;
+      }
+      if (const RequestId& id = first_writers.try_emplace(operation.key, request.id).first->second;
+          id != request.id) {
+        overlapping_ids_.insert({id, request.id});
+      }
+    }
+  }
+}
+
+ClientRequest Replay::open_request(const std::string& encoded_request) {
+  auto request = decode_trusted<ClientRequest>(encoded_request);
+  if (!request.transactions.empty()) {
+    request.kind = RequestKind::Prepare;  // A follower's copy has the kind Witness.
+  }
+  decode_trusted_operations(request.operations, operations_);
+  executor_.find_records(operations_, records_);
+  return request;
+}
+
+void Replay::replay_requests(std::function<void()> callback) {
+  if (requests_.empty()) {
+    callback();
+    return;
+  }
+  callback_ = std::move(callback);
+  std::vector<Record*> records;
+  for (const std::string& encoded_request : requests_) {
+    open_request(encoded_request);
+    records.insert(records.end(), records_.begin(), records_.end());
+  }
+  is_loading_ = true;
+  executor_.load_records(records, {}, pins_, std::bind_front(&Replay::handle_load, this),
+                         [this, lifetime = std::weak_ptr(lifetime_)](Record& record) {
+                           if (!lifetime.expired()) {
+                             unload_if_overfull(record);
+                           }
+                         });
+}
+
+// U3. The records stay pinned until the replay ends, but only their deadlines must stay loaded.
+void Replay::unload_if_overfull(Record& record) {
+  if (!environment_.admission.is_cache_overfull()) [[likely]] {
+    return;
+  }
+  std::string name(overflow_cell_prefix);
+  for (std::string previous_name; name != previous_name && name != cell_name_end;) {
+    previous_name = name;
+    name = executor_.get_cache().unload_cells(record, previous_name, cell_name_end);
+  }
+}
+
+// U3. Only an evaluation that has made progress unloads, so a step of any size completes. A store
+// that hangs delays the failover by at most the stall timeout per unloading.
+bool Replay::limit_loaded_cells() {
+  const CacheAccount& account = environment_.cache_account;
+  const std::uint64_t loaded_bytes = executor_.get_cache().get_loaded_bytes();
+  const std::size_t step_count = evaluator_->count_completed_steps();
+  if (loaded_bytes - unload_point_.loaded_bytes <= account.max_record_bytes / 2 ||
+      step_count <= unload_point_.step_count || !environment_.admission.is_cache_overfull()) {
+    return true;
+  }
+  if (std::ranges::any_of(records_, [&](const Record* record) {
+        return record->store_batch > account.durable_store_batch;
+      })) {
+    const Instant now = environment_.clock.get_time();
+    const Instant start_time = unload_point_.store_wait_start_time.value_or(now);
+    unload_point_.store_wait_start_time = start_time;
+    environment_.checkpoint_signals.request_batch_submission();
+    return now - start_time >= environment_.settings.get_stall_timeout();
+  }
+  for (Record* record : records_) {
+    unload_if_overfull(*record);
+  }
+  unload_point_ = {loaded_bytes, step_count};
+  return true;
+}
+
+// B1. Witnesses record requests that no leader has admitted, and each may make a large entry.
+// Those entries can commit before the view, which is what frees the witnesses' records.
+bool Replay::reserve_capacity() {
+  if (appended_bytes_ <= get_free_bytes() && !has_large_result_) [[likely]] {
+    return true;
+  }
+  // A backlog of earlier terms commits only together with an entry of this one.
+  const Log& log = raft_.get_log();
+  const bool has_only_old_backlog = executor_.get_pending_bytes() > 0 &&
+                                    log.get_position(log.get_last_index()).term < raft_.get_term();
+  if (!has_only_old_backlog && !ignores_backlog_ &&
+      !gate_.has_backlog_capacity(AdmissionClass::Strong)) {
+    COVER_BRANCH("F2_replay_awaits_backlog");
+    const Instant now = environment_.clock.get_time();
+    wait_start_time_ = wait_start_time_.value_or(now);
+    ignores_backlog_ = now - *wait_start_time_ >= environment_.settings.get_stall_timeout() &&
+                       may_commit_need_view();
+    return false;
+  }
+  wait_start_time_.reset();
+  if (has_large_result_ && !permit_) {
+    permit_ = environment_.work_scheduler.acquire_evaluation_permit();
+    if (!permit_) {
+      environment_.work_scheduler.schedule_slice(raft_.get_shard());
+      return false;
+    }
+  }
+  return true;
+}
+
+// V2: an unverified voter can count as verified once it has logged a view.
+bool Replay::may_commit_need_view() const {
+  return executor_.get_pending_bytes() > 0 &&
+         std::ranges::any_of(progress_.get_links(), [&](const FollowerLink& link) {
+           return link.is_voter && link.trust != Trust::Verified &&
+                  environment_.peers.get_peer(link.node).is_alive;
+         });
+}
+
+void Replay::resume_requests() {
+  if (wait_start_time_ || (evaluator_ && unload_point_.store_wait_start_time)) [[unlikely]] {
+    environment_.work_scheduler.schedule_slice(raft_.get_shard());
+  }
+}
+
+// After a failed load the leader goes on without the requests that it may omit. If there is none,
+// it resigns (D2), or serves without a view (D7).
+void Replay::handle_load(bool is_loaded) {
+  if (!is_loaded) {
+    permit_ = nullptr;
+    has_large_result_ = false;
+  }
+  if (!is_loaded && unreplayed_ != nullptr) {
+    evaluator_.reset();
+    const ClientRequest request = open_request(requests_.front());
+    unreplayed_->add_request(request, operations_);
+    requests_.pop_front();
+  }
+  if (is_loaded || unreplayed_ != nullptr) {
+    is_loading_ = false;
+    run_slice(environment_.work_scheduler.get_slice_work());
+    return;
+  }
+  const auto is_optional = [this](const std::string& encoded_request) {
+    const auto request = decode_trusted<ClientRequest>(encoded_request);
+    return is_logged(request) || incomplete_ids_.contains(request.id);
+  };
+  if (std::ranges::none_of(requests_, is_optional)) {
+    is_blocked_ = true;
+    return;
+  }
+  COVER_BRANCH("D2_replay_omits_requests");
+  evaluator_.reset();
+  pins_.release_records();
+  std::erase_if(requests_, is_optional);
+  replay_requests(std::exchange(callback_, nullptr));
+}
+
+bool Replay::awaits_leader_vote() const {
+  constexpr std::uint64_t max_election_count = 8;
+  const NodeId view_leader = raft_.find_view_leader();
+  return is_damaged(raft_.get_condition()) && !has_leader_vote_ && view_leader != NodeId::None &&
+         environment_.peers.get_peer(view_leader).is_alive &&
+         to_integer(raft_.get_term()) <
+             to_integer(raft_.get_last_view().position.term) + max_election_count;
+}
+
+void Replay::replay_readable_requests(UnreplayedRequests& unreplayed) {
+  unreplayed_ = &unreplayed;
+  is_blocked_ = false;
+  evaluator_.reset();
+  handle_load(/*is_loaded=*/true);
+}
+
+bool Replay::is_logged(const ClientRequest& request) const {
+  const ControlState& latest = executor_.get_latest();
+  return latest.find_request(request.id).state != RequestState::New;
+}
+
+// No request runs before the view, so no record changes between two slices.
+std::size_t Replay::run_slice(std::size_t max_work) {
+  if (is_loading_) {
+    return 0;  // The leader of an earlier term has scheduled the shard.
+  }
+  std::size_t work = 0;
+  for (; !requests_.empty(); requests_.pop_front()) {
+    if (!evaluator_ && !reserve_capacity()) {
+      return work;
+    }
+    if (!evaluator_ && !begin_request(requests_.front())) {
+      permit_ = nullptr;
+      has_large_result_ = false;
+      continue;
+    }
+    const SliceEnd slice_end =
+        evaluator_->run_slice({max_work - std::min(work, max_work), work == 0});
+    work += evaluator_->get_slice_work();
+    // The replays of many shards would otherwise each hold such a result.
+    if (!has_large_result_ && evaluator_->get_result_buffer().get_size() > get_free_bytes()) {
+      has_large_result_ = true;
+      if (!reserve_capacity()) {
+        evaluator_.reset();
+        return work;
+      }
+    }
+    switch (slice_end) {
+      case SliceEnd::WorkLimit:
+        COVER_BRANCH("F2_replay_sliced");
+        environment_.work_scheduler.schedule_slice(raft_.get_shard());
+        return work;
+      case SliceEnd::MissingCells:
+        if (!limit_loaded_cells()) {
+          return work;
+        }
+        is_loading_ = true;
+        executor_.load_cells(evaluator_->list_missing_cells(),
+                             std::bind_front(&Replay::handle_load, this));
+        return work;
+      case SliceEnd::Complete:
+        break;
+    }
+    const ClientRequest request = open_request(requests_.front());
+    Evaluation evaluation = evaluator_->get_evaluation();
+    limit_shared_result(request, evaluation);
+    executor_.append_write(request, operations_, evaluation, /*is_replay=*/true,
+                           /*locks_only_fields=*/overlapping_ids_.contains(request.id));
+    ++environment_.counters.replayed_writes;
+    appended_bytes_ += evaluation.result.size() + evaluation.effects.size();
+    evaluator_.reset();
+    permit_ = nullptr;
+    has_large_result_ = false;
+    for (Record* record : records_) {
+      unload_if_overfull(*record);
+    }
+  }
+  pins_.release_records();
+  std::exchange(callback_, nullptr)();
+  return work;
+}
+
+bool Replay::begin_request(const std::string& encoded_request) {
+  const ClientRequest request = open_request(encoded_request);
+  // S6: the writes to one record keep their order. pins_ holds every record that was readable.
+  if (unreplayed_ != nullptr && (executor_.find_records(operations_, records_) > 0 ||
+                                 unreplayed_->shares_record(operations_))) {
+    unreplayed_->add_request(request, operations_);
+    return false;
+  }
+  if (!must_execute(request)) {
+    return false;
+  }
+  COVER_BRANCH("F2_replayed");
+  if (request.kind == RequestKind::Prepare) {
+    COVER_BRANCH("F2_prepare_replayed");
+  }
+  if (const std::optional<Evaluation> conflict = executor_.find_transaction_conflict(
+          request, {operations_, records_}, request.witness_time_ms, /*is_replay=*/true)) {
+    executor_.append_write(request, operations_, *conflict, /*is_replay=*/true);
+    ++environment_.counters.replayed_writes;
+    return false;
+  }
+  evaluator_ = std::make_unique<Evaluator>();
+  unload_point_ = {executor_.get_cache().get_loaded_bytes()};
+  executor_.begin_evaluation(
+      *evaluator_, {operations_, records_, {}, request.witness_time_ms, /*is_replay=*/true});
+  return true;
+}
+
+bool Replay::must_execute(const ClientRequest& request) const {
+  const ControlState& latest = executor_.get_latest();
+  if (is_logged(request)) {
+    COVER_BRANCH("F2_request_in_log");
+  } else if (!raft_.get_log().has_position(request.dependency)) {
+    COVER_BRANCH("F2_dependency_lost");
+  } else if (request.participants.empty() &&
+             latest.get_locks().find_conflict(operations_) != nullptr) {
+    COVER_BRANCH("F2_record_locked");
+  } else if (executor_.follows_deadline(records_, request.witness_time_ms)) {
+    // It is not complete (X5), and would see a record after its deadline.
+    COVER_BRANCH("F2_record_overdue");
+  } else {
+    return true;
+  }
+  return false;
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,147 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "data/cells.h"
+#include "raft/raft_leader.h"
+#include "shard/locks/lock_intents.h"
+#include "shard/state/shard_state.h"
+
+namespace tandemkv {
+
+// Operations and the record of each, whose deadline cell is loaded.
+struct BoundOperations {
+  Operations operations;
+  std::span<Record* const> records;
+};
+
+struct ExpiryStep {
+  bool is_last = false;  // A record of usual size needs only one.
+  std::size_t work = 0;
+  std::vector<CellLoad> missing_cells;  // If there are any, the step needs them and has not run.
+};
+
+// A leader's latest state: the committed state plus every pending entry. It turns requests into
+// entries.
+class Executor {
+ public:
+  using RecordCallback = std::function<void(Record&)>;
+
+  // Precondition: state has applied every committed entry.
+  Executor(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
+           const ShardState& state);
+  Executor(const Executor&) = delete;
+  Executor& operator=(const Executor&) = delete;
+  ~Executor() { state_.get_cells().set_versions(nullptr); }
+
+  [[nodiscard]] const ControlState& get_latest() const { return latest_; }
+  [[nodiscard]] const PendingVersions& get_versions() const { return versions_; }
+  [[nodiscard]] std::size_t get_pending_bytes() const { return pending_entries_.get_byte_count(); }
+  [[nodiscard]] CellCache& get_cache() const { return cache_; }
+  LockIntents& get_lock_intents() { return lock_intents_; }
+  // T4 has failed to resolve the locks up to index within a lock_timeout. Those of
+  // deferred_transactions are not overdue, since their deciders have answered (T10).
+  void set_overdue_locks(LogIndex index, std::set<TransactionId> deferred_transactions) {
+    overdue_lock_index_ = index;
+    deferred_transactions_ = std::move(deferred_transactions);
+  }
+  [[nodiscard]] bool is_lock_overdue(const TransactionId& transaction) const {
+    return latest_.get_locks().find_item(transaction)->index <= overdue_lock_index_ &&
+           !deferred_transactions_.contains(transaction);
+  }
+
+  // Fills records. Returns how many lack their deadline cell.
+  std::size_t find_records(Operations operations, std::vector<Record*>& records);
+  // Pins records, and runs load_cells for `loads` and the first chunk of each record that lacks it.
+  void load_records(std::span<Record* const> records, std::vector<CellLoad> loads, RecordPins& pins,
+                    LoadCallback callback, const RecordCallback& handle_record = nullptr);
+  // May call callback at once, and never does once the executor is destroyed. Nothing of a diverged
+  // replica counts as loaded. Calls handle_record, which may be null, after each single load.
+  void load_cells(const std::vector<CellLoad>& loads, LoadCallback callback,
+                  const RecordCallback& handle_record = nullptr);
+
+  void begin_evaluation(Evaluator& evaluator, const EvaluationInput& input) const {
+    evaluator.begin_request(input, versions_, environment_.settings.expiry_step_cells,
+                            &permits_collections_);
+  }
+  // Increases when a record with is_watched changes. A commit does not change the latest state.
+  [[nodiscard]] std::uint64_t count_watched_changes(bool is_latest_state) const {
+    return versions_.get_watched_version_count() +
+           (is_latest_state ? 0 : cache_.get_watched_write_count());
+  }
+  // T3, T9: returns a transaction whose lock conflicts with a new write, or null.
+  [[nodiscard]] const TransactionId* find_blocking_lock(Operations operations) const;
+  // Returns the outcome Conflict if request is a prepare or a decider's part, and meets a lock or a
+  // deadline at or before time_ms. LockIntents do not apply to a prepare that has_queued,
+  // even if it met no lock.
+  std::optional<Evaluation> find_transaction_conflict(const ClientRequest& request,
+                                                      BoundOperations bound, std::int64_t time_ms,
+                                                      bool is_replay, bool has_queued = false);
+  // Precondition: request.id is new, and evaluation is that of the latest state.
+  void append_write(const ClientRequest& request, Operations operations,
+                    const Evaluation& evaluation, bool is_replay, bool locks_only_fields = false);
+  // Precondition: the latest state has the transaction's lock.
+  void execute_decision(const ClientRequest& decision);
+  void append_entry(const Entry& entry);
+  // R7: the client has closed. Only this leader knows that, so a failover leaves it to expire.
+  void add_closed_client(const ClientId& client);
+  // Appends an entry that expires the oldest of them, if they have had their retention.
+  void expire_closed_clients();
+  // Call after the committed entries have been applied, and before the log is trimmed.
+  void release_entries();
+
+  // Precondition: the record's deadline cell is loaded.
+  [[nodiscard]] std::optional<std::int64_t> get_deadline(const Record& record,
+                                                         ReadPoint point = {}) const {
+    const Cell* const cell = record.find_deadline();
+    return cell == nullptr ? std::nullopt : parse_deadline(versions_.read_cell(*cell, point));
+  }
+  // True if one of records has a deadline at or before time_ms.
+  [[nodiscard]] bool follows_deadline(std::span<Record* const> records, std::int64_t time_ms) const;
+  // Returns a transaction that has locked any part of the record, or null.
+  [[nodiscard]] const TransactionId* find_lock(const Record& record) const;
+  // True if the record's deadline has certainly passed, and no lock delays its deletion.
+  [[nodiscard]] bool is_expired(const Record& record) const;
+  // Appends the next step of an expired record's deletion, unless the previous step is pending, or
+  // the write rate delays it (B8). The caller tries again after each commit and tick.
+  [[nodiscard]] ExpiryStep expire_record(Record& record);
+
+ private:
+  struct ExpiryProgress {
+    std::string next_name;
+    LogIndex step_index = 0;
+    std::size_t unpaid_work = 0;
+  };
+
+  void add_pending_entry(const Entry& entry, std::string_view stored_entry, LogIndex index);
+  std::string_view encode_detail(const auto& detail);
+
+  const ShardEnvironment& environment_;
+  const RaftState& raft_;
+  const Log& log_;
+  RaftLeader& leader_;
+  const ShardState& state_;
+  CellCache& cache_;
+  ControlState latest_;
+  PendingVersions versions_;
+  // Q2. A leader that has restarted does not know the level of a member that is down.
+  const std::function<bool()> permits_collections_ = [this] {
+    return latest_.has_extensions() || raft_.get_common_feature_level() >= collection_feature_level;
+  };
+  Reservation pending_entries_;
+  Reservation pinned_memory_;                                // Of versions_.
+  Reservation client_table_;                                 // Of latest_.
+  std::deque<std::pair<Instant, ClientId>> closed_clients_;  // Sorted by the time of closing.
+  LogIndex overdue_lock_index_ = 0;
+  std::set<TransactionId> deferred_transactions_;
+  LockIntents lock_intents_;
+  std::map<std::string, ExpiryProgress> unfinished_expiries_;  // By key.
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace tandemkv

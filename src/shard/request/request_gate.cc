@@ -1,0 +1,522 @@
+#include "shard/request/request_gate.h"
+
+#include "common/instrumentation.h"
+#include "common/keys.h"
+#include "data/footprint.h"
+#include "shard/request/request_validation.h"
+
+namespace tandemkv {
+namespace {
+
+// Returns the hash of a cell for which operations meet a lock, if one of the first few does. The
+// mutations of one record have one hash (T9).
+std::optional<std::uint64_t> hash_locked_cell(const Executor& executor, Operations operations) {
+  for (const Operation& operation : operations.first(std::min<std::size_t>(operations.size(), 8))) {
+    if (executor.find_blocking_lock({&operation, 1}) != nullptr) {
+      return operation.is_mutation() ? hash_bytes(operation.key)
+                                     : hash_bytes(encode_to_string(operation.key, operation.field));
+    }
+  }
+  return std::nullopt;
+}
+
+std::size_t count_record_bytes(std::span<Record* const> records) {
+  std::size_t byte_count = 0;
+  const Record* previous_record = nullptr;
+  for (const Record* record : records) {
+    byte_count += std::exchange(previous_record, record) != record ? record->memory_bytes : 0;
+  }
+  return byte_count;
+}
+
+// U3: a waiter keeps all that it has loaded, and only a turn releases cells.
+bool exceeds_load_limit(const Attempt& attempt) {
+  constexpr std::size_t max_loaded_bytes = 8 * RecordStore::max_load_bytes;
+  return attempt.waiter != nullptr && attempt.waiter->initial_record_bytes &&
+         count_record_bytes(attempt.records) >
+             *attempt.waiter->initial_record_bytes + max_loaded_bytes;
+}
+
+constexpr std::uint32_t max_short_timeout_ms = 2000;  // G4: twice a shortened lease.
+
+// G4, T7: the holder of a lease may need a record that such a part's transaction has locked.
+// Without any wait, the part would meet one lease after another.
+bool has_exhausted_short_wait(const Attempt& attempt, Instant now) {
+  constexpr std::uint32_t min_lease_wait_ms = 50;
+  const ClientRequest& request = attempt.request;
+  return (!waits_for_locks(request) || request.max_lock_wait_ms != 0) &&
+         attempt.waiter != nullptr &&
+         now >= attempt.waiter->arrival_time + std::chrono::milliseconds(std::max(
+                                                   min_lease_wait_ms, request.max_lock_wait_ms));
+}
+
+}  // namespace
+
+void RequestGate::refuse_request(ReplyAddress address, RefusalReason reason) {
+  replies_.send_reply(address, {.kind = ReplyKind::Overloaded,
+                                .is_contended = reason == RefusalReason::Backlog,
+                                .refusal_reason = reason});
+}
+
+AdmissionResult RequestGate::request_admission(Attempt& attempt, const Demand& demand) {
+  return environment_.admission.reserve_capacity(
+      demand,
+      {.connection = attempt.connection,
+       .request = attempt.request,
+       .request_bytes = attempt.encoded_request.size(),
+       .operations = attempt.operations,
+       .arrival_time =
+           attempt.waiter != nullptr ? attempt.waiter->arrival_time : environment_.clock.get_time(),
+       .charged_cost = attempt.charged_cost,
+       .state = executor_.get_latest(),
+       .backlog = demand.entry ? get_backlog() : ShardBacklog(),
+       .held_count = demand.holds_request ? queues_.get_waiters().size() : replies_.get_size(),
+       .is_out_of_space = demand.entry && leader_.get_progress().is_out_of_space() &&
+                          raft_.get_shard() != environment_.metadata_shard});
+}
+
+Waiter* RequestGate::suspend_attempt(Attempt& attempt, bool loads_records) {
+  if (attempt.waiter == nullptr) {
+    const AdmissionResult admission_result =
+        request_admission(attempt, {.holds_request = true, .loads_records = loads_records});
+    if (const auto* exhausted_resource = std::get_if<RefusalReason>(&admission_result)) {
+      refuse_request(attempt.get_address(), *exhausted_resource);
+      return nullptr;
+    }
+    attempt.waiter = &queues_.add_waiter(attempt.connection, attempt.request,
+                                         attempt.encoded_request, attempt.operations.size());
+    attempt.waiter->sample_sequence = environment_.cluster_clock.allocate_sequence();
+  }
+  attempt.is_waiting = true;
+  attempt.waiter->charged_cost = attempt.charged_cost;
+  return attempt.waiter;
+}
+
+void RequestGate::await_admission(Attempt& attempt) {
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.admission_queue.push_back(waiter->id);
+  }
+}
+
+void RequestGate::await_key_page(Attempt& attempt) {
+  if (const Waiter* waiter = suspend_attempt(attempt, /*loads_records=*/true)) {
+    queues_.scan_queue.push_back(waiter->id);
+    environment_.work_scheduler.schedule_slice(raft_.get_shard());
+  }
+}
+
+void RequestGate::await_commit(Attempt& attempt, LogIndex index) {
+  leader_.expedite_commit(index);
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.commit_queue.emplace(index, waiter->id);
+  }
+}
+
+Waiter* RequestGate::suspend_for_lock(Attempt& attempt) {
+  executor_.get_lock_intents().add_waiter(attempt.request, attempt.operations,
+                                          environment_.clock.get_time());
+  Waiter* const waiter = suspend_attempt(attempt);
+  if (waiter == nullptr) {
+    return nullptr;
+  }
+  queues_.begin_lock_wait(*waiter, attempt.request);
+  if (attempt.request.kind == RequestKind::Prepare) {
+    const std::optional<std::uint64_t> cell_hash = hash_locked_cell(executor_, attempt.operations);
+    if (cell_hash && queues_.enqueue_lock_waiter(*waiter, *cell_hash)) {
+      COVER_BRANCH("T7_prepare_follows_lock_waiter");
+      // The waiter before it may have arrived later, and must not wait for it.
+      queues_.revoke_precedence(*waiter);
+      return nullptr;
+    }
+  }
+  return waiter;
+}
+
+void RequestGate::await_lock(Attempt& attempt, const TransactionId& transaction) {
+  COVER_BRANCH("T3_request_waits_for_lock");
+  if (Waiter* waiter = suspend_for_lock(attempt)) {
+    // The outage of another shard must not stop the transactions on the waiter's other records.
+    if (executor_.is_lock_overdue(transaction)) {
+      queues_.revoke_precedence(*waiter);
+      queues_.release_lock_waiter(*waiter);
+    } else {
+      queues_.grant_precedence(*waiter, attempt.operations);
+    }
+    queues_.lock_queue.emplace(transaction, waiter->id);
+  }
+}
+
+void RequestGate::await_preceding_waiter(Attempt& attempt, WaiterId preceding_id) {
+  COVER_BRANCH("T3_prepare_waits_for_waiter");
+  if (Waiter* waiter = suspend_for_lock(attempt)) {
+    queues_.grant_precedence(*waiter, attempt.operations);
+    queues_.precedence_queue.emplace(preceding_id, waiter->id);
+  }
+}
+
+void RequestGate::await_time(Attempt& attempt, std::int64_t deadline_ms) {
+  COVER_BRANCH("X3_request_waits_for_time");
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.time_queue.emplace(deadline_ms, waiter->id);
+    environment_.cluster_clock.request_samples();
+  }
+}
+
+bool RequestGate::confirm_time(Attempt& attempt) {
+  ClusterClock& cluster_clock = environment_.cluster_clock;
+  if (cluster_clock.has_only_own_clock() ||
+      (attempt.waiter != nullptr &&
+       cluster_clock.is_time_confirmed(attempt.time.latest_ms, attempt.waiter->sample_sequence))) {
+    return true;
+  }
+  COVER_BRANCH("X7_request_waits_for_samples");
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.confirmation_queue.emplace(waiter->sample_sequence, waiter->id);
+    cluster_clock.request_confirmation(waiter->sample_sequence);
+  }
+  return false;
+}
+
+void RequestGate::await_capacity(Attempt& attempt, FairQueue::Item item) {
+  if (Waiter* waiter = suspend_attempt(attempt)) {
+    item.waiter_id = waiter->id;
+    waiter->ticket.emplace(environment_.fair_queue, item);
+    // A queue of large requests would keep more than the cache holds.
+    if (item.reason == WaitReason::Turn || item.reason == WaitReason::LargeBacklog) {
+      waiter->pins.release_records();
+    }
+  }
+}
+
+bool RequestGate::admit_demand(Attempt& attempt, const Demand& demand) {
+  if (demand.entry && leader_.is_paused()) {
+    await_admission(attempt);
+    return false;
+  }
+  // Its entry was admitted when its turn began. The cells that it has created since then may fill
+  // the cache, in every repetition.
+  if (demand.entry && sliced_requests_.has_evaluation(attempt.waiter)) [[unlikely]] {
+    return true;
+  }
+  const AdmissionResult admission_result = request_admission(attempt, demand);
+  if (const auto* exhausted_resource = std::get_if<RefusalReason>(&admission_result)) [[unlikely]] {
+    refuse_request(attempt.get_address(), *exhausted_resource);
+  } else if (const auto* item = std::get_if<FairQueue::Item>(&admission_result)) [[unlikely]] {
+    if (item->reason == WaitReason::Share) {
+      ++environment_.counters.postponed_requests;
+    } else {
+      leader_.expedite_commit(raft_.get_log().get_last_index());
+    }
+    await_capacity(attempt, *item);
+    if (attempt.is_waiting) {
+      attempt.waiter->entry_bytes = demand.entry_bytes;
+    }
+  }
+  return std::holds_alternative<Admitted>(admission_result);
+}
+
+bool RequestGate::open_records(Attempt& attempt) {
+  const bool is_diverged = raft_.get_condition() == CellCondition::Diverged;
+  if (is_diverged || meets_hash_mismatch(attempt) ||
+      (attempt.waiter != nullptr && attempt.waiter->has_failed_load)) [[unlikely]] {
+    COVER_BRANCH("D1_request_meets_damage");
+    if (is_damaged(raft_.get_condition()) && leader_.get_progress().has_successor()) {
+      await_admission(attempt);  // The transfer of the leadership redirects it.
+    } else {
+      replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Damaged});
+    }
+    return false;
+  }
+  std::vector<Record*>& records = environment_.scratch.records;
+  const std::size_t unloaded_count = executor_.find_records(attempt.operations, records);
+  attempt.records = records;
+  if (unloaded_count > 0) {
+    await_first_loads(attempt, unloaded_count);
+    return false;
+  }
+  return enforce_deadlines(attempt);
+}
+
+// U2. Without this wait, frequent writes would restart a sliced evaluation for ever.
+bool RequestGate::open_records_for_write(Attempt& attempt) {
+  if (!open_records(attempt)) {
+    return false;
+  }
+  if (!sliced_requests_.blocks_write(attempt.waiter, attempt.records)) [[likely]] {
+    return true;
+  }
+  COVER_BRANCH("U2_write_waits");
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    sliced_requests_.add_blocked_write(*waiter);
+  }
+  return false;
+}
+
+// G4. No request times out for a lease: it passes one after half of its timeout.
+bool RequestGate::await_lease(Attempt& attempt, LeaseId lease, Operations footprint) {
+  constexpr Duration tick_margin = std::chrono::milliseconds(40);
+  const Instant now = environment_.clock.get_time();
+  const Instant arrival_time = attempt.waiter != nullptr ? attempt.waiter->arrival_time : now;
+  const std::chrono::milliseconds timeout(std::min(attempt.request.timeout_ms, max_leader_wait_ms));
+  if (now + tick_margin >= arrival_time + timeout / 2 ||
+      sliced_requests_.has_turn(attempt.waiter)) {
+    return false;
+  }
+  if (Waiter* waiter = suspend_attempt(attempt)) {
+    queues_.revoke_precedence(*waiter);  // It would stop the prepare of the lease's holder.
+    queues_.add_lease_waiter(*waiter, lease, footprint,
+                             /*requests_lease=*/attempt.request.kind == RequestKind::StrongRead);
+  }
+  return true;
+}
+
+bool RequestGate::update_lease(Attempt& attempt) {
+  const Operation& operation = attempt.operations.front();
+  const Instant now = environment_.clock.get_time();
+  if (operation.value.empty()) {
+    queues_.release_lease(operation.integer);
+    return true;
+  }
+  std::vector<Operation> writes;
+  for (const Operation& read : attempt.operations) {
+    writes.push_back({OperationKind::DeleteRecord, read.key});
+  }
+  LeaseId lease = queues_.leases.find_other_lease(attempt.operations, now);
+  lease = lease != 0 ? lease : queues_.find_awaited_lease(attempt.waiter, writes);
+  if (lease != 0) {
+    return !await_lease(attempt, lease, writes);
+  }
+  // It waits for read locks too, as a write does. Their transactions may wait for its next lease.
+  if (const TransactionId* transaction = executor_.get_latest().get_locks().find_conflict(writes);
+      transaction != nullptr && !executor_.is_lock_overdue(*transaction)) {
+    if (Waiter* waiter = suspend_for_lock(attempt)) {
+      queues_.revoke_precedence(*waiter);
+      queues_.grant_precedence(*waiter, writes);
+      queues_.lock_queue.emplace(*transaction, waiter->id);
+    }
+    return false;
+  }
+  queues_.leases.add_lease(operation.integer, attempt.operations, now);
+  return true;
+}
+
+std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPoint point) {
+  const ClientRequest& request = attempt.request;
+  if (request.kind == RequestKind::StrongRead) {
+    if (const Operation& first = attempt.operations.front();
+        first.kind == OperationKind::GetVersion && first.integer != 0 && !update_lease(attempt)) {
+      return std::nullopt;
+    }
+  } else if (!queues_.leases.is_empty() && request.kind != RequestKind::CausalRead) [[unlikely]] {
+    // A read-only part waits too, since the holder's commit would wait for its lock.
+    const LeaseId lease = queues_.leases.find_other_lease(
+        attempt.operations, environment_.clock.get_time(), request.lease_id);
+    // It cannot outwait a long lease, whether it makes many short waits or one on each shard.
+    if (lease != 0 && request.timeout_ms <= max_short_timeout_ms) {
+      queues_.leases.shorten_leases(attempt.operations);
+    }
+    if (lease != 0 && has_exhausted_short_wait(attempt, environment_.clock.get_time())) {
+      return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
+    }
+    if (lease != 0 && await_lease(attempt, lease, attempt.operations)) {
+      return std::nullopt;
+    }
+    if (lease != 0) {
+      queues_.leases.shorten_leases(attempt.operations);
+    }
+  }
+  // T3: overlapping locks would otherwise starve the preceding request. That may wait for a lock
+  // whose transaction waits for a lease, so the lease's holder passes it.
+  if (attempt.request.kind == RequestKind::Prepare &&
+      !queues_.leases.has_own_lease(attempt.operations, environment_.clock.get_time(),
+                                    request.lease_id)) {
+    if (const WaiterId preceding_id =
+            queues_.find_preceding_waiter(attempt.waiter, add_record_reads(attempt.operations))) {
+      if (!attempt.request.waits_for_lock) {
+        return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
+      }
+      await_preceding_waiter(attempt, preceding_id);
+      return std::nullopt;
+    }
+  }
+  const EvaluationInput input{attempt.operations, attempt.records, point, attempt.time.latest_ms};
+  if (sliced_requests_.has_turn(attempt.waiter)) [[unlikely]] {
+    const std::optional<Evaluation> evaluation = sliced_requests_.take_evaluation(
+        input, attempt.request.kind == RequestKind::CausalRead ||
+                   attempt.request.kind == RequestKind::StrongRead);
+    attempt.is_waiting = !evaluation;
+    return evaluation;
+  }
+  Evaluator& evaluator = environment_.scratch.evaluator;
+  executor_.begin_evaluation(evaluator, input);
+  const Record* const first_record = attempt.records.front();
+  WorkScheduler& scheduler = environment_.work_scheduler;
+  const SliceEnd slice_end = evaluator.run_slice(
+      {scheduler.get_immediate_work_limit(first_record), /*must_progress=*/false});
+  scheduler.record_immediate_work(evaluator.get_slice_work());
+  environment_.counters.record_work(raft_.get_shard(), evaluator.get_slice_key(),
+                                    evaluator.get_slice_work(), environment_.clock);
+  switch (slice_end) {
+    case SliceEnd::Complete:
+      return evaluator.get_evaluation();
+    case SliceEnd::MissingCells:
+      if (exceeds_load_limit(attempt)) {
+        await_turn(attempt, evaluator.get_slice_key());
+      } else {
+        await_records(attempt, evaluator.list_missing_cells());
+      }
+      break;
+    case SliceEnd::WorkLimit:
+      await_turn(attempt, evaluator.get_slice_key());
+      break;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string_view> RequestGate::read_result_record(Attempt& attempt, LogIndex index) {
+  const std::string key = make_result_key(index);
+  const std::array read = {Operation{OperationKind::Get, key}};
+  const Operations operations = std::exchange(attempt.operations, read);
+  const bool is_open = open_records(attempt);
+  attempt.operations = operations;
+  if (!is_open) {
+    return std::nullopt;
+  }
+  Record& record = *attempt.records.front();
+  const Cell* const cell = record.cells.find_cell(result_cell_name);
+  // U6: the cache may lack the effects of a committed entry.
+  const std::string_view value =
+      cell != nullptr ? executor_.get_versions().read_cell(*cell, {}) : "";
+  if (value.size() > max_small_result_bytes) {
+    COVER_BRANCH("R9_result_record_read");
+    return value.substr(1);
+  }
+  CHECK_INVARIANT(!record.is_complete || (cell != nullptr && cell->is_truncated),
+                  "shard={} lacks the result of index={}", raft_.get_shard(), index);
+  await_records(attempt, {{&record}});
+  return std::nullopt;
+}
+
+void RequestGate::await_turn(Attempt& attempt, std::string_view key) {
+  FairQueue::Item item = FairQueue::make_item(WaitReason::Turn, attempt.connection, attempt.request,
+                                              attempt.encoded_request.size());
+  item.key_hash = hash_bytes(key);
+  await_capacity(attempt, item);
+  COVER_BRANCH("U1_request_sliced");
+  ++environment_.counters.sliced_requests;
+  environment_.work_scheduler.record_sliced_request(attempt.records.front());
+  environment_.work_scheduler.schedule_slice(raft_.get_shard());
+}
+
+void RequestGate::await_first_loads(Attempt& attempt, std::size_t record_count) {
+  if (sliced_requests_.has_turn(attempt.waiter)) {
+    COVER_BRANCH("U1_turn_loads_records");
+    attempt.is_waiting = true;
+    sliced_requests_.load_records(attempt.records, attempt.waiter->pins);
+  } else if (!environment_.work_scheduler.may_load_at_once(record_count)) {
+    await_turn(attempt, attempt.records.front()->get_key());
+  } else {
+    await_records(attempt);
+  }
+}
+
+void RequestGate::await_records(Attempt& attempt, std::vector<CellLoad> loads) {
+  // U3: what is loaded into such a record stays in the cache until the store has written it.
+  const auto is_unstored = [&](const Record* record) {
+    return record->is_dirty || record->store_batch > environment_.cache_account.durable_store_batch;
+  };
+  if (environment_.admission.is_cache_overfull() &&
+      std::ranges::any_of(attempt.records, is_unstored)) [[unlikely]] {
+    COVER_BRANCH("U3_load_awaits_store");
+    // It has no cost, so it resumes at the next tick.
+    await_capacity(attempt, FairQueue::make_item(WaitReason::Share, attempt.connection,
+                                                 attempt.request, attempt.encoded_request.size()));
+    if (attempt.is_waiting) {
+      attempt.waiter->pins.release_records();
+    }
+    return;
+  }
+  COVER_BRANCH("request_waits_for_load");
+  if (Waiter* waiter = suspend_attempt(attempt, /*loads_records=*/true)) {
+    if (!waiter->initial_record_bytes) {
+      waiter->initial_record_bytes = count_record_bytes(attempt.records);
+    }
+    waiter->pins.release_records();
+    executor_.load_records(attempt.records, std::move(loads), waiter->pins,
+                           [this, id = waiter->id](bool is_loaded) {
+                             if (!is_loaded) {
+                               queues_.record_failed_load(id);
+                             }
+                             queues_.ready_queue.push_back(id);
+                             environment_.work_scheduler.schedule_waiters(raft_.get_shard());
+                           });
+  }
+}
+
+bool RequestGate::expire_record(Attempt& attempt, Record& record) {
+  if (!reserve_capacity(attempt, {.entry = AdmissionClass::Control})) {
+    return false;
+  }
+  const Log& log = raft_.get_log();
+  // Beyond the quota, commits pace the deletions of many records.
+  ExpiryStep step;
+  if (environment_.work_scheduler.has_quota() || log.get_last_index() == raft_.get_commit_index()) {
+    step = executor_.expire_record(record);
+    environment_.work_scheduler.charge_quota(step.work);
+    environment_.counters.record_work(raft_.get_shard(), record.get_key(), step.work,
+                                      environment_.clock);
+  }
+  if (!step.missing_cells.empty()) {
+    await_records(attempt, std::move(step.missing_cells));
+  } else if (!step.is_last) {
+    await_commit(attempt, log.get_last_index());
+  }
+  return step.is_last;
+}
+
+// X3: no request runs on a record whose deadline may have passed.
+bool RequestGate::enforce_deadlines(Attempt& attempt) {
+  const std::ptrdiff_t deadline_count = count_times_to_live(attempt.operations);
+  if (deadline_count > 0 && attempt.waiter == nullptr) {
+    // So deletion keeps up with any rate of creation, and a mass expiry costs the players little.
+    environment_.work_scheduler.charge_activity(Activity::Expiry, -2 * deadline_count);
+  }
+  attempt.time = environment_.cluster_clock.get_bounds();
+  attempt.depends_on_time = deadline_count > 0;
+  if (attempt.depends_on_time && !attempt.time.is_precise) {
+    await_time(attempt, 0);
+    return false;
+  }
+  for (Record* record : attempt.records) {
+    if (record->find_deadline() == nullptr) [[likely]] {
+      continue;
+    }
+    // The replacement of a record may have expired too.
+    while (executor_.is_expired(*record)) {
+      if (!expire_record(attempt, *record)) {
+        return false;
+      }
+    }
+    const std::optional<std::int64_t> deadline = executor_.get_deadline(*record);
+    if (!deadline) {
+      continue;
+    }
+    attempt.depends_on_time = true;
+    if (*deadline > attempt.time.latest_ms) {
+      continue;
+    }
+    if (const TransactionId* transaction = executor_.find_lock(*record)) {
+      // Parts of transactions that waited could deadlock, so evaluate_write gives them Conflict.
+      if (waits_for_locks(attempt.request)) {
+        await_lock(attempt, *transaction);
+        return false;
+      }
+    } else {
+      await_time(attempt, *deadline);
+      return false;
+    }
+  }
+  return !attempt.depends_on_time || confirm_time(attempt);
+}
+
+}  // namespace tandemkv

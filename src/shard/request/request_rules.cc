@@ -1,0 +1,553 @@
+#include "shard/request/request_rules.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+#include "common/instrumentation.h"
+#include "data/footprint.h"
+#include "shard/request/fast_path.h"
+#include "shard/request/key_page.h"
+#include "shard/request/request_validation.h"
+#include "shard/request/transaction_parts.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr Demand held_reply{.holds_reply = true};
+constexpr Demand control_entry{.entry = AdmissionClass::Control};
+
+ClientReply make_reply(ReplyKind kind, const Evaluation& evaluation, LogIndex index = 0) {
+  return {.kind = kind, .index = index, .outcome = evaluation.outcome, .result = evaluation.result};
+}
+
+// Returns Demand::entry_bytes. The entry of a read-only part has no large result (T5).
+std::size_t get_expanded_entry_bytes(const Attempt& attempt, const Evaluation& evaluation) {
+  const std::size_t entry_bytes =
+      evaluation.effects.size() + (attempt.request.is_read_only ? 0 : evaluation.result.size());
+  return entry_bytes > 2 * attempt.encoded_request.size() + kibibyte ? entry_bytes : 0;
+}
+
+}  // namespace
+
+void RequestRules::run_attempt(Attempt& attempt) {
+  const ClientRequest& request = attempt.request;
+  if (!leader_.admit_epoch(request.epoch) || !leader_.is_serving()) {
+    gate_.await_admission(attempt);
+    return;
+  }
+  // R2: nothing may follow a causal write that a failover has lost.
+  if (request.dependency.is_set() && !log_.has_position(request.dependency)) {
+    COVER_BRANCH("R2_rolled_back");
+    ++environment_.counters.rolled_back_replies;
+    replies_.send_reply(
+        attempt.get_address(),
+        {.kind = ReplyKind::RolledBack, .index = log_.get_last_index_of(request.dependency.term)});
+    return;
+  }
+  if (const Position completion = request.fast_completion;
+      completion.index > raft_.get_commit_index() && log_.has_position(completion) &&
+      !absl::c_linear_search(completed_indexes_, completion.index)) {
+    completed_indexes_.push_back(completion.index);
+  }
+  switch (request.kind) {
+    case RequestKind::CausalRead:
+      return run_causal_read(attempt);
+    case RequestKind::StrongRead:
+      return run_strong_read(attempt);
+    case RequestKind::CausalWrite:
+    case RequestKind::StrongWrite:
+    case RequestKind::Prepare:
+      return run_write(attempt);
+    case RequestKind::Flush:
+      return run_flush(attempt);
+    case RequestKind::Cancel:
+      return run_cancel(attempt);
+    case RequestKind::CommitTransaction:
+    case RequestKind::AbortTransaction:
+      return run_decision(attempt);
+    case RequestKind::ConfirmRelease:
+      return run_confirmation(attempt);
+    case RequestKind::DiscardResults:
+      return run_discard(attempt);
+    case RequestKind::CloseClient:
+      return executor_.add_closed_client(request.id.client);
+    case RequestKind::Subscribe:
+      return handle_subscription_(attempt);
+    case RequestKind::DeferCancellation:
+      return deferrals_.add_deferral(attempt.connection, request);
+    case RequestKind::Witness:
+    case RequestKind::Probe:
+      break;
+  }
+  CHECK_INVARIANT(false, "a request of kind={} is not for a leader", request.kind);
+}
+
+void RequestRules::handle_commit() {
+  std::erase_if(completed_indexes_,
+                [&](LogIndex index) { return index <= raft_.get_commit_index(); });
+}
+
+// K2. A key scan continues as the read of its candidates, under the rules of any other read.
+bool RequestRules::open_read(Attempt& attempt) {
+  if (attempt.waiter != nullptr && attempt.waiter->key_page) [[unlikely]] {
+    attempt.operations = attempt.waiter->key_page->get_operations();
+  } else if (attempt.operations.front().kind == OperationKind::ScanKeys) [[unlikely]] {
+    gate_.await_key_page(attempt);
+    return false;
+  }
+  return gate_.open_records(attempt);
+}
+
+std::optional<Evaluation> RequestRules::evaluate_read(Attempt& attempt, ReadPoint point) {
+  if (attempt.waiter == nullptr || !attempt.waiter->key_page) [[likely]] {
+    return gate_.evaluate_attempt(attempt, point);
+  }
+  std::optional<Evaluation> evaluation =
+      attempt.operations.empty() ? Evaluation() : gate_.evaluate_attempt(attempt, point);
+  if (evaluation && evaluation->outcome == ErrorCode::Ok) {
+    evaluation->result = attempt.waiter->key_page->build_result(evaluation->result);
+    evaluation->result_buffer = nullptr;
+  }
+  return evaluation;
+}
+
+// C2. Beyond the commit index, the read sees only what is lost together with the session's own
+// write.
+void RequestRules::run_causal_read(Attempt& attempt) {
+  if (!open_read(attempt)) {
+    return;
+  }
+  ReadPoint point{std::max(raft_.get_commit_index(), attempt.request.dependency.index)};
+  // T3. The session may have seen another part of the lock's transaction. A transaction commits
+  // only after its prepares are committed or fast, and C3 covers the fast ones.
+  if (committed_.get_locks().find_conflict(attempt.operations) != nullptr) {
+    // T7: a decision commits together with the next queued prepare, so only the latest state is
+    // ever without a lock.
+    run_strong_read(attempt);
+    return;
+  }
+  if (await_fast_entries(attempt, point)) {
+    return;
+  }
+  for (const Record* record : attempt.records) {
+    const std::optional<std::int64_t> deadline = executor_.get_deadline(*record, point);
+    // The latest state has no such deadline, so a pending entry has expired or renewed the record.
+    if (deadline && *deadline <= attempt.time.latest_ms) {
+      COVER_BRANCH("causal_read_waits_for_expiry");
+      gate_.await_commit(attempt,
+                         executor_.get_versions().get_last_write_index(*record->find_deadline()));
+      return;
+    }
+    if (deadline && !std::exchange(attempt.depends_on_time, true) && !gate_.confirm_time(attempt)) {
+      return;
+    }
+  }
+  const std::optional<Evaluation> evaluation = evaluate_read(attempt, point);
+  if (evaluation &&
+      gate_.reserve_capacity(attempt, {.result_bytes = evaluation->result.size(),
+                                       .is_result_copied = evaluation->result_buffer == nullptr})) {
+    ++environment_.counters.causal_reads;
+    const ClientReply reply = make_reply(ReplyKind::Executed, *evaluation);
+    if (evaluation->result_buffer != nullptr) [[unlikely]] {
+      replies_.send_read_reply(attempt.get_address(), reply, std::move(*evaluation->result_buffer));
+    } else {
+      replies_.send_reply(attempt.get_address(), reply);
+    }
+  }
+}
+
+// C3. A fast entry may be complete at its client, and the session may follow it. The leader's
+// witness holds exactly the pending fast entries. If the read must wait for one of those that write
+// its cells, it waits for all of them, and then ignores later ones.
+bool RequestRules::await_fast_entries(Attempt& attempt, ReadPoint& point) {
+  const Witness::Records& records = witness_.get_records();
+  if (records.is_empty() ||
+      (attempt.waiter != nullptr && attempt.waiter->has_awaited_fast_entries)) {
+    return false;
+  }
+  visible_indexes_.clear();
+  records.visit_conflicts(attempt.operations, [&](const RequestId&, const WitnessRecord& record) {
+    // A snapshot that includes a pending prepare includes neither its lock nor its effects.
+    const bool is_prepare = !decode_trusted<ClientRequest>(record.request).transactions.empty();
+    if (record.fast_index > point.snapshot_index || is_prepare) {
+      visible_indexes_.push_back(record.fast_index);
+    }
+    return true;
+  });
+  const auto is_complete = [&](LogIndex index) {
+    return absl::c_linear_search(completed_indexes_, index);
+  };
+  if (absl::c_all_of(visible_indexes_, is_complete)) {
+    if (!visible_indexes_.empty()) {
+      COVER_BRANCH("C3_read_of_reported_entry");
+    }
+    point.completed_indexes = visible_indexes_;
+    return false;
+  }
+  COVER_BRANCH("C3_read_waits");
+  gate_.await_commit(attempt, *absl::c_max_element(visible_indexes_));
+  if (attempt.is_waiting) {
+    attempt.waiter->has_awaited_fast_entries = true;
+  }
+  return true;
+}
+
+// S5. The reply waits until no failover can lose what it shows, or the session's earlier writes.
+void RequestRules::run_strong_read(Attempt& attempt) {
+  if (!open_read(attempt)) {
+    return;
+  }
+  const TransactionId* transaction = latest_.get_locks().find_conflict(attempt.operations);
+  if (transaction != nullptr) {
+    gate_.await_lock(attempt, *transaction);
+    return;
+  }
+  const std::optional<Evaluation> evaluation = evaluate_read(attempt);
+  if (!evaluation) {
+    return;
+  }
+  const LogIndex index = std::max(evaluation->last_write_index, attempt.request.dependency.index);
+  const bool is_pending = index > raft_.get_commit_index();
+  const Demand demand{.result_bytes = evaluation->result.size(),
+                      .is_result_copied = evaluation->result_buffer == nullptr || is_pending,
+                      .holds_reply = is_pending};
+  if (gate_.reserve_capacity(attempt, demand)) {
+    Counters& counters = environment_.counters;
+    ++(attempt.request.kind == RequestKind::StrongRead ? counters.strong_reads
+                                                       : counters.causal_reads);
+    ClientReply reply = make_reply(ReplyKind::Executed, *evaluation);
+    if (!demand.is_result_copied) [[unlikely]] {
+      reply.view = raft_.get_last_view().position;
+      replies_.send_read_reply(attempt.get_address(), reply, std::move(*evaluation->result_buffer));
+    } else {
+      replies_.send_reply_after_commit(attempt.get_address(), reply, index);
+    }
+  }
+}
+
+// C1, T1, T2: causal writes, strong writes and prepares share this path, up to their replies.
+void RequestRules::run_write(Attempt& attempt) {
+  const ClientRequest& request = attempt.request;
+  // R3: a retry gets the outcome of its first attempt.
+  if (const RequestLookup lookup = latest_.find_request(request.id);
+      lookup.state != RequestState::New) {
+    answer_known_request(attempt, lookup, /*is_urgent=*/true);
+    return;
+  }
+  // T7: no decision would follow, so the lock would stay until T4 frees it.
+  if (attempt.waiter != nullptr && attempt.waiter->is_aborted) {
+    COVER_BRANCH("T7_waiter_aborted");
+    replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::TimedOut});
+    return;
+  }
+  // D4, D7: the absent voter may have the only right or readable version, and must be able to
+  // return without a snapshot.
+  const bool is_log_at_limit =
+      leader_.omits_view() && log_.get_byte_count(log_.get_base_index(), log_.get_last_index()) >
+                                  environment_.settings.retained_log_bytes / 4;
+  if ((is_log_at_limit || !gate_.get_hash_mismatch().empty()) &&
+      leader_.get_progress().has_absent_intact_voter()) [[unlikely]] {
+    replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Damaged});
+    return;
+  }
+  // The settings were tested on arrival, and may have changed during a wait.
+  if (attempt.waiter != nullptr && refuse_outdated_write(attempt)) {
+    return;
+  }
+  const bool is_causal = request.kind == RequestKind::CausalWrite;
+  if (!gate_.reserve_capacity(
+          attempt, {.entry = is_causal ? AdmissionClass::Causal : AdmissionClass::Strong,
+                    .entry_bytes = attempt.waiter != nullptr ? attempt.waiter->entry_bytes : 0}) ||
+      !gate_.open_records_for_write(attempt)) {
+    return;
+  }
+  // T7: each queued prepare of a client that has crashed would hold the lock until T4 frees it.
+  if (request.waits_for_lock && attempt.waiter != nullptr &&
+      environment_.transport.get_output(attempt.connection) == nullptr) {
+    COVER_BRANCH("T7_waiter_disconnected");
+    return;
+  }
+  // T3, T9: the lock's transaction has voted on the present values, and may have committed.
+  if (waits_for_locks(request)) {
+    if (const TransactionId* transaction = executor_.find_blocking_lock(attempt.operations)) {
+      gate_.await_lock(attempt, *transaction);
+      return;
+    }
+  }
+  std::optional<Evaluation> conflict = executor_.find_transaction_conflict(
+      request, attempt.get_bound_operations(), attempt.time.latest_ms, /*is_replay=*/false,
+      /*has_queued=*/request.waits_for_lock);
+  std::optional<Evaluation> result = conflict ? conflict : gate_.evaluate_attempt(attempt);
+  if (!result) {
+    return;
+  }
+  limit_shared_result(request, *result);
+  const Evaluation& evaluation = *result;
+  const auto stores_outcome = [](const Operation& operation) {
+    return operation.kind == OperationKind::StoreOutcome;
+  };
+  if (leader_.get_progress().is_out_of_space() && evaluation.outcome != ErrorCode::Duplicate &&
+      absl::c_any_of(attempt.operations, stores_outcome) &&
+      (leader_.get_progress().lacks_outcome_space() ||
+       !environment_.admission.has_space_for_outcome(evaluation.result.size() +
+                                                     request.part_outcomes.size()))) {
+    gate_.refuse_request(attempt.get_address(), RefusalReason::DiskFull);
+    return;
+  }
+  // The entry of a read-only part is small, so B1 does not bound its reply.
+  if (!gate_.reserve_capacity(attempt,
+                              {.result_bytes = evaluation.result.size(),
+                               .holds_reply = request.is_read_only,
+                               .entry_bytes = get_expanded_entry_bytes(attempt, evaluation)})) {
+    return;
+  }
+  executor_.append_write(request, attempt.operations, evaluation, /*is_replay=*/false);
+  const LogIndex index = log_.get_last_index();
+  if (is_causal) {
+    ++environment_.counters.causal_writes;
+    replies_.send_reply(attempt.get_address(), make_reply(ReplyKind::Executed, evaluation, index));
+    environment_.commit_notices.add_write(attempt.connection, request.shard, {request.term, index});
+  } else {
+    answer_strong_write(attempt, evaluation);
+  }
+}
+
+bool RequestRules::refuse_outdated_write(const Attempt& attempt) {
+  const ClientRequest& request = attempt.request;
+  const bool is_causal = request.kind == RequestKind::CausalWrite;
+  if (!is_causal && request.settings_version_bound == 0) {
+    return false;
+  }
+  const StrongOnlyFields fields = environment_.info_sender.get_strong_only_fields();
+  if (request.settings_version_bound != 0 &&
+      fields.settings_version >= request.settings_version_bound) {
+    replies_.send_reply(attempt.get_address(),
+                        {.kind = ReplyKind::OutdatedSettings, .result = encode_to_string(fields)});
+    return true;
+  }
+  const Status status =
+      is_causal ? check_strong_only_fields(attempt.operations, fields.patterns) : Status();
+  if (!status.is_ok()) {
+    replies_.send_reply(
+        attempt.get_address(),
+        {.kind = ReplyKind::Invalid, .outcome = status.code, .result = status.message});
+  }
+  return !status.is_ok();
+}
+
+// S2, S3. The leader's witness keeps only the records of fast entries: no other can complete.
+void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation& evaluation) {
+  const ClientRequest& request = attempt.request;
+  const LogIndex index = log_.get_last_index();
+  const LogIndex commit_index = raft_.get_commit_index();
+  SlowReason reason = find_slow_reason(
+      {commit_index, request.dependency.index, evaluation.last_write_index, evaluation.outcome,
+       evaluation.has_reached_size_limit, evaluation.depends_on_time || attempt.depends_on_time});
+  // A fast reply is a second copy of the result, which no pool accounts for.
+  if (reason == SlowReason::None && evaluation.result.size() > max_usual_request_bytes) {
+    reason = SlowReason::Capacity;
+  }
+  if (reason == SlowReason::None) {
+    reason = witness_.record_request(request, attempt.operations, index, raft_, committed_);
+  }
+  Counters& counters = environment_.counters;
+  ++(request.kind == RequestKind::Prepare ? counters.prepares : counters.strong_writes);
+  ++counters.leader_verdicts[to_integer(reason)];
+  ClientReply reply = make_reply(ReplyKind::Committed, evaluation, index);
+  reply.is_contended =
+      evaluation.last_write_index > std::max(commit_index, request.dependency.index) ||
+      reason == SlowReason::WitnessConflict || !gate_.has_backlog_capacity(AdmissionClass::Causal);
+  // The pending entry may be the session's own decision, which must not keep it in queues.
+  if (request.kind == RequestKind::Prepare && request.waits_for_lock) {
+    reply.is_contended = attempt.waiter != nullptr && attempt.waiter->contended_cell_hash;
+  }
+  if (request.kind == RequestKind::Prepare || !request.participants.empty()) {
+    // A leader that has restarted does not know the level of a member that is down.
+    reply.feature_level = std::max(raft_.get_common_feature_level(),
+                                   committed_.has_extensions() ? parallel_commit_feature_level : 0);
+  }
+  replies_.queue_reply(attempt.get_address(), reply, index);
+  // The commit of a fast entry is urgent only if a witness rejects it, and the client then says so.
+  if (reason != SlowReason::None) {
+    leader_.expedite_commit(index);
+  }
+  if (request.view.is_set()) {
+    leader_.announce_commit(index);  // That frees the witnesses' records.
+  }
+  if (reason == SlowReason::None) {
+    reply.kind = ReplyKind::Fast;
+    reply.view = request.view;
+    replies_.send_reply_after_sync(attempt.get_address(), reply);
+  }
+}
+
+// R3, R5. A verdict that rests on a pending entry is sent once that entry has committed.
+void RequestRules::answer_known_request(Attempt& attempt, const RequestLookup& lookup,
+                                        bool is_urgent) {
+  COVER_BRANCH("R3_known_request");
+  const std::optional<Completion>& completion = lookup.completion;
+  const LogIndex index = completion ? completion->index : log_.get_last_index();
+  const bool is_pending = index > raft_.get_commit_index();
+  ClientReply reply{.kind = ReplyKind::Committed};
+  switch (lookup.state) {
+    case RequestState::Executed:
+      reply.outcome = completion->outcome;
+      // T4, I5: another shard needs no result, or the shared outcome.
+      if (const ClientRequest& request = attempt.request;
+          request.kind == RequestKind::Cancel && !request.transactions.empty()) {
+        if (const KeptResult* kept = latest_.find_kept_result(request.id);
+            kept != nullptr && request.collects_outcomes) {
+          reply.result = kept->shared_outcome;
+        }
+        break;
+      }
+      if (completion->has_result_record()) {
+        answer_from_result_record(attempt, *completion);
+        return;
+      }
+      reply.result = completion->result;
+      if (attempt.request.kind == RequestKind::CausalWrite && is_pending) {
+        reply.kind = ReplyKind::Executed;
+        reply.index = index;
+        replies_.send_reply(attempt.get_address(), reply);
+        return;
+      }
+      break;
+    case RequestState::Cancelled:
+      reply.kind = ReplyKind::Cancelled;
+      break;
+    case RequestState::BelowWatermark:
+      reply.kind = ReplyKind::Forgotten;
+      break;
+    case RequestState::Expired:
+      COVER_BRANCH("R7_expired_request");
+      reply.kind = ReplyKind::Expired;
+      break;
+    case RequestState::New:
+      CHECK_INVARIANT(false, "sequence={} of shard={} has no verdict", attempt.request.id.sequence,
+                      raft_.get_shard());
+  }
+  if (is_pending && !gate_.reserve_capacity(attempt, held_reply)) {
+    return;
+  }
+  if (is_urgent) {
+    leader_.expedite_commit(index);
+  }
+  replies_.queue_reply(attempt.get_address(), reply, index);
+}
+
+// R9. Only a retry takes this path, so it can wait for the commit and for a load.
+void RequestRules::answer_from_result_record(Attempt& attempt, const Completion& completion) {
+  if (completion.index > raft_.get_commit_index()) {
+    gate_.await_commit(attempt, completion.index);
+    return;
+  }
+  const std::optional<std::string_view> result =
+      gate_.read_result_record(attempt, completion.index);
+  if (result && gate_.reserve_capacity(attempt, {.result_bytes = result->size()})) {
+    replies_.queue_reply(
+        attempt.get_address(),
+        {.kind = ReplyKind::Committed, .outcome = completion.outcome, .result = *result},
+        completion.index);
+  }
+}
+
+// R4, L1. The last index of a past term tells the client which of its writes survived.
+void RequestRules::run_flush(Attempt& attempt) {
+  const Position dependency = attempt.request.dependency;
+  if (!dependency.is_set()) {
+    leader_.expedite_commit(log_.get_last_index());
+    return;
+  }
+  const LogIndex index = dependency.term == leader_.get_term()
+                             ? dependency.index
+                             : log_.get_last_index_of(dependency.term);
+  ++environment_.counters.flushes;
+  if (index <= raft_.get_commit_index() || gate_.reserve_capacity(attempt, held_reply)) {
+    replies_.send_reply_after_commit(attempt.get_address(),
+                                     {.kind = ReplyKind::Committed, .index = index}, index);
+  }
+}
+
+// R5, T4. The entry keeps a delayed attempt or a replay from executing the id later.
+void RequestRules::run_cancel(Attempt& attempt) {
+  const ClientRequest& request = attempt.request;
+  if (latest_.find_request(request.id).state == RequestState::New) {
+    if (!request.transactions.empty() && deferrals_.is_deferred(request.id)) {
+      replies_.send_reply(attempt.get_address(),
+                          {.kind = ReplyKind::TimedOut, .outcome = ErrorCode::Conflict});
+      return;
+    }
+    if (!gate_.reserve_capacity(attempt, control_entry)) {
+      return;
+    }
+    COVER_BRANCH("R5_id_cancelled");
+    executor_.append_entry(
+        {.kind = EntryKind::Cancel, .id = request.id, .watermark = request.watermark});
+  }
+  // R9: a cancel with a watermark only releases results, and no session waits for it.
+  answer_known_request(attempt, latest_.find_request(request.id),
+                       /*is_urgent=*/request.watermark == 0);
+}
+
+// T2. The reply promises that no failover can restore the lock.
+void RequestRules::run_decision(Attempt& attempt) {
+  const TransactionId& transaction = attempt.request.transactions.front();
+  const bool has_lock = latest_.get_locks().find_item(transaction) != nullptr;
+  if (has_lock ? !gate_.reserve_capacity(attempt, control_entry)
+               : !gate_.reserve_capacity(attempt, held_reply)) {
+    return;
+  }
+  const bool is_abort = attempt.request.kind == RequestKind::AbortTransaction;
+  const bool has_blocked_part = is_abort && queues_.has_blocked_part(transaction);
+  if (has_lock) {
+    executor_.execute_decision(attempt.request);
+    queues_.wake_lock_queue(transaction);
+  } else if (is_abort) {
+    queues_.abort_prepares(transaction);
+  }
+  // Without a lock, the prepare and its decision may both be pending, and a failover would replay
+  // only the prepare. Any request that needs the decision committed expedites it.
+  replies_.queue_reply(attempt.get_address(),
+                       {.kind = ReplyKind::Committed, .is_contended = has_blocked_part},
+                       log_.get_last_index());
+}
+
+// T4. The decider may forget a transaction once no participant can ask about it again.
+void RequestRules::run_confirmation(Attempt& attempt) {
+  const LockTable& locks = latest_.get_locks();
+  const bool has_lock = absl::c_any_of(attempt.request.transactions, [&](const TransactionId& id) {
+    return locks.find_item(id) != nullptr;
+  });
+  if (gate_.reserve_capacity(attempt, held_reply)) {
+    replies_.send_reply_after_commit(
+        attempt.get_address(),
+        {.kind = ReplyKind::Committed, .outcome = has_lock ? ErrorCode::Conflict : ErrorCode::Ok},
+        log_.get_last_index());
+  }
+}
+
+void RequestRules::run_discard(Attempt& attempt) {
+  std::vector<RequestId> ids;
+  for (const TransactionId& transaction : attempt.request.transactions) {
+    if (latest_.find_kept_result(transaction.request) != nullptr) {
+      ids.push_back(transaction.request);
+    }
+  }
+  if (!ids.empty() && gate_.reserve_capacity(attempt, control_entry)) {
+    executor_.append_entry({.kind = EntryKind::DiscardResults, .detail = encode_to_string(ids)});
+  }
+}
+
+// The request never reached this leader, and its record would otherwise block the witness for ever.
+void RequestRules::cancel_stale_record(const RequestId& id) {
+  if (leader_.is_serving() && !leader_.is_paused() &&
+      gate_.has_backlog_capacity(AdmissionClass::Control) &&
+      latest_.find_request(id).state == RequestState::New && !queues_.has_request(id)) {
+    COVER_BRANCH("S4_record_cancelled");
+    executor_.append_entry({.kind = EntryKind::Cancel, .id = id});
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,260 @@
+#include "shard/state/control_state.h"
+
+#include <algorithm>
+
+#include "common/instrumentation.h"
+#include "wire/messages.h"
+
+namespace tandemkv {
+namespace {
+
+std::size_t get_memory_bytes(const Lock& lock) {
+  return 3 * sizeof(Lock) + lock.operations.size() + lock.prepared_effects.size() +
+         lock.other_parts.size() * sizeof(TransactionId);
+}
+
+std::size_t get_heap_bytes(const KeptResult& kept) {
+  return kept.shared_outcome.size() + kept.participants.size() * sizeof(ShardId);
+}
+
+// These two hold the fields of feature level 2. A state that never had any has the encoding of
+// release 0.2.0, so that the replicas of both releases exchange snapshots and agree on hashes.
+struct KeptResultExtension {
+  RequestId id;
+  TransactionId transaction;
+  std::string_view shared_outcome;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.id, self.transaction, self.shared_outcome);
+  }
+};
+
+struct LockExtension {
+  TransactionId transaction;
+  RequestId prepare_id;
+  std::vector<TransactionId> other_parts;
+  bool collects_outcomes = false;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.transaction, self.prepare_id, self.other_parts, self.collects_outcomes);
+  }
+};
+
+}  // namespace
+
+void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults freed_results) {
+  const auto free_result = [&](const RequestId& id, LogIndex result_index) {
+    if (freed_results != nullptr && !kept_results_.contains(id)) {
+      freed_results->push_back(result_index);
+    }
+  };
+  switch (entry.kind) {
+    case EntryKind::CausalWrite:
+    case EntryKind::Cancel:
+      clients_.add_completion(entry, index, free_result);
+      break;
+    case EntryKind::StrongWrite: {
+      clients_.add_completion(entry, index, free_result);
+      auto detail = decode_trusted<StrongWriteDetail>(entry.detail);
+      entry_epoch_ = std::max(entry_epoch_, detail.epoch);
+      if (entry.outcome == ErrorCode::Ok && !detail.participants.empty()) {
+        keep_result(entry, index,
+                    {.participants = std::move(detail.participants),
+                     .shared_outcome = std::string(detail.shared_outcome)});
+      }
+      break;
+    }
+    case EntryKind::Prepare:
+      clients_.add_completion(entry, index, free_result);
+      if (entry.outcome == ErrorCode::Ok) {
+        apply_yes_vote(entry, index);
+      }
+      break;
+    case EntryKind::Decision:
+      apply_decision(decode_trusted<DecisionDetail>(entry.detail), freed_results);
+      break;
+    case EntryKind::DiscardResults:
+      for (const RequestId& id : decode_trusted<std::vector<RequestId>>(entry.detail)) {
+        discard_kept_result(id, freed_results);
+      }
+      break;
+    case EntryKind::ExpireClients:
+      clients_.expire_clients(decode_trusted<ClientExpiryDetail>(entry.detail), free_result);
+      break;
+    case EntryKind::View:
+      view_ = decode_trusted<View>(entry.detail);
+      entry_epoch_ = std::max(entry_epoch_, view_.epoch);
+      break;
+    case EntryKind::FeatureLevel:
+      has_extensions_ = true;
+      break;
+    case EntryKind::ExpireRecord:
+    case EntryKind::Marker:
+      break;
+  }
+}
+
+void ControlState::keep_result(const Entry& entry, LogIndex index, KeptResult kept) {
+  kept.completion = {entry.id.sequence, index, false, entry.outcome, std::string(entry.result)};
+  kept_heap_bytes_ += get_heap_bytes(kept);
+  has_extensions_ |= !kept.shared_outcome.empty();
+  kept_results_[entry.id] = std::move(kept);
+}
+
+void ControlState::apply_yes_vote(const Entry& entry, LogIndex index) {
+  auto detail = decode_trusted<PrepareDetail>(entry.detail);
+  entry_epoch_ = std::max(entry_epoch_, detail.epoch);
+  if (!detail.other_parts.empty()) {
+    KeptResult kept{.transaction = detail.transaction,
+                    .shared_outcome = std::string(detail.shared_outcome)};
+    for (const TransactionId& part : detail.other_parts) {
+      kept.participants.push_back(part.decider);
+    }
+    keep_result(entry, index, std::move(kept));
+  }
+  insert_lock(detail.transaction,
+              {index, std::string(detail.operations), std::string(detail.prepared_effects),
+               entry.id, std::move(detail.other_parts), detail.collects_outcomes});
+}
+
+void ControlState::apply_decision(const DecisionDetail& detail, FreedResults freed_results) {
+  if (detail.discards_vote) {
+    discard_kept_result(locks_.find_item(detail.transaction)->prepare_id, freed_results);
+  }
+  erase_lock(detail.transaction);
+}
+
+void ControlState::insert_lock(const TransactionId& transaction, Lock lock) {
+  erase_lock(transaction);
+  has_extensions_ |= lock.has_extension();
+  lock_bytes_ += get_memory_bytes(lock);
+  locks_.insert_item(transaction, std::move(lock));
+}
+
+void ControlState::erase_lock(const TransactionId& transaction) {
+  if (const Lock* lock = locks_.find_item(transaction)) {
+    lock_bytes_ -= get_memory_bytes(*lock);
+    locks_.erase_item(transaction);
+  }
+}
+
+void ControlState::discard_kept_result(const RequestId& id, FreedResults freed_results) {
+  const auto kept = kept_results_.extract(id);
+  kept_heap_bytes_ -= kept.empty() ? 0 : get_heap_bytes(kept.mapped());
+  if (!kept.empty() && kept.mapped().completion.has_result_record() && freed_results != nullptr &&
+      !find_request(id).completion) {
+    freed_results->push_back(kept.mapped().completion.index);
+  }
+}
+
+const KeptResult* ControlState::find_kept_result(const RequestId& id) const {
+  const auto item = kept_results_.find(id);
+  return item != kept_results_.end() ? &item->second : nullptr;
+}
+
+std::vector<std::pair<RequestId, const KeptResult*>> ControlState::list_kept_results() const {
+  std::vector<std::pair<RequestId, const KeptResult*>> results;
+  results.reserve(kept_results_.size());
+  for (const auto& [id, kept] : kept_results_) {
+    results.emplace_back(id, &kept);
+  }
+  absl::c_sort(results);
+  return results;
+}
+
+RequestLookup ControlState::find_request(const RequestId& id) const {
+  RequestLookup lookup = clients_.find_request(id);
+  if (lookup.state != RequestState::New && !lookup.completion) {
+    if (const KeptResult* kept = find_kept_result(id)) {
+      COVER_BRANCH("T4_kept_result_outlives_completion");
+      lookup = {RequestState::Executed, kept->completion};
+    }
+  }
+  return lookup;
+}
+
+std::string ControlState::encode_state() const {
+  ByteBuffer buffer;
+  encode_fields(buffer, view_, entry_epoch_, clients_.get_floor(), clients_.get_client_count(),
+                kept_results_.size(), locks_.get_items().size());
+  clients_.encode_clients(buffer);
+  for (const auto& [id, kept] : list_kept_results()) {
+    encode_fields(buffer, id, *kept);
+  }
+  for (const auto& [transaction, lock] : locks_.list_items()) {
+    encode_fields(buffer, transaction, *lock);
+  }
+  encode_extensions(buffer);
+  return std::string(buffer.get_view());
+}
+
+void ControlState::encode_extensions(ByteBuffer& output) const {
+  std::vector<KeptResultExtension> results;
+  for (const auto& [id, kept] : list_kept_results()) {
+    if (kept->is_vote() || !kept->shared_outcome.empty()) {
+      results.push_back({id, kept->transaction, kept->shared_outcome});
+    }
+  }
+  std::vector<LockExtension> locks;
+  for (const auto& [transaction, lock] : locks_.list_items()) {
+    if (lock->has_extension()) {
+      locks.push_back({transaction, lock->prepare_id, lock->other_parts, lock->collects_outcomes});
+    }
+  }
+  if (has_extensions_) {
+    encode_fields(output, results, locks);
+  }
+}
+
+void ControlState::decode_extensions(Decoder& decoder) {
+  std::vector<KeptResultExtension> results;
+  std::vector<LockExtension> locks;
+  has_extensions_ = !decoder.is_at_end();
+  decoder.visit_added(results, locks);
+  for (const KeptResultExtension& extension : results) {
+    KeptResult& kept = kept_results_[extension.id];
+    kept.transaction = extension.transaction;
+    kept.shared_outcome = extension.shared_outcome;
+    kept_heap_bytes_ += kept.shared_outcome.size();
+  }
+  for (LockExtension& extension : locks) {
+    const Lock* const stored_lock = locks_.find_item(extension.transaction);
+    CHECK_INVARIANT(stored_lock != nullptr, "the extension of sequence={} has no lock",
+                    extension.transaction.request.sequence);
+    Lock lock = *stored_lock;
+    lock.prepare_id = extension.prepare_id;
+    lock.other_parts = std::move(extension.other_parts);
+    lock.collects_outcomes = extension.collects_outcomes;
+    insert_lock(extension.transaction, std::move(lock));
+  }
+}
+
+ControlState ControlState::decode_state(std::string_view bytes) {
+  ControlState state;
+  Decoder decoder(bytes);
+  ClientId client_floor;
+  std::size_t client_count = 0;
+  std::size_t kept_count = 0;
+  std::size_t lock_count = 0;
+  decoder(state.view_, state.entry_epoch_, client_floor, client_count, kept_count, lock_count);
+  state.clients_ = ClientTable::decode_clients(decoder, client_floor, client_count);
+  for (; kept_count > 0 && decoder.is_ok(); --kept_count) {
+    RequestId id;
+    decoder(id);
+    KeptResult& kept = state.kept_results_[id];
+    decoder(kept);
+    state.kept_heap_bytes_ += get_heap_bytes(kept);
+  }
+  for (; lock_count > 0 && decoder.is_ok(); --lock_count) {
+    TransactionId transaction;
+    Lock lock;
+    decoder(transaction, lock);
+    state.insert_lock(transaction, std::move(lock));
+  }
+  state.decode_extensions(decoder);
+  CHECK_INVARIANT(decoder.is_ok() && decoder.is_at_end(), "control state of {} bytes is malformed",
+                  bytes.size());
+  return state;
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/types.h"
+#include "data/footprint_table.h"
+#include "shard/state/client_table.h"
+#include "shard/state/entry.h"
+
+namespace tandemkv {
+
+// T4: the success of a part, kept until no other shard holds a lock of its transaction.
+struct KeptResult {
+  Completion completion;
+  std::vector<ShardId> participants;  // The other shards.
+  // The remaining fields are encoded apart, in a KeptResultExtension.
+  TransactionId transaction;   // Of a prepare. Unset for a decider's part, whose own id it is.
+  std::string shared_outcome;  // I5.
+
+  [[nodiscard]] bool is_vote() const { return transaction != TransactionId{}; }
+  static void visit_fields(auto& self, auto& visit) { visit(self.completion, self.participants); }
+};
+
+struct Lock {
+  LogIndex index = 0;  // Of the prepare.
+  std::string operations;
+  std::string prepared_effects;
+  // The remaining fields are encoded apart, in a LockExtension.
+  RequestId prepare_id;                    // Valid only with other_parts.
+  std::vector<TransactionId> other_parts;  // T4: empty if the decider's part alone decides.
+  bool collects_outcomes = false;          // I5.
+
+  [[nodiscard]] bool has_extension() const { return !other_parts.empty() || collects_outcomes; }
+  // T4: the parts that must all succeed, for the lock of transaction.
+  [[nodiscard]] std::vector<TransactionId> get_deciding_parts(
+      const TransactionId& transaction) const {
+    return other_parts.empty() ? std::vector{transaction} : other_parts;
+  }
+  [[nodiscard]] std::string_view get_operations() const { return operations; }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.index, self.operations, self.prepared_effects);
+  }
+};
+
+using LockTable = FootprintTable<TransactionId, Lock>;
+
+// Everything that a log prefix determines, except cell values. Every replica has one for its
+// committed entries, and a leader has a second for its whole log.
+class ControlState {
+ public:
+  // Appends to freed_results, unless it is null, the indexes of result records that nothing refers
+  // to any more.
+  void apply_entry(const Entry& entry, LogIndex index,
+                   std::vector<LogIndex>* freed_results = nullptr);
+
+  void prefetch_client(const ClientId& id, PrefetchList& list) const {
+    clients_.prefetch_client(id, list);
+  }
+  [[nodiscard]] RequestLookup find_request(const RequestId& id) const;
+  // True if some client has no entry after index.
+  [[nodiscard]] bool has_idle_client(LogIndex index) const {
+    return clients_.has_idle_client(index);
+  }
+
+  [[nodiscard]] std::size_t get_client_count() const { return clients_.get_client_count(); }
+  // Counts those that the client would keep after watermark. Returns nothing for an unknown client.
+  [[nodiscard]] std::optional<std::size_t> count_completions(const ClientId& id,
+                                                             std::uint64_t watermark) const {
+    return clients_.count_completions(id, watermark);
+  }
+  // Estimates of the memory, with the free slots of the tables.
+  [[nodiscard]] std::size_t get_client_bytes() const {
+    return clients_.get_memory_bytes() + kept_results_.size() * 2 * sizeof(KeptResult) +
+           kept_heap_bytes_;
+  }
+  [[nodiscard]] std::size_t get_lock_bytes() const { return lock_bytes_; }
+  [[nodiscard]] ClientId get_client_floor() const { return clients_.get_floor(); }
+  [[nodiscard]] const LockTable& get_locks() const { return locks_; }
+  // Returns null if there is none.
+  [[nodiscard]] const KeptResult* find_kept_result(const RequestId& id) const;
+  // Sorted by id.
+  [[nodiscard]] std::vector<std::pair<RequestId, const KeptResult*>> list_kept_results() const;
+  // Has no members until a view entry is applied.
+  [[nodiscard]] const View& get_view() const { return view_; }
+  // E3: the highest epoch in any entry.
+  [[nodiscard]] Epoch get_entry_epoch() const { return entry_epoch_; }
+
+  // T6, I5, Q2: true once an entry has needed feature level 2.
+  [[nodiscard]] bool has_extensions() const { return has_extensions_; }
+
+  // Equal states have equal encodings.
+  [[nodiscard]] std::string encode_state() const;
+  static ControlState decode_state(std::string_view bytes);
+
+ private:
+  using FreedResults = std::vector<LogIndex>*;
+
+  void keep_result(const Entry& entry, LogIndex index, KeptResult kept);
+  void apply_yes_vote(const Entry& entry, LogIndex index);
+  void apply_decision(const DecisionDetail& detail, FreedResults freed_results);
+  void encode_extensions(ByteBuffer& output) const;
+  void decode_extensions(Decoder& decoder);
+  void discard_kept_result(const RequestId& id, FreedResults freed_results);
+  void insert_lock(const TransactionId& transaction, Lock lock);
+  void erase_lock(const TransactionId& transaction);
+
+  ClientTable clients_;
+  std::size_t lock_bytes_ = 0;
+  std::size_t kept_heap_bytes_ = 0;
+  absl::node_hash_map<RequestId, KeptResult> kept_results_;
+  LockTable locks_;
+  View view_;
+  Epoch entry_epoch_ = Epoch::None;
+  bool has_extensions_ = false;
+};
+
+}  // namespace tandemkv

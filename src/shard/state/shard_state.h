@@ -1,0 +1,112 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "raft/raft_state.h"
+#include "shard/recovery/witness.h"
+#include "shard/shard_environment.h"
+#include "shard/state/control_state.h"
+#include "shard/state/shard_cells.h"
+
+namespace tandemkv {
+
+// V6: a shard's committed state at one index, without the cells. The stored cells reflect at least
+// this index and possibly later committed entries, which is harmless since effects are blind
+// writes.
+struct ShardMetadata {
+  std::uint32_t generation = 0;
+  Position position;
+  std::vector<Position> term_starts;
+  std::string control_state;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.generation, self.position, self.term_starts, self.control_state);
+  }
+};
+
+// The state machine of one replica: the cells and the control state that the applied entries
+// determine, and their copy in the store.
+class ShardState {
+ public:
+  // Applying this many entries together overlaps their cache misses.
+  static constexpr LogIndex apply_batch_size = 32;
+
+  ShardState(const ShardEnvironment& environment, RaftState& raft, Witness& witness,
+             ShardCells& cells);
+
+  // Between the log's base index and the commit index. At a leader it is the commit index.
+  [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
+  // U6: the cache or the buffer has the effects up to this index. The log and a leader's versions
+  // must keep the later ones. It advances only in apply_entries and apply_effect_slice.
+  [[nodiscard]] LogIndex get_cached_index() const { return cached_index_; }
+  [[nodiscard]] const ControlState& get_committed() const { return committed_; }
+  [[nodiscard]] CellCache& get_cache() const { return cells_.get_cache(); }
+  [[nodiscard]] ShardCells& get_cells() const { return cells_; }
+  [[nodiscard]] std::uint32_t get_generation() const { return generation_; }
+  // False right after a snapshot installation or a restart, while cells may reflect later entries.
+  [[nodiscard]] bool is_exact() const { return applied_index_ >= newest_cell_index_; }
+
+  // Applies the committed entries, and drops the witness records that they resolve.
+  void apply_entries();
+  // Returns the work that was done.
+  std::size_t apply_effect_slice(std::size_t max_work);
+  // Empties the queue of U6.
+  void finish_effects() { cells_.finish_queued_effects(); }
+
+  // Checkpoints.
+  [[nodiscard]] ShardMetadata get_metadata() const;
+  // Writes to the WAL everything that get_metadata and the cells do not cover.
+  void rewrite_live_wal_records();
+  // The index of the metadata in the store, from which a snapshot starts.
+  [[nodiscard]] LogIndex get_checkpoint_index() const { return checkpoint_index_; }
+  void record_checkpoint(LogIndex index) { checkpoint_index_ = index; }
+  // The store may hold cells of earlier generations, which the next checkpoint deletes.
+  [[nodiscard]] bool has_stale_generation() const { return has_stale_generation_; }
+  // Returns their keys. The caller deletes them.
+  KeyRange take_stale_range();
+
+  // Snapshots.
+  // Chooses the generation of the next replace_state, and returns its prefix.
+  std::string open_generation();
+  [[nodiscard]] std::uint32_t get_next_generation() const { return next_generation_; }
+  // Freezes the log, writes batch and metadata to the store, and then installs the metadata.
+  // The cells may reflect entries up to newest_cell_index.
+  void replace_state(StoreBatch batch, ShardMetadata metadata, LogIndex newest_cell_index);
+  // W4: continues in an empty generation, and keeps the log and the control state. The caller
+  // writes the result at once, together with the condition Diverged.
+  [[nodiscard]] StoreBatch discard_cells();
+
+  // Recovery calls these in order.
+  void recover_metadata(const ShardMetadata& metadata) { install_metadata(metadata); }
+  void recover_record(std::string_view payload);
+
+ private:
+  // Replaces the log and the committed state. Keeps the hard state and undropped witness records.
+  void install_metadata(const ShardMetadata& metadata);
+  // Returns some of the unapplied committed entries, and prefetches their cells.
+  std::span<const Entry> decode_entries();
+  void apply_entry(const Entry& entry, bool is_deferred);
+  void advance_cached_index();
+  void update_reservations();
+  // R9: deletes the records of freed_results, and clears it.
+  void delete_result_records(std::vector<LogIndex>& freed_results);
+  [[nodiscard]] KeyRange get_stale_range() const;
+
+  const ShardEnvironment& environment_;
+  RaftState& raft_;
+  Witness& witness_;
+  ShardCells& cells_;
+  LogIndex applied_index_ = 0;
+  LogIndex cached_index_ = 0;
+  ControlState committed_;
+  Reservation client_table_;
+  Reservation lock_table_;
+  LogIndex checkpoint_index_ = 0;
+  LogIndex newest_cell_index_ = 0;
+  std::uint32_t generation_ = 0;
+  std::uint32_t next_generation_ = 0;
+  bool has_stale_generation_ = false;
+};
+
+}  // namespace tandemkv
