@@ -73,7 +73,7 @@ The deletion of `huge_record` was a wrong guess for the last row. Traces of the 
 
 - A follower counted a write of 16 MiB twice in its replay memory, reached a backlog ratio of 0.98, and refused writes to its own shards. It now reaches 0.76, with no failure in three runs of `largest_values`, against 814 and 2,071.
 - A growing record could shrink only between checkpoints, and its own size made them consecutive. Dirty bytes reached 120 of the leader's 128 MiB, which evicted the players' records. They now stay near 70 MiB.
-- [Open](bug-large-deletion-refuses-other-writes.md): a checkpoint stays at one shard while it writes the 3.2 million deletions of `full_lists`, and the players' writes fill the backlog. That took 3.5 s and reached a ratio of 0.77.
+- [Open](bugs/availability/large-deletion-refuses-other-writes.md): a checkpoint stays at one shard while it writes the 3.2 million deletions of `full_lists`, and the players' writes fill the backlog. That took 3.5 s and reached a ratio of 0.77.
   It is the likely cause of 35,128 failures in one untraced run that was starved of CPU.
 
 After both fixes, two runs of those 11 cases failed no operation, with peaks of 433 and 430 MiB, and so did one with 4 GiB.

@@ -163,7 +163,7 @@ So did the million from 91,000,000 at `662c2fe`, with all 78 rare branches, T5 a
 | A lost cell was never repaired, seeds 98476 and 730455 | A move copied the faulty replica before the scrub, so the shard reports a conflict, as D4 requires | Open: the check does not expect that |
 | The same, seed 250728 | The cell was a result record, which a later entry deleted | Open, in the check |
 | No service, seeds 202368 and 232792 | The simulated operator emptied a disk from before the upgrade while a minority was already down | Open, in the simulator |
-| A transaction never committed, seed 369681 | `lock_timeout` was drawn below the time that its sliced read takes | [Fixed](bug-slow-read-never-commits.md), in the product |
+| A transaction never committed, seed 369681 | `lock_timeout` was drawn below the time that its sliced read takes | [Fixed](bugs/transactions/slow-read-never-commits.md), in the product |
 
 The same seeds at `ace5a86` had 11 failures. Five were undone moves (also 924513 and 974566). Their root is that a leader changes the
 members by whatever map it has; it should do so without a move only after it has read the map in its own term. Seeds 111758 (a lost

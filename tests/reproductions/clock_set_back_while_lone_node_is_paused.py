@@ -1,7 +1,7 @@
 """The only node of a cluster adopts a clock that was set back by less than a pause of its process.
 
 Its inputs are those of a forward jump of the monotonic clock, after which the records must not
-expire (journal/bug-backward-jump-during-restart-revives-record.md).
+expire (journal/bugs/clocks/backward-jump-during-restart-revives-record.md).
 
 Steps: write a record with a time to live of 5 s. Pause the node, set its wall clock back by 5 s,
 and continue it 6 s later. Read. Correct the clock, and read again.
