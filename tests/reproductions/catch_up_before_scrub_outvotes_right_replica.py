@@ -16,7 +16,7 @@ from conflict_support import BALANCE, ConflictCluster
 from report_support import report_result, wait_until
 
 with ConflictCluster(3, 1, scrub_interval="20s") as cluster:
-    cluster.start_cluster()
+    cluster.start_cluster(fault_location="message")
     absent_ids = () if "--control" in sys.argv else (3,)
     cluster.stop_nodes(*absent_ids)
     cluster.write_balance()

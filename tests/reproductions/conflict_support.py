@@ -2,44 +2,28 @@
 
 import subprocess
 import time
+from pathlib import Path
 
 from report_support import Client, Request, try_request, wait_until
 from storage_support import StorageCluster
 
 BALANCE = 1_000_000_000_123_456
-LIBRARY_SOURCE = """
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <string.h>
-#include <sys/socket.h>
-#include <unistd.h>
-static ssize_t change_value(void* buffer, ssize_t size) {
-  static int is_changed;
-  char* match = size > 0 && !is_changed ? memmem(buffer, size, "1000000000123", 13) : NULL;
-  if (match) *match = '9', is_changed = 1;
-  return size;
-}
-ssize_t recv(int descriptor, void* buffer, size_t size, int flags) {
-  return change_value(
-      buffer, ((__typeof__(recv)*)dlsym(RTLD_NEXT, "recv"))(descriptor, buffer, size, flags));
-}
-ssize_t read(int descriptor, void* buffer, size_t size) {
-  return change_value(buffer,
-                      ((__typeof__(read)*)dlsym(RTLD_NEXT, "read"))(descriptor, buffer, size));
-}
-"""
 
 
 class ConflictCluster(StorageCluster):
-    """One node changes a digit of the first BALANCE that it receives, as a memory error would."""
+    """One node changes a digit of the first BALANCE that it gets, as a memory error would."""
 
-    def start_cluster(self, faulty_node_id=1):
-        library_path = self.directory / "change_value.so"
-        subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-o", library_path, "-", "-ldl"],
-                       input=LIBRARY_SOURCE, text=True, check=True)
-        self.extra_environments[faulty_node_id] = {"LD_PRELOAD": str(library_path)}
+    def start_cluster(self, faulty_node_id=1, fault_location="cell"):
+        """fault_location is "cell" or "message"; see value_fault_shim.c."""
+        library_path = self.directory / "value_fault_shim.so"
+        subprocess.run(["cc", "-shared", "-fPIC", "-O1", "-fno-builtin", "-o", library_path,
+                        Path(__file__).with_name("value_fault_shim.c"), "-ldl"], check=True)
+        self.extra_environments[faulty_node_id] = {
+            "LD_PRELOAD": f"{library_path}:{self.directory / 'storage_fault_shim.so'}",
+            "VALUE_FAULT_LOCATION": fault_location,
+            "VALUE_FAULT_FILE": str(self.directory / "value-fault"),
+        }
         super().start_cluster()
-        del self.extra_environments[faulty_node_id]
 
     def transfer_leadership(self, node_id):
         self.require_command("shard", "transfer", 0, node_id)
