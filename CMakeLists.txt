@@ -13,7 +13,10 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
+# The message of a violated invariant names its file relative to the checkout.
+add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 
+option(CMAKE_UNITY_BUILD "Compile files in groups; see cmake/unity_build.cmake" ON)
 option(TANDEMKV_BUILD_TESTS "Build the tests" ON)
 set(TANDEMKV_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
 if(TANDEMKV_SANITIZERS)
@@ -45,4 +48,4 @@ if(TANDEMKV_BUILD_TESTS)
   add_subdirectory(tests)
 endif()
 
-include(cmake/precompiled_headers.cmake)
+include(cmake/unity_build.cmake)

@@ -11,3 +11,8 @@ if(TANDEMKV_STRICT_WARNINGS)
   # -Wswitch-enum reports a missing enumerator even if the switch has a default label.
   add_compile_options(-Werror -Wswitch-enum)
 endif()
+
+# GCC takes each file of a unity build for a header, in which an anonymous namespace is suspicious.
+if(CMAKE_UNITY_BUILD)
+  add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
+endif()

@@ -11,7 +11,6 @@
 namespace tandemkv {
 namespace {
 
-constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
 // Exceeds what the decider's part gains besides the votes: the fingerprint and operation indexes.
 constexpr std::size_t max_outcome_header_bytes = 4 * max_operation_count;
 
@@ -40,9 +39,11 @@ Status VoteCollector::enforce_size_limit(const RequestPlan& plan, std::uint32_t 
     return {};
   }
   const std::string message = describe_outcome_limit(successes_.size(), limit);
-  failures_ = encode_to_string(PartOutcome{
-      {0}, invalid, encode_to_string(ResultItem{ResultItemKind::Failure, 0, {}, message})});
-  return make_error(invalid, "operation 0: {}", message);
+  failures_ = encode_to_string(
+      PartOutcome{{0},
+                  ErrorCode::InvalidArgument,
+                  encode_to_string(ResultItem{ResultItemKind::Failure, 0, {}, message})});
+  return make_error(ErrorCode::InvalidArgument, "operation 0: {}", message);
 }
 
 std::string VoteCollector::encode_key_operations(const RequestPlan& plan) const {

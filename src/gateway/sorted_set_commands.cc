@@ -182,7 +182,7 @@ void translate_rank(Command& command) {
 }
 
 template <Direction direction>
-void translate_pop(Command& command) {
+void translate_scored_pop(Command& command) {
   const std::optional<std::int64_t> count = parse_pop_count(command);
   const Range range = Range::select_first(count.value_or(1), direction);
   require_collection(command, sorted_set);
@@ -217,8 +217,8 @@ CommandDefinitions get_sorted_set_commands() {
       {"zremrangebyrank", 4, Write, first_key, translate_range_count<RemoveRange, Unit::Index>},
       {"zremrangebyscore", 4, Write, first_key, translate_range_count<RemoveRange, Unit::Score>},
       {"zremrangebylex", 4, Write, first_key, translate_range_count<RemoveRange, Unit::Name>},
-      {"zpopmin", -2, Write, first_key, translate_pop<Ascending>},
-      {"zpopmax", -2, Write, first_key, translate_pop<Descending>},
+      {"zpopmin", -2, Write, first_key, translate_scored_pop<Ascending>},
+      {"zpopmax", -2, Write, first_key, translate_scored_pop<Descending>},
   };
 }
 

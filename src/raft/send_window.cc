@@ -9,7 +9,7 @@
 namespace tandemkv {
 namespace {
 
-constexpr std::size_t max_fragment_bytes = 16 * kibibyte;
+constexpr std::size_t max_window_fragment_bytes = 16 * kibibyte;
 
 }  // namespace
 
@@ -152,7 +152,7 @@ void SendWindow::send_fragments() {
   while (!unsent_parts_.empty() && get_unused_bytes() > 0) {
     std::string_view& part = unsent_parts_.back();
     const std::string_view bytes = part.substr(
-        0, std::min(std::max(get_unused_bytes(), get_min_size() / 4), max_fragment_bytes));
+        0, std::min(std::max(get_unused_bytes(), get_min_size() / 4), max_window_fragment_bytes));
     if (part.remove_prefix(bytes.size()); part.empty()) {
       unsent_parts_.pop_back();
     }

@@ -16,7 +16,7 @@ namespace tandemkv {
 namespace {
 
 constexpr auto first_sample_interval = std::chrono::milliseconds(100);
-constexpr auto sample_interval = std::chrono::seconds(1);
+constexpr auto max_sample_interval = std::chrono::seconds(1);
 constexpr auto peak_check_interval = std::chrono::milliseconds(100);
 
 // Returns false if a stop was requested.
@@ -73,7 +73,7 @@ void CorePinner::run_until_stopped(const std::stop_token& stop_token) {
   read_sample();
   for (std::chrono::milliseconds interval = first_sample_interval;
        wait_for_sample(stop_token, interval);
-       interval = std::min<std::chrono::milliseconds>(2 * interval, sample_interval)) {
+       interval = std::min<std::chrono::milliseconds>(2 * interval, max_sample_interval)) {
     follow_allowed_cores();
     MachineSample sample = read_sample();
     if (fixed_core_) {

@@ -14,7 +14,9 @@ MachineClaims::MachineClaims() {
 
 bool MachineClaims::is_claimed_by_other(std::int64_t number) const {
   return std::ranges::any_of(files_, [&](const FileDescriptor& file) {
-    flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = number, .l_len = 1};
+    struct flock lock {
+      .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = number, .l_len = 1
+    };
     return ::fcntl(file.get_number(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
   });
 }
@@ -33,7 +35,9 @@ void MachineClaims::remove_claim(std::int64_t number) { set_locks(F_UNLCK, numbe
 
 void MachineClaims::set_locks(std::int16_t lock_type, std::int64_t number) {
   for (const FileDescriptor& file : files_) {
-    flock lock{.l_type = lock_type, .l_whence = SEEK_SET, .l_start = number, .l_len = 1};
+    struct flock lock {
+      .l_type = lock_type, .l_whence = SEEK_SET, .l_start = number, .l_len = 1
+    };
     ::fcntl(file.get_number(), F_OFD_SETLK, &lock);
   }
 }

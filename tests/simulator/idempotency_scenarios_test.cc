@@ -56,7 +56,7 @@ class IdempotencyScenario : public ScenarioTest {
 };
 
 // 3 parts, 2 of them with 4 witness copies, and then 2 decisions and a third or a discard.
-constexpr int trade_request_count = 14;
+constexpr int keyed_trade_request_count = 14;
 
 enum class Form : std::uint8_t { Parallel, NamedDecider, KeyAsDecider };
 
@@ -89,10 +89,10 @@ TEST_P(IdempotencyCrashScenario, ReplacementClientFinishesTradeOnce) {
   expect_one_trade(repeat);
 }
 
-INSTANTIATE_TEST_SUITE_P(EachStep, IdempotencyCrashScenario,
-                         testing::Combine(testing::Values(Form::Parallel, Form::NamedDecider,
-                                                          Form::KeyAsDecider),
-                                          testing::Range(1, trade_request_count), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(
+    EachStep, IdempotencyCrashScenario,
+    testing::Combine(testing::Values(Form::Parallel, Form::NamedDecider, Form::KeyAsDecider),
+                     testing::Range(1, keyed_trade_request_count), testing::Bool()));
 
 // The parameter is the key's shard: that of the increment, that of the condition, or a third one.
 class IdempotencyShardScenario : public IdempotencyScenario,

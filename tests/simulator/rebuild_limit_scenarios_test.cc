@@ -10,7 +10,7 @@ namespace {
 using enum Consistency;
 using testing::HasSubstr;
 
-constexpr std::size_t field_count = 16;
+constexpr std::size_t record_field_count = 16;
 constexpr std::size_t shard_bytes = 4 * mebibyte;
 constexpr std::size_t full_free_bytes = 16 * mebibyte;  // Of a small disk.
 
@@ -25,9 +25,9 @@ class RebuildLimitScenario : public ScenarioTest {
 
   void fill_shard(char letter, ShardId shard = first_shard, std::size_t byte_count = shard_bytes) {
     const TestSession session = open_session(false);
-    for (std::size_t index = 0; index < field_count; ++index) {
+    for (std::size_t index = 0; index < record_field_count; ++index) {
       const Request request = make_set(Strong, std::to_string(index),
-                                       std::string(byte_count / field_count, letter), shard);
+                                       std::string(byte_count / record_field_count, letter), shard);
       ASSERT_EQ(execute_request(session, request).status.message, "");
     }
     for (int round = 0; round < 2; ++round) {
@@ -153,7 +153,7 @@ TEST_F(RebuildLimitScenario, RebuildsSuspendedReplicaThatMissedDeletions) {
   SimulatedNode& follower = *get_followers().front();
   follower.set_disk_capacity(full_free_bytes + 13 * mebibyte);
   run_for(1s);
-  fill_shard('b', first_shard, field_count);
+  fill_shard('b', first_shard, record_field_count);
 
   wait_for_rebuild(follower);
   run_for(1s);
@@ -214,7 +214,7 @@ TEST_F(RebuildLimitScenario, RebuildsFollowerWhileStoreOfAnotherHangs) {
   hung_node.stop_process(Failure::ProcessCrash);
   follower.stop_process(Failure::ProcessCrash);
   for (std::uint32_t shard = 0; shard < options_.shard_count; ++shard) {
-    fill_shard('a', ShardId{shard}, field_count);
+    fill_shard('a', ShardId{shard}, record_field_count);
   }
   hung_node.start_process();
   hung_node.get_storage().set_extra_latency(DiskOperation::StoreWrite, Duration::max());

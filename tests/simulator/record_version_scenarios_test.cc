@@ -7,8 +7,6 @@
 namespace tandemkv::simulator {
 namespace {
 
-using enum OperationKind;
-
 class RecordVersionScenario : public ScenarioTest {
  protected:
   RecordVersionScenario() {
@@ -31,18 +29,21 @@ class RecordVersionScenario : public ScenarioTest {
   }
 
   std::string read_version() {
-    return execute_request(session_, make_request(GetVersion)).results.at(0).value.value();
+    return execute_request(session_, make_request(OperationKind::GetVersion))
+        .results.at(0)
+        .value.value();
   }
 
   Reply write_at_version(std::string_view version) {
     return execute_request(
-        session_, make_request(RequireVersion, version).set_field(get_record(), "coins", "1"));
+        session_,
+        make_request(OperationKind::RequireVersion, version).set_field(get_record(), "coins", "1"));
   }
 
   // An empty duration_ms releases the lease.
   Request make_lease_request(std::int64_t id, std::string_view duration_ms) {
     return Request().permit_reserved_keys().add_operation(
-        {GetVersion, get_record(), {}, duration_ms, id});
+        {OperationKind::GetVersion, get_record(), {}, duration_ms, id});
   }
 
   std::string acquire_lease(std::int64_t id) {
@@ -59,8 +60,8 @@ class RecordVersionScenario : public ScenarioTest {
 TEST_F(RecordVersionScenario, ChangesOnlyWithAnEffectOnItsRecord) {
   const std::string version = read_version();
   write_value("field", "of another record");
-  const Reply preview =
-      execute_request(session_, make_request(Preview).increment_field(get_record(), "coins", 5));
+  const Reply preview = execute_request(
+      session_, make_request(OperationKind::Preview).increment_field(get_record(), "coins", 5));
   EXPECT_EQ(preview.results.at(1).value, "5");
 
   const Reply write = write_at_version(version);
@@ -83,7 +84,7 @@ TEST_F(RecordVersionScenario, IsNotAcceptedByAnotherLeader) {
 TEST_F(RecordVersionScenario, LeaseAdmitsItsHolderThenTheWritesThenTheNextLease) {
   const TestSession rival = open_unrecorded_session();
   const TestSession writer = open_unrecorded_session();
-  execute_request(rival, make_request(GetVersion));
+  execute_request(rival, make_request(OperationKind::GetVersion));
   execute_request(writer, make_increment(10s));
   const std::string version = acquire_lease(1);
   const PendingReply rival_lease =
@@ -91,12 +92,13 @@ TEST_F(RecordVersionScenario, LeaseAdmitsItsHolderThenTheWritesThenTheNextLease)
   run_for(100ms);
   const PendingReply write = submit_request(writer, make_increment(10s));
   run_for(100ms);
-  EXPECT_TRUE(
-      execute_request(session_, Request()
-                                    .permit_reserved_keys()
-                                    .add_operation({RequireVersion, get_record(), {}, version, 1})
-                                    .set_field(get_record(), "coins", "10"))
-          .is_ok());
+  EXPECT_TRUE(execute_request(
+                  session_,
+                  Request()
+                      .permit_reserved_keys()
+                      .add_operation({OperationKind::RequireVersion, get_record(), {}, version, 1})
+                      .set_field(get_record(), "coins", "10"))
+                  .is_ok());
   execute_request(session_, make_lease_request(1, ""));
   EXPECT_EQ(wait_for_reply(write).results.at(0).value, "11");
   EXPECT_EQ(wait_for_reply(rival_lease).results.at(0).value, read_version());
@@ -139,7 +141,7 @@ TEST_F(RecordVersionScenario, LongLeaseEndsOnAllShardsWhenAWriteWithAShortTimeou
   execute_request(session_, trade);
   execute_request(session_, make_lease_request(1, "5000"));
   execute_request(session_, Request().permit_reserved_keys().add_operation(
-                                {GetVersion, other_key, {}, "5000", 1}));
+                                {OperationKind::GetVersion, other_key, {}, "5000", 1}));
   run_for(1s);
   const PendingReply reply = submit_request(session_, trade);
   run_for(600ms);
@@ -182,13 +184,13 @@ TEST_F(RecordVersionScenario, LeaseHolderPassesAWriteThatWaitsForAnotherLock) {
   const PendingReply write =
       submit_request(writer, make_increment(10s).set_field(locked_key, "a", "2"));
   run_for(50ms);
-  const PendingReply commit =
-      submit_request(session_, Request()
-                                   .permit_reserved_keys()
-                                   .add_operation({RequireVersion, get_record(), {}, version, 1})
-                                   .set_field(get_record(), "coins", "10")
-                                   .set_field(decider_key, "b", "1")
-                                   .set_decider(decider_key));
+  const PendingReply commit = submit_request(
+      session_, Request()
+                    .permit_reserved_keys()
+                    .add_operation({OperationKind::RequireVersion, get_record(), {}, version, 1})
+                    .set_field(get_record(), "coins", "10")
+                    .set_field(decider_key, "b", "1")
+                    .set_decider(decider_key));
   run_for(200ms);  // The lock is not overdue yet.
   EXPECT_TRUE(commit->has_value());
   EXPECT_TRUE(wait_for_reply(commit).is_ok());
@@ -205,11 +207,11 @@ TEST_F(RecordVersionScenario, WaitingWritePrecedesTheNextLeaseOfEachOfItsRecords
   const PendingReply write =
       submit_request(writer, make_increment(10s).set_field(other_key, "a", "1"));
   run_for(100ms);
-  const PendingReply rival_lease =
-      submit_request(rival, Request()
-                                .permit_reserved_keys()
-                                .add_operation({GetVersion, other_key, {}, "1000", 2})
-                                .set_timeout(10s));
+  const PendingReply rival_lease = submit_request(
+      rival, Request()
+                 .permit_reserved_keys()
+                 .add_operation({OperationKind::GetVersion, other_key, {}, "1000", 2})
+                 .set_timeout(10s));
   run_for(100ms);
   execute_request(session_, make_lease_request(1, ""));
   run_for(300ms);

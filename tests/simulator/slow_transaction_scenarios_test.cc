@@ -9,7 +9,7 @@ namespace {
 
 using enum Consistency;
 
-constexpr ShardId third_shard{2};
+constexpr ShardId last_shard{2};
 
 class SlowTransactionScenario : public ScenarioTest {
  protected:
@@ -35,7 +35,7 @@ class SlowTransactionScenario : public ScenarioTest {
     for (int count = 0; count < 256; ++count) {
       request.count_prefix(get_key(second_shard), "");
     }
-    return request.increment_field(get_key(third_shard), "count", 1).set_timeout(30s);
+    return request.increment_field(get_key(last_shard), "count", 1).set_timeout(30s);
   }
 
   std::optional<std::int64_t> read_count(ShardId shard) {
@@ -49,7 +49,7 @@ class SlowTransactionScenario : public ScenarioTest {
     EXPECT_EQ(execute_request(session_, request).status.message, "");
     EXPECT_GT(*cancellation_count, 0);
     EXPECT_EQ(read_count(first_shard), 1);
-    EXPECT_EQ(read_count(third_shard), 1);
+    EXPECT_EQ(read_count(last_shard), 1);
   }
 
   static constexpr std::size_t field_count = 1024;
@@ -77,7 +77,7 @@ TEST_F(SlowTransactionScenario, CommitsAfterRestartWithoutOneMember) {
       node.start_process();
     }
   }
-  for (const ShardId shard : {first_shard, second_shard, third_shard}) {
+  for (const ShardId shard : {first_shard, second_shard, last_shard}) {
     wait_for_leader(shard);
   }
 
@@ -86,7 +86,7 @@ TEST_F(SlowTransactionScenario, CommitsAfterRestartWithoutOneMember) {
 
 TEST_F(SlowTransactionScenario, CompletesSlowReadOfSeveralShards) {
   const auto cancellation_count = count_requests(RequestKind::Cancel);
-  Request read = make_get(Strong, "count").get_field(get_key(third_shard), "count");
+  Request read = make_get(Strong, "count").get_field(get_key(last_shard), "count");
   for (int count = 0; count < 256; ++count) {
     read.count_prefix(get_key(second_shard), "");
   }
@@ -101,8 +101,7 @@ TEST_F(SlowTransactionScenario, CompletesSlowReadOfSeveralShards) {
 TEST_F(SlowTransactionScenario, DefersNoCancellationForReaderOfGateway) {
   const auto cancellation_count = count_requests(RequestKind::Cancel);
   const auto deferral_count = count_requests(RequestKind::DeferCancellation);
-  Request read =
-      make_get(Strong, "count").get_field(get_key(third_shard), "count").set_timeout(10s);
+  Request read = make_get(Strong, "count").get_field(get_key(last_shard), "count").set_timeout(10s);
   for (int count = 0; count < 256; ++count) {
     read.count_prefix(get_key(second_shard), "");
   }
@@ -126,7 +125,7 @@ TEST_F(SlowTransactionScenario, ReleasesLocksOfClientThatCrashesAfterDeferral) {
   client->crash_process(Failure::PowerLoss);
 
   EXPECT_EQ(read_count(first_shard), std::nullopt);
-  EXPECT_EQ(read_count(third_shard), std::nullopt);
+  EXPECT_EQ(read_count(last_shard), std::nullopt);
 }
 
 class SlowDeciderScenario : public SlowTransactionScenario {

@@ -10,7 +10,7 @@ namespace {
 
 using enum Consistency;
 
-const std::string large_value(50 * kibibyte, 'x');
+const std::string large_result(50 * kibibyte, 'x');
 
 class StoredResultScenario : public ScenarioTest {
  protected:
@@ -18,8 +18,8 @@ class StoredResultScenario : public ScenarioTest {
     options_.shard_count = 2;
     options_.settings.client_expiry = 1min;
     start_cluster();
-    write_value("save", large_value);
-    write_value("save", large_value, second_shard);
+    write_value("save", large_result);
+    write_value("save", large_result, second_shard);
   }
 
   [[nodiscard]] Request make_login(Consistency consistency) const {
@@ -70,7 +70,7 @@ class StoredResultScenario : public ScenarioTest {
 
 TEST_F(StoredResultScenario, IdleClientsReleaseTheirResults) {
   for (const Request& request : make_logins()) {
-    EXPECT_EQ(execute_request(open_session(), request).results.at(1).value, large_value);
+    EXPECT_EQ(execute_request(open_session(), request).results.at(1).value, large_result);
     EXPECT_EQ(count_result_records(), 0);
   }
 }
@@ -116,7 +116,7 @@ TEST_F(StoredResultScenario, AnswersRetryFromTheStoreAfterAllNodesRestart) {
     const TestSession session = open_session(false);
     const FilterId filter =
         filter_messages<ClientReply>(FilterAction::Drop, [](const Envelope&, const auto& reply) {
-          return reply.shard == first_shard && reply.result.size() > large_value.size();
+          return reply.shard == first_shard && reply.result.size() > large_result.size();
         });
     const PendingReply reply = submit_request(session, request);
     ASSERT_GE(count_result_records(), 1);
@@ -128,7 +128,7 @@ TEST_F(StoredResultScenario, AnswersRetryFromTheStoreAfterAllNodesRestart) {
 
     const Reply result = wait_for_reply(reply);
     EXPECT_EQ(result.results.at(0).value, std::to_string(++login_count));
-    EXPECT_EQ(result.results.at(1).value, large_value);
+    EXPECT_EQ(result.results.at(1).value, large_result);
     run_for(10s);
     EXPECT_EQ(count_result_records(), 0);
   }
@@ -138,7 +138,7 @@ TEST_F(StoredResultScenario, AnswersRetryFromTheStoreAfterAllNodesRestart) {
 TEST_F(StoredResultScenario, KeepsResultForTheClientAfterParticipantsHaveFinished) {
   const FilterId filter = filter_messages<ClientReply>(
       FilterAction::Drop,
-      [](const Envelope&, const auto& reply) { return reply.result.size() > large_value.size(); });
+      [](const Envelope&, const auto& reply) { return reply.result.size() > large_result.size(); });
   const PendingReply reply = submit_request(
       open_session(false), make_login(Strong).get_field(get_key(second_shard), "coins"));
   run_for(8s);
@@ -147,7 +147,7 @@ TEST_F(StoredResultScenario, KeepsResultForTheClientAfterParticipantsHaveFinishe
 
   const Reply result = wait_for_reply(reply);
   ASSERT_TRUE(result.is_ok()) << result.status.message;
-  EXPECT_EQ(result.results.at(1).value, large_value);
+  EXPECT_EQ(result.results.at(1).value, large_result);
 }
 
 TEST_F(StoredResultScenario, RefusesRequestsThatNameAResultRecord) {

@@ -20,7 +20,7 @@ using testing::IsEmpty;
 constexpr std::uint32_t shard_count = 3;
 constexpr int record_count = 8;
 
-KeyRange get_range(std::uint32_t shard, std::uint32_t generation = 1) {
+KeyRange get_shard_range(std::uint32_t shard, std::uint32_t generation = 1) {
   return get_prefix_range(get_generation_prefix(ShardId{shard}, generation));
 }
 
@@ -81,7 +81,7 @@ class StoreDamageTest : public testing::Test, protected TableStoreDriver {
       reported_shards.insert(to_integer(find_key_owner(key).value().shard));
     };
     for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
-      const KeyRange range = get_range(shard, generations_[shard]);
+      const KeyRange range = get_shard_range(shard, generations_[shard]);
       bool is_readable = check_result(try_scan(range), range);
       for (int record = 0; record < record_count; ++record) {
         const std::string prefix = get_record_prefix(shard, record);
@@ -160,7 +160,7 @@ TEST_F(StoreDamageTest, ScanOfSnapshotFindsDamageOfCachedIndex) {
   ASSERT_THAT(find_damaged_shards(), IsEmpty());
   const fs::path table = list_files(".table").at(0);
   flip_bit(table, read_file(table, mebibyte)->find_last_not_of('\0'));
-  EXPECT_FALSE(try_scan(get_range(0), SIZE_MAX, open_snapshot(get_range(0))).is_ok());
+  EXPECT_FALSE(try_scan(get_shard_range(0), SIZE_MAX, open_snapshot(get_shard_range(0))).is_ok());
 }
 
 TEST_F(StoreDamageTest, ReadErrorCountsAsDamage) {
@@ -182,7 +182,7 @@ TEST_F(StoreDamageTest, MergeReportsDamageDropsNothingAndContinuesWithNewerTable
   for (int batch = 0; batch < 80; ++batch) {
     write_fields(20);
   }
-  EXPECT_THAT(reported_keys, ElementsAre(get_range(0).begin));
+  EXPECT_THAT(reported_keys, ElementsAre(get_shard_range(0).begin));
   EXPECT_LT(list_files(".table").size(), 80);
   ASSERT_THAT(find_damaged_shards(), ElementsAre(0));
 
@@ -190,7 +190,7 @@ TEST_F(StoreDamageTest, MergeReportsDamageDropsNothingAndContinuesWithNewerTable
   EXPECT_THAT(find_damaged_shards(), IsEmpty());
   flip_bit(table, 500);
   generations_[0] = store->allocate_generation(1);
-  write_pairs({}, {get_range(0)});
+  write_pairs({}, {get_shard_range(0)});
   wait_until([&] { return !exists(table); });
   reopen_store();
   EXPECT_THAT(find_damaged_shards(), IsEmpty());
@@ -216,7 +216,7 @@ TEST_F(StoreDamageTest, MergeFreesSpaceAfterTransientReadError) {
   reopen_store();
   bool is_reported = false;
   store->damage_handler = [&](std::string_view, const Status&) { is_reported = true; };
-  Pairs deletions(model_.begin(), model_.lower_bound(get_range(0).end));
+  Pairs deletions(model_.begin(), model_.lower_bound(get_shard_range(0).end));
   deletions.erase(deletions.begin());
   for (auto& [key, value] : deletions) {
     model_.erase(key);
