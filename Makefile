@@ -7,15 +7,17 @@ TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 # A reproduction loads a whole cluster, so each gets five cores. The tests' ports suffice for six.
 REPRODUCTION_JOBS ?= $(shell echo $$(( $(JOBS) < 30 ? ($(JOBS) + 4) / 5 : 6 )))
 
-.PHONY: programs test faults reproductions known-issues demo package clean configure
+.PHONY: programs all test faults reproductions known-issues demo package clean configure
 .NOTPARALLEL:
 
 programs: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target programs
 
-test: configure
-	scripts/install-packages test
+all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
+
+test: all
+	scripts/install-packages test
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --timeout 600 --output-on-failure
 
 faults: programs
@@ -26,10 +28,10 @@ faults: programs
 reproductions: programs
 	scripts/install-packages test monitoring
 	TANDEMKV_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin PYTHONPATH=tests/support \
-	  /usr/bin/python3 -B -m pytest -q -rfsX -p no:cacheprovider -n $(REPRODUCTION_JOBS) \
-	  $(REPRODUCTION_OPTIONS) tests/reproductions/test_reproductions.py
+	  /usr/bin/python3 -B -m pytest -q -rfsX -p no:cacheprovider -o markers=ci \
+	  -n $(REPRODUCTION_JOBS) $(REPRODUCTION_OPTIONS) tests/reproductions/test_reproductions.py
 
-known-issues: REPRODUCTION_OPTIONS = -m "xfail or regression" -o markers=regression
+known-issues: REPRODUCTION_OPTIONS = -m ci
 known-issues: reproductions
 
 demo: programs
