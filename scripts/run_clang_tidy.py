@@ -2,7 +2,7 @@
 """Runs clang-tidy on each file whose input has changed since it last passed on this machine.
 
 The input is the preprocessed text with its comments and macros, the compiler's options, .clang-tidy
-and clang-tidy's version. Each pass leaves an empty file, named by that hash, in the cache directory.
+and clang-tidy's version. A pass leaves an empty file, named by that hash, in the cache directory.
 """
 
 import argparse
@@ -30,7 +30,8 @@ def main() -> int:
     parser.add_argument("build_directory", type=Path)
     parser.add_argument("files", type=Path, nargs="+")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
-    parser.add_argument("--cache-directory", type=Path, default=Path.home() / ".cache/tandemkv/tidy")
+    parser.add_argument("--cache-directory", type=Path,
+                        default=Path.home() / ".cache/tandemkv/tidy")
     arguments = parser.parse_args()
     arguments.cache_directory.mkdir(parents=True, exist_ok=True)
     configuration = (Path(".clang-tidy").read_bytes() +

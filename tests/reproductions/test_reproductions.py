@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -14,8 +15,7 @@ from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY, reserve_ports
 
 SCRIPT_DIRECTORY = Path(os.environ.get("REPRODUCTION_DIRECTORY", Path(__file__).parent))
 KNOWN_ISSUES = tomllib.loads((SCRIPT_DIRECTORY / "known_issues.toml").read_text())
-REGRESSION_SCRIPTS = [line for line in (SCRIPT_DIRECTORY / "regressions.txt").read_text().split("\n")
-                      if line and not line.startswith("#")]
+REGRESSION_SCRIPTS = re.findall(r"(?m)^\w+$", (SCRIPT_DIRECTORY / "regressions.txt").read_text())
 PORT_COUNT = 200
 TIMEOUT_SECONDS = int(os.environ.get("REPRODUCTION_TIMEOUT_SECONDS", 420))
 BUG_STATUS = 1

@@ -19,7 +19,8 @@ def test_known_issue_must_show_its_bug(tmp_path, statement, control_status, is_a
     (tmp_path / "known_issues.toml").write_text('[issue]\nscripts = ["example"]\n')
     (tmp_path / "regressions.txt").write_text("")
     (tmp_path / "example.py").write_text(
-        f"import signal, sys\nif '--control' in sys.argv: sys.exit({control_status})\n{statement}\n")
+        "import signal, sys\n"
+        f"if '--control' in sys.argv: sys.exit({control_status})\n{statement}\n")
     result = subprocess.run(
         [sys.executable, "-B", "-m", "pytest", "-q", "-p", "no:cacheprovider", "-o", "markers=ci",
          "-m", "ci", RUNNER], capture_output=True, text=True,
