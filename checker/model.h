@@ -12,8 +12,8 @@
 #include "checker/history.h"
 #include "checker/value.h"
 
-// The facts that the checker's passes derive from a history. journal/history-checker.md has the
-// design.
+// The facts that the checker's passes derive from a history. journal/testing/history-checker.md has
+// the design.
 namespace tandemkv::checker {
 
 using Index = std::uint32_t;

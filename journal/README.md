@@ -2,129 +2,129 @@
 
 One entry per design decision: the problem, the options with their numbers, and what failed. Entries
 describe the code at the time of writing; [docs/](../docs/) describes the present.
-Each file `bug-*.md` has one bug, or a few related ones: who found it, its cause, its fix, the cost and the test. The open ones are the README's [known issues](../README.md#known-issues).
+Each file under [bugs/](bugs/), in the directory of its area, has one bug, or a few related ones: who found it, its cause, its fix, the cost and the test. The open ones are the README's [known issues](../README.md#known-issues).
 Commit `7050c8d` combines the development of 0.3.0, so the commits that entries cite from that period are not in the repository. "Version 0.3.0" in a measurement means [such a build](../docs/performance.md#builds).
 
 ## Protocol
 
-- [core-layout](core-layout.md): Separating Raft from the shard and the node
-- [core-structure](core-structure.md): The structure of the replication core
-- [batching-and-polling](batching-and-polling.md): The batch window, polling, and what flushes at once
-- [witness-sync](witness-sync.md): One sync or two for a witness record and its entry
-- [fast-prepares](fast-prepares.md): Prepares on the fast path
-- [parallel-commit](parallel-commit.md): A trade in one round trip
-- [cross-shard-barrier](cross-shard-barrier.md): The cost of the barrier between a session's writes to two shards
-- [epoch-pause](epoch-pause.md): The pause that an election causes on other shards
-- [transaction-starvation](transaction-starvation.md): Starvation between cross-shard transactions
-- [stored-results](stored-results.md): Bounding the results that shards keep for retries
-- [subscriptions-and-history](subscriptions-and-history.md): Streams as indexes into the log, and the WAL as history
-- [idempotency-keys](idempotency-keys.md): Idempotency keys in the store
-- [hot-items](hot-items.md): Hot items with idempotency keys, and queues for locks
-- [request-counters](request-counters.md): Limits on the epochs and ids in a request
-- [cluster-time](cluster-time.md): Deadlines that no single clock can move
-- [old-disks](old-disks.md): A quorum that tolerates any minority of old disks
-- [recovery-after-power-loss](recovery-after-power-loss.md): Snapshots, catch-up from the WAL and replay after a power loss
+- [core-layout](protocol/core-layout.md): Separating Raft from the shard and the node
+- [core-structure](protocol/core-structure.md): The structure of the replication core
+- [batching-and-polling](protocol/batching-and-polling.md): The batch window, polling, and what flushes at once
+- [witness-sync](protocol/witness-sync.md): One sync or two for a witness record and its entry
+- [fast-prepares](protocol/fast-prepares.md): Prepares on the fast path
+- [parallel-commit](protocol/parallel-commit.md): A trade in one round trip
+- [cross-shard-barrier](protocol/cross-shard-barrier.md): The cost of the barrier between a session's writes to two shards
+- [epoch-pause](protocol/epoch-pause.md): The pause that an election causes on other shards
+- [transaction-starvation](protocol/transaction-starvation.md): Starvation between cross-shard transactions
+- [stored-results](protocol/stored-results.md): Bounding the results that shards keep for retries
+- [subscriptions-and-history](protocol/subscriptions-and-history.md): Streams as indexes into the log, and the WAL as history
+- [idempotency-keys](protocol/idempotency-keys.md): Idempotency keys in the store
+- [hot-items](protocol/hot-items.md): Hot items with idempotency keys, and queues for locks
+- [request-counters](protocol/request-counters.md): Limits on the epochs and ids in a request
+- [cluster-time](protocol/cluster-time.md): Deadlines that no single clock can move
+- [old-disks](protocol/old-disks.md): A quorum that tolerates any minority of old disks
+- [recovery-after-power-loss](protocol/recovery-after-power-loss.md): Snapshots, catch-up from the WAL and replay after a power loss
 
 ## Storage and memory
 
-- [wal-io](wal-io.md): How the WAL reaches the disk, and how it detects damage
-- [record-store](record-store.md): The CPU cost of writing checkpoints to RocksDB
-- [table-store](table-store.md): The store that replaced RocksDB, bytes written per operation, and the time of a restart
-- [sorted-runs](sorted-runs.md): The store for large replicas: runs, paced merges, one read per login, and simulated files
-- [fuzzy-checkpoints](fuzzy-checkpoints.md): Checkpoints and snapshots that do not stop the event loop
-- [deferred-effects](deferred-effects.md): Followers that copy effects to a buffer instead of the cache
-- [frame-followers](frame-followers.md): Followers that leave entries undecoded, built and removed
-- [even-checkpoints](even-checkpoints.md): Pacing the store, yielding to the WAL, and what followers still cost
-- [checkpoint-backpressure](checkpoint-backpressure.md): Slowing only the writer that outruns the checkpoints
-- [disk-stalls](disk-stalls.md): Stalls of the WAL and of cold loads during compaction
-- [disk-space](disk-space.md): A full disk, and interrupted commands
-- [damage](damage.md): Detecting and repairing damaged disks
-- [memory-budget](memory-budget.md): Bounding a node's memory, with an active set larger than the cache
-- [memory-limit](memory-limit.md): One budget for connections, clients and requests in transit
-- [large-read-memory](large-read-memory.md): The memory and latency of large cold reads
-- [collections](collections.md): One counted tree of cells for sorted sets, sets and lists
-- [large-records](large-records.md): Records of millions of fields
-- [memory-latency](memory-latency.md): Cache misses and page faults
+- [wal-io](storage/wal-io.md): How the WAL reaches the disk, and how it detects damage
+- [record-store](storage/record-store.md): The CPU cost of writing checkpoints to RocksDB
+- [table-store](storage/table-store.md): The store that replaced RocksDB, bytes written per operation, and the time of a restart
+- [sorted-runs](storage/sorted-runs.md): The store for large replicas: runs, paced merges, one read per login, and simulated files
+- [fuzzy-checkpoints](storage/fuzzy-checkpoints.md): Checkpoints and snapshots that do not stop the event loop
+- [deferred-effects](storage/deferred-effects.md): Followers that copy effects to a buffer instead of the cache
+- [frame-followers](storage/frame-followers.md): Followers that leave entries undecoded, built and removed
+- [even-checkpoints](storage/even-checkpoints.md): Pacing the store, yielding to the WAL, and what followers still cost
+- [checkpoint-backpressure](storage/checkpoint-backpressure.md): Slowing only the writer that outruns the checkpoints
+- [disk-stalls](storage/disk-stalls.md): Stalls of the WAL and of cold loads during compaction
+- [disk-space](storage/disk-space.md): A full disk, and interrupted commands
+- [damage](storage/damage.md): Detecting and repairing damaged disks
+- [memory-budget](storage/memory-budget.md): Bounding a node's memory, with an active set larger than the cache
+- [memory-limit](storage/memory-limit.md): One budget for connections, clients and requests in transit
+- [large-read-memory](storage/large-read-memory.md): The memory and latency of large cold reads
+- [collections](storage/collections.md): One counted tree of cells for sorted sets, sets and lists
+- [large-records](storage/large-records.md): Records of millions of fields
+- [memory-latency](storage/memory-latency.md): Cache misses and page faults
 
 ## Network and load
 
-- [lean-leader](lean-leader.md): The client table, the record layout, prefetching and compiler options
-- [batching-rule](batching-rule.md): One batching rule by the round trip, aligned windows, small nodes, and the client under overload
-- [pacing](pacing.md): Spacing iterations and WAL writes, and detecting closed loops
-- [pair-replication](pair-replication.md): One reply for the Appends of all shards on a link
-- [event-loop-and-sockets](event-loop-and-sockets.md): The event loop and the socket layer
-- [tcp-or-udp](tcp-or-udp.md): TCP or UDP for thousands of clients
-- [fan-in](fan-in.md): The cost of fan-in, and connection storms
-- [core-pinning](core-pinning.md): Pinning event loops to cores
-- [small-nodes](small-nodes.md): The floor and the CPU time of nodes with thousands of clients
-- [several-loops](several-loops.md): Several loops behind one connection per client
-- [containers](containers.md): Changing and shared cores, socket buffers, and a preloaded allocator
-- [tail-latency](tail-latency.md): The reference run, the order of an iteration, and the limits that are missed
-- [bounded-work](bounded-work.md): Bounding the work of one loop iteration
-- [availability-faults](availability-faults.md): The availability faults of 0.2.0 against their tests, a lull in an overload, and paced deletions
-- [fair-queue](fair-queue.md): Who waits and who is refused, one window per link, and the rate of expiry
-- [overload](overload.md): Behavior beyond capacity
-- [link-window](link-window.md): Replication over a slow link
-- [leader-placement](leader-placement.md): Failover, return and balance by load, health and warmth
-- [hot-shard-relays](hot-shard-relays.md): Followers that relay the requests of a hot shard, built and removed
-- [fitness-to-lead](fitness-to-lead.md): Nodes that send heartbeats and do not serve
-- [rebuild-latency](rebuild-latency.md): Other sessions' latency while a node returns
-- [tls](tls.md): TLS: authentication and the cost per frame
-- [certificate-rotation](certificate-rotation.md): Replacing certificates without a restart
+- [lean-leader](network/lean-leader.md): The client table, the record layout, prefetching and compiler options
+- [batching-rule](network/batching-rule.md): One batching rule by the round trip, aligned windows, small nodes, and the client under overload
+- [pacing](network/pacing.md): Spacing iterations and WAL writes, and detecting closed loops
+- [pair-replication](network/pair-replication.md): One reply for the Appends of all shards on a link
+- [event-loop-and-sockets](network/event-loop-and-sockets.md): The event loop and the socket layer
+- [tcp-or-udp](network/tcp-or-udp.md): TCP or UDP for thousands of clients
+- [fan-in](network/fan-in.md): The cost of fan-in, and connection storms
+- [core-pinning](network/core-pinning.md): Pinning event loops to cores
+- [small-nodes](network/small-nodes.md): The floor and the CPU time of nodes with thousands of clients
+- [several-loops](network/several-loops.md): Several loops behind one connection per client
+- [containers](network/containers.md): Changing and shared cores, socket buffers, and a preloaded allocator
+- [tail-latency](network/tail-latency.md): The reference run, the order of an iteration, and the limits that are missed
+- [bounded-work](network/bounded-work.md): Bounding the work of one loop iteration
+- [availability-faults](network/availability-faults.md): The availability faults of 0.2.0 against their tests, a lull in an overload, and paced deletions
+- [fair-queue](network/fair-queue.md): Who waits and who is refused, one window per link, and the rate of expiry
+- [overload](network/overload.md): Behavior beyond capacity
+- [link-window](network/link-window.md): Replication over a slow link
+- [leader-placement](network/leader-placement.md): Failover, return and balance by load, health and warmth
+- [hot-shard-relays](network/hot-shard-relays.md): Followers that relay the requests of a hot shard, built and removed
+- [fitness-to-lead](network/fitness-to-lead.md): Nodes that send heartbeats and do not serve
+- [rebuild-latency](network/rebuild-latency.md): Other sessions' latency while a node returns
+- [tls](network/tls.md): TLS: authentication and the cost per frame
+- [certificate-rotation](network/certificate-rotation.md): Replacing certificates without a restart
 
 ## Cluster and operations
 
-- [placement-and-repair](placement-and-repair.md): Placement, the cluster map and repair
-- [cluster-identity](cluster-identity.md): Telling clusters apart, and creating one explicitly
-- [shard-creation](shard-creation.md): How version 0.1.0 created shards
-- [failure-domain-names](failure-domain-names.md): Parsing the names of hosts and zones
-- [stored-settings](stored-settings.md): Settings that the cluster stores
-- [process-lifecycle](process-lifecycle.md): Finding, starting and stopping node processes
-- [backup-cut](backup-cut.md): A consistent cut for backups
-- [backup-at-size](backup-at-size.md): Parallel, compressed backups that yield to players
-- [key-scans](key-scans.md): Key scans for clients
-- [monitoring](monitoring.md): Alerts and operator checks
+- [placement-and-repair](operations/placement-and-repair.md): Placement, the cluster map and repair
+- [cluster-identity](operations/cluster-identity.md): Telling clusters apart, and creating one explicitly
+- [shard-creation](operations/shard-creation.md): How version 0.1.0 created shards
+- [failure-domain-names](operations/failure-domain-names.md): Parsing the names of hosts and zones
+- [stored-settings](operations/stored-settings.md): Settings that the cluster stores
+- [process-lifecycle](operations/process-lifecycle.md): Finding, starting and stopping node processes
+- [backup-cut](operations/backup-cut.md): A consistent cut for backups
+- [backup-at-size](operations/backup-at-size.md): Parallel, compressed backups that yield to players
+- [key-scans](operations/key-scans.md): Key scans for clients
+- [monitoring](operations/monitoring.md): Alerts and operator checks
 
 ## Client and gateway
 
-- [client-structure](client-structure.md): The layers of the client
-- [client-batching](client-batching.md): The client's CPU time, and batching by load
-- [address-discovery](address-discovery.md): Clients that have only addresses
-- [session-interruptions](session-interruptions.md): Requests that are queued behind a lost write
-- [gateway-data-mapping](gateway-data-mapping.md): Redis types on records
-- [gateway-pipelines](gateway-pipelines.md): Merging the commands of a pipeline
-- [gateway-reconnects](gateway-reconnects.md): Silent reconnects of Redis clients
-- [gateway-leases](gateway-leases.md): Fingerprints inside the write's own request
-- [gateway-write-rule](gateway-write-rule.md): An exact rule in place of recognizing resends
-- [gateway-scripts](gateway-scripts.md): Scripts in child processes as optimistic transactions; WATCH, channels and cursors
+- [client-structure](clients/client-structure.md): The layers of the client
+- [client-batching](clients/client-batching.md): The client's CPU time, and batching by load
+- [address-discovery](clients/address-discovery.md): Clients that have only addresses
+- [session-interruptions](clients/session-interruptions.md): Requests that are queued behind a lost write
+- [gateway-data-mapping](clients/gateway-data-mapping.md): Redis types on records
+- [gateway-pipelines](clients/gateway-pipelines.md): Merging the commands of a pipeline
+- [gateway-reconnects](clients/gateway-reconnects.md): Silent reconnects of Redis clients
+- [gateway-leases](clients/gateway-leases.md): Fingerprints inside the write's own request
+- [gateway-write-rule](clients/gateway-write-rule.md): An exact rule in place of recognizing resends
+- [gateway-scripts](clients/gateway-scripts.md): Scripts in child processes as optimistic transactions; WATCH, channels and cursors
 
 ## Measurement
 
-- [peer-comparison](peer-comparison.md): A sharded Valkey on the same cores, within the latency limits
-- [baseline](baseline.md): The commit that later ones are timed against
-- [benchmark](benchmark.md): The load generator and its audit
-- [performance-0.1](performance-0.1.md): The measurements of version 0.1.0
-- [performance-0.2](performance-0.2.md): The measurements of version 0.2.0
-- [release-comparison](release-comparison.md): Version 0.3.0 against 0.2.0 on one machine
-- [single-machine-limits](single-machine-limits.md): The roofline of one machine
-- [multi-machine](multi-machine.md): What separate machines showed
-- [rebuild-at-size](rebuild-at-size.md): What restarted and slowed a large rebuild, where disk space levels off, and why saves are refused
-- [deployment-runs](deployment-runs.md): Rehearsals, the slice at real density, Kvrocks, and the run that did not happen
-- [scale-runs](scale-runs.md): Every run on separate machines, by commit
-- [interface-timings](interface-timings.md): Earlier timings of the client interfaces, backups and TLS
-- [special-loads](special-loads.md): The fast path at 2 ms, idle nodes, overload and degraded clusters
+- [peer-comparison](measurement/peer-comparison.md): A sharded Valkey on the same cores, within the latency limits
+- [baseline](measurement/baseline.md): The commit that later ones are timed against
+- [benchmark](measurement/benchmark.md): The load generator and its audit
+- [performance-0.1](measurement/performance-0.1.md): The measurements of version 0.1.0
+- [performance-0.2](measurement/performance-0.2.md): The measurements of version 0.2.0
+- [release-comparison](measurement/release-comparison.md): Version 0.3.0 against 0.2.0 on one machine
+- [single-machine-limits](measurement/single-machine-limits.md): The roofline of one machine
+- [multi-machine](measurement/multi-machine.md): What separate machines showed
+- [rebuild-at-size](measurement/rebuild-at-size.md): What restarted and slowed a large rebuild, where disk space levels off, and why saves are refused
+- [deployment-runs](measurement/deployment-runs.md): Rehearsals, the slice at real density, Kvrocks, and the run that did not happen
+- [scale-runs](measurement/scale-runs.md): Every run on separate machines, by commit
+- [interface-timings](measurement/interface-timings.md): Earlier timings of the client interfaces, backups and TLS
+- [special-loads](measurement/special-loads.md): The fast path at 2 ms, idle nodes, overload and degraded clusters
 
 ## Testing and reviews
 
-- [ci-duration](ci-duration.md): Precompiled headers, and hints for the mutation check
-- [simulator-findings](simulator-findings.md): The simulator and what it found
-- [mutation-lists](mutation-lists.md): Keeping mutations out of the rules
-- [history-checker](history-checker.md): Checking histories against the promises
-- [independent-check](independent-check.md): Model-labelled checks of the promises under faults
-- [safety-review](safety-review.md): A model-labelled review of damage, identity, old disks, time, resends, libraries, system calls and backups
-- [design-review](design-review.md): A model-labelled review of the design
-- [transaction-review](transaction-review.md): A model-labelled review of parallel commit, batching and the gateway's write rule
-- [store-review](store-review.md): A model-labelled review of the table store and its checkpoints
-- [sorted-runs-review](sorted-runs-review.md): A model-labelled review of the sorted runs, paced checkpoints and the leader's data path
-- [availability-review](availability-review.md): A model-labelled review of fitness, admission, the runtime and their tests, with a count of the mechanisms
-- [new-user-run](new-user-run.md): A model-labelled run through the manual
+- [ci-duration](testing/ci-duration.md): Precompiled headers, and hints for the mutation check
+- [simulator-findings](testing/simulator-findings.md): The simulator and what it found
+- [mutation-lists](testing/mutation-lists.md): Keeping mutations out of the rules
+- [history-checker](testing/history-checker.md): Checking histories against the promises
+- [independent-check](testing/independent-check.md): Model-labelled checks of the promises under faults
+- [safety-review](testing/safety-review.md): A model-labelled review of damage, identity, old disks, time, resends, libraries, system calls and backups
+- [design-review](testing/design-review.md): A model-labelled review of the design
+- [transaction-review](testing/transaction-review.md): A model-labelled review of parallel commit, batching and the gateway's write rule
+- [store-review](testing/store-review.md): A model-labelled review of the table store and its checkpoints
+- [sorted-runs-review](testing/sorted-runs-review.md): A model-labelled review of the sorted runs, paced checkpoints and the leader's data path
+- [availability-review](testing/availability-review.md): A model-labelled review of fitness, admission, the runtime and their tests, with a count of the mechanisms
+- [new-user-run](testing/new-user-run.md): A model-labelled run through the manual

@@ -16,7 +16,7 @@ using tandemkv::get_size_class;
 
 // Freeing an old block to mimalloc, and taking one from it, each miss the CPU cache on the block
 // and on the header of its page. So the main thread, which runs a node's loop, keeps a stack of
-// freed blocks per size class (journal/lean-leader.md). They hold less than 1 MiB.
+// freed blocks per size class (journal/network/lean-leader.md). They hold less than 1 MiB.
 constexpr std::size_t max_stacked_block_bytes = 4096;
 constexpr std::size_t stack_count = get_size_class(max_stacked_block_bytes).index + 1;
 constexpr std::size_t stack_capacity = 32;

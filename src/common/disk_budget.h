@@ -1,6 +1,7 @@
 #pragma once
 
-// How a node divides its disk, and when it counts as full. journal/disk-space.md has the reasons.
+// How a node divides its disk, and when it counts as full. journal/storage/disk-space.md has the
+// reasons.
 
 #include <array>
 #include <cstdint>

@@ -12,7 +12,7 @@ namespace tandemkv {
 
 // Collects addresses, and prefetches them in one tight loop. A prefetch that misses the TLB blocks
 // the instructions behind it, so prefetches with other work between them hardly overlap
-// (journal/lean-leader.md). The addresses need not be valid.
+// (journal/network/lean-leader.md). The addresses need not be valid.
 class PrefetchList {
  public:
   void add_bytes(const void* data, std::size_t byte_count) {

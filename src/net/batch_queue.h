@@ -30,8 +30,8 @@ class BatchQueue {
     return connection.is_inbound && connection.input_iteration == iteration_;
   }
   // Each iteration reads a client only up to its limit, so long sends of a link's backlog would
-  // starve it. Links must still carry all that the input adds (journal/link-window.md). A client
-  // has no limit, since it may run one iteration per frame of its game.
+  // starve it. Links must still carry all that the input adds (journal/network/link-window.md). A
+  // client has no limit, since it may run one iteration per frame of its game.
   [[nodiscard]] std::size_t get_send_limit(const TcpConnection& connection) const {
     if (connection.is_inbound) {
       return std::max(connection.max_read_bytes, 256 * kibibyte);

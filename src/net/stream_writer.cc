@@ -52,7 +52,8 @@ void StreamWriter::send_batches(Instant max_time, std::vector<ConnectionId>& res
 }
 
 void StreamWriter::send_batch(TcpConnection& connection) {
-  // After a pause the kernel would answer each reply with an ACK of its own (journal/fan-in.md).
+  // After a pause the kernel would answer each reply with an ACK of its own
+  // (journal/network/fan-in.md).
   if (const Instant now = loop_.get_time();
       !connection.is_inbound && !connection.output.is_empty() &&
       now - std::exchange(connection.send_time, now) >= delayed_ack_timeout) {

@@ -48,7 +48,7 @@ void TcpTransport::set_frame_limit(ConnectionId connection, std::size_t max_payl
   if (Framing& framing = get_framing(connection); framing.connection == connection) {
     framing.max_payload_bytes = max_payload_bytes;
     // Under overload each connection is read to its limit in every iteration. Links between nodes
-    // must then carry all that the clients add, or the backlog grows (journal/overload.md).
+    // must then carry all that the clients add, or the backlog grows (journal/network/overload.md).
     const bool is_link = max_payload_bytes >= max_node_frame_bytes;
     streams_.set_read_limit(connection, is_link ? mebibyte : 16 * kibibyte);
     if (is_link) {

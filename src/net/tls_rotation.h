@@ -13,7 +13,8 @@ namespace tandemkv {
 
 // Applies reloaded credentials to the open connections of one TcpStreams. The other side of
 // one whose authority has been removed must present another certificate. Closing it instead would
-// look like the failure of a node, and lose causal writes (journal/certificate-rotation.md).
+// look like the failure of a node, and lose causal writes
+// (journal/network/certificate-rotation.md).
 class TlsRotation {
  public:
   using Slots = std::vector<std::unique_ptr<TcpConnection>>;

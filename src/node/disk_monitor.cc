@@ -10,7 +10,7 @@
 namespace tandemkv {
 namespace {
 
-// Replicas on one overloaded disk differ by less (journal/fitness-to-lead.md).
+// Replicas on one overloaded disk differ by less (journal/network/fitness-to-lead.md).
 constexpr int min_slowness_factor = 8;
 
 }  // namespace

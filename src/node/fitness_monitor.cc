@@ -62,7 +62,7 @@ void FitnessMonitor::measure_loop() {
   load.peak_cpu_wait_percent = static_cast<std::uint32_t>(100 * peak_cpu_wait_share_);
 }
 
-// H2. journal/leader-placement.md has the reasons for the limits.
+// H2. journal/network/leader-placement.md has the reasons for the limits.
 bool FitnessMonitor::is_short_of_cpu() const {
   constexpr double min_wait_percent = 45;
   constexpr std::uint32_t max_peer_busy_percent = 60;

@@ -208,7 +208,7 @@ void PeerLinks::handle_inbound_close(NodeId node) {
 void PeerLinks::note_contact(NodeId node) { get_link(node).contact_time = clock_.get_time(); }
 
 // A full queue drops packets, and TCP takes several round trips through it to recover
-// (journal/overload.md). A pause leaves no extension behind.
+// (journal/network/overload.md). A pause leaves no extension behind.
 void PeerLinks::measure_round_trip(Link& link, const Heartbeat& heartbeat) {
   const Duration now = clock_.get_time().time_since_epoch();
   link.clock_offset = Duration(heartbeat.send_time_us) - now;

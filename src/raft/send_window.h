@@ -18,7 +18,7 @@ namespace tandemkv {
 // B5: bounds the entries and snapshot chunks in flight on one link to what the link has delivered
 // within a short horizon, and to none while the receiver's disk is behind. A backlog then stays in
 // the logs, and other messages do not queue behind it. Shards that wait for the window take turns
-// of equal size (journal/link-window.md).
+// of equal size (journal/network/link-window.md).
 class SendWindow {
  public:
   static constexpr std::size_t max_size = 8 * mebibyte;

@@ -36,9 +36,9 @@ struct CoreChoice {
 
 // run_share is that of the loop and the WAL's thread together.
 bool may_share_core(double run_share, bool is_sharing);
-// Gives the event loop a core of its own if every node can have one (journal/core-pinning.md).
-// The WAL's thread shares it while both leave it idle often, since waking a thread on another idle
-// core costs more than a context switch.
+// Gives the event loop a core of its own if every node can have one
+// (journal/network/core-pinning.md). The WAL's thread shares it while both leave it idle often,
+// since waking a thread on another idle core costs more than a context switch.
 CoreChoice choose_cores(const MachineSample& sample);
 
 }  // namespace tandemkv

@@ -181,7 +181,7 @@ int EventLoop::wait_for_events(Instant deadline) {
 
 // A timeout of epoll programs the hardware timer at the start and at the end of a sleep, which is
 // slow in a virtual machine. So a deadline that outlasts one sleep gets timer_, which stays set
-// (journal/small-nodes.md).
+// (journal/network/small-nodes.md).
 int EventLoop::sleep_until(Instant deadline, Instant now) {
   if (std::exchange(sleep_deadline_, deadline) == deadline && timer_deadline_ != deadline) {
     const itimerspec setting{.it_value = to_timespec(deadline - now)};

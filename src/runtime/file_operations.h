@@ -9,7 +9,7 @@
 namespace tandemkv {
 
 // A file is deleted in steps of this size. A file system that discards freed blocks otherwise holds
-// up every sync, for 30 to 120 ms per GiB (journal/disk-stalls.md).
+// up every sync, for 30 to 120 ms per GiB (journal/storage/disk-stalls.md).
 inline constexpr std::size_t max_freed_bytes = std::size_t{4} << 20;
 
 // Logs message and exits with status 1 at once, so that nothing more is acknowledged. Thread-safe.

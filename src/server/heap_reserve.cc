@@ -40,7 +40,8 @@ void add_region([[maybe_unused]] std::size_t byte_count) {
 }
 
 // By default, freed memory returns to the kernel after 25 ms, and the page faults of its next use
-// are most of the stall of a large request. This costs up to 130 MiB (journal/fair-queue.md).
+// are most of the stall of a large request. This costs up to 130 MiB
+// (journal/network/fair-queue.md).
 void retain_freed_memory() {
 #ifdef TANDEMKV_USES_MIMALLOC
   constexpr long decommit_delay_ms = 20'000;

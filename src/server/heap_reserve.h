@@ -10,7 +10,7 @@ namespace tandemkv {
 
 // Gives the allocator memory that is resident and in huge pages before a growing node needs it.
 // Otherwise the event loop pays for every first touch, which takes 3 to 18 us per 4 KiB on a
-// virtual machine (journal/memory-latency.md). A small node reserves nothing.
+// virtual machine (journal/storage/memory-latency.md). A small node reserves nothing.
 class HeapReserve {
  public:
   HeapReserve(EventLoop& loop, const Settings& settings);

@@ -16,7 +16,8 @@ namespace {
 
 constexpr std::size_t max_slice_bytes = 256 * 1024;
 // Costs in visits of a clean cell, each about 2 ns. A slice grows with the previous iteration, so
-// one that cost more than its budget would sustain long iterations (journal/bounded-work.md).
+// one that cost more than its budget would sustain long iterations
+// (journal/network/bounded-work.md).
 constexpr std::ptrdiff_t visits_per_pair = 12;
 constexpr std::ptrdiff_t visits_per_erased_cell = 12;
 constexpr std::ptrdiff_t visits_per_slot = 192;  // Each lookup misses the CPU's caches.

@@ -21,7 +21,8 @@ inline void prefetch_value(const Cell& cell, PrefetchList& list) {
 }
 
 // Brings a batch of cells into the CPU cache. A lookup is a chain of four dependent misses; walking
-// all chains one step at a time overlaps them (journal/memory-latency.md). It changes no state.
+// all chains one step at a time overlaps them (journal/storage/memory-latency.md). It changes no
+// state.
 class Prefetcher {
  public:
   static constexpr std::size_t capacity = 128;

@@ -1,7 +1,7 @@
 """A burst of TLS connections exceeds what a node's event loop can accept within its timeout.
 
 A handshake takes milliseconds on the loop, and a node closes a connection that has not completed
-one after 10 s (journal/tls.md). Clients reconnect, but their requests wait meanwhile.
+one after 10 s (journal/network/tls.md). Clients reconnect, but their requests wait meanwhile.
 Steps: open 2,000 TLS connections at once to a node that runs for a quarter of the time.
 Expected: every handshake completes. Got: the node closes some connections.
 --control: 100 connections.

@@ -1,6 +1,6 @@
 # A successor with a cold cache wins shards, and refuses requests
 
-**Open.** Found by a model-labelled check of release 0.2.0. The [rule for leaders](../../leader-placement.md) added warming, which left this case.
+**Open.** Found by a model-labelled check of release 0.2.0. The [rule for leaders](../../network/leader-placement.md) added warming, which left this case.
 
 **How it shows.** Three nodes served 3,000 reads a second. One was restarted, its disk reads then took 50 ms, and another node was killed.
 In two runs, 8,285 and 11,523 requests got `overloaded` with the reason `load_queue`. Without the restart none failed. With reads of 10 ms, two of three runs failed, with 134 and 614.

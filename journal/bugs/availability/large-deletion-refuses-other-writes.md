@@ -1,6 +1,6 @@
 # A very large deletion makes a small node refuse other writes
 
-**Open.** Found by traces of [extreme requests](../../availability-faults.md#extreme-requests).
+**Open.** Found by traces of [extreme requests](../../network/availability-faults.md#extreme-requests).
 
 **How it shows.** One node of 512 MiB on a loaded machine took 2,000 writes of 10 KB a second, and one request deleted 50 lists of 65,536 elements.
 In five of seven runs, 572 to 7,849 of the other writes got `backlog`. Three runs without the deletion had no failure, nor had one with half of the rate.

@@ -6,7 +6,7 @@
 
 **Cause.** The command compared deadlines with the time of its markers, which is only the lower bound of the cluster time if the bounds are imprecise.
 
-**Fix.** `scan` now uses [key scans](../../key-scans.md), which follow X3 and X7 as any read does. The markers say whether their time is precise, and otherwise `export` fails at the first record with a later deadline.
+**Fix.** `scan` now uses [key scans](../../operations/key-scans.md), which follow X3 and X7 as any read does. The markers say whether their time is precise, and otherwise `export` fails at the first record with a later deadline.
 A backup still succeeds, since it stores the deadlines.
 
 **Two more of the kind.** A tester of 0.3.0 found that `export --backup` of such a backup listed the records (`tests/reproductions/export_of_backup_lists_expired_record.py`), since the file did not say that its time was imprecise. It now does, and the export fails alike.

@@ -11,7 +11,7 @@ A suspended witness did the same through a replay. Without any clock fault, a re
 
 | Rejected | Reason |
 |---|---|
-| Ask the peers only if the client's clock is ahead ([first attempt](../../cluster-time.md#suspensions-and-stalls)) | It passed the testers' scripts, but not if the client or gateway runs on the suspended machine, or is of 0.2.0. It also left the impossible time to live |
+| Ask the peers only if the client's clock is ahead ([first attempt](../../protocol/cluster-time.md#suspensions-and-stalls)) | It passed the testers' scripts, but not if the client or gateway runs on the suspended machine, or is of 0.2.0. It also left the impossible time to live |
 | Ask only near a deadline | A suspension has no bound |
 | Bounds from the first answers alone | One peer whose clock is slightly ahead would move them. So all samples give the bounds, and the new ones only confirm them |
 | Only that | A model-labelled tester stopped all keyed writes with one slow follower, whose old sample kept the bound 40 ms below the other's clock. Prompt peers now raise it by up to 500 ms |

@@ -7,7 +7,7 @@ Found by a model-labelled review of the documented limits.
 **Fix.** When a server's certificate gets another authority, it sends a `CertificateRequest` on each open connection. A private extension in that message holds its new certificate
 and a signature of the connection's exporter secret. A client closes an outbound connection if it trusts neither that certificate nor the one of the handshake.
 
-**Rejected.** Closing all outbound connections: a closed link counts as a failed node, and [lost a causal write](../../certificate-rotation.md). A proof in a frame: release 0.2 knows no such frame, whereas TLS ignores unknown extensions.
+**Rejected.** Closing all outbound connections: a closed link counts as a failed node, and [lost a causal write](../../network/certificate-rotation.md). A proof in a frame: release 0.2 knows no such frame, whereas TLS ignores unknown extensions.
 
 **Cost.** One signature per connection and replacement. Connections to a node of 0.2.0 are closed at the last step.
 

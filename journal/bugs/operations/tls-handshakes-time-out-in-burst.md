@@ -1,6 +1,6 @@
 # A node closes the waiting connections of a burst of TLS handshakes
 
-Seen in the measurements of [tls.md](../../tls.md), and listed by a model-labelled review of the journal.
+Seen in the measurements of [tls.md](../../network/tls.md), and listed by a model-labelled review of the journal.
 
 **How it showed.** Of 2,000 simultaneous connections to a node that ran for a quarter of the time, 913 were closed (`tests/reproductions/tls_handshakes_time_out_in_burst.py`).
 

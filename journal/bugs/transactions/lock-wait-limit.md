@@ -5,7 +5,7 @@
 **Symptom.** After conflicts, a transaction failed with `unavailable` in a planned restart, with `overloaded` on a cold record, or never committed if it was large, although most of its timeout was left.
 
 **Cause.** A decider's wait for a lock can deadlock (T7), so the client limited it to 10 ms, by sending that as the request's timeout. The leader applied it to loads, slices and admission too.
-The [queues for contended records](../../parallel-commit.md) had left this only in every fourth retry of such a decider.
+The [queues for contended records](../../protocol/parallel-commit.md) had left this only in every fourth retry of such a decider.
 
 **Fix.** The limit has a field of its own, `max_lock_wait_ms`, which counts only while the request waits for a lock. A part that is cancelled after that wait is a conflict, which the client retries.
 

@@ -4,7 +4,7 @@
 
 **Symptom.** Without any fault, writes of a field timed out while transactions read it, so a `reader` could block writers. So did reads of a record, and key scans, while transactions wrote its fields.
 
-**Cause.** A request waited for one lock at a time, and new prepares took others meanwhile. The [timed intents](../../transaction-starvation.md) stop only parallel and read-only prepares, and only for 12 ms.
+**Cause.** A request waited for one lock at a time, and new prepares took others meanwhile. The [timed intents](../../protocol/transaction-starvation.md) stop only parallel and read-only prepares, and only for 12 ms.
 That hid the starvation on loopback, but not with a client that is 30 ms away.
 
 **Fix.** A request that waits for a lock has precedence until it ends (T3). A later prepare that conflicts with it votes no, or waits for it if it may queue. So a request waits only for the

@@ -33,7 +33,7 @@ constexpr MemoryPool get_waiting_pool(std::size_t operation_count, std::size_t b
 }
 
 // The part of those steps that exceeds a usual iteration. It is an estimate, since a simulation
-// must be deterministic (journal/fair-queue.md).
+// must be deterministic (journal/network/fair-queue.md).
 inline std::uint64_t estimate_stall_nanoseconds(Operations operations, std::size_t byte_count) {
   constexpr std::uint64_t nanoseconds_per_operation = 100;
   constexpr std::uint64_t nanoseconds_per_record = 1200;

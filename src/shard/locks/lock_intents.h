@@ -55,7 +55,7 @@ class LockIntents {
   };
 
   // About the time for read locks to drain. Longer intents starve the readers instead; see
-  // journal/transaction-starvation.md.
+  // journal/protocol/transaction-starvation.md.
   static constexpr Duration intent_duration = std::chrono::milliseconds(12);
   // Clients that have not met the contention would otherwise keep locking the record.
   static constexpr Duration contention_duration = std::chrono::seconds(1);

@@ -12,7 +12,7 @@
 namespace tandemkv {
 namespace {
 
-// With 1, a transfer is bound by the round trip (journal/multi-machine.md).
+// With 1, a transfer is bound by the round trip (journal/measurement/multi-machine.md).
 constexpr std::size_t max_window_size = 4;
 
 // Only end_key has a generation prefix. If it is absent, all pairs are copied.

@@ -42,7 +42,7 @@ struct RequestLookup {
 };
 
 // R3, R7: the watermark and the completions of each client of a shard. Every replica updates it for
-// every write, so a usual client takes one cache line (journal/lean-leader.md).
+// every write, so a usual client takes one cache line (journal/network/lean-leader.md).
 class ClientTable {
  public:
   // Called with the id and the index of each freed completion that has a result record.

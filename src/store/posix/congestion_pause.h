@@ -16,8 +16,8 @@ struct ThreadClocks {
 
 // Returns the pause of a store thread after a transfer from start to end. A transfer that blocks
 // for long has met a congested disk, and the pause leaves three quarters of the time to the WAL
-// (journal/disk-stalls.md). A wait for a core does not count: the thread's nice value already
-// yields the core, and a pause would leave it idle while the checkpoint falls behind.
+// (journal/storage/disk-stalls.md). A wait for a core does not count: the thread's nice value
+// already yields the core, and a pause would leave it idle while the checkpoint falls behind.
 std::chrono::nanoseconds compute_congestion_pause(const ThreadClocks& start,
                                                   const ThreadClocks& end);
 

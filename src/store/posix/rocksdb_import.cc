@@ -25,7 +25,8 @@ OpenFailure make_failure(const rocksdb::Status& status) {
 }
 
 // Before version 8.7, an iterator that applies range deletions can drop a read error and skip keys
-// (journal/damage.md). So one that ignores them lists the keys, and Get confirms each deletion.
+// (journal/storage/damage.md). So one that ignores them lists the keys, and Get confirms each
+// deletion.
 rocksdb::Status visit_pairs(rocksdb::DB& database, const KeyRange& range, const auto& visit_pair) {
   const rocksdb::Slice end(range.end);
   rocksdb::ReadOptions options;

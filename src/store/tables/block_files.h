@@ -16,7 +16,7 @@
 
 namespace tandemkv {
 
-// A WAL write queues behind one request of a batch or a merge (journal/disk-stalls.md).
+// A WAL write queues behind one request of a batch or a merge (journal/storage/disk-stalls.md).
 inline constexpr std::size_t max_transfer_bytes = 256 * kibibyte;
 
 // Gets the size of each read or write after it has ended, and may sleep to pace them.

@@ -1,6 +1,6 @@
 #pragma once
 
-// Chooses what the record store merges next. journal/sorted-runs.md has the reasons.
+// Chooses what the record store merges next. journal/storage/sorted-runs.md has the reasons.
 
 #include <cstddef>
 #include <cstdint>

@@ -12,8 +12,8 @@
 namespace tandemkv {
 
 // The files that a store no longer uses. New files overwrite them where the size fits, since
-// freeing and allocating blocks delays the WAL's syncs (journal/table-store.md). It blocks, and is
-// thread-safe.
+// freeing and allocating blocks delays the WAL's syncs (journal/storage/table-store.md). It blocks,
+// and is thread-safe.
 class SpareFiles {
  public:
   SpareFiles(StoreDirectory& directory, const StoreSizes& sizes)

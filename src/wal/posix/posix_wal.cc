@@ -30,7 +30,7 @@ namespace tandemkv {
 namespace {
 
 // The physical sector size of current disks. A torn 512-byte write can destroy the rest of its
-// sector, and is no faster (journal/wal-io.md).
+// sector, and is no faster (journal/storage/wal-io.md).
 constexpr std::uint32_t block_bytes = 4096;
 // A new segment is filled in writes of this size, so that a commit queues behind little.
 constexpr std::size_t fill_chunk_bytes = 256 * kibibyte;
