@@ -39,10 +39,12 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       has_admin_service_(options.has_admin_service),
       initial_cluster_id_(options.is_legacy ? ClusterId::Legacy
                                             : make_cluster_id(get_random().draw_bits())),
+      initial_cluster_version_(options.cluster_version),
       map_(make_initial_map(config_)),
       recorder_({.shard_count = options.shard_count, .has_delivery_order = true}) {
   spdlog::set_level(spdlog::level::off);
   map_.cluster_id = initial_cluster_id_;
+  map_.cluster_version = initial_cluster_version_;
   for (const NodeConfig& node_config : config_.nodes) {
     nodes_.emplace_back(scheduler_, network_, config_, node_config, has_admin_service_,
                         options.has_table_store,
@@ -120,8 +122,8 @@ void SimulatedCluster::create_cluster() {
       reports.emplace(node.get_id(), Status{ErrorCode::Unavailable, "the node is down"});
     }
   }
-  if (const Result<ClusterMap> map = plan_creation(config_, reports, initial_cluster_id_);
-      map.is_ok()) {
+  if (Result<ClusterMap> map = plan_creation(config_, reports, initial_cluster_id_); map.is_ok()) {
+    map->cluster_version = initial_cluster_version_;
     get_node(map->nodes.front().id).send_initial_map(*map);
   }
 }
@@ -200,6 +202,15 @@ void SimulatedCluster::set_placement(ShardId shard, std::vector<NodeId> placemen
     }
   }
   map_.placement[to_integer(shard)] = std::move(placement);
+}
+
+void SimulatedCluster::raise_cluster_version() {
+  scheduler_.write_trace("the cluster version rises to {}", current_cluster_version);
+  ++map_.version;
+  map_.cluster_version = current_cluster_version;
+  for (SimulatedNode& node : nodes_) {
+    node.set_cluster_map(map_);
+  }
 }
 
 void SimulatedCluster::complete_moves() {

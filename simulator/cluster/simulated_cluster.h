@@ -30,6 +30,8 @@ struct ClusterOptions {
   bool has_table_store = false;  // See SimulatedStorageOptions.
   std::vector<std::string> strong_only_fields;
   Settings settings;
+  // A lower one lasts until raise_cluster_version, or with has_admin_service until all have run.
+  ClusterVersion cluster_version = current_cluster_version;
 };
 
 // Production nodes and clients on a simulated network, clock and disk. Simulated time advances
@@ -75,6 +77,9 @@ class SimulatedCluster {
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // Creates the next version of the cluster map. The caller passes it to the nodes.
   void set_placement(ShardId shard, std::vector<NodeId> placement);
+  // Gives the running nodes a map with current_cluster_version. The others learn it from these.
+  // Precondition: there is no admin service.
+  void raise_cluster_version();
   // Gives the nodes a map without moves. Precondition: every view has reached its placement.
   void complete_moves();
   // Takes the place of the admin service's reports (V13). Returns true if no move remains.
@@ -114,6 +119,7 @@ class SimulatedCluster {
   ClusterConfig config_;
   const bool has_admin_service_;
   const ClusterId initial_cluster_id_;
+  const ClusterVersion initial_cluster_version_;
   bool replaces_foreign_disks_ = false;
   bool vouches_for_disks_ = false;
   // The state loss count of each replica's disk when the replica was last verified.

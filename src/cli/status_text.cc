@@ -116,6 +116,19 @@ Lines group_nodes(const ClusterStatus& status, std::string NodeStatus::*member) 
   return lines;
 }
 
+std::string format_version_line(const ClusterStatus& status) {
+  std::vector<std::uint32_t> nodes;
+  for (const NodeId node : status.outdated_nodes) {
+    nodes.push_back(to_integer(node));
+  }
+  return fmt::format(
+      "Version  {}; cluster version {}{}\n",
+      fmt::join(group_nodes(status, &NodeStatus::version), ", "), status.cluster_version,
+      nodes.empty()
+          ? ""
+          : fmt::format(", until node {} has been upgraded or removed", format_ranges(nodes)));
+}
+
 std::string format_scrub_line(const ClusterStatus& status) {
   std::int64_t oldest_time_ms = INT64_MAX;
   std::size_t unscrubbed_count = 0;
@@ -191,7 +204,7 @@ std::string format_status(const ClusterStatus& status) {
   append_section(text, "Wrong clocks", list_node_problems(status, &NodeStatus::clock_problem));
   append_section(text, "Unfit to lead", list_node_problems(status, &NodeStatus::fitness_problem));
   append_section(text, "Saturated nodes", list_node_problems(status, &NodeStatus::load_problem));
-  text += fmt::format("Version  {}\n", fmt::join(group_nodes(status, &NodeStatus::version), ", "));
+  text += format_version_line(status);
   append_section(text, "Nodes down", down_nodes);
   append_section(text, "Unavailable shards", list_shard_problems(status, false));
   append_section(text, "Degraded shards", list_shard_problems(status, true));

@@ -37,7 +37,9 @@ struct ClientContext {
   Status replacement_error;   // Set while another cluster answers in the place of that one.
   Status rollback_error;      // N6: once set, every request fails with it.
   Epoch epoch = Epoch::None;  // E1: the highest that this client has seen.
-  bool is_closed = false;     // No further request may start.
+  // J1: the highest that a node has reported.
+  ClusterVersion cluster_version = min_cluster_version;
+  bool is_closed = false;  // No further request may start.
   StrongOnlyFields strong_only_fields;
   bool is_in_node = false;  // It serves a node, and no application.
   ClientMetrics metrics;
@@ -45,6 +47,11 @@ struct ClientContext {
   MemoryBudget* result_budget = nullptr;  // See ClientCore::set_result_budget.
 
   [[nodiscard]] Instant get_time() const { return clock.get_time(); }
+
+  // Whether every node understands the requests that version has added. False before any ShardInfo.
+  [[nodiscard]] bool has_cluster_version(ClusterVersion version) const {
+    return cluster_version >= version;
+  }
 
   // Returns a uniform value from 75% to 125% of duration.
   Duration add_jitter(Duration duration) {

@@ -70,6 +70,7 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
       scheduler.get_write_tracker().confirm_writes(notice.shard, notice.commit);
     } else if (ShardInfo info; decode_message(payload, info)) {
       context.client_expiry = Duration(info.client_expiry_us);
+      context.cluster_version = std::max(context.cluster_version, info.cluster_version);
       // A node of release 0.2 never names the fields, so any field may be one of them.
       if (StrongOnlyFields& fields = context.strong_only_fields;
           info.has_strong_only_fields && fields.settings_version == 0 && fields.patterns.empty()) {
@@ -112,6 +113,10 @@ ClientCore::~ClientCore() = default;
 
 void ClientCore::close_session(SessionId session) {
   implementation_->scheduler.close_session(session);
+}
+
+bool ClientCore::has_cluster_version(ClusterVersion version) const {
+  return implementation_->context.has_cluster_version(version);
 }
 
 bool ClientCore::has_unresolved_write(SessionId session) const {

@@ -79,6 +79,8 @@ class ClientCore {
                             std::function<void(const ClientReply&)> callback);
   // For a node's own client. Any other learns the id from the nodes (N4).
   void set_cluster_id(ClusterId cluster_id);
+  // See ClientContext::has_cluster_version.
+  [[nodiscard]] bool has_cluster_version(ClusterVersion version) const;
   // As a node last reported them in refusing a bounded request, or else as in the configuration.
   [[nodiscard]] const StrongOnlyFields& get_strong_only_fields() const;
   // Transactions then reserve their partial results in MemoryPool::Transactions, and fail with

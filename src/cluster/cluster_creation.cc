@@ -1,5 +1,6 @@
 #include "cluster/cluster_creation.h"
 
+#include <algorithm>
 #include <map>
 
 #include "cluster/initial_map.h"
@@ -52,6 +53,7 @@ Result<ClusterMap> plan_creation(const ClusterConfig& config, const IdentityRepo
   ClusterMap map = make_initial_map(config);
   map.settings = {1, list_stored_assignments(config)};
   map.cluster_id = cluster_id;
+  map.cluster_version = current_cluster_version;
   const std::uint64_t placement_hash = hash_placement(map.placement);
   // The nodes that are no founders count too, since a cluster may have moved to them.
   for (const NodeConfig& node : config.nodes) {
@@ -72,6 +74,7 @@ Result<ClusterMap> plan_creation(const ClusterConfig& config, const IdentityRepo
                         "in the founding nodes; restart it with this file",
                         node.id);
     }
+    map.cluster_version = std::min(map.cluster_version, report->max_cluster_version);
     // N7: the other nodes too, which may still expect the cluster that this one replaces.
     map.founding_disks.push_back(report->disk_id);
   }

@@ -16,6 +16,7 @@ struct IdentityReport {
   std::uint64_t placement_hash = 0;
   std::vector<NodeId> legacy_nodes;
   bool accepts_cluster_id_key = false;  // A node before release 0.3.1 refuses a file that has it.
+  ClusterVersion max_cluster_version = min_cluster_version;  // Of the node's program.
 };
 
 using IdentityReports = std::map<NodeId, Result<IdentityReport>>;

@@ -31,6 +31,17 @@ bool ClusterMap::is_move_source(ShardId shard, NodeId node) const {
       moves, [&](const ReplicaMove& move) { return move.shard == shard && move.source == node; });
 }
 
+std::vector<NodeId> ClusterMap::list_outdated_nodes() const {
+  std::vector<NodeId> outdated_nodes;
+  for (const MapNode& node : nodes) {
+    if (cluster_version < current_cluster_version &&
+        std::ranges::count(upgraded_nodes, node.id) == 0) {
+      outdated_nodes.push_back(node.id);
+    }
+  }
+  return outdated_nodes;
+}
+
 bool ClusterMap::is_legacy_node(NodeId node) const {
   return std::find(legacy_nodes.begin(), legacy_nodes.end(), node) != legacy_nodes.end();
 }

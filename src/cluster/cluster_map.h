@@ -7,6 +7,7 @@
 #include "common/config.h"
 #include "common/stored_settings.h"
 #include "common/types.h"
+#include "wire/cluster_version.h"
 
 namespace tandemkv {
 
@@ -72,6 +73,9 @@ struct ClusterMap {
   std::vector<NodeId> full_nodes;
   // I6: the shards that may have idempotency keys in the format of release 0.1 only.
   std::vector<ShardId> unconverted_shards;
+  // J1. Like the settings, it may be newer than the rest of a node's map.
+  ClusterVersion cluster_version = min_cluster_version;
+  std::vector<NodeId> upgraded_nodes;  // They have reported a later cluster version.
 
   // These return null if there is no such item.
   [[nodiscard]] const MapNode* find_node(NodeId id) const;
@@ -79,6 +83,8 @@ struct ClusterMap {
   [[nodiscard]] const ReplicaMove* find_move(ShardId shard) const;  // Its last one.
 
   [[nodiscard]] bool is_move_source(ShardId shard, NodeId node) const;
+  // The nodes that keep cluster_version below current_cluster_version.
+  [[nodiscard]] std::vector<NodeId> list_outdated_nodes() const;
   [[nodiscard]] bool is_legacy_node(NodeId node) const;
   // True if a disk of node that has node_cluster_id is a disk of this cluster.
   [[nodiscard]] bool accepts_node(NodeId node, ClusterId node_cluster_id) const;
@@ -88,7 +94,8 @@ struct ClusterMap {
     visit(self.version, self.nodes, self.placement, self.evacuations, self.moves);
     visit.visit_added(self.cluster_id, self.founding_disks, self.legacy_nodes, self.settings);
     visit.visit_added(self.full_nodes);
-    visit.visit_added_if(!self.unconverted_shards.empty(), self.unconverted_shards);
+    visit.visit_added(self.unconverted_shards);
+    visit.visit_added(self.cluster_version, self.upgraded_nodes);
   }
 };
 

@@ -68,6 +68,7 @@ Status remove_node(ClusterMap& map, NodeId node) {
   erase_evacuation(map, node);
   std::erase(map.legacy_nodes, node);
   std::erase(map.full_nodes, node);
+  std::erase(map.upgraded_nodes, node);
   std::erase_if(map.nodes, [&](const MapNode& item) { return item.id == node; });
   return {};
 }
@@ -97,6 +98,16 @@ void assign_id(ClusterMap& map, ClusterId cluster_id) {
   }
   for (std::uint32_t shard = 0; shard + 1 < map.placement.size(); ++shard) {
     map.unconverted_shards.push_back(ShardId{shard});
+  }
+}
+
+void record_version_report(ClusterMap& map, NodeId node) {
+  if (std::ranges::count(map.list_outdated_nodes(), node) > 0) {
+    map.upgraded_nodes.push_back(node);
+  }
+  if (map.list_outdated_nodes().empty()) {
+    map.cluster_version = std::max(map.cluster_version, current_cluster_version);
+    map.upgraded_nodes.clear();
   }
 }
 
@@ -156,6 +167,9 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
     case MapChangeKind::ReportConverted:
       std::erase(map.unconverted_shards, change.shard);
       break;
+    case MapChangeKind::ReportVersion:
+      record_version_report(map, change.node);
+      break;
     case MapChangeKind::CompleteMove:
       if (map.version == change.map_version && map.find_move(change.shard) != nullptr &&
           has_same_members(map.placement[to_integer(change.shard)], change.members)) {
@@ -201,6 +215,8 @@ const char* get_map_change_name(MapChangeKind kind) {
       return "report_space";
     case MapChangeKind::ReportConverted:
       return "report_converted";
+    case MapChangeKind::ReportVersion:
+      return "report_version";
   }
   return "";
 }

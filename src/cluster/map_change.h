@@ -25,6 +25,7 @@ enum class MapChangeKind : std::uint8_t {
   ReportFull,       // The move of shard does not fit on node.
   ReportSpace,      // node has space for a move again.
   ReportConverted,  // I6: the idempotency keys of shard have the present format.
+  ReportVersion,    // J1: the program of node has current_cluster_version.
 };
 
 // Returns an empty string for a value that is no kind.

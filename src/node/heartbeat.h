@@ -62,12 +62,17 @@ struct Heartbeat {
   }
 };
 
-// Follows the Hello of a link, and each change. So a candidate has the settings of its voters.
+// Follows the Hello of a link, and each change. So a candidate has the settings and the cluster
+// version of its voters.
 struct SettingsNotice {
   static constexpr MessageType type = MessageType::SettingsNotice;
   StoredSettings settings;
+  ClusterVersion cluster_version = min_cluster_version;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.settings); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.settings);
+    visit.visit_added(self.cluster_version);
+  }
 };
 
 }  // namespace tandemkv

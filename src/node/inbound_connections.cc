@@ -1,6 +1,8 @@
 #include "node/inbound_connections.h"
 
+#include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "cluster/cluster_description.h"
 #include "common/cluster_id.h"
@@ -59,6 +61,34 @@ void InboundConnections::handle_frame(ConnectionId connection, std::string_view 
   }
 }
 
+// J2: such a node would misread the entries and messages that the cluster now uses.
+Status InboundConnections::check_node_version(ClusterVersion max_cluster_version) const {
+  if (max_cluster_version < map_.cluster_version) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "the cluster has version {}, and the connecting node's program supports only "
+                      "version {}; upgrade that node",
+                      map_.cluster_version, max_cluster_version);
+  }
+  return {};
+}
+
+void InboundConnections::follow_cluster_version() {
+  std::vector<ConnectionId> ids;
+  for (const auto& [connection, state] : connections_) {
+    ids.push_back(connection);
+  }
+  std::ranges::sort(ids);  // The order of a hash table must not affect behavior.
+  for (const ConnectionId connection : ids) {
+    const Connection& state = *find_connection(connection);
+    const bool has_version = check_node_version(state.max_cluster_version).is_ok();
+    if (state.peer != NodeId::None && !has_version) {
+      drop_connection(connection);
+    } else if (state.has_lookup && has_version) {
+      worker_.get_replica_set().send_shard_info(connection, config_.get_metadata_shard());
+    }
+  }
+}
+
 Status InboundConnections::check_hello(const Hello& hello, Rights rights) const {
   constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
   const bool is_link = hello.sender != NodeId::None;
@@ -82,7 +112,7 @@ Status InboundConnections::check_hello(const Hello& hello, Rights rights) const 
                       "the configurations of the two nodes differ in replica_count or in the "
                       "founding nodes");
   }
-  return {};
+  return is_link ? check_node_version(hello.max_cluster_version) : Status();
 }
 
 bool InboundConnections::check_cluster_id(ConnectionId connection, const Hello& hello) {
@@ -187,8 +217,9 @@ bool InboundConnections::handle_hello(ConnectionId connection, Connection& state
     transport_.admit_to_reserve(connection);
   }
   state.has_hello = true;
-  state.is_first_level_client = hello.sender == NodeId::None && hello.feature_level == 1;
+  state.is_first_level_client = hello.sender == NodeId::None && hello.max_cluster_version == 1;
   first_level_client_count_ += state.is_first_level_client ? 1 : 0;
+  state.max_cluster_version = hello.max_cluster_version;
   state.cluster_id = hello.cluster_id;
   state.peer = hello.sender;
   transport_.set_frame_limit(
@@ -255,6 +286,10 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
   }
   if (IdentityLookup lookup;
       type == IdentityLookup::type && state.rights.is_peer && decode_frame(payload, lookup)) {
+    if (const Status status = check_node_version(state.max_cluster_version); !status.is_ok()) {
+      transport_.send_message(connection, Refusal{status.code, status.message});
+      return false;
+    }
     transport_.admit_to_reserve(connection);
     identity_poll_.record_claim(lookup.sender, lookup.sender_address, lookup.cluster_id);
     if (lookup.needs_wal_end) {
@@ -283,6 +318,7 @@ bool InboundConnections::handle_peer_frame(NodeId sender, std::string_view paylo
   if (SettingsNotice notice; get_frame_type<MessageType>(payload) == SettingsNotice::type &&
                              decode_frame(payload, notice)) {
     identity_.update_settings(std::move(notice.settings));
+    identity_.raise_cluster_version(notice.cluster_version);
     return true;
   }
   if (WindowProbe probe; type == WindowProbe::type && decode_frame(payload, probe)) {

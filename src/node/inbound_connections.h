@@ -42,6 +42,8 @@ class InboundConnections final : public TransportHandler {
     admin_close_handler_ = std::move(close_handler);
   }
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
+  // J2: closes the links of nodes that lack the new cluster version, and tells it to the clients.
+  void follow_cluster_version();
   // Whether a client, or another node's, has feature level 1, as those of release 0.2 do.
   [[nodiscard]] bool has_first_level_client() const { return first_level_client_count_ > 0; }
 
@@ -57,6 +59,7 @@ class InboundConnections final : public TransportHandler {
     bool has_lookup = false;
     bool has_description = false;
     bool is_first_level_client = false;
+    ClusterVersion max_cluster_version = 0;  // Of the Hello.
     bool is_admitted = false;                // May send lookups and requests.
     ClusterId cluster_id = ClusterId::None;  // Of the Hello.
     Rights rights;
@@ -66,6 +69,7 @@ class InboundConnections final : public TransportHandler {
   Connection* find_connection(ConnectionId connection);
   void drop_connection(ConnectionId connection);
   [[nodiscard]] bool has_cluster() const { return map_.cluster_id != ClusterId::None; }
+  [[nodiscard]] Status check_node_version(ClusterVersion max_cluster_version) const;
   [[nodiscard]] Status check_hello(const Hello& hello, Rights rights) const;
   // Empty if this node serves a client that has the id client_cluster_id.
   [[nodiscard]] std::string_view find_refusal_reason(ClusterId client_cluster_id) const;

@@ -17,6 +17,7 @@ void MapFollower::follow_map(ClusterMap map) {
     apply_stored_settings(map.settings, config_);
     cluster_clock_.set_failure_timeout(config_.settings.failure_timeout);
   }
+  const bool is_version_new = map.cluster_version != map_.cluster_version;
   map_ = std::move(map);
   const auto set_address = [&](NodeId node, const std::string& address) {
     addresses_.set_address(node, address);
@@ -32,6 +33,9 @@ void MapFollower::follow_map(ClusterMap map) {
     set_address(node.id, node.address);
   }
   client_.set_cluster_id(map_.cluster_id);
+  if (is_version_new) {
+    handle_version_change_();
+  }
   replicas_.follow_placement();
   update_clock_sources();
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <utility>
 #include <vector>
 
 #include "client/client_core.h"
@@ -14,14 +16,16 @@ namespace tandemkv {
 class MapFollower {
  public:
   MapFollower(NodeId node_id, ClusterConfig& config, ClusterMap& map, AddressBook& addresses,
-              ClientCore& client, ClusterClock& cluster_clock, ReplicaSet& replicas)
+              ClientCore& client, ClusterClock& cluster_clock, ReplicaSet& replicas,
+              std::function<void()> handle_version_change)
       : node_id_(node_id),
         config_(config),
         map_(map),
         addresses_(addresses),
         client_(client),
         cluster_clock_(cluster_clock),
-        replicas_(replicas) {}
+        replicas_(replicas),
+        handle_version_change_(std::move(handle_version_change)) {}
 
   void follow_map(ClusterMap map);
   // X2: the nodes to which this node keeps links in order to compare clocks.
@@ -37,6 +41,7 @@ class MapFollower {
   ClientCore& client_;
   ClusterClock& cluster_clock_;
   ReplicaSet& replicas_;
+  const std::function<void()> handle_version_change_;  // Runs before any replica uses the version.
   std::vector<NodeId> clock_peers_;
 };
 

@@ -58,7 +58,8 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
       worker_(environment_),
       fitness_(environment_, worker_, links_),
       map_follower_(id, config_, map_, addresses_, client_, cluster_clock_,
-                    worker_.get_replica_set()),
+                    worker_.get_replica_set(),
+                    std::bind_front(&Node::spread_cluster_version, this)),
       identity_(id, environment.store, group_commit_, worker_.get_replica_set(), map_follower_) {
   environment.memory_budget.set_node_limits(config_.settings);
   links_.set_machine_id(environment.machine_id);
@@ -278,6 +279,14 @@ Instant Node::resume_time_waiters() {
   cluster_clock_.update_bounds();
   worker_.handle_time_change();
   return cluster_clock_.has_sample_request() ? links_.request_heartbeats() : Instant::max();
+}
+
+void Node::spread_cluster_version() {
+  spdlog::info("node {} uses cluster version {}", get_id(), map_.cluster_version);
+  if (connections_) {
+    links_.send_settings_notices();
+    connections_->follow_cluster_version();
+  }
 }
 
 // After any election, clients carry its epoch to every shard, where they would wait for E2. Leaders

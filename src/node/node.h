@@ -91,6 +91,7 @@ class Node {
   bool schedule_tick();
   void run_timers(Duration lateness);
   void spread_epoch();
+  void spread_cluster_version();
   // V4: these let other nodes notice an old disk of sole replicas.
   void announce_wal_end();
   void check_wal_end(NodeId peer, const WalBoundary& announced_end);

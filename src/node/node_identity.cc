@@ -60,8 +60,12 @@ bool NodeIdentity::is_founder_of(const ClusterMap& map) const {
 }
 
 IdentityReport NodeIdentity::make_report() const {
-  return {get_cluster_id(), disk_id_, hash_placement(replicas_.get_initial_placement()),
-          replicas_.get_map().legacy_nodes, true};
+  return {get_cluster_id(),
+          disk_id_,
+          hash_placement(replicas_.get_initial_placement()),
+          replicas_.get_map().legacy_nodes,
+          true,
+          current_cluster_version};
 }
 
 void NodeIdentity::join_cluster(ClusterMap map) {
@@ -98,6 +102,7 @@ void NodeIdentity::update_map(ClusterMap map) {
     return;
   }
   map.founding_disks = current_map.founding_disks;
+  map.cluster_version = std::max(map.cluster_version, current_map.cluster_version);
   if (map.settings.version < current_map.settings.version) {
     map.settings = current_map.settings;
   }
@@ -120,6 +125,16 @@ void NodeIdentity::update_settings(StoredSettings settings) {
       settings.version > replicas_.get_map().settings.version) {
     ClusterMap map = replicas_.get_map();
     map.settings = std::move(settings);
+    map_follower_.follow_map(std::move(map));
+    rewrite_stored_map();
+  }
+}
+
+void NodeIdentity::raise_cluster_version(ClusterVersion version) {
+  if (!joining_map_ && get_cluster_id() != ClusterId::None &&
+      version > replicas_.get_map().cluster_version && version <= current_cluster_version) {
+    ClusterMap map = replicas_.get_map();
+    map.cluster_version = version;
     map_follower_.follow_map(std::move(map));
     rewrite_stored_map();
   }

@@ -44,6 +44,8 @@ class NodeIdentity {
   void update_map(ClusterMap map);
   // The same for the stored settings alone.
   void update_settings(StoredSettings settings);
+  // J1: the same for the cluster version alone. It ignores one that this program lacks.
+  void raise_cluster_version(ClusterVersion version);
   // Call after GroupCommit::release_messages.
   void run_pending_work();
   // Replaces an unreadable stored map, unless a newer one is about to be written.

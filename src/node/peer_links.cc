@@ -91,7 +91,8 @@ void PeerLinks::connect_link(NodeId node, Link& link) {
       Hello{wire_version, config_.name, config_.shard_count, node, map_.cluster_id,
             map_.is_legacy_node(node), node_id_, own_state_.boot_id, placement_hash_,
             addresses_.get_address(node_id_)});
-  transport_.send_message(link.state.connection, SettingsNotice{map_.settings});
+  transport_.send_message(link.state.connection,
+                          SettingsNotice{map_.settings, map_.cluster_version});
   send_heartbeat(node, link);
 }
 
@@ -187,7 +188,7 @@ ConnectionId PeerLinks::accept_connection(ConnectionId connection, const Hello& 
   if (std::exchange(link.state.boot_id, hello.boot_id) != hello.boot_id) {
     link.min_round_trip = Duration::max();
   }
-  link.state.feature_level = hello.feature_level;
+  link.state.feature_level = hello.max_cluster_version;
   link.requested_time = clock_.get_time();
   if (link.state.connection == ConnectionId::None) {
     connect_link(hello.sender, link);
@@ -301,6 +302,13 @@ void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
   update_liveness(node, link);
 }
 
+void PeerLinks::send_settings_notices() {
+  for (const auto& [node, link] : links_) {
+    transport_.send_message(link.state.connection,
+                            SettingsNotice{map_.settings, map_.cluster_version});
+  }
+}
+
 void PeerLinks::spread_settings() {
   if (std::exchange(spread_settings_version_, map_.settings.version) == map_.settings.version) {
     return;
@@ -309,8 +317,8 @@ void PeerLinks::spread_settings() {
   const Instant now = clock_.get_time();
   next_heartbeat_time_ = std::min(next_heartbeat_time_, now + settings_.heartbeat_interval);
   next_drain_time_ = std::min(next_drain_time_, now + settings_.get_idle_interval());
+  send_settings_notices();
   for (auto& [node, link] : links_) {
-    transport_.send_message(link.state.connection, SettingsNotice{map_.settings});
     // Silence that the old timeouts allowed must not count against shorter ones.
     if (link.state.is_alive) {
       link.contact_time = link.needed_time = now;

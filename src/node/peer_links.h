@@ -80,6 +80,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   void handle_heartbeat(NodeId node, const Heartbeat& heartbeat);
   // Call in each iteration. Passes a change of the stored settings to the peers.
   void spread_settings();
+  void send_settings_notices();
   void handle_window_probe(NodeId node, const WindowProbe& probe);
   void handle_window_reply(NodeId node, const WindowReply& reply);
   // Returns the payload that fragment completes.

@@ -6,6 +6,7 @@
 #include "common/random_source.h"
 #include "raft/flush_schedule.h"
 #include "raft/peer_channel.h"
+#include "wire/cluster_version.h"
 
 namespace tandemkv {
 
@@ -29,6 +30,12 @@ struct RaftEnvironment {
   GroupCommit& group_commit;
   FlushSchedule& flush_schedule;
   RaftCounters& counters;
+  const ClusterVersion& cluster_version;  // Of the node's current map.
+
+  // J1: whether this node may create the entries and messages that version has added.
+  [[nodiscard]] bool has_cluster_version(ClusterVersion version) const {
+    return cluster_version >= version;
+  }
 };
 
 }  // namespace tandemkv

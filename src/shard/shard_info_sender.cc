@@ -49,6 +49,7 @@ void ShardInfoSender::send_info(ConnectionId connection, ShardInfo info,
   info.client_expiry_us = config_.settings.get_min_client_retention().count();
   info.has_strong_only_fields = !config_.strong_only_fields.empty();
   info.cluster_id = map_.cluster_id;
+  info.cluster_version = map_.cluster_version;
   info.sender_feature_level = get_feature_level();
   for (const NodeId voter : voters) {
     info.voters.push_back({voter, addresses_.get_address(voter)});

@@ -12,6 +12,7 @@
 #include "common/quorum.h"
 #include "common/types.h"
 #include "tandemkv/status.h"
+#include "wire/cluster_version.h"
 #include "wire/feature_level.h"
 #include "wire/refusal_reason.h"
 
@@ -89,12 +90,12 @@ struct Hello {
   std::string_view sender_address;
 
   bool uses_reserve = false;  // ClientOptions::uses_reserved_connections.
-  std::uint32_t feature_level = get_feature_level();
+  ClusterVersion max_cluster_version = current_cluster_version;  // Of the sender's program.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.cluster_name, self.shard_count, self.target, self.cluster_id,
           self.accepts_legacy_target, self.sender, self.boot_id, self.placement_hash,
-          self.sender_address, self.uses_reserve, self.feature_level);
+          self.sender_address, self.uses_reserve, self.max_cluster_version);
   }
 };
 
@@ -173,6 +174,7 @@ struct ShardInfo {
   std::uint32_t leaderless_ms = 0;  // H6: for how long the sender's replica has known no leader.
   std::uint32_t feature_level = 0;  // The lowest among the members of view, or 0 if unknown.
   std::uint32_t sender_feature_level = 0;  // The sender's own, or 0 before release 0.3.2.
+  ClusterVersion cluster_version = min_cluster_version;  // Of the sender's map.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
@@ -180,6 +182,7 @@ struct ShardInfo {
           self.leaderless_ms);
     visit.visit_added(self.feature_level);
     visit.visit_added(self.sender_feature_level);
+    visit.visit_added(self.cluster_version);
   }
 };
 

@@ -32,7 +32,7 @@ Worker::Worker(const WorkerEnvironment& environment)
       wal_history_(config_.settings, environment.cluster_clock, wal_, replicas_),
       environment_{{environment.node_id, config_.replica_count, config_.settings, environment.clock,
                     environment.random, environment.peers, environment.group_commit,
-                    flush_schedule_, counters_},
+                    flush_schedule_, counters_, environment.map.cluster_version},
                    environment.transport,
                    environment.store,
                    environment.cluster_clock,

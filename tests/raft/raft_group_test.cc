@@ -96,8 +96,8 @@ struct GroupMember final : VoteRecordSource, CandidateState {
       : group_commit(config.settings, clock, wal, transport),
         peers(node, config.settings, clock, transport, group_commit),
         flush_schedule(config, clock, group_commit),
-        environment{node,  voters.size(), config.settings, clock,   random,
-                    peers, group_commit,  flush_schedule,  counters} {
+        environment{node,  voters.size(), config.settings, clock,    random,
+                    peers, group_commit,  flush_schedule,  counters, current_cluster_version} {
     raft.set_initial_trust(Trust::Verified);
   }
   [[nodiscard]] std::vector<std::string_view> get_vote_records(Position) const override {

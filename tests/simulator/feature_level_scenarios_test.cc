@@ -19,7 +19,7 @@ class FeatureLevelScenario : public ScenarioTest {
     old_node_ = placement[0][1] == placement[1][0] ? placement[0][2] : placement[0][1];
     old_nodes_ = has_old_member ? std::set{old_node_, spare_node} : std::set<NodeId>();
     rewrite_messages<Hello>([this](Hello& hello) {
-      hello.feature_level = old_level_;
+      hello.max_cluster_version = old_level_;
       return old_nodes_.contains(hello.sender);
     });
     filter_messages<VoteRequest>(

@@ -209,7 +209,7 @@ TEST_F(PlacementScenario, NodeThatIsShortOfCpuShedsItsLeaderships) {
 TEST_F(PlacementScenario, NodeIsNotShortOfCpuAgainstPeersThatReportNoLoad) {
   start_nodes();
   rewrite_messages<Hello>([](Hello& hello) {
-    hello.feature_level = 1;
+    hello.max_cluster_version = 1;
     return hello.sender > NodeId{2};
   });
   cluster_->check_convergence(20s);

@@ -191,7 +191,7 @@ TEST_F(RecordOrderScenario, HoldsWriteBehindLockOfFieldsOnly) {
 TEST_F(RecordOrderScenario, CompletesNoWriteEarlyWhileMembersHaveFeatureLevel2) {
   start_nodes();
   rewrite_messages<Hello>([](Hello& hello) {
-    hello.feature_level = 2;
+    hello.max_cluster_version = 2;
     return hello.sender != NodeId::None;
   });
   cluster_->check_convergence(20s);

@@ -281,6 +281,8 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
       .is_healthy = true,
       .cluster_id = map.cluster_id,
       .map_version = map.version,
+      .cluster_version = map.cluster_version,
+      .outdated_nodes = map.list_outdated_nodes(),
       .evacuations = map.evacuations,
       .moves = map.moves,
       .waiting_move_count = plan_moves(map, std::numeric_limits<std::size_t>::max()).size()};
@@ -372,9 +374,13 @@ Result<ClusterStatus> fetch_cluster_status(AdminClient& admin, Duration timeout)
     std::erase_if(reports, [](const auto& item) { return has_timed_out(item.second); });
     add_reports(admin, slow_node_timeout, reports);
   }
-  const auto newest = std::max_element(reports.begin(), reports.end(), [](auto& left, auto& right) {
+  // A node of the previous release omits the parts of the map that it does not know.
+  const auto get_rank = [](const NodeReport& report) {
+    return std::tuple(report.map_version, report.process.max_cluster_version);
+  };
+  const auto newest = std::ranges::max_element(reports, [&](auto& left, auto& right) {
     return right.second.is_ok() &&
-           (!left.second.is_ok() || left.second->map_version < right.second->map_version);
+           (!left.second.is_ok() || get_rank(*left.second) < get_rank(*right.second));
   });
   if (const Status& error = newest->second.get_status(); !error.is_ok()) {
     return make_error(error.code, "no node answers; {}", error.message);

@@ -65,6 +65,8 @@ struct ClusterStatus {
   std::set<NodeId> legacy_nodes;
   std::uint64_t unconverted_shard_count = 0;  // I6: the highest of any node.
   std::uint64_t map_version = 0;
+  ClusterVersion cluster_version = min_cluster_version;
+  std::vector<NodeId> outdated_nodes;  // They keep cluster_version below that of this program.
   std::vector<NodeStatus> nodes;
   std::vector<ShardStatus> shards;
   ShardStatus metadata_shard;
@@ -89,7 +91,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, shard, is_available, leader, ter
                                    waiting_request_count, scrub_time_ms, problem, vouchable_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_healthy, cluster_id, legacy_nodes, map_version,
                                    nodes, shards, metadata_shard, hot_keys, evacuations, moves,
-                                   waiting_move_count)
+                                   waiting_move_count, cluster_version, outdated_nodes)
 
 // False if the shard refuses or cannot commit writes. leader is the report of its leader.
 bool is_shard_available(const ReplicaReport& leader);

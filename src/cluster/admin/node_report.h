@@ -12,6 +12,7 @@
 #include "common/cell_condition.h"
 #include "common/quorum.h"
 #include "common/types.h"
+#include "wire/cluster_version.h"
 #include "wire/feature_level.h"
 
 namespace tandemkv {
@@ -71,9 +72,11 @@ struct ProcessReport {
   std::uint32_t feature_level = get_feature_level();  // That all of its shards may use.
   std::int64_t certificate_expiry_time = 0;           // Unix time in seconds. 0 without TLS.
   std::string certificate_warning;
+  ClusterVersion max_cluster_version = min_cluster_version;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessReport, version, feature_level, certificate_expiry_time,
-                                   certificate_warning)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessReport, version, feature_level,
+                                                certificate_expiry_time, certificate_warning,
+                                                max_cluster_version)
 
 // The counts leave out the metadata shard.
 struct NodeReport {

@@ -29,6 +29,7 @@ Instant MapController::run_pending_work() {
   std::vector<MapChange> reports = find_completed_moves();
   find_lost_nodes(reports);
   report_upgrade(reports);
+  report_version(reports);
   report_space(reports);
   if (has_request_ || !node_.is_ready() || !node_.has_cluster() || node_.is_stopping()) {
     return next_check_time_;
@@ -139,6 +140,18 @@ void MapController::report_space(std::vector<MapChange>& reports) const {
   if (std::ranges::count(map.full_nodes, node_.get_id()) > 0 &&
       node_.get_worker().get_admission_control().has_space_for_move()) {
     reports.push_back({MapChangeKind::ReportSpace, node_.get_id()});
+  }
+}
+
+// J1. If the last outdated node was removed, any node's report raises the version.
+void MapController::report_version(std::vector<MapChange>& reports) const {
+  const ClusterMap& map = node_.get_cluster_map();
+  if (map.cluster_version >= current_cluster_version) {
+    return;
+  }
+  if (const std::vector<NodeId> nodes = map.list_outdated_nodes();
+      nodes.empty() || std::ranges::count(nodes, node_.get_id()) > 0) {
+    reports.push_back({MapChangeKind::ReportVersion, node_.get_id()});
   }
 }
 

@@ -38,6 +38,7 @@ class MapController {
   void finish_request();
   [[nodiscard]] bool is_current(ShardId shard, const ViewConfirmation& confirmation) const;
   [[nodiscard]] std::vector<MapChange> find_completed_moves() const;
+  void report_version(std::vector<MapChange>& reports) const;
   void report_space(std::vector<MapChange>& reports) const;
   void report_upgrade(std::vector<MapChange>& reports) const;
   void find_lost_nodes(std::vector<MapChange>& reports);

@@ -11,6 +11,9 @@ namespace {
 // The suffix is the version of the encoding.
 constexpr std::string_view map_key = "cluster_map/1";
 constexpr std::string_view command_count_field = "command_count";
+// J1. It is read at any map version, since the previous release stores and passes on maps without
+// it. That release never writes this field, so it cannot lower it.
+constexpr std::string_view cluster_version_field = "cluster_version";
 
 // The map's record has this field for each node that was removed.
 std::string make_removal_field(NodeId node) { return fmt::format("removed:{}", node); }
@@ -40,9 +43,10 @@ struct MapPart {
 };
 constexpr MapPart layout_part{"layout", "version"};  // All but the other parts.
 constexpr MapPart nodes_part{"nodes", "nodes_version"};
-// Release 0.2 ignores other fields, but cannot decode a longer layout.
+// The previous release ignores other fields, but cannot decode a longer layout.
 constexpr MapPart full_nodes_part{"full_nodes", "version"};
 constexpr MapPart unconverted_shards_part{"unconverted_shards", "version"};
+constexpr MapPart upgraded_nodes_part{"upgraded_nodes", "version"};
 
 // The contents of layout_part. Each node keeps founding_disks from the map with which it joined.
 struct MapLayout {
@@ -58,7 +62,8 @@ struct MapLayout {
 
 void MapStore::refresh_map(Consistency consistency, Callback callback) {
   Request request(consistency);
-  for (const MapPart& part : {layout_part, nodes_part, full_nodes_part, unconverted_shards_part}) {
+  for (const MapPart& part :
+       {layout_part, nodes_part, full_nodes_part, unconverted_shards_part, upgraded_nodes_part}) {
     request.add_operation(
         {.kind = OperationKind::RequireAtLeast,
          .key = map_key,
@@ -67,11 +72,17 @@ void MapStore::refresh_map(Consistency consistency, Callback callback) {
          .skip_count = 1});
     request.get_field(map_key, part.contents_field);
   }
+  request.get_field(map_key, cluster_version_field);
   submit_request(std::move(request), [this, callback = std::move(callback)](const Reply& reply) {
+    if (reply.is_ok()) {
+      node_.get_identity().raise_cluster_version(
+          static_cast<ClusterVersion>(reply.results.back().get_integer().value_or(0)));
+    }
     if (reply.is_ok() && reply.results[1].value) {
       const std::optional<std::string>& nodes = reply.results[3].value;
       const std::optional<std::string>& full_nodes = reply.results[5].value;
       const std::optional<std::string>& shards = reply.results[7].value;
+      const std::optional<std::string>& upgraded_nodes = reply.results[9].value;
       ClusterMap map = node_.get_cluster_map();
       MapLayout layout{map};
       // An operator's credentials permit any write to the record, and every node reads it.
@@ -79,6 +90,7 @@ void MapStore::refresh_map(Consistency consistency, Callback callback) {
           (nodes && !decode_fields(*nodes, map.nodes)) ||
           (full_nodes && !decode_fields(*full_nodes, map.full_nodes)) ||
           (shards && !decode_fields(*shards, map.unconverted_shards)) ||
+          (upgraded_nodes && !decode_fields(*upgraded_nodes, map.upgraded_nodes)) ||
           map.placement.size() != node_.get_config().shard_count + 1) {
         callback(make_error(
             ErrorCode::IoError,
@@ -160,6 +172,8 @@ void MapStore::write_changes(const std::vector<MapChange>& changes, const Callba
     }
     write_part(layout_part, MapLayout{map});
     write_part(full_nodes_part, map.full_nodes);
+    write_part(upgraded_nodes_part, map.upgraded_nodes);
+    request.set_integer(map_key, cluster_version_field, map.cluster_version);
     if (map.unconverted_shards != node_.get_cluster_map().unconverted_shards) {
       write_part(unconverted_shards_part, map.unconverted_shards);
     }

@@ -1,0 +1,140 @@
+// The cluster version (J1, J2). A node of the previous release is simulated by its Hello.
+
+#include <gmock/gmock.h>
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+class ClusterVersionScenario : public ScenarioTest {
+ protected:
+  ClusterVersionScenario() {
+    options_.replica_count = 3;
+    options_.cluster_version = min_cluster_version;
+  }
+
+  SimulatedNode& get_node(std::uint32_t id) { return cluster_->get_node(NodeId{id}); }
+  const ClusterMap& get_map(std::uint32_t id) { return get_node(id).get_node().get_cluster_map(); }
+
+  std::vector<ClusterVersion> list_versions() {
+    std::vector<ClusterVersion> versions;
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      if (node.is_running()) {
+        versions.push_back(node.get_node().get_cluster_map().cluster_version);
+      }
+    }
+    return versions;
+  }
+
+  void wait_for_current_version() {
+    wait_until("every node has the version",
+               [&] { return std::ranges::min(list_versions()) == current_cluster_version; });
+  }
+
+  // From its next start, the node's links name the previous release while is_node_old_ is set.
+  void simulate_old_node(NodeId node) {
+    rewrite_messages<Hello>([=, this](Hello& hello) {
+      return is_node_old_ && hello.sender == node &&
+             std::exchange(hello.max_cluster_version, min_cluster_version) != min_cluster_version;
+    });
+  }
+
+  bool is_node_old_ = true;
+};
+
+TEST_F(ClusterVersionScenario, RisesOnceEveryNodeHasReportedIt) {
+  options_.has_admin_service = true;
+  start_nodes();
+  wait_until("the node has joined", [&] { return get_node(3).get_node().has_cluster(); });
+  get_node(3).stop_process(Failure::ProcessCrash);
+  run_for(5s);
+  EXPECT_THAT(list_versions(), Each(min_cluster_version));
+  EXPECT_THAT(get_map(1).list_outdated_nodes(), ElementsAre(NodeId{3}));
+
+  get_node(3).start_process();
+  wait_for_current_version();
+}
+
+TEST_F(ClusterVersionScenario, SurvivesRestartAndLaterMapWithoutIt) {
+  start_cluster();
+  ClusterMap old_map = cluster_->get_map();
+  cluster_->raise_cluster_version();
+  wait_for_current_version();
+  run_for(1s);
+  get_node(2).stop_process(Failure::PowerLoss);
+  get_node(3).stop_process(Failure::PowerLoss);
+  get_node(1).stop_process(Failure::PowerLoss);
+  get_node(1).start_process();
+  run_for(100ms);
+  EXPECT_THAT(list_versions(), ElementsAre(current_cluster_version));
+
+  old_map.version += 2;
+  get_node(1).set_cluster_map(old_map);
+  wait_until("the node has the map", [&] { return get_map(1).version == old_map.version; });
+  EXPECT_THAT(list_versions(), ElementsAre(current_cluster_version));
+}
+
+TEST_F(ClusterVersionScenario, ReachesPeersAndIdleClientsWithoutLookup) {
+  start_cluster();
+  const TestSession session = open_session();
+  EXPECT_FALSE(session.client->get_core().has_cluster_version(current_cluster_version));
+  ClusterMap map = cluster_->get_map();
+  ++map.version;
+  map.cluster_version = current_cluster_version;
+  get_node(1).set_cluster_map(map);
+  run_for(50ms);
+
+  EXPECT_THAT(list_versions(), Each(current_cluster_version));
+  EXPECT_TRUE(session.client->get_core().has_cluster_version(current_cluster_version));
+
+  run_for(1s);
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.stop_process(Failure::PowerLoss);
+  }
+  get_node(2).start_process();
+  run_for(100ms);
+  EXPECT_THAT(list_versions(), ElementsAre(current_cluster_version));
+}
+
+// As when a node that has reported the version is reinstalled with the previous release.
+TEST_F(ClusterVersionScenario, NodeOfPreviousReleaseGetsNoEntryAfterRise) {
+  start_cluster();
+  SimulatedNode& follower = *get_followers().front();
+  follower.stop_process(Failure::ProcessCrash);
+  simulate_old_node(follower.get_id());
+  follower.start_process();
+  write_value("item", "1");
+  cluster_->raise_cluster_version();
+  wait_for_current_version();
+  ASSERT_TRUE(execute_request(open_session(), make_set(Consistency::Strong, "item", "2")).is_ok());
+  run_for(3s);
+
+  EXPECT_LT(follower.get_raft_state(first_shard).get_log().get_last_index(),
+            wait_for_leader().get_raft_state(first_shard).get_commit_index());
+  is_node_old_ = false;
+}
+
+TEST_F(ClusterVersionScenario, EmptyNodeOfPreviousReleaseCannotJoin) {
+  options_.cluster_version = current_cluster_version;
+  start_cluster();
+  SimulatedNode& node = *get_followers().front();
+  node.stop_process(Failure::PowerLoss);
+  node.get_storage().wipe_disk();
+  rewrite_messages<Hello>([this](Hello& hello) {
+    hello.max_cluster_version = min_cluster_version;
+    return is_node_old_ && hello.sender == NodeId::None && hello.placement_hash != 0;
+  });
+  node.start_process();
+  run_for(3s);
+  EXPECT_FALSE(node.get_node().has_cluster());
+
+  is_node_old_ = false;
+  wait_until("the node has joined", [&] { return node.get_node().has_cluster(); });
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
