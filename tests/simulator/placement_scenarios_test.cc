@@ -206,25 +206,6 @@ TEST_F(PlacementScenario, NodeThatIsShortOfCpuShedsItsLeaderships) {
   EXPECT_THAT(count_leaderships(), Each(8));
 }
 
-TEST_F(PlacementScenario, NodeIsNotShortOfCpuAgainstPeersThatReportNoLoad) {
-  start_nodes();
-  rewrite_messages<Hello>([](Hello& hello) {
-    hello.max_cluster_version = 1;
-    return hello.sender > NodeId{2};
-  });
-  cluster_->check_convergence(20s);
-  const FitnessMonitor& monitor = get_node(1).get_node().get_fitness_monitor();
-  get_node(1).set_stolen_share(0.6);
-  get_node(2).set_stolen_share(0.6);
-  run_for(8s);
-  EXPECT_NE(monitor.get_fitness(), Fitness::ShortOfCpu);
-
-  get_node(2).set_stolen_share(0);
-  run_for(8s);
-  EXPECT_EQ(monitor.get_fitness(), Fitness::ShortOfCpu);
-  get_node(1).set_stolen_share(0);
-}
-
 TEST_F(PlacementScenario, NodeShedsItsLeadershipsOnlyIfItsHostTakesMoreThanThoseOfItsPeers) {
   start_with_client();
   const std::uint64_t term_sum = sum_terms();

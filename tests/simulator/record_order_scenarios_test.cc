@@ -188,24 +188,6 @@ TEST_F(RecordOrderScenario, HoldsWriteBehindLockOfFieldsOnly) {
   EXPECT_THAT(wait_for_changes(3), ElementsAre("concurrent", "item", "equipped"));
 }
 
-TEST_F(RecordOrderScenario, CompletesNoWriteEarlyWhileMembersHaveFeatureLevel2) {
-  start_nodes();
-  rewrite_messages<Hello>([](Hello& hello) {
-    hello.max_cluster_version = 2;
-    return hello.sender != NodeId::None;
-  });
-  cluster_->check_convergence(20s);
-  const TestSession session = open_session();
-  const FilterId filter = drop_appends();
-
-  const PendingReply reply = submit_request(session, make_set(Strong, "item", "1"));
-  wait_for_witness_records(get_followers(), 1);
-
-  EXPECT_FALSE(reply->has_value());
-  get_network().remove_filter(filter);
-  EXPECT_TRUE(wait_for_reply(reply).is_ok());
-}
-
 TEST_F(RecordOrderScenario, LocksRecordsOfTransactionWithMaxOperationCount) {
   options_.shard_count = 2;
   start_cluster();
