@@ -43,7 +43,7 @@ def main() -> None:
     parser.add_argument("--after", type=int, default=0, help="the last number already seen")
     parser.add_argument("--count", type=int, help="exit after this many messages")
     options = parser.parse_args()
-    key = f"chat:{options.guild}"
+    key = f"{{guild:{options.guild}}}:chat"
     with Client(options.config) as client:
         if options.say is not None:
             send_message(client, key, options.say)

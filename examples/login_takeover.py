@@ -12,7 +12,7 @@ class Login:
 
     def __init__(self, session: Session, player: str) -> None:
         self.session = session
-        self.login_key, self.player_key = f"login:{{{player}}}", f"player:{{{player}}}"
+        self.login_key, self.player_key = f"{{player:{player}}}:login", f"player:{player}"
         self.token = secrets.token_hex().encode()
         session.execute_request(Request().set_field(self.login_key, "owner", self.token))
 

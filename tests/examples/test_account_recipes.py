@@ -47,10 +47,10 @@ def test_second_login_ends_the_first(cluster):
             assert second.stdout.readline() == "logged in\n"
             assert first.stdout.read() == "logged in elsewhere\n"
             assert second.poll() is None
-            cluster.run_client_command("set", "login:{eve}", "owner", "third")
-            saves = cluster.run_client_command("increment", "player:{eve}", "saves", "0")
+            cluster.run_client_command("set", "{player:eve}:login", "owner", "third")
+            saves = cluster.run_client_command("increment", "player:eve", "saves", "0")
             assert second.stdout.read() == "logged in elsewhere\n"
-    assert cluster.run_client_command("get", "player:{eve}", "saves") == saves
+    assert cluster.run_client_command("get", "player:eve", "saves") == saves
 
 
 def test_guild_chat_shows_stored_and_new_messages_once(cluster):
@@ -77,7 +77,7 @@ def test_receipt_is_credited_once(cluster):
     assert all("credited" in output for output in outputs)
     assert outputs.count("already credited\n") >= 3
     assert "belongs to another payment" in send_receipt("bob")
-    assert "does not exist" in send_receipt("eve", "r2")
+    assert "does not exist" in send_receipt("zoe", "r2")
     assert cluster.run_client_command("get", "player:ada", "coins") == "150\n"
     assert cluster.run_client_command("get", "player:bob", "coins") == "100\n"
 
@@ -112,3 +112,40 @@ def test_support_rolls_one_player_back_and_can_undo_that(cluster, tmp_path):
     assert read_coins() == [100, 100, 0]
     assert "Imported 2 records" in cluster.run_client_command("import", tmp_path / "saved")
     assert read_coins() == [0, 0, 0]
+
+
+def run_concurrently(name, cluster, argument_lists):
+    processes = [start_example(name, cluster, *arguments) for arguments in argument_lists]
+    return [process.communicate(timeout=120)[0] for process in processes]
+
+
+def test_concurrent_matchmakers_put_each_player_in_one_match(cluster):
+    players = [f"p{index}" for index in range(9)]
+    joins = [["join", player, str(index)] for index, player in enumerate(players)]
+    assert run_concurrently("matchmaking.py", cluster, joins) == [""] * len(players)
+    matches = "".join(run_concurrently("matchmaking.py", cluster, [["match", "2"]] * 4))
+    assert sorted(matches.splitlines()) == ["p0 p1", "p2 p3", "p4 p5", "p6 p7"]
+    assert run_example("matchmaking.py", cluster, "join", "p0", "1") == "player p0 is in a match\n"
+
+
+def test_attachment_is_sent_and_claimed_once(cluster):
+    cluster.run_client_command("set", "player:ann", "item:7", "1")
+    send = ["m1", "ann", "7", "--to", "ben"]
+    assert run_concurrently("mail.py", cluster, [send] * 3) == ["sent\n"] * 3
+    assert run_example("mail.py", cluster, "m2", "ann", "7", "--to", "cid") == "not sent\n"
+    claims = run_concurrently("mail.py", cluster, [["m1", "ben", "7"]] * 3)
+    assert sorted(claims) == ["claimed\n", "not attached\n", "not attached\n"]
+    assert cluster.run_client_command("get-record", "player:ben") == "item:7\t1\n"
+    assert cluster.run_client_command("get-size", "{player:ben}:inbox", "mail_ids") == "1\n"
+
+
+def test_guild_bank_applies_a_transfer_once_and_is_never_overdrawn(cluster):
+    cluster.run_client_command("set", "player:dan", "coins", "100")
+    assert run_example("guild_bank.py", cluster, "t0", "red", "dan", "5") == "not a member\n"
+    cluster.run_client_command("add-member", "guild:red", "members", "dan")
+    deposits = run_concurrently("guild_bank.py", cluster, [["t1", "red", "dan", "60"]] * 3)
+    assert deposits == ["the bank has 60 coins\n"] * 3
+    withdrawals = run_concurrently("guild_bank.py", cluster,
+                                   [[transfer_id, "red", "dan", "-40"] for transfer_id in "ab"])
+    assert sorted(withdrawals) == ["not enough coins\n", "the bank has 20 coins\n"]
+    assert cluster.run_client_command("get", "player:dan", "coins") == "80\n"
