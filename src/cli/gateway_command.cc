@@ -28,7 +28,6 @@ struct GatewayArguments {
   std::uint16_t port = 0;
   std::string metrics_address;
   std::string memory_bytes;
-  std::uint32_t timeout_ms = ClientOptions().default_timeout.count();
   gateway::GatewayOptions gateway;
 };
 
@@ -40,7 +39,7 @@ Status run_gateway(const GatewayArguments& arguments) {
                      {.role = Role::Gateway,
                       .credentials_directory = arguments.connection.credentials_directory,
                       .load_file = load_gateway_config,
-                      .timeout = std::chrono::milliseconds(arguments.timeout_ms),
+                      .timeout = std::chrono::milliseconds(arguments.gateway.request_timeout_ms),
                       .warning_handler = log_warning});
   if (!cluster.is_ok()) {
     return cluster.get_status();
@@ -65,11 +64,12 @@ Status run_gateway(const GatewayArguments& arguments) {
   reply_budget.set_limit(MemoryPool::LargeInput, memory_bytes / 8);
   TcpTransport transport(loop, security, &reply_budget);
   transport.require_outbound_reservations();
-  ClientCore client(config, cluster->make_placement(),
-                    {.default_timeout = std::chrono::milliseconds(arguments.timeout_ms),
-                     .slow_request_threshold = config.settings.slow_request_threshold,
-                     .on_warning = log_warning},
-                    loop, transport, make_random_seed());
+  ClientCore client(
+      config, cluster->make_placement(),
+      {.default_timeout = std::chrono::milliseconds(arguments.gateway.request_timeout_ms),
+       .slow_request_threshold = config.settings.slow_request_threshold,
+       .on_warning = log_warning},
+      loop, transport, make_random_seed());
   client.set_result_budget(budget);
   gateway::Gateway gateway(config, arguments.gateway, loop, client, budget, security);
   const Result<std::uint16_t> port =
@@ -128,7 +128,8 @@ void add_gateway_command(CLI::App& program) {
       ->add_option("--memory-bytes", arguments->memory_bytes,
                    "Limit on resident memory (default: memory_bytes of the file, or 4GiB)")
       ->type_name("SIZE");
-  command->add_option("--timeout-ms", arguments->timeout_ms, "Timeout of each request")
+  command
+      ->add_option("--timeout-ms", arguments->gateway.request_timeout_ms, "Timeout of each request")
       ->check(CLI::Range(1, 600000))
       ->capture_default_str();
   command

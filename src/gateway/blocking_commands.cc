@@ -2,19 +2,26 @@
 
 #include "gateway/blocking_commands.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
 
-#include <list>
-
-#include "gateway/channel_hub.h"
+#include "common/keys.h"
 #include "gateway/command_table.h"
 #include "gateway/database_prefix.h"
 #include "gateway/record_layout.h"
 #include "gateway/stored_reply.h"
 #include "gateway/transaction.h"
-#include "wire/codec.h"
+#include "gateway/waiting_pops.h"
 
 namespace tandemkv::gateway {
+
+struct PopAttempt {
+  WaitingPop* pop = nullptr;
+  Words keys;  // Without any, the attempt needs no pop, and gives the reply of a timeout.
+  Instant deadline;
+  bool has_waited = false;
+};
+
 namespace {
 
 constexpr auto reply_poll_interval = std::chrono::seconds(1);
@@ -22,41 +29,91 @@ constexpr auto reply_poll_interval = std::chrono::seconds(1);
 // Ends an attempt without using its idempotency key.
 struct NoItem {};
 
+// An item that is taken for a client which has left is lost. A pop that need not wait runs even if
+// its connection is not being read, since a long pipeline of such pops causes that.
+void require_present_client(const ProcedureContext& context, bool has_waited) {
+  if (context.is_abandoned || (has_waited && context.may_have_unseen_end())) {
+    throw RequestFailure{{ErrorCode::Unavailable,
+                          "the connection is closing, or has too many commands behind this one"}};
+  }
+}
+
+// The commit follows directly. After the deadline, the client may be about to leave.
+void require_timely_pop(const ProcedureContext& context) {
+  if (const PopAttempt* attempt = context.pop_attempt) {
+    require_present_client(context, attempt->has_waited);
+    if (context.get_time() >= attempt->deadline) {
+      throw NoItem();
+    }
+  }
+}
+
+// Runs words, which pop from words[1]. Returns nothing without an item.
+Task<std::optional<RespValue>> pop_from_key(Transaction& transaction, Words words, bool is_move) {
+  using ReadResult = WaitingPop::ReadResult;
+  const std::string key = words[1];
+  const PopAttempt* attempt = transaction.context.pop_attempt;
+  if (attempt != nullptr && attempt->pop->has_wrong_type(key)) {
+    throw CommandError{std::string(wrong_type_error)};
+  }
+  const WaitQueue::Ticket ticket = transaction.context.environment.wait_queue.draw_ticket();
+  std::optional<RespValue> reply;
+  try {
+    reply = co_await transaction.run_command(std::move(words));
+  } catch (const CommandError& error) {
+    if (attempt == nullptr || error.text != wrong_type_error) {
+      throw;
+    }
+  }
+  if (!reply && is_move) {
+    const RespValue source_type = co_await transaction.run_command("type", key);
+    if (source_type.text == "list") {
+      throw CommandError{std::string(wrong_type_error)};  // Of the destination.
+    }
+  }
+  const bool has_item = reply && (reply->type == RespValue::Type::Bulk || !reply->elements.empty());
+  if (attempt != nullptr) {
+    const ReadResult absence = reply ? ReadResult::Empty : ReadResult::WrongType;
+    attempt->pop->record_read(key, ticket, has_item ? ReadResult::HasItem : absence);
+    if (!has_item && attempt->pop->has_wrong_type(key)) {
+      throw CommandError{std::string(wrong_type_error)};
+    }
+  }
+  if (!has_item) {
+    co_return std::nullopt;
+  }
+  require_timely_pop(transaction.context);
+  co_return reply;
+}
+
+// Returns the keys to try, of the command's key_count.
+std::span<const std::string> get_tried_keys(const Transaction& transaction, const Words& arguments,
+                                            std::size_t key_count) {
+  const PopAttempt* attempt = transaction.context.pop_attempt;
+  return attempt != nullptr ? std::span(attempt->keys) : std::span(arguments).subspan(1, key_count);
+}
+
 void reply_without_item(const Transaction& transaction, RespWriter& writer) {
-  if (transaction.context.may_block) {
+  if (const PopAttempt* attempt = transaction.context.pop_attempt;
+      attempt != nullptr && !attempt->keys.empty()) {
     throw NoItem();
   }
   writer.write_null_array();
 }
 
-// Returns nothing for a wrong type once the command has blocked, since it then continues to wait.
-Task<std::optional<RespValue>> run_pop(Transaction& transaction, Words words) {
-  try {
-    co_return co_await transaction.run_command(std::move(words));
-  } catch (const CommandError& error) {
-    if (!transaction.context.has_blocked || error.text != wrong_type_error) {
-      throw;
-    }
-  }
-  co_return std::nullopt;
-}
-
 // The command without its first letter pops from one key.
 Task<> pop_item(Transaction& transaction, const Words& arguments, RespWriter& writer) {
-  for (const std::string& key : std::span(arguments).subspan(1, arguments.size() - 2)) {
+  for (const std::string& key : get_tried_keys(transaction, arguments, arguments.size() - 2)) {
     Words words{arguments[0].substr(1), key};
-    const std::optional<RespValue> reply = co_await run_pop(transaction, std::move(words));
-    if (!reply) {
-      continue;
-    }
-    const RespValue& item = *reply;
-    const bool has_score = !item.elements.empty();
-    if (has_score || item.type == RespValue::Type::Bulk) {
+    const std::optional<RespValue> item =
+        co_await pop_from_key(transaction, std::move(words), /*is_move=*/false);
+    if (item) {
+      const bool has_score = !item->elements.empty();
       writer.write_array_header(has_score ? 3 : 2);
       writer.write_bulk(remove_database_prefix(key));
-      writer.write_bulk(has_score ? item.elements[0].text : item.text);
+      writer.write_bulk(has_score ? item->elements[0].text : item->text);
       if (has_score) {
-        writer.write_double(parse_double(item.elements[1].text).value_or(0));
+        writer.write_double(parse_double(item->elements[1].text).value_or(0));
       }
       co_return;
     }
@@ -65,17 +122,13 @@ Task<> pop_item(Transaction& transaction, const Words& arguments, RespWriter& wr
 }
 
 Task<> move_item(Transaction& transaction, const Words& arguments, RespWriter& writer) {
-  Words words(arguments.begin(), arguments.end() - 1);
-  words[0].erase(0, 1);
-  const std::optional<RespValue> item = co_await run_pop(transaction, std::move(words));
-  if (!item) {
-    const RespValue source_type = co_await transaction.run_command("type", arguments[1]);
-    if (source_type.text == "list") {
-      throw CommandError{std::string(wrong_type_error)};  // Of the destination.
-    }
+  std::optional<RespValue> item;
+  if (!get_tried_keys(transaction, arguments, 1).empty()) {
+    Words words(arguments.begin(), arguments.end() - 1);
+    words[0].erase(0, 1);
+    item = co_await pop_from_key(transaction, std::move(words), /*is_move=*/true);
   }
-  item && !item->is_null() ? writer.write_bulk(item->text)
-                           : reply_without_item(transaction, writer);
+  item ? writer.write_bulk(item->text) : reply_without_item(transaction, writer);
 }
 
 template <bool is_move>
@@ -87,29 +140,38 @@ void translate_blocking_pop(Command& command) {
                               : "ERR timeout is not a float or out of range");
     return;
   }
+  // A pop that waits behind others would not run its LMOVE, which tests these.
+  for (const std::string_view end :
+       command.arguments.subspan(3, is_move ? command.arguments.size() - 4 : 0)) {
+    if (!is_keyword(end, "left") && !is_keyword(end, "right")) {
+      command.set_error(syntax_error);
+    }
+  }
   Procedure& procedure = add_procedure(command);
   procedure.body = is_move ? move_item : pop_item;
   const Arguments keys = command.arguments.subspan(1, is_move ? 1 : command.arguments.size() - 2);
   procedure.keys.assign(keys.begin(), keys.end());
+  procedure.is_move = is_move;
   procedure.blocking_timeout = std::chrono::ceil<Duration>(std::chrono::duration<double>(
       *seconds == 0 ? unlimited_seconds : std::min(*seconds, unlimited_seconds)));
   command.plan.has_mutation = true;
 }
 
-Task<std::optional<std::string>> try_pop(ProcedureContext& context, const Plan& plan) {
+Task<std::optional<std::string>> try_pop(ProcedureContext& context, const Plan& plan,
+                                         const PopAttempt& attempt) {
+  context.pop_attempt = &attempt;
+  const absl::Cleanup reset_attempt = [&] { context.pop_attempt = nullptr; };
   try {
-    co_return co_await run_transaction(context, plan);
+    std::string reply = co_await run_attempts(
+        context, plan, attempt.keys, context.get_time() + context.environment.script_timeout);
+    context.affected_keys.clear();  // The later pops of its source need not delay its reply.
+    if (plan.procedure->is_move && !attempt.keys.empty()) {
+      attempt.pop->record_move(context.affected_keys.emplace_back(plan.procedure->arguments[2]));
+    }
+    co_return reply;
   } catch (const NoItem&) {
   }
   co_return std::nullopt;
-}
-
-// An item that is taken for a client which has left is lost.
-void require_present_client(const ProcedureContext& context) {
-  if (context.is_abandoned || context.may_have_unseen_end()) {
-    throw RequestFailure{{ErrorCode::Unavailable,
-                          "the connection is closing, or has too many commands behind this one"}};
-  }
 }
 
 // The push that would end this pop may be among the input that waits for memory.
@@ -144,45 +206,48 @@ Reservation reserve_keys(MemoryBudget& budget, const Words& keys) {
   return budget.reserve_bytes(MemoryPool::Connections, byte_count);
 }
 
-// Of the connections that wait for the same keys and type, only the first subscribes to them.
+// Returns nothing at the pop's timeout.
 Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const Plan& plan,
-                                               Instant deadline) {
-  const Words& keys = plan.procedure->keys;
-  const Reservation reservation = reserve_keys(context.environment.memory_budget, keys);
-  const bool is_sorted_set = absl::StartsWithIgnoreCase(plan.procedure->arguments[0], "bz");
-  const KeyQueues::Entry entry(context, Words(1, std::string(gateway_record_prefix) +
-                                                     encode_to_string(is_sorted_set, keys)));
-  bool has_changed = false;
-  Instant poll_time = context.get_time() + reply_poll_interval;
-  Status failure;
-  std::list<KeySubscription> subscriptions;
+                                               PopAttempt& attempt) {
+  const Instant start_time = context.get_time();
+  const Duration timeout = *plan.procedure->blocking_timeout;
+  // The reads that the reply of a timeout needs start early enough to be shared, and not delay it.
+  const Instant read_time = start_time + timeout / 2;
+  const Instant end_time = start_time + timeout;
+  attempt.deadline = start_time + std::max(timeout, context.environment.request_timeout / 2);
+  Instant poll_time = start_time;
+  bool has_looked_up_key = !plan.has_idempotency_key;
   std::optional<std::string> reply;
-  while (!reply && !context.is_abandoned && context.get_time() < deadline) {
-    while (entry.has_turn() && subscriptions.size() < keys.size()) {
-      subscriptions.emplace_back(context.environment.client, keys[subscriptions.size()],
-                                 [&](const Notification& notification) {
-                                   has_changed = true;
-                                   failure = failure.is_ok() ? notification.status : failure;
-                                   context.wake_up();
-                                 });
+  while (!reply) {
+    const Instant now = context.get_time();
+    require_present_client(context, /*has_waited=*/false);
+    attempt.keys = attempt.pop->select_keys(/*needs_reads=*/now >= read_time);
+    if ((now >= end_time && attempt.pop->has_found_no_item()) ||
+        (now >= attempt.deadline && attempt.pop->has_confirmed_block())) {
+      break;
     }
-    if (!failure.is_ok()) {
-      throw RequestFailure{failure};
+    if (now >= attempt.deadline) {
+      throw RequestFailure{{ErrorCode::Overloaded,
+                            "the pop's keys could not be read before its timeout, since earlier "
+                            "pops were being served or a shard was slow"}};
     }
-    if (std::exchange(has_changed, false)) {
-      require_present_client(context);
-      reply = co_await try_pop(context, plan);
-    } else {
-      co_await context.wait_until(std::min(deadline, poll_time));
-      if (context.get_time() < poll_time) {
-        continue;
-      }
+    if (!attempt.keys.empty()) {
+      has_looked_up_key = true;
+      reply = co_await try_pop(context, plan, attempt);
+    } else if (!std::exchange(has_looked_up_key, true)) {
+      reply = co_await find_stored_reply(context, plan);
+    } else if (now >= poll_time) {
       require_no_awaited_memory(context);
-      // Another send can take an item or time out without a notification to this one.
-      if (plan.has_idempotency_key) {
+      poll_time = now + reply_poll_interval;
+      // The write may be that of another send with this idempotency key.
+      if (plan.has_idempotency_key && attempt.pop->take_notification()) {
         reply = co_await poll_stored_reply(context, plan);
       }
-      poll_time = context.get_time() + reply_poll_interval;
+    } else {
+      const Instant next_time = now < read_time ? read_time : end_time;
+      co_await context.wait_until(
+          std::min(poll_time, now < end_time ? next_time : attempt.deadline));
+      attempt.has_waited = true;
     }
   }
   co_return reply;
@@ -191,18 +256,19 @@ Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const 
 }  // namespace
 
 Task<std::string> run_blocking_pop(ProcedureContext& context, const Plan& plan) {
-  const Instant deadline = context.get_time() + *plan.procedure->blocking_timeout;
-  context.may_block = true;
-  std::optional<std::string> reply = co_await try_pop(context, plan);
+  const Words& keys = plan.procedure->keys;
+  const Reservation reservation = reserve_keys(context.environment.memory_budget, keys);
+  std::optional<WaitingPop> pop(std::in_place, context,
+                                absl::StartsWithIgnoreCase(plan.procedure->arguments[0], "bz")
+                                    ? WaitQueue::ResourceKind::SortedSet
+                                    : WaitQueue::ResourceKind::List,
+                                keys);
+  PopAttempt attempt{&*pop};
+  std::optional<std::string> reply = co_await wait_for_item(context, plan, attempt);
   if (!reply) {
-    context.has_blocked = true;
-    require_no_awaited_memory(context);
-    reply = co_await wait_for_item(context, plan, deadline);
-  }
-  if (!reply) {
-    require_present_client(context);
-    context.may_block = false;
-    reply = co_await try_pop(context, plan);
+    pop.reset();  // An idempotency key stores this reply, which the later pops need not wait for.
+    attempt = {};
+    reply = co_await try_pop(context, plan, attempt);
   }
   co_return std::move(*reply);
 }

@@ -4,7 +4,7 @@
 
 namespace tandemkv::gateway {
 
-// Repeats run_transaction at each change of a key, until the pop has an item or its timeout ends.
+// Tries the keys that WaitingPop selects, until the pop has an item or its timeout ends.
 Task<std::string> run_blocking_pop(ProcedureContext& context, const Plan& plan);
 
 }  // namespace tandemkv::gateway

@@ -29,11 +29,12 @@ namespace tandemkv::gateway {
 
 class ChannelHub;
 class ContendedRecords;
-class KeyQueues;
 class ProcedureTimers;
 class ScriptCache;
 class ScriptPool;
 class UnresolvedWrites;
+class WaitingPops;
+class WaitQueue;
 
 inline constexpr std::string_view missing_key_error =
     "ERR a write needs an idempotency key, since a client library can send it twice; use APPLY ID, "
@@ -53,12 +54,14 @@ struct Environment {
   ClientCore& client;
   MemoryBudget& memory_budget;
   ProcedureTimers& timers;
-  KeyQueues& key_queues;
+  WaitQueue& wait_queue;
+  WaitingPops& waiting_pops;
   ContendedRecords& contended_records;
   ScriptCache& script_cache;
   ScriptPool& script_pool;
   ChannelHub& channels;
   UnresolvedWrites& unresolved_writes;
+  Duration request_timeout{};
   Duration script_timeout{};
   bool accepts_plain_writes = false;
   std::string run_id;

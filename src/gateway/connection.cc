@@ -14,6 +14,7 @@
 #include "gateway/shard_reads.h"
 #include "gateway/transaction.h"
 #include "gateway/unresolved_writes.h"
+#include "gateway/waiting_pops.h"
 #include "wire/idempotency_record.h"
 #include "wire/results.h"
 
@@ -371,7 +372,9 @@ bool Connection::start_first_plan() {
         [](const Plan& plan, RespWriter& writer) { writer.write_error(plan.refusal); });
   } else if (first.action == Plan::Action::FlushSession) {
     flush_writes();
-  } else if (first.action == Plan::Action::RunProcedure) {
+  } else if (first.action == Plan::Action::RunProcedure ||
+             (first.has_mutation &&
+              !services_.environment.waiting_pops.find_affected_keys(first.request).keys.empty())) {
     run_procedure();
   } else if (first.is_causal() && first.spans_shards && !first.has_mutation) {
     running_count_ = 1;
@@ -393,24 +396,27 @@ DetachedTask Connection::run_procedure() {
   procedure_context_ = &context;
   ByteBuffer output;
   RespWriter writer(output, plan.protocol);
-  Reply failure;
+  Reply reply;  // That of the plan's request if it has no procedure, or else only a failure.
   std::string transient_error;
   // A procedure that ended at once would call run_plans from within itself.
   co_await context.wait_until(clock_.get_time());
   try {
-    if (plan.procedure->run) {
+    if (!plan.procedure) {
+      reply = co_await run_ordered_write(context, plan);
+    } else if (plan.procedure->run) {
       co_await plan.procedure->run(context, plan.procedure->arguments, writer);
     } else {
       const auto run = plan.procedure->blocking_timeout ? run_blocking_pop : run_transaction;
-      const std::string reply = co_await run(context, plan);
-      writer.write_encoded(reply);
+      const std::string encoded_reply = co_await run(context, plan);
+      writer.write_encoded(encoded_reply);
     }
+    co_await finish_ordered_write(context);
   } catch (const CommandError& error) {
     output.clear_contents();
     writer.write_error(plan.format_error(error.text));
     transient_error = plan.has_mutation && error.is_transient ? plan.format_error(error.text) : "";
   } catch (const RequestFailure& error) {
-    failure.status = error.status;
+    reply.status = error.status;
   }
   procedure_context_ = nullptr;
   if (!transient_error.empty()) {
@@ -418,13 +424,14 @@ DetachedTask Connection::run_procedure() {
     refuse_plan(plans_.front(), transient_error);
     interrupt_pipeline();
     run_plans();
-  } else if (failure.is_ok()) {
+  } else if (plan.procedure && reply.is_ok()) {
     running_count_ = 0;
-    answer_first_plan(
-        [&](const Plan& /*plan*/, RespWriter& reply) { reply.write_encoded(output.get_view()); });
+    answer_first_plan([&](const Plan& /*plan*/, RespWriter& connection_writer) {
+      connection_writer.write_encoded(output.get_view());
+    });
     run_plans();
   } else {
-    handle_reply(failure, /*has_write_failed=*/plan.has_mutation && is_transient(failure));
+    finish_request(reply);
   }
 }
 
@@ -463,15 +470,20 @@ void Connection::submit_plans() {
         } else if (is_rejected(*reply) && running_count_ > 1) {
           unmerged_count_ = std::exchange(running_count_, 0);
           run_plans();
-        } else if (const Plan& plan = plans_.front();
-                   reply->is_ok() && plan.has_idempotency_key && !plan.publications.empty()) {
-          finish_publications(*reply);
         } else {
           services_.environment.unresolved_writes.add_write(state_, plans_.front().request);
-          handle_reply(*reply,
-                       /*has_write_failed=*/plans_.front().has_mutation && is_transient(*reply));
+          finish_request(*reply);
         }
       });
+}
+
+void Connection::finish_request(const Reply& reply) {
+  const Plan& plan = plans_.front();
+  if (reply.is_ok() && plan.has_idempotency_key && !plan.publications.empty()) {
+    finish_publications(reply);
+  } else {
+    handle_reply(reply, /*has_write_failed=*/plan.has_mutation && is_transient(reply));
+  }
 }
 
 void Connection::finish_publications(const Reply& success) {

@@ -88,8 +88,10 @@ class Connection {
   bool close_if_finished();
   void flush_writes();
   void submit_plans();
+  void finish_request(const Reply& reply);
   // Stores the receiver counts of the first plan, and then answers it with success.
   void finish_publications(const Reply& success);
+  // Also runs a request that must be ordered with blocked pops.
   DetachedTask run_procedure();
   void abandon_procedure();
   void handle_reply(const Reply& reply, bool has_write_failed = false);

@@ -14,6 +14,7 @@
 #include "gateway/script_cache.h"
 #include "gateway/script_pool.h"
 #include "gateway/unresolved_writes.h"
+#include "gateway/waiting_pops.h"
 #include "net/tcp_streams.h"
 #include "runtime/event_loop.h"
 
@@ -21,6 +22,7 @@ namespace tandemkv::gateway {
 
 struct GatewayOptions {
   std::size_t max_connection_count = 10000;
+  std::uint32_t request_timeout_ms = ClientOptions().default_timeout.count();
   std::uint32_t script_timeout_ms = 5000;
   bool accepts_plain_writes = false;  // The option --at-least-once.
 };
@@ -54,7 +56,8 @@ class Gateway final : private StreamHandler {
   EventLoop& loop_;
   TcpStreams streams_;
   ProcedureTimers timers_;
-  KeyQueues key_queues_;
+  WaitQueue wait_queue_;
+  WaitingPops waiting_pops_{wait_queue_};
   ContendedRecords contended_records_;
   ScriptCache script_cache_;
   ScriptPool script_pool_;

@@ -2,7 +2,6 @@
 
 // A procedure is a command that is not one request, because its steps depend on the stored data.
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -15,6 +14,7 @@
 namespace tandemkv::gateway {
 
 class Transaction;
+struct PopAttempt;
 using Words = std::vector<std::string>;
 
 // These two exceptions end a procedure. The first is an error reply.
@@ -54,6 +54,7 @@ class ProcedureContext {
       : environment(environment),
         state(state),
         protocol(protocol),
+        deadline(get_time() + environment.script_timeout),
         last_request_number_(last_request_number) {}
 
   // These return a reply that is Ok, ConditionFailed or InvalidArgument, or throw RequestFailure.
@@ -76,8 +77,9 @@ class ProcedureContext {
   const Environment& environment;
   const ConnectionState& state;  // It reflects the later commands of the pipeline too.
   const Protocol protocol;
-  bool may_block = false;  // See run_blocking_pop.
-  bool has_blocked = false;
+  const Instant deadline;  // Of the waits for a turn, and of the start of a transaction's attempts.
+  const PopAttempt* pop_attempt = nullptr;  // Set only by run_blocking_pop.
+  Words affected_keys;                      // That it has written, and that have a blocked pop.
   bool is_abandoned = false;  // The connection is closing, so nothing may wait indefinitely.
   std::function<bool()> may_have_unseen_end;  // See TcpStreams.
   // Whether the commands behind this one hold memory for which input waits, and did so at the
@@ -97,9 +99,10 @@ struct Procedure {
   std::function<Task<>(ProcedureContext&, const Words&, RespWriter&)> run;
   std::function<Task<>(Transaction&, const Words&, RespWriter&)> body;
   Words arguments;
-  Words keys;  // That body probably writes. See KeyQueues.
+  Words keys;  // That body probably writes. See WaitQueue.
   std::shared_ptr<const WatchedKeys> watched_keys;
   std::optional<Duration> blocking_timeout;
+  bool is_move = false;   // The blocking pop pushes its item to the argument after its key.
   bool is_local = false;  // It changes only the connection, so it runs even after a failed write.
   std::uint64_t fingerprint = 0;  // Identifies the command under an idempotency key.
 };
@@ -122,33 +125,5 @@ void translate_write_procedure(Command& command) {
   procedure.keys.assign(command.arguments.begin() + 1, command.arguments.begin() + 1 + key_count);
   command.plan.has_mutation = true;
 }
-
-// Lets the procedures of one gateway that write a key run one at a time, so they do not conflict.
-class KeyQueues {
- public:
-  // Has a position in the queue of each key. All are taken at once, so there is no deadlock.
-  class Entry {
-   public:
-    Entry(ProcedureContext& context, Words keys);
-    Entry(const Entry&) = delete;
-    Entry& operator=(const Entry&) = delete;
-    ~Entry();
-
-    [[nodiscard]] bool has_turn() const;
-    // Returns early if another entry calls release_waiters.
-    Task<> wait_for_turn();
-    // For a timeout, which the waiters could otherwise take one after another. They must not fail
-    // with this entry, since they may not need the shard that has caused it.
-    void release_waiters();
-
-   private:
-    ProcedureContext& context_;
-    Words keys_;
-    bool is_released_ = false;
-  };
-
- private:
-  std::map<std::string, std::deque<Entry*>> queues_;
-};
 
 }  // namespace tandemkv::gateway

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "gateway/script_worker.h"
+#include "gateway/wait_queue.h"
 #include "runtime/event_loop.h"
 
 namespace tandemkv::gateway {
@@ -127,30 +128,6 @@ class ScriptPool::Worker final : private EventLoop::DescriptorHandler {
   ProcedureContext* waiter_ = nullptr;
 };
 
-// A position in the pool's queue.
-class ScriptPool::Lease {
- public:
-  Lease(ScriptPool& pool, ProcedureContext& context) : queue_(pool.queue_), context_(context) {
-    queue_.push_back(&context);
-  }
-  ~Lease() {
-    queue_.erase(std::find(queue_.begin(), queue_.end(), &context_));
-    if (queue_.size() >= max_worker_count) {
-      queue_[max_worker_count - 1]->wake_up();
-    }
-  }
-
-  [[nodiscard]] bool is_granted() const {
-    const auto end =
-        queue_.begin() + std::min<std::ptrdiff_t>(std::ssize(queue_), max_worker_count);
-    return std::find(queue_.begin(), end, &context_) != end;
-  }
-
- private:
-  std::deque<ProcedureContext*>& queue_;
-  ProcedureContext& context_;
-};
-
 // The other half of a worker's share is for its messages and its allocator.
 ScriptPool::ScriptPool(EventLoop& loop, std::size_t memory_bytes)
     : loop_(loop), script_memory_bytes_(std::max(memory_bytes / max_worker_count / 2, mebibyte)) {}
@@ -160,10 +137,9 @@ ScriptPool::~ScriptPool() = default;
 Task<std::string> ScriptPool::run_script(Transaction& transaction, Words message, bool is_read_only,
                                          int database) {
   ProcedureContext& context = transaction.context;
-  const Lease lease(*this, context);
-  while (!lease.is_granted()) {
-    co_await context.wait_until(Instant::max());
-  }
+  WaitQueue::Waiter waiter(context, WaitQueue::ResourceKind::ScriptWorker, Words(1),
+                           {.capacity = max_worker_count});
+  co_await waiter.require_turn(context.deadline);
   // An exception destroys the worker, and so kills its process.
   std::unique_ptr<Worker> worker;
   std::erase_if(idle_workers_, [](const auto& idle_worker) { return idle_worker->has_exited(); });

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <vector>
 
@@ -28,12 +27,10 @@ class ScriptPool {
 
  private:
   class Worker;
-  class Lease;
 
   EventLoop& loop_;
   const std::size_t script_memory_bytes_;
   std::vector<std::unique_ptr<Worker>> idle_workers_;
-  std::deque<ProcedureContext*> queue_;  // The first max_worker_count may have a worker.
 };
 
 }  // namespace tandemkv::gateway

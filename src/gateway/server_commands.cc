@@ -6,6 +6,7 @@
 #include "common/keys.h"
 #include "gateway/command_table.h"
 #include "gateway/database_prefix.h"
+#include "gateway/waiting_pops.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -129,12 +130,13 @@ void translate_info(Command& command) {
   command.get_writer().write_bulk(fmt::format(
       "# Server\r\nredis_version:{}\r\nredis_mode:standalone\r\nserver_name:tandemkv\r\n"
       "run_id:{}\r\ntcp_port:{}\r\nshard_count:{}\r\nreplica_count:{}\r\n\r\n"
-      "# Clients\r\nconnected_clients:{}\r\n\r\n"
+      "# Clients\r\nconnected_clients:{}\r\nblocked_clients:{}\r\n\r\n"
       "# Persistence\r\nloading:0\r\n\r\n"
       "# Replication\r\nrole:master\r\n\r\n"
       "# Cluster\r\ncluster_enabled:0\r\n",
       redis_version, environment.run_id, environment.port, environment.config.shard_count,
-      environment.config.replica_count, environment.connection_count));
+      environment.config.replica_count, environment.connection_count,
+      environment.waiting_pops.get_blocked_count()));
 }
 
 void translate_config(Command& command) {

@@ -7,6 +7,7 @@
 #include "common/keys.h"
 #include "gateway/command_table.h"
 #include "gateway/stored_reply.h"
+#include "gateway/waiting_pops.h"
 #include "wire/idempotency_record.h"
 #include "wire/operations.h"
 
@@ -330,6 +331,12 @@ Task<bool> Transaction::commit_writes(Request claim, const RecordLease& lease,
   }
   reservation_.set_byte_count(0);
   const Reservation reservation = reserve_request(context, request, reply_bytes);
+  // If a blocked pop takes an item that this attempt has seen, the version of its key changes.
+  WaitingPops& pops = context.environment.waiting_pops;
+  WaitingPops::AffectedKeys affected = pops.find_affected_keys(request);
+  if (affected.may_remove_items && context.pop_attempt == nullptr) {
+    co_await pops.require_served_pops(context, affected.keys);
+  }
   // If no version has changed, all records were as read when the validation began.
   Task<Reply> execution = is_write
                               ? context.execute_request(std::move(request), !has_idempotency_key_)
@@ -341,20 +348,19 @@ Task<bool> Transaction::commit_writes(Request claim, const RecordLease& lease,
   if (!reply.is_ok() && reply.failed_operation_index < read_keys.size()) {
     throw_conflict(read_keys[reply.failed_operation_index]);
   }
+  context.affected_keys = std::move(affected.keys);
   co_return reply.is_ok();
 }
 
-Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
+Task<std::string> run_attempts(ProcedureContext& context, const Plan& plan, const Words& keys,
+                               Instant deadline) {
   static std::minstd_rand random(std::random_device{}());
-  KeyQueues::Entry entry(context, plan.procedure->keys);
-  co_await entry.wait_for_turn();
-  const Duration timeout = context.environment.script_timeout;
   bool has_watched_key_changed = false;
   ContendedRecords& contended_records = context.environment.contended_records;
-  Words leased_keys = contended_records.select_records(plan.procedure->keys, context.get_time());
+  Words leased_keys = contended_records.select_records(keys, context.get_time());
   Duration lease_duration = min_lease_duration;
   int conflict_count = 0;
-  for (const Instant deadline = context.get_time() + timeout; context.get_time() < deadline;) {
+  do {
     const Instant start_time = context.get_time();
     Instant attempt_time = start_time;
     try {
@@ -381,22 +387,16 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
         leased_keys.insert(leased_keys.begin(), conflict.used_keys.begin(),
                            conflict.used_keys.end());
         if (conflict_count == declared_key_conflict_count) {
-          leased_keys.insert(leased_keys.end(), plan.procedure->keys.begin(),
-                             plan.procedure->keys.end());
+          leased_keys.insert(leased_keys.end(), keys.begin(), keys.end());
         }
         contended_records.add_records(leased_keys, context.get_time());
       }
-    } catch (const RequestFailure&) {
-      if (context.get_time() - start_time >= slow_attempt_duration) {
-        entry.release_waiters();
-      }
-      throw;
     }
     // Without this delay, a gateway that has won once stays one round trip ahead of the others on a
     // leader that grants no leases.
     const Duration duration = std::min(context.get_time() - start_time, slow_attempt_duration);
     co_await context.wait_until(context.get_time() + duration * (random() % 100) / 100);
-  }
+  } while (context.get_time() < deadline);
   if (!has_watched_key_changed) {
     throw RequestFailure{{ErrorCode::Conflict,
                           "other writes changed the command's keys in every attempt until "
@@ -407,6 +407,20 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
   ByteBuffer null_reply;
   RespWriter(null_reply, plan.protocol).write_null_array();
   co_return stored_reply.value_or(std::string(null_reply.get_view()));
+}
+
+Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
+  WaitQueue::Waiter waiter(context, WaitQueue::ResourceKind::Record, plan.procedure->keys);
+  co_await waiter.require_turn(context.deadline);
+  const Instant start_time = context.get_time();
+  try {
+    co_return co_await run_attempts(context, plan, plan.procedure->keys, context.deadline);
+  } catch (const RequestFailure&) {
+    if (context.get_time() - start_time >= slow_attempt_duration) {
+      waiter.release_waiters();
+    }
+    throw;
+  }
 }
 
 }  // namespace tandemkv::gateway

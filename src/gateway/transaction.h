@@ -79,7 +79,11 @@ class Transaction {
   Reservation reservation_;   // Of the writes.
 };
 
-// Runs the body of plan's procedure until an attempt commits, and returns the encoded reply.
+// Runs the body of plan's procedure until an attempt commits, and returns the encoded reply. keys
+// are those that it probably writes. No attempt but the first starts after deadline.
+Task<std::string> run_attempts(ProcedureContext& context, const Plan& plan, const Words& keys,
+                               Instant deadline);
+// The same, after the gateway's earlier commands on the procedure's keys.
 Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan);
 
 }  // namespace tandemkv::gateway

@@ -1,0 +1,197 @@
+"""The order, the deadlines and the cost of the commands that wait in a gateway."""
+
+import contextlib
+import re
+import select
+import socket
+import threading
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster_fixtures import reserve_ports
+from gateway_process import start_gateway
+from resp_connection import NULL_ARRAY, RespConnection
+from stock_client import wait_until
+
+# It runs until the key ARGV[1] exists.
+GATE_SCRIPT = "while redis.call('EXISTS', ARGV[1]) == 0 do end"
+INCREMENT_SCRIPT = "return redis.call('INCR', ARGV[1])"
+
+
+def get_info_count(connection, name):
+    return int(re.search(rb"%s:(\d+)" % name.encode(), connection.run_command("INFO"))[1])
+
+
+@contextlib.contextmanager
+def block_clients(gateway, *commands):
+    """Yields one connection for each of commands, which have blocked in this order."""
+    with contextlib.ExitStack() as stack:
+        observer = stack.enter_context(RespConnection(gateway.port))
+        wait_until(lambda: get_info_count(observer, "blocked_clients") == 0)
+        clients = []
+        for command in commands:
+            clients.append(stack.enter_context(RespConnection(gateway.port)))
+            clients[-1].send_commands(command)
+            wait_until(lambda: get_info_count(observer, "blocked_clients") == len(clients))
+        yield clients
+
+
+def queue_command(gateway, stack, command):
+    """Returns a connection whose command has reached the gateway's queue."""
+    client = stack.enter_context(RespConnection(gateway.port))
+    client.send_commands("PING", command)
+    assert client.read_reply() == "PONG"
+    with RespConnection(gateway.port) as other:
+        for _ in range(5):  # Each is an iteration of the gateway's loop.
+            other.run_command("PING")
+    return client
+
+
+@pytest.mark.parametrize("later_command, empty_reply", [
+    ("BLPOP KEY 0.01", NULL_ARRAY), ("BRPOP KEY:other KEY 0.01", NULL_ARRAY), ("LPOP KEY", None),
+    ("APPLY ID KEY RPOP KEY", None), ("LMOVE KEY KEY:other LEFT LEFT", None), ("DEL KEY", 0),
+    ("LREM KEY 0 token", 0), ("EVAL return(redis.call('LPOP',ARGV[1])) 0 KEY", None),
+], ids=lambda value: str(value).replace(" ", "_"))
+@pytest.mark.parametrize("pusher_name", ["connection", "other_connection"])
+def test_later_command_overtakes_no_blocked_client(request, gateway, connection, pusher_name,
+                                                   later_command, empty_reply):
+    pusher = request.getfixturevalue(pusher_name)
+    for index in range(5):
+        key = f"overtake:{hash(request.node.name)}:{index}"
+        with block_clients(gateway, f"BLPOP {key} 0") as (blocked,):
+            assert pusher.run_command(f"RPUSH {key} token") == 1
+            assert connection.run_command(later_command.replace("KEY", key)) == empty_reply
+            assert blocked.read_reply() == [key.encode(), b"token"]
+
+
+@pytest.mark.parametrize("pop", ["ZPOPMIN KEY", "EVAL return(redis.call('ZPOPMIN',ARGV[1])) 0 KEY"],
+                         ids=["command", "script"])
+def test_concurrent_pops_overtake_no_blocked_client(gateway, connection, key, pop):
+    stop_event = threading.Event()
+
+    def poll_members():
+        with RespConnection(gateway.port) as poller:
+            while not stop_event.is_set():
+                assert poller.run_command(pop.replace("KEY", key)) == []
+
+    with (block_clients(gateway, *[f"BZPOPMIN {key} 0"] * 30) as clients,
+          ThreadPoolExecutor(2) as executor):
+        pollers = [executor.submit(poll_members) for _ in range(2)]
+        try:
+            for index, client in enumerate(clients):
+                connection.run_command(f"ZADD {key} 1 {index}")
+                assert client.read_reply() == [key.encode(), b"%d" % index, b"1"]
+        finally:
+            stop_event.set()
+        for poller in pollers:
+            poller.result()
+
+
+def test_clients_with_different_keys_are_served_in_order(gateway, connection, key):
+    commands = [f"BLPOP {key}:a {key} 0", f"BRPOPLPUSH {key} {key}:b 0", f"BLPOP {key} 0",
+                f"APPLY ID {key} BRPOP {key} {key}:c {key} 0"]
+    with block_clients(gateway, *commands) as clients:
+        assert connection.run_pipeline(f"RPUSH {key} 1 2 3 4 5", f"LRANGE {key} 0 -1") == [
+            5, [b"3"]]
+        assert [client.read_reply() for client in clients] == [
+            [key.encode(), b"1"], b"5", [key.encode(), b"2"], [key.encode(), b"4"]]
+
+
+@pytest.mark.parametrize("push", ["LPUSH KEY a", "EVAL redis.call('LPUSH',ARGV[1],'a') 0 KEY"],
+                         ids=["command", "script"])
+def test_blocked_client_is_served_before_the_next_push(gateway, connection, key, push):
+    with block_clients(gateway, f"BLPOP {key} 0") as (blocked,):
+        assert connection.run_pipeline(push.replace("KEY", key), f"LPUSH {key} b")[1] == 1
+        assert blocked.read_reply() == [key.encode(), b"a"]
+
+
+def test_failed_move_passes_its_element_to_the_next_client(gateway, connection, key):
+    connection.run_command(f"SET {key}:string text")
+    with block_clients(gateway, f"BRPOPLPUSH {key} {key}:string 0",
+                       f"BRPOPLPUSH {key} {key}:list 0") as (first, second):
+        assert connection.run_pipeline(f"LPUSH {key} a", f"LRANGE {key}:list 0 -1") == [1, [b"a"]]
+        assert first.read_reply().startswith("WRONGTYPE")
+        assert second.read_reply() == b"a"
+
+
+@pytest.mark.parametrize("moves, last_index", [([(1, 2), (2, 3)], 3), ([(2, 3), (1, 2)], 3),
+                                               ([(1, 2), (2, 1)], 1), ([(1, 1), (1, 2)], 2)],
+                         ids=["linked", "linked_in_reverse", "circular", "rotation"])
+def test_push_is_answered_after_the_moves_that_it_starts(gateway, connection, other_connection,
+                                                         key, moves, last_index):
+    with block_clients(gateway, *(f"BLMOVE {key}:{source} {key}:{target} RIGHT LEFT 0"
+                                  for source, target in moves)):
+        assert connection.run_command(f"RPUSH {key}:1 a") == 1
+        assert other_connection.run_pipeline(*(f"LLEN {key}:{index}" for index in (3, 2, 1))) == [
+            int(index == last_index) for index in (3, 2, 1)]
+
+
+def test_pop_behind_a_blocked_client_reports_its_own_errors(gateway, connection, key):
+    with block_clients(gateway, f"BLPOP {key} 0"):
+        assert connection.run_command(f"BLMOVE {key} other UP LEFT 0") == "ERR syntax error"
+        assert connection.run_pipeline(f"SET {key} text", f"BLPOP {key} 0")[1].startswith(
+            "WRONGTYPE")
+
+
+def test_idle_pops_cost_no_requests(cluster, key):
+    metrics_address = f"127.0.0.1:{reserve_ports(1)}"
+
+    def count_requests():
+        with urllib.request.urlopen(f"http://{metrics_address}/metrics") as response:
+            return sum(map(int, re.findall(rb"client_request_seconds_count\S* (\d+)",
+                                           response.read())))
+
+    keys = [f"{key}:{index}" for index in range(8)]
+    with (start_gateway(cluster, "--metrics-address", metrics_address) as gateway,
+          block_clients(gateway, ["BRPOP", *keys, 0]), contextlib.ExitStack() as stack):
+        workers = [stack.enter_context(RespConnection(gateway.port)) for _ in range(300)]
+        request_count = count_requests()
+        assert request_count > 0
+        for worker in workers:
+            worker.send_commands(["BRPOP", *keys, 2])
+        assert all(worker.read_reply() == NULL_ARRAY for worker in workers)
+        assert count_requests() - request_count < len(workers)
+
+
+def test_pop_of_a_closed_connection_takes_no_element(connection, other_connection, key):
+    connection.run_command(f"RPUSH {key} job")
+    other_connection.send_commands(["EVAL", GATE_SCRIPT, 0, f"{key}:gate"], f"BLPOP {key} 0")
+    other_connection.socket.shutdown(socket.SHUT_WR)
+    connection.run_command(f"SET {key}:gate 1")
+    assert other_connection.read_reply() is None
+    assert other_connection.read_reply().startswith("TRYAGAIN")
+    assert connection.run_command(f"LLEN {key}") == 1
+
+
+@pytest.mark.parametrize("holder_count, key_count", [(1, 1), (16, 0)], ids=["key", "processes"])
+def test_waiting_script_of_a_closed_connection_never_runs(gateway, connection, key, holder_count,
+                                                          key_count):
+    keys = [key_count, *[key] * key_count]
+    with contextlib.ExitStack() as stack:
+        for _ in range(holder_count):
+            queue_command(gateway, stack, ["EVAL", GATE_SCRIPT, *keys, f"{key}:gate"])
+        closing, staying = (queue_command(gateway, stack, ["EVAL", INCREMENT_SCRIPT, *keys, key])
+                            for _ in range(2))
+        closing.socket.shutdown(socket.SHUT_WR)
+        assert closing.read_reply().startswith("TRYAGAIN")
+        connection.run_command(f"SET {key}:gate 1")
+        assert staying.read_reply() == 1
+
+
+def test_waiting_script_never_runs_after_its_deadline(cluster, connection, key):
+    """The two scripts before it take at least 0.9 s and 1.5 s."""
+    script = """local function get_time() local t = redis.call('TIME') return t[1] + t[2] / 1e6 end
+                local deadline = get_time() + ARGV[1]
+                while get_time() < deadline do end"""
+    with (start_gateway(cluster, "--script-timeout-ms", "2000") as gateway,
+          contextlib.ExitStack() as stack):
+        holders = [stack.enter_context(RespConnection(gateway.port)) for _ in range(2)]
+        for holder, seconds in zip(holders, (0.9, 1.5)):
+            holder.send_commands("PING", ["EVAL", script, 1, key, seconds])
+            assert holder.read_reply() == "PONG"
+        late = queue_command(gateway, stack, ["EVAL", INCREMENT_SCRIPT, 1, key, key])
+        assert late.read_reply().startswith("TRYAGAIN overloaded")
+        assert all(select.select([holder.socket], [], [], 30)[0] for holder in holders)
+        assert connection.run_command(f"EXISTS {key}") == 0
