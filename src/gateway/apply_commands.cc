@@ -15,6 +15,9 @@ namespace {
 
 using enum OperationKind;
 
+constexpr std::string_view block_advice =
+    "for a Redis command, send MULTI, APPLY ID <unique key>, that command and EXEC";
+
 struct OperationSyntax {
   std::string_view keyword;
   OperationKind kind;
@@ -57,7 +60,8 @@ const OperationSyntax* find_syntax(std::string_view keyword) {
 std::optional<Operation> take_operation(Command& command, Arguments& words) {
   const OperationSyntax* syntax = find_syntax(words[0]);
   if (syntax == operation_syntaxes.end()) {
-    command.set_error(fmt::format("ERR unknown APPLY operation {}", quote_bytes(words[0])));
+    command.set_error(
+        fmt::format("ERR unknown APPLY operation {}; {}", quote_bytes(words[0]), block_advice));
     return std::nullopt;
   }
   if (words.size() < syntax->get_word_count()) {
@@ -72,6 +76,13 @@ std::optional<Operation> take_operation(Command& command, Arguments& words) {
   operation.value = syntax->has_value ? words[index++] : "";
   words = words.subspan(index);
   return operation;
+}
+
+// Later operations must not write into a record whose deadline has passed.
+Operation replace_passed_deadline(const Operation& operation) {
+  return operation.kind == OperationKind::ExpireAfter && operation.integer == 0
+             ? Operation{OperationKind::DeleteRecord, operation.key}
+             : operation;
 }
 
 void write_result(OperationKind kind, const OperationResult& result, RespWriter& writer) {
@@ -116,6 +127,37 @@ bool take_idempotency_key(Command& command, Arguments& words) {
   return true;
 }
 
+// The operations SET and PEXPIRE have the names of Redis writes, which a key may precede too.
+// Returns false unless words, which follow such a key, are one of those commands.
+bool translate_shared_name(Command& command, Arguments words) {
+  // SET key value NX is also the operation SET key field value. Either reading could do harm: one
+  // gives a lock to every caller, and the other replaces a record.
+  if (is_keyword(words[0], "set") && words.size() >= 3 &&
+      are_set_options(command, words.subspan(3))) {
+    command.set_error(fmt::format(
+        "ERR SET after APPLY ID is the operation SET key field value, but its arguments are those "
+        "of the Redis command; {}. To write a field, use APPLY ID <unique key> HSET",
+        block_advice));
+    return true;
+  }
+  // Both readings have the same effect, but the renewal of an expired lock must not get OK.
+  if (is_keyword(words[0], "pexpire") && words.size() == 3) {
+    const Operation operation = take_operation(command, words).value();
+    command.add_conditional({OperationKind::RequirePrefix, operation.key},
+                            [&] { command.add_operation(replace_passed_deadline(operation)); });
+    command.plan.format_reply = [](Results results, RespWriter& writer) {
+      if (results[0].is_skipped) {
+        writer.write_integer(0);
+      } else {
+        writer.write_array_header(1);
+        writer.write_status("OK");
+      }
+    };
+    return true;
+  }
+  return false;
+}
+
 void translate_apply(Command& command) {
   Arguments words = command.arguments.subspan(1);
   if (is_keyword(words[0], "id")) {
@@ -134,6 +176,9 @@ void translate_apply(Command& command) {
       run_definition(command, *definition);
       return;
     }
+    if (!words.empty() && translate_shared_name(command, words)) {
+      return;
+    }
   }
   std::vector<OperationKind> kinds;
   std::set<std::string_view> deletion_keys;
@@ -143,10 +188,7 @@ void translate_apply(Command& command) {
       return;
     }
     kinds.push_back(operation->kind);
-    // Later operations must not write into a record whose deadline has passed.
-    const bool is_expired = operation->kind == ExpireAfter && operation->integer == 0;
-    const std::size_t index =
-        command.add_operation(is_expired ? Operation{DeleteRecord, operation->key} : *operation);
+    const std::size_t index = command.add_operation(replace_passed_deadline(*operation));
     if (operation->is_condition()) {
       command.plan.failure_rules.push_back({index, "CONDITIONFAILED operation", {}, kinds.size()});
     } else if (operation->kind == DeleteField) {

@@ -2,8 +2,9 @@
 
 #include <absl/strings/ascii.h>
 
-#include <charconv>
+#include <cerrno>
 #include <cmath>
+#include <cstdlib>
 
 #include "common/keys.h"
 #include "gateway/database_prefix.h"
@@ -109,12 +110,17 @@ void Command::finish_plan() {
   plan.byte_count += plan.request.get_encoded_operations().size();
 }
 
-std::optional<double> parse_double(std::string_view text) {
-  text.remove_prefix(text.starts_with('+') && !text.starts_with("+-") ? 1 : 0);
-  double value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  return error == std::errc() && end == text.end() && !std::isnan(value) ? std::optional(value)
-                                                                         : std::nullopt;
+std::optional<double> parse_double(std::string_view text, bool is_range_bound) {
+  const std::string terminated_text(text);
+  char* end = nullptr;
+  errno = 0;
+  const double value = std::strtod(terminated_text.c_str(), &end);
+  const bool is_exact = !text.empty() && !absl::ascii_isspace(text[0]) &&
+                        (errno != ERANGE || std::fpclassify(value) == FP_SUBNORMAL);
+  return end == terminated_text.c_str() + text.size() && !std::isnan(value) &&
+                 (is_exact || is_range_bound)
+             ? std::optional(value)
+             : std::nullopt;
 }
 
 void write_value(const OperationResult& result, RespWriter& writer) {
@@ -122,6 +128,8 @@ void write_value(const OperationResult& result, RespWriter& writer) {
     writer.write_bulk(*result.value);
   } else if (!result.elements.empty()) {
     writer.write_bulk_array(result.elements);
+  } else if (!result.items.empty()) {
+    writer.write_integer(std::ssize(result.items));
   } else {
     writer.write_null();
   }

@@ -28,6 +28,7 @@ class ClientCore;
 namespace tandemkv::gateway {
 
 class ChannelHub;
+class ClusterTime;
 class ContendedRecords;
 class ProcedureTimers;
 class ScriptCache;
@@ -37,8 +38,8 @@ class WaitingPops;
 class WaitQueue;
 
 inline constexpr std::string_view missing_key_error =
-    "ERR a write needs an idempotency key, since a client library can send it twice; use APPLY ID, "
-    "also inside MULTI, or start the gateway with --at-least-once";
+    "ERR a write needs an idempotency key, since a client library can send it twice; send MULTI, "
+    "APPLY ID <unique key>, this command and EXEC, or start the gateway with --at-least-once";
 inline constexpr std::string_view reader_error = "NOPERM reader credentials do not permit a write";
 inline constexpr std::string_view syntax_error = "ERR syntax error";
 inline constexpr std::string_view integer_error = "ERR value is not an integer or out of range";
@@ -57,6 +58,7 @@ struct Environment {
   WaitQueue& wait_queue;
   WaitingPops& waiting_pops;
   ContendedRecords& contended_records;
+  ClusterTime& cluster_time;
   ScriptCache& script_cache;
   ScriptPool& script_pool;
   ChannelHub& channels;
@@ -180,10 +182,12 @@ class Command {
   std::forward_list<std::string> stored_bytes_;
 };
 
-// Accepts the infinities, but not NaN.
-std::optional<double> parse_double(std::string_view text);
+// Accepts the infinities, but not NaN. As in Redis, a range's bound may also be empty, which is 0,
+// start with blanks, or be outside the range of double.
+std::optional<double> parse_double(std::string_view text, bool is_range_bound = false);
 
-// Writes bytes as a bulk string, a list as an array, and an absent field as null.
+// Writes bytes as a bulk string, a list as an array, a set as its size, and an absent field as
+// null.
 void write_value(const OperationResult& result, RespWriter& writer);
 void write_field_value(const Field& field, RespWriter& writer);
 void write_field_map(const std::vector<Field>& fields, RespWriter& writer);

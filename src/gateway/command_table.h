@@ -49,6 +49,9 @@ CommandDefinitions get_transaction_commands();
 CommandDefinitions get_session_commands();
 CommandDefinitions get_server_commands();
 
+// Whether SET accepts words after its key and value.
+bool are_set_options(const Command& command, Arguments words);
+
 // All families.
 std::span<const CommandDefinition> get_command_table();
 // Returns null if name, in any case, is not in the table.

@@ -29,6 +29,13 @@ long double require_float(const std::string& text, std::string_view error = floa
   throw CommandError{std::string(error)};
 }
 
+// A native client may have stored a list or a set, whose reply is an array or an integer.
+long double require_stored_float(const RespValue& value, std::string_view error = float_error) {
+  return value.is_null()
+             ? 0
+             : require_float(value.type == RespValue::Type::Bulk ? value.text : "", error);
+}
+
 std::string format_sum(long double sum) {
   if (!std::isfinite(sum)) {
     throw CommandError{"ERR increment would produce NaN or Infinity"};
@@ -43,8 +50,7 @@ std::string format_sum(long double sum) {
 
 Task<> increment_string(Transaction& transaction, const Words& arguments, RespWriter& writer) {
   const RespValue value = co_await transaction.run_command("get", arguments[1]);
-  const std::string sum =
-      format_sum((value.is_null() ? 0 : require_float(value.text)) + require_float(arguments[2]));
+  const std::string sum = format_sum(require_stored_float(value) + require_float(arguments[2]));
   co_await transaction.run_command("set", arguments[1], sum, "keepttl");
   writer.write_bulk(sum);
 }
@@ -55,8 +61,8 @@ Task<> increment_field(Transaction& transaction, const Words& arguments, RespWri
     throw CommandError{"ERR value is NaN or Infinity"};
   }
   const RespValue value = co_await transaction.run_command("hget", arguments[1], arguments[2]);
-  const std::string sum = format_sum(
-      (value.is_null() ? 0 : require_float(value.text, "ERR hash value is not a float")) + amount);
+  const std::string sum =
+      format_sum(require_stored_float(value, "ERR hash value is not a float") + amount);
   co_await transaction.run_command("hmset", arguments[1], arguments[2], sum);
   writer.write_bulk(sum);
 }

@@ -39,6 +39,7 @@ Gateway::Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop&
                    wait_queue_,
                    waiting_pops_,
                    contended_records_,
+                   cluster_time_,
                    script_cache_,
                    script_pool_,
                    channels_,

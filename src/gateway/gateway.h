@@ -9,6 +9,7 @@
 
 #include "client/client_core.h"
 #include "gateway/channel_hub.h"
+#include "gateway/cluster_time.h"
 #include "gateway/connection.h"
 #include "gateway/record_lease.h"
 #include "gateway/script_cache.h"
@@ -59,6 +60,7 @@ class Gateway final : private StreamHandler {
   WaitQueue wait_queue_;
   WaitingPops waiting_pops_{wait_queue_};
   ContendedRecords contended_records_;
+  ClusterTime cluster_time_;
   ScriptCache script_cache_;
   ScriptPool script_pool_;
   UnresolvedWrites unresolved_writes_;

@@ -14,7 +14,7 @@ namespace tandemkv::gateway {
 
 inline constexpr std::string_view strong_only_message =
     "a write that can change a strong-only field needs an idempotency key, since a client "
-    "library can send it twice; use STRONG APPLY ID, also inside MULTI";
+    "library can send it twice; send STRONG MULTI, APPLY ID <unique key>, this command and EXEC";
 
 // The request was executed and had no effect.
 inline bool is_rejected(const Reply& reply) {

@@ -14,6 +14,16 @@
 namespace tandemkv::gateway {
 namespace {
 
+// A script that has read a state which never existed may loop. So its reads are validated after
+// this time, and again whenever its running time has doubled.
+constexpr Duration first_validation_delay = std::chrono::milliseconds(50);
+
+struct ScriptRun {
+  Transaction& transaction;
+  const Instant start_time = transaction.context.get_time();
+  Instant validation_time = start_time + first_validation_delay;
+};
+
 [[noreturn]] void fail_script(std::string_view reason) {
   throw CommandError{fmt::format("ERR the script {}, and had no effect", reason),
                      /*is_final=*/false, /*is_transient=*/true};
@@ -60,7 +70,7 @@ class ScriptPool::Worker final : private EventLoop::DescriptorHandler {
   [[nodiscard]] bool has_exited() const { return has_exited_; }
 
   // Sends message and returns the answer.
-  Task<Words> exchange_messages(ProcedureContext& context, Words message, Instant deadline) {
+  Task<Words> exchange_messages(ScriptRun& run, Words message) {
     ByteBuffer buffer;
     RespWriter(buffer, Protocol::Resp2).write_bulk_array(message);
     if (buffer.get_size() > max_command_bytes) {
@@ -73,7 +83,7 @@ class ScriptPool::Worker final : private EventLoop::DescriptorHandler {
         bytes.remove_prefix(static_cast<std::size_t>(count));
       } else {
         std::ignore = loop_.watch_descriptor(socket, EPOLLIN | EPOLLOUT | EPOLLET, *this);
-        co_await wait_for_event(context, deadline);
+        co_await wait_for_event(run);
         std::ignore = loop_.watch_descriptor(socket, EPOLLIN | EPOLLET, *this);
         bytes = has_exited_ ? "" : bytes;  // Its last message has the reason.
       }
@@ -81,7 +91,7 @@ class ScriptPool::Worker final : private EventLoop::DescriptorHandler {
     buffer.clear_contents();
     for (bool must_wait = !has_exited_;;) {
       if (must_wait) {
-        co_await wait_for_event(context, deadline);
+        co_await wait_for_event(run);
       }
       const std::size_t size = std::max<std::size_t>(buffer.get_size(), 4096);
       const ssize_t count = ::recv(socket, buffer.reserve_tail(size), size, MSG_DONTWAIT);
@@ -100,16 +110,22 @@ class ScriptPool::Worker final : private EventLoop::DescriptorHandler {
   }
 
  private:
-  Task<> wait_for_event(ProcedureContext& context, Instant deadline) {
+  Task<> wait_for_event(ScriptRun& run) {
+    ProcedureContext& context = run.transaction.context;
+    const Instant deadline = run.start_time + context.environment.script_timeout;
     if (has_exited_) {
       fail_script("lost its process");
     }
     waiter_ = &context;
-    co_await context.wait_until(deadline);
+    co_await context.wait_until(std::min(deadline, run.validation_time));
     waiter_ = nullptr;
     if (context.get_time() >= deadline) {
       fail_script(fmt::format("exceeded --script-timeout-ms={}",
                               context.environment.script_timeout / std::chrono::milliseconds(1)));
+    }
+    if (const Instant now = context.get_time(); now >= run.validation_time) {
+      run.validation_time = now + (now - run.start_time);
+      co_await run.transaction.validate_reads();
     }
   }
 
@@ -150,12 +166,12 @@ Task<std::string> ScriptPool::run_script(Transaction& transaction, Words message
     worker = std::move(idle_workers_.front());
     idle_workers_.erase(idle_workers_.begin());
   }
-  const Instant deadline = context.get_time() + context.environment.script_timeout;
+  ScriptRun run{transaction};
   ConnectionState state{.database = database};
   std::exception_ptr failure;
   Reservation reservation = context.reserve_bytes(0);  // Of a call's reply and its encoding.
   while (true) {
-    message = co_await worker->exchange_messages(context, std::move(message), deadline);
+    message = co_await worker->exchange_messages(run, std::move(message));
     reservation.set_byte_count(0);
     if (message.size() < 3 || message[0] != "call") {
       break;

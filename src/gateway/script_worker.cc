@@ -7,10 +7,12 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <csetjmp>
 #include <csignal>
 #include <cstdlib>
 #include <fstream>
+#include <random>
 
 #include "common/check.h"
 #include "gateway/lua_values.h"
@@ -41,8 +43,12 @@ local function unwrap_error(is_ok, ...)
   return is_ok, ...
 end
 function _G.pcall(...) return unwrap_error(pcall(...)) end
-function redis.status_reply(text) return {ok = text} end
-function redis.error_reply(text)
+local function is_text(...) return select('#', ...) == 1 and type((...)) == 'string' end
+local argument_error = 'ERR wrong number or type of arguments'
+function redis.status_reply(...) return is_text(...) and {ok = ...} or {err = argument_error} end
+function redis.error_reply(...)
+  if not is_text(...) then return {err = argument_error} end
+  local text = ...
   text = text:gsub('^%-', '')
   return {err = text:find(' ') and text or 'ERR ' .. text}
 end
@@ -174,7 +180,32 @@ int hash_text(lua_State* lua) {
   return 1;
 }
 
+// Redis replaces Lua's generator with rand48, and a script that sets a seed expects its numbers.
+int draw_random_number(lua_State* lua) {
+  const int argument_count = lua_gettop(lua);
+  const double fraction = static_cast<double>(::lrand48() % INT32_MAX) / INT32_MAX;
+  if (argument_count == 0) {
+    lua_pushnumber(lua, fraction);
+    return 1;
+  }
+  if (argument_count > 2) {
+    return luaL_error(lua, "wrong number of arguments");
+  }
+  const double minimum = argument_count == 2 ? luaL_checkint(lua, 1) : 1;
+  const double maximum = luaL_checkint(lua, argument_count);
+  luaL_argcheck(lua, minimum <= maximum, argument_count, "interval is empty");
+  lua_pushnumber(lua, std::floor(fraction * (maximum - minimum + 1)) + minimum);
+  return 1;
+}
+
+int set_random_seed(lua_State* lua) {
+  ::srand48(luaL_checkint(lua, 1));
+  return 0;
+}
+
 lua_State* create_state() {
+  constexpr std::array<luaL_Reg, 3> math_functions{
+      {{"random", draw_random_number}, {"randomseed", set_random_seed}}};
   constexpr std::array<luaL_Reg, 5> functions{{{"call", call_command<true>},
                                                {"pcall", call_command<false>},
                                                {"setresp", set_call_protocol},
@@ -186,6 +217,7 @@ lua_State* create_state() {
     lua_call(lua, 0, 1);
   }
   lua_setglobal(lua, "cjson");
+  luaL_register(lua, "math", math_functions.data());
   luaL_register(lua, "redis", functions.data());
   lua_settop(lua, 0);
   luaL_loadbuffer(lua, prelude.data(), prelude.size(), "=prelude");
@@ -278,12 +310,13 @@ void restrict_system_calls() {
 void run_script_worker(std::size_t max_memory_bytes) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   compute_sha1("");  // OpenSSL reads its configuration at the first use.
-  std::srand(static_cast<unsigned>(make_random_seed()));  // For math.random.
+  std::mt19937_64 seeds(make_random_seed());
   worker.max_memory_bytes = max_memory_bytes;
   limit_heap();
   restrict_system_calls();
   while (true) {
     lua_State* const lua = create_state();
+    ::srand48(static_cast<std::int32_t>(seeds()));  // No script gets the seed of an earlier one.
     worker.call_protocol = Protocol::Resp2;
     worker.result.clear_contents();
     receive_message();

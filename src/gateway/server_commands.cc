@@ -1,11 +1,15 @@
 // The commands that stock clients send to set up and inspect a connection.
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
 
 #include "common/keys.h"
 #include "gateway/command_table.h"
 #include "gateway/database_prefix.h"
+#include "gateway/glob_pattern.h"
+#include "gateway/transaction.h"
 #include "gateway/waiting_pops.h"
 
 namespace tandemkv::gateway {
@@ -83,10 +87,10 @@ void translate_ping(Command& command) {
   }
 }
 
-void translate_time(Command& command) {
-  const auto time_us = command.environment.clock.get_wall_time() / std::chrono::microseconds(1);
-  command.get_writer().write_bulk_array(std::array{std::to_string(time_us / std::micro::den),
-                                                   std::to_string(time_us % std::micro::den)});
+Task<> write_time(Transaction& transaction, const Words& /*arguments*/, RespWriter& writer) {
+  const ClusterTime::UnixTime time = co_await transaction.read_time();
+  writer.write_bulk_array(std::array{std::to_string(time.count() / std::micro::den),
+                                     std::to_string(time.count() % std::micro::den)});
 }
 
 void translate_quit(Command& command) {
@@ -146,6 +150,7 @@ void translate_config(Command& command) {
                               Parameter{"appendonly", "yes"},
                               Parameter{"databases", databases},
                               Parameter{"timeout", "0"},
+                              Parameter{"maxmemory-policy", "noeviction"},
                               Parameter{"replica-read-only", "yes"},
                               Parameter{"slave-read-only", "yes"}};
   const Arguments names = command.arguments.subspan(2);
@@ -155,7 +160,7 @@ void translate_config(Command& command) {
   std::vector<Field> matches;
   for (const Parameter& parameter : parameters) {
     if (std::any_of(names.begin(), names.end(), [&](std::string_view name) {
-          return name == "*" || is_keyword(name, parameter.first);
+          return matches_glob(absl::AsciiStrToLower(std::string(name)), parameter.first);
         })) {
       matches.push_back({std::string(parameter.first), false, std::string(parameter.second)});
     }
@@ -223,7 +228,7 @@ CommandDefinitions get_server_commands() {
       {"auth", -2, Standalone, {}, reject_password},
       {"ping", -1, Local, {}, translate_ping},
       {"echo", 2, Local, {}, translate_ping},
-      {"time", 1, Local, {}, translate_time},
+      {"time", 1, Read, {}, translate_read_procedure<write_time>},
       {"quit", -1, TransactionControl, {}, translate_quit},
       {"select", 2, Local, {}, translate_select},
       {"client", -2, Standalone, {}, translate_client},

@@ -1,5 +1,7 @@
 #include <algorithm>
 #include <bit>
+#include <iterator>
+#include <tuple>
 
 #include "gateway/collections.h"
 #include "wire/collection_arguments.h"
@@ -85,7 +87,8 @@ void translate_score_update(Command& command) {
 
 Range::Bound parse_score_bound(Command& command, std::string_view text) {
   const bool is_exclusive = text.starts_with('(');
-  const std::optional<double> score = parse_double(text.substr(is_exclusive ? 1 : 0));
+  const std::optional<double> score =
+      parse_double(text.substr(is_exclusive ? 1 : 0), /*is_range_bound=*/true);
   if (!score) {
     command.set_error("ERR min or max is not a float");
   }
@@ -109,6 +112,88 @@ void parse_bounds(Command& command, Range& range) {
     } else if (text != "-" && text != "+") {
       command.set_error("ERR min or max not valid string range item");
     }
+  }
+}
+
+void write_members(const OperationResult& result, RespWriter& writer) {
+  writer.write_array_header(result.items.size());
+  write_item_values(result, writer);
+}
+
+void add_range_count(Command& command, OperationKind kind, const Range& range) {
+  require_collection(command, sorted_set);
+  command.reply_with_integer(add_range_operation(command, kind, range));
+  if (kind == OperationKind::RemoveRange) {
+    add_empty_record_deletion(command);
+  }
+}
+
+bool has_name_bound(const Range& range) {
+  return range.unit == Unit::Name && (range.minimum || range.maximum);
+}
+
+// Reads the whole set, and returns the members that the bounds, offset and limit of range select.
+Task<OperationResult> filter_members(Transaction& transaction, const std::string& key,
+                                     const Range& range) {
+  const std::array ranges{Range::select_first(max_copied_item_count + 1, range.direction)};
+  std::vector<OperationResult> results = co_await read_ranges(transaction, key, sorted_set, ranges);
+  std::vector<CollectionItem>& items = results[0].items;
+  if (std::ssize(items) > max_copied_item_count) {
+    throw CommandError{fmt::format(
+        "ERR a lexical range needs equal scores if the sorted set has more than {} members",
+        max_copied_item_count)};
+  }
+  std::erase_if(items, [&](const CollectionItem& item) {
+    const auto& [minimum, maximum] = std::tie(range.minimum, range.maximum);
+    return (minimum && item.value.compare(minimum->name) < (minimum->is_exclusive ? 1 : 0)) ||
+           (maximum && item.value.compare(maximum->name) > (maximum->is_exclusive ? -1 : 0));
+  });
+  items.erase(items.begin(), items.begin() + std::min(range.offset, std::ssize(items)));
+  items.resize(std::min(range.limit, std::ssize(items)));
+  co_return std::move(results[0]);
+}
+
+// The members are stored in the order of their scores, so a node finds names only if those are
+// equal.
+Task<> run_name_range(Transaction& transaction, const Words& arguments, RespWriter& writer,
+                      OperationKind kind, Range range) {
+  const std::string& key = arguments[1];
+  std::vector ranges{Range::select_first(1), Range::select_first(1, Descending)};
+  if (kind == OperationKind::GetRange) {
+    ranges.push_back(range);
+  }
+  const auto results = co_await read_ranges(transaction, key, sorted_set, ranges);
+  if (results[0].items.empty() || results[0].items[0].score == results[1].items[0].score) {
+    if (kind == OperationKind::GetRange) {
+      write_members(results[2], writer);
+      co_return;
+    }
+    const std::function<void(Command&)> translate = [&](Command& command) {
+      add_range_count(command, kind, range);
+    };
+    const std::vector<std::string_view> words(arguments.begin(), arguments.end());
+    const RespValue count = co_await transaction.run_handler(words, translate);
+    writer.write_integer(count.get_integer());
+    co_return;
+  }
+  const OperationResult members = co_await filter_members(transaction, key, range);
+  if (kind == OperationKind::RemoveRange && !members.items.empty()) {
+    Words removal{"zrem", key};
+    std::ranges::transform(members.items, std::back_inserter(removal), &CollectionItem::value);
+    co_await transaction.run_command(std::move(removal));
+  }
+  kind == OperationKind::GetRange ? write_members(members, writer)
+                                  : writer.write_integer(std::ssize(members.items));
+}
+
+void add_name_range_procedure(Command& command, OperationKind kind, const Range& range) {
+  Procedure& procedure = add_procedure(command);
+  procedure.body = [=](Transaction& transaction, const Words& arguments, RespWriter& writer) {
+    return run_name_range(transaction, arguments, writer, kind, range);
+  };
+  if (kind == OperationKind::RemoveRange) {
+    procedure.keys.emplace_back(command.arguments[1]);
+    command.plan.has_mutation = true;
   }
 }
 
@@ -147,14 +232,17 @@ void translate_range(Command& command) {
     command.set_error("ERR syntax error, WITHSCORES not supported in combination with BYLEX");
   }
   parse_bounds(command, range);
+  if (has_name_bound(range)) {
+    add_name_range_procedure(command, OperationKind::GetRange, range);
+    return;
+  }
   require_collection(command, sorted_set);
   reply_with_result(command, add_range_operation(command, GetRange, range),
                     [has_scores](const OperationResult& result, RespWriter& writer) {
                       if (has_scores) {
                         write_scored_members(result, writer.is_resp3(), writer);
                       } else {
-                        writer.write_array_header(result.items.size());
-                        write_item_values(result, writer);
+                        write_members(result, writer);
                       }
                     });
 }
@@ -163,11 +251,8 @@ template <OperationKind kind, Unit unit>
 void translate_range_count(Command& command) {
   Range range{unit};
   parse_bounds(command, range);
-  require_collection(command, sorted_set);
-  command.reply_with_integer(add_range_operation(command, kind, range));
-  if (kind == RemoveRange) {
-    add_empty_record_deletion(command);
-  }
+  has_name_bound(range) ? add_name_range_procedure(command, kind, range)
+                        : add_range_count(command, kind, range);
 }
 
 template <Direction direction>

@@ -202,6 +202,12 @@ void translate_increment(Command& command) {
 
 }  // namespace
 
+bool are_set_options(const Command& command, Arguments words) {
+  Command trial(command.arguments, Consistency::Strong, command.state, command.environment);
+  parse_set_options(trial, words, /*is_set=*/true);
+  return trial.get_error().empty();
+}
+
 CommandDefinitions get_string_commands() {
   using enum CommandKind;
   constexpr KeyRange key_value_pairs{1, -1, 2};

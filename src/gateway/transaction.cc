@@ -1,6 +1,7 @@
 #include "gateway/transaction.h"
 
 #include <algorithm>
+#include <exception>
 #include <random>
 #include <set>
 
@@ -43,10 +44,8 @@ RespValue require_result(std::string_view reply) {
   return value;
 }
 
-// Returns nothing if another send has used the idempotency key meanwhile.
-Task<std::optional<std::string>> run_attempt(ProcedureContext& context, const Plan& plan,
-                                             const RecordLease& lease) {
-  Transaction transaction(context, plan.has_idempotency_key);
+Task<std::optional<std::string>> run_and_commit(Transaction& transaction, const Plan& plan,
+                                                const RecordLease& lease) {
   if (plan.procedure->watched_keys) {
     for (const auto& [key, version] : plan.procedure->watched_keys->versions) {
       transaction.require_version(key, version);
@@ -72,11 +71,31 @@ Task<std::optional<std::string>> run_attempt(ProcedureContext& context, const Pl
   co_return is_committed ? std::optional(std::string(reply.get_view())) : std::nullopt;
 }
 
+// Returns nothing if another send has used the idempotency key meanwhile.
+Task<std::optional<std::string>> run_attempt(ProcedureContext& context, const Plan& plan,
+                                             const RecordLease& lease) {
+  Transaction transaction(context, plan);
+  std::exception_ptr failure;
+  try {
+    co_return co_await run_and_commit(transaction, plan, lease);
+  } catch (const CommandError&) {
+    failure = std::current_exception();
+  } catch (const RequestFailure& error) {
+    if (error.status.code != ErrorCode::InvalidArgument) {
+      throw;
+    }
+    failure = std::current_exception();
+  }
+  // A state that never existed may have caused the failure, such as an exceeded limit.
+  co_await transaction.validate_reads();
+  std::rethrow_exception(failure);
+}
+
 }  // namespace
 
-Transaction::Transaction(ProcedureContext& context, bool has_idempotency_key)
+Transaction::Transaction(ProcedureContext& context, const Plan& plan)
     : context(context),
-      has_idempotency_key_(has_idempotency_key),
+      plan_(plan),
       reservation_(context.environment.memory_budget.reserve_bytes(MemoryPool::Transactions, 0)) {}
 
 Task<std::string> Transaction::run_plan(const Plan& plan) {
@@ -151,6 +170,58 @@ void Transaction::require_version(const std::string& key, const std::string& ver
   accesses_[key].version = version;
   ++read_record_count_;
   is_validated_ = false;
+}
+
+// The sample is read with the version of the first key, so it follows that key's earlier commits.
+Task<ClusterTime::UnixTime> Transaction::read_time() {
+  ClusterTime& cluster_time = context.environment.cluster_time;
+  if (!time_sample_) {
+    const Words& keys = plan_.procedure->keys;
+    const std::string key = keys.empty() || keys[0].size() > max_key_bytes ? "" : keys[0];
+    time_sample_ = co_await cluster_time.read_sample(context, key);
+    if (const auto access = accesses_.find(key);
+        access != accesses_.end() && !access->second.version.empty()) {
+      if (access->second.version != time_sample_->version) {
+        throw_conflict(key);
+      }
+    } else if (!key.empty()) {
+      require_version(key, time_sample_->version);
+      is_validated_ = read_record_count_ == 1;
+    }
+  }
+  last_time_read_ = context.get_time();
+  co_return cluster_time.extrapolate_time(*time_sample_, last_time_read_);
+}
+
+std::vector<std::string_view> Transaction::add_version_conditions(Request& request,
+                                                                  std::int64_t lease_id) const {
+  request.permit_reserved_keys();
+  std::vector<std::string_view> keys;
+  for (const auto& [key, access] : accesses_) {
+    if (!access.version.empty()) {
+      request.add_operation({OperationKind::RequireVersion, key, {}, access.version, lease_id});
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+// If no version has changed, all records were as read when the validation began.
+Task<> Transaction::validate_reads() {
+  if (is_validated_) {
+    co_return;
+  }
+  Request request;
+  const std::vector<std::string_view> keys = add_version_conditions(request, /*lease_id=*/0);
+  const Reservation reservation = reserve_request(context, request);
+  const Reply reply = co_await context.read_without_locks(std::move(request));
+  if (reply.status.code == ErrorCode::InvalidArgument) {
+    throw RequestFailure{reply.status};
+  }
+  if (!reply.is_ok()) {
+    throw_conflict(keys[reply.failed_operation_index]);
+  }
+  is_validated_ = true;
 }
 
 Task<Reply> Transaction::preview_request(const Request& request, Deadlines& deadlines) {
@@ -263,7 +334,7 @@ void Transaction::add_writes(const Plan& plan, Results results) {
     if (!operation.is_mutation() || results[index].is_skipped) {
       continue;
     }
-    if (!has_idempotency_key_ && !context.environment.accepts_plain_writes) {
+    if (!plan_.has_idempotency_key && !context.environment.accepts_plain_writes) {
       throw CommandError{std::string(missing_key_error), /*is_final=*/false};
     }
     if (const Status status = check_key_writable(operation.key); !status.is_ok()) {
@@ -302,21 +373,16 @@ void Transaction::discard_writes(std::size_t kept_count) {
 
 Task<bool> Transaction::commit_writes(Request claim, const RecordLease& lease,
                                       std::size_t reply_bytes) {
-  const bool has_claim = !claim.get_encoded_operations().empty();
-  const bool is_write = write_order_.size() > 0 || has_claim;
-  if (!is_write && is_validated_) {
+  if (write_order_.empty() && claim.get_encoded_operations().empty()) {
+    const Reservation reservation = context.reserve_bytes(is_validated_ ? 0 : reply_bytes);
+    co_await validate_reads();
     co_return true;
   }
   Request request;
-  request.permit_reserved_keys();
-  std::vector<std::string_view> read_keys;
+  const std::vector<std::string_view> read_keys = add_version_conditions(request, lease.get_id());
   std::set<ShardId> unread_shards = lease.list_shards();
-  for (const auto& [key, access] : accesses_) {
-    if (!access.version.empty()) {
-      request.add_operation({RequireVersion, key, {}, access.version, lease.get_id()});
-      read_keys.push_back(key);
-      unread_shards.erase(get_key_shard(key, context.environment.config.shard_count));
-    }
+  for (const std::string_view key : read_keys) {
+    unread_shards.erase(get_key_shard(key, context.environment.config.shard_count));
   }
   // A part with only blind writes must name the lease too.
   for (const auto& [key, access] : accesses_) {
@@ -337,11 +403,12 @@ Task<bool> Transaction::commit_writes(Request claim, const RecordLease& lease,
   if (affected.may_remove_items && context.pop_attempt == nullptr) {
     co_await pops.require_served_pops(context, affected.keys);
   }
-  // If no version has changed, all records were as read when the validation began.
-  Task<Reply> execution = is_write
-                              ? context.execute_request(std::move(request), !has_idempotency_key_)
-                              : context.read_without_locks(std::move(request));
-  const Reply reply = co_await execution;
+  // The next transaction's sample must exceed the times that this one has read.
+  while (time_sample_ && context.get_time() < last_time_read_ + ClusterTime::resolution) {
+    co_await context.wait_until(last_time_read_ + ClusterTime::resolution);
+  }
+  const Reply reply =
+      co_await context.execute_request(std::move(request), !plan_.has_idempotency_key);
   if (reply.status.code == ErrorCode::InvalidArgument) {
     throw RequestFailure{reply.status};
   }

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
+#include "gateway/cluster_time.h"
 #include "gateway/procedure.h"
 #include "gateway/record_lease.h"
 #include "gateway/resp_value.h"
@@ -20,7 +22,8 @@ class Transaction {
     Words used_keys;  // Of all records that the attempt has read or written.
   };
 
-  Transaction(ProcedureContext& context, bool has_idempotency_key);
+  // plan must outlive this object.
+  Transaction(ProcedureContext& context, const Plan& plan);
 
   // These return the encoded reply. After an error reply, the command has had no effect. They throw
   // CommandError only if the whole transaction must fail.
@@ -46,6 +49,13 @@ class Transaction {
     return keys;
   }
 
+  // Returns the cluster time. Transactions with the same first key get increasing values, in the
+  // order of their commits.
+  Task<ClusterTime::UnixTime> read_time();
+
+  // A command tests only its own records, so the replies so far may be from different states.
+  // Throws VersionConflict unless they are from one.
+  Task<> validate_reads();
   void require_version(const std::string& key, const std::string& version);
   // Keeps the first kept_count operations.
   void discard_writes(std::size_t kept_count = 0);
@@ -67,16 +77,21 @@ class Transaction {
   using Deadlines = std::vector<std::pair<Access*, std::optional<std::int64_t>>>;
 
   [[noreturn]] void throw_conflict(std::string_view key) const;
+  // Adds a condition for each record that was read, and returns their keys.
+  std::vector<std::string_view> add_version_conditions(Request& request,
+                                                       std::int64_t lease_id) const;
   Task<Reply> preview_request(const Request& request, Deadlines& deadlines);
   void add_writes(const Plan& plan, Results results);
   static void store_deadlines(const Deadlines& deadlines);
 
-  const bool has_idempotency_key_;
+  const Plan& plan_;
   Accesses accesses_;  // By key.
   std::size_t read_record_count_ = 0;
   std::vector<Access*> write_order_;  // One item for each operation of the writes.
   bool is_validated_ = true;  // The last preview has read all of those records at one instant.
-  Reservation reservation_;   // Of the writes.
+  std::optional<ClusterTime::Sample> time_sample_;
+  Instant last_time_read_;
+  Reservation reservation_;  // Of the writes.
 };
 
 // Runs the body of plan's procedure until an attempt commits, and returns the encoded reply. keys

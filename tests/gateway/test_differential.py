@@ -221,6 +221,14 @@ SEQUENCES = {
         ZLEXCOUNT z [b +; ZLEXCOUNT z + +; ZREMRANGEBYLEX z (a (d; ZREMRANGEBYLEX z - +; TYPE z""",
     "random": """SPOP s; SPOP s 2; SRANDMEMBER s; SADD s a; SRANDMEMBER s; SRANDMEMBER s -3;
         SRANDMEMBER s 5; SPOP s 0; SPOP s -1; SPOP s; SADD s b; SPOP s 4; EXISTS s""",
+    "lexical_ranges_with_different_scores": """ZADD z 1 a 2 b 3 c 4 d; ZRANGE z [b [c BYLEX;
+        ZRANGE z (d - BYLEX REV LIMIT 1 5; ZRANGEBYLEX z (a + LIMIT 0 2; ZLEXCOUNT z [b +;
+        ZLEXCOUNT z - (c; ZREMRANGEBYLEX z [c +; ZREMRANGEBYLEX z [x +; ZRANGE z 0 -1;
+        ZREMRANGEBYLEX z [a [b; EXISTS z""",
+    "score_syntax": """ZADD z 0x10 a 0 b 1e-310 c; ZADD z 1e400 d; ZADD z 1e-400 d; ZSCORE z a;
+        ZCOUNT z -1e400 1e400; ZCOUNT z ( 0x20; ZCOUNT z (1e-400 +inf; ZCOUNT z 1x 2;
+        ZCOUNT z nan 2""",
+    "configuration": "CONFIG GET DATA*ES; CONFIG GET maxmemory-pol?cy; CONFIG GET absent*",
     "blocking": """RPUSH l a b c d; BLPOP m l 0; BRPOP l 1; BLMOVE l m LEFT RIGHT 0;
         BRPOPLPUSH l m 0; BLPOP l 0.01; BLMOVE l m LEFT LEFT 0.01; BLPOP l -1; BLPOP l x;
         ZADD z 1 a 2.5 b; BLPOP z 0; BZPOPMAX l z 0; BZPOPMIN z 0; BZPOPMIN z 0.01;
@@ -271,6 +279,9 @@ def test_sequence_equals_that_of_redis(connection, reference, name, protocol, da
     "return {verbatim_string = {format = 'txt', string = 'text'}}",
     "return {7, verbatim_string = {string = 'text'}}",
     "return {true, false}",
+    "math.randomseed(42) return {math.random(1e6), math.random(-5, 5), tostring(math.random())}",
+    "math.randomseed(-1) return {math.random(1e6), (pcall(math.random, 0))}",
+    "return {redis.status_reply(1), redis.status_reply('a', 'b'), redis.error_reply()}",
     "redis.setresp(3) return {true, false}",
     "redis.set_repl(redis.REPL_ALL) return {redis.REPL_NONE, redis.REPL_AOF, redis.REPL_REPLICA}",
     "return {redis.REDIS_VERSION:sub(1, 4), redis.REDIS_VERSION_NUM / 256}",
@@ -288,7 +299,7 @@ def test_every_data_command_is_compared(connection):
     data_commands = {entry[0].decode() for entry in connection.run_command("COMMAND")
                      if entry[2] in (["readonly"], ["write"])}
     # Redis lacks the first, and the replies of the others depend on the time.
-    assert data_commands - names == {"apply", "ttl", "pttl", "pexpire", "psetex"}
+    assert data_commands - names == {"apply", "time", "ttl", "pttl", "pexpire", "psetex"}
 
 
 def test_append_only_file_replays(gateway, connection, reference, tmp_path):
