@@ -38,6 +38,7 @@ IdempotencyWorkload::IdempotencyWorkload(SimulatedCluster& cluster,
 void IdempotencyWorkload::start_order() {
   const std::uint32_t shard_count = cluster_.get_config().shard_count;
   Order& order = orders_.emplace_back(Order{fmt::format("order:{}", orders_.size())});
+  draw_keys(order);
   const std::size_t first_shard = random_.draw_index(shard_count);
   for (auto count = random_.draw_integer(1, shard_count); count > 0; --count) {
     const auto shard = static_cast<ShardId>((first_shard + count) % shard_count);
@@ -56,7 +57,9 @@ void IdempotencyWorkload::start_order() {
     const Duration delay = random_.draw_duration(1us, 10 * max_interval_);
     cluster_.get_scheduler().schedule_action(delay, [this, &order] {
       if (is_active_) {
-        const std::int64_t amount = random_.draw_boolean(0.1) ? other_amount : usual_amount;
+        const std::int64_t amount = random_.draw_boolean(order.usual_keys.size() > 1 ? 0.3 : 0.1)
+                                        ? other_amount
+                                        : usual_amount;
         submit_attempt(order, amount,
                        random_.draw_duration(request_timeout_ / 10, request_timeout_),
                        [](bool /*has_outcome*/) {});
@@ -65,14 +68,31 @@ void IdempotencyWorkload::start_order() {
   }
 }
 
+void IdempotencyWorkload::draw_keys(Order& order) {
+  const auto make_key = [&](std::int64_t number) {
+    return IdempotencyKey{fmt::format("{}:{}", order.key, number),
+                          key_time_to_live + random_.draw_integer(0, 1) * 1h};
+  };
+  for (auto count = random_.draw_boolean(0.5) ? 1 : random_.draw_integer(2, 4); count > 0;
+       --count) {
+    order.usual_keys.push_back(make_key(count));
+  }
+  if (random_.draw_boolean(0.3)) {
+    order.other_keys.push_back(make_key(0));
+  }
+  order.other_keys.push_back(random_.draw_item(order.usual_keys));
+}
+
 void IdempotencyWorkload::submit_attempt(Order& order, std::int64_t amount, Duration timeout,
                                          StepCallback callback) {
   Request request = order.conditions;
   for (const std::string& wallet : order.wallets) {
     request.increment_field(wallet, order.key, amount).increment_field(wallet, "count", 1);
   }
-  request.set_idempotency_key(order.key, key_time_to_live)
-      .set_timeout(std::chrono::ceil<std::chrono::milliseconds>(timeout));
+  for (const IdempotencyKey& key : amount == usual_amount ? order.usual_keys : order.other_keys) {
+    request.add_idempotency_key(key);
+  }
+  request.set_timeout(std::chrono::ceil<std::chrono::milliseconds>(timeout));
   if (random_.draw_boolean(0.3)) {
     request.set_decider(random_.draw_item(order.wallets));
   }

@@ -11,9 +11,9 @@
 
 namespace tandemkv::simulator {
 
-// Sends each order several times under one idempotency key, from any client, both concurrently and
-// much later. It requires equal outcomes and at most one effect (I1 to I4). Its records are its own
-// and its sessions are not in the history, where every request is a new one.
+// Sends each order several times under the same idempotency keys, from any client, both
+// concurrently and much later. It requires equal outcomes and at most one effect (I1 to I4). Its
+// records are its own and its sessions are not in the history, where every request is a new one.
 class IdempotencyWorkload {
  public:
   // clients holds the running clients at any time. Orders start at most max_interval apart.
@@ -28,7 +28,10 @@ class IdempotencyWorkload {
   using StepCallback = std::function<void(bool)>;  // Gets false after a transient error.
 
   struct Order {
-    std::string key;  // Also the field to which it adds its amount in each of its wallets.
+    std::string key;  // The field to which it adds its amount in each of its wallets.
+    // Of the attempts with the usual and with the other amount. They have at least one in common.
+    std::vector<IdempotencyKey> usual_keys;
+    std::vector<IdempotencyKey> other_keys;
     std::vector<std::string> wallets;
     Request conditions{Consistency::Strong};
     // Of the attempt that claimed the key, as far as replies have shown them.
@@ -38,6 +41,7 @@ class IdempotencyWorkload {
     bool has_original_reply = false;
   };
 
+  void draw_keys(Order& order);
   // Attempts with different amounts have different operations.
   void submit_attempt(Order& order, std::int64_t amount, Duration timeout, StepCallback callback);
   // Returns how reply contradicts the earlier replies for order, or "".

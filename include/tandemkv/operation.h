@@ -33,7 +33,8 @@ enum class OperationKind : std::uint8_t {
   ExpireAfter = 22,   // `integer` is a time to live in ms, which counts from the execution.
   TrimList = 23,      // Keeps the last `integer` elements, at least 1. Ignored without the field.
   // Internal. Sets the field to `value` followed by the outcome and the result of the later
-  // operations. If one of those fails, this and the earlier mutations still take effect.
+  // operations. If one of those fails, this and the earlier mutations still take effect, unless
+  // `integer` is 1.
   StoreOutcome = 24,
   // Reads.
   Get = 32,            // Returns the bytes of a field, or all elements of a list.

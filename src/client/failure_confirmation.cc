@@ -3,17 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "wire/idempotency_record.h"
 #include "wire/operations.h"
 #include "wire/results.h"
 
 namespace tandemkv {
 namespace {
-
-bool is_key_operation(const Operation& operation) {
-  return operation.kind == OperationKind::RequireUnclaimed ||
-         (operation.is_mutation() && is_idempotency_record(operation.key));
-}
 
 void append_false_condition(RequestPart& part, std::string_view key, std::size_t index) {
   append_operation(part.operations,
@@ -72,11 +66,11 @@ std::optional<RequestPlan> plan_confirmation(const RequestPlan& plan,
     RequestPart new_part{.shard = part.shard, .record_hashes = part.record_hashes};
     const std::vector<Operation> operations = decode_unchecked_operations(part.operations);
     std::string_view failed_key;
-    for (std::size_t position = 0; position < operations.size(); ++position) {
+    for (std::size_t position = part.key_operation_count; position < operations.size();
+         ++position) {
       const Operation& operation = operations[position];
       const std::uint32_t index = part.operation_indexes[position];
-      if ((part.shard == failure.shard || index < failure.operation_index) &&
-          !(plan.has_idempotency_key && is_key_operation(operation))) {
+      if (part.shard == failure.shard || index < failure.operation_index) {
         append_operation(new_part.operations, operation);
         new_part.operation_indexes.push_back(index);
         failed_key = index == failure.operation_index ? operation.key : failed_key;

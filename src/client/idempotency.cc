@@ -62,7 +62,12 @@ Status IdempotencyPlanner::insert_operations(const Request& request,
   record_keys_.clear();
   std::vector<Operation> checks;
   std::vector<Operation> claims;
-  for (const IdempotencyKey& key : request.get_idempotency_keys()) {
+  std::vector<IdempotencyKey> keys = request.get_idempotency_keys();
+  const auto result_key = keys.begin() + (&find_result_key(keys) - keys.data());
+  std::rotate(keys.begin(), result_key, result_key + 1);
+  // I3: one shard cannot store a failure under all keys.
+  const std::int64_t mode = keys.size() > 1 ? success_only_mode : 0;
+  for (const IdempotencyKey& key : keys) {
     const std::string& record = record_keys_.emplace_back(make_idempotency_record_key(key.key));
     const std::string_view first_key = key.first_key.empty() ? operations[0].key : key.first_key;
     const std::string& version_1_record = record_keys_.emplace_back(make_version_1_record_key(
@@ -73,7 +78,7 @@ Status IdempotencyPlanner::insert_operations(const Request& request,
     claims.push_back({Set, record, outcome_field, applied_marker});
     claims.push_back({ExpireAfter, record, {}, {}, key.time_to_live.count()});
     if (is_first) {
-      claims.push_back({OperationKind::StoreOutcome, record, outcome_field});
+      claims.push_back({OperationKind::StoreOutcome, record, outcome_field, {}, mode});
     }
   }
   if (const std::size_t count = checks.size() + claims.size();
@@ -85,6 +90,10 @@ Status IdempotencyPlanner::insert_operations(const Request& request,
   operations.insert(operations.begin(), claims.begin(), claims.end());
   operations.insert(operations.begin(), checks.begin(), checks.end());
   return {};
+}
+
+const IdempotencyKey& find_result_key(const std::vector<IdempotencyKey>& keys) {
+  return *std::ranges::max_element(keys, {}, &IdempotencyKey::time_to_live);
 }
 
 std::uint64_t compute_fingerprint(const Request& request) {

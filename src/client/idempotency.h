@@ -2,8 +2,8 @@
 
 // The client's side of idempotency keys (I1 to I5). A request with keys is sent as:
 //
-//   RequireUnclaimed        on the record of each key, and on its version 1 record
-//   Set, ExpireAfter        on the record of the first key
+//   RequireUnclaimed        on the record of each key
+//   Set, ExpireAfter        on the record of the result key
 //   StoreOutcome            on that record
 //   Set, ExpireAfter        on the record of each further key
 //   the request's own operations
@@ -35,6 +35,10 @@ class IdempotencyPlanner {
   std::vector<std::string> shard_tags_;  // Empty before the first call.
   std::deque<std::string> record_keys_;
 };
+
+// Returns the key whose record stores the results: the first of those that live longest, so that a
+// repeat gets them for as long as any of its keys is in use. Precondition: keys is not empty.
+const IdempotencyKey& find_result_key(const std::vector<IdempotencyKey>& keys);
 
 // Identifies the operations and the idempotency keys of request, in any process and release.
 std::uint64_t compute_fingerprint(const Request& request);

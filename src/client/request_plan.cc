@@ -154,13 +154,14 @@ Status RequestPlanner::plan_request(const Request& request, std::optional<ShardI
   if (!plan.has_idempotency_key) {
     return assign_shards(request, fixed_shard, plan);
   }
+  plan.has_several_keys = request.get_idempotency_keys().size() > 1;
   plan.fingerprint = compute_fingerprint(request);
   Status status = idempotency_planner_.insert_operations(request, operations_);
   if (status.is_ok()) {
     status = assign_shards(request, fixed_shard, plan);
   }
   if (status.is_ok()) {
-    plan.parts.front().operations = encode_key_part(plan, "", /*has_failed=*/false);
+    plan.parts.front().operations = encode_key_part(plan, "");
   }
   return status;
 }
@@ -220,6 +221,7 @@ Status RequestPlanner::split_operations(RequestPlan& plan) {
         found_part != plan.parts.end() ? *found_part : plan.parts.emplace_back(RequestPart{shard});
     append_operation(part.operations, operation);
     part.operation_indexes.push_back(index - std::min(index, inserted_count));
+    part.key_operation_count += index < inserted_count ? 1 : 0;
     if (plan.kind == RequestKind::StrongWrite && index >= inserted_count &&
         part.record_hashes.size() < max_record_hash_count) {
       if (const std::uint64_t hash = hash_bytes(operation.key);
@@ -251,7 +253,7 @@ void merge_part_result(const RequestPlan& plan, const CallResult& result,
   }
 }
 
-std::string encode_key_part(const RequestPlan& plan, std::string_view votes, bool has_failed) {
+std::string encode_key_part(const RequestPlan& plan, std::string_view votes) {
   const RequestPart& part = plan.parts.front();
   const std::string outcome_prefix = encode_to_string(plan.fingerprint) + std::string(votes) +
                                      encode_to_string(part.operation_indexes);
@@ -260,9 +262,46 @@ std::string encode_key_part(const RequestPlan& plan, std::string_view votes, boo
     operation.value =
         operation.kind == OperationKind::StoreOutcome ? outcome_prefix : operation.value;
     append_operation(encoded_operations, operation);
-    if (operation.kind == OperationKind::StoreOutcome && has_failed) {
-      break;
+  }
+  return encoded_operations;
+}
+
+RequestPlan plan_failure_claim(const RequestPlan& plan, std::string_view failures) {
+  RequestPlan claim{.kind = plan.kind,
+                    .shard = plan.shard,
+                    .has_mutation = true,
+                    .operation_count = 1,
+                    .retries_conflicts = plan.retries_conflicts};
+  const std::string outcome = encode_to_string(plan.fingerprint) + std::string(failures);
+  // StoreOutcome, which a leader counts toward the reserve of a full disk, adds an empty success.
+  const std::string outcome_prefix = outcome + encode_to_string(std::vector<std::uint32_t>());
+  for (const RequestPart& part : plan.parts) {
+    if (part.key_operation_count == 0) {
+      continue;
     }
+    RequestPart& claim_part = claim.parts.emplace_back(
+        RequestPart{.shard = part.shard,
+                    .operation_indexes = std::vector<std::uint32_t>(part.key_operation_count)});
+    std::vector<Operation> operations = decode_unchecked_operations(part.operations);
+    for (Operation& operation : std::span(operations).first(part.key_operation_count)) {
+      if (operation.kind == OperationKind::Set) {
+        operation.value = outcome;
+      } else if (operation.kind == OperationKind::StoreOutcome) {
+        operation.value = outcome_prefix;
+      }
+      append_operation(claim_part.operations, operation);
+    }
+  }
+  return claim;
+}
+
+std::string encode_key_lookup(const RequestPart& part, std::size_t skipped_count) {
+  std::string encoded_operations;
+  const std::vector<Operation> operations = decode_unchecked_operations(part.operations);
+  for (std::size_t index = skipped_count;
+       index < operations.size() && operations[index].kind == OperationKind::RequireUnclaimed;
+       ++index) {
+    append_operation(encoded_operations, operations[index]);
   }
   return encoded_operations;
 }

@@ -21,6 +21,7 @@ struct RequestPart {
   std::string operations;
   // In the whole request. The operations of an idempotency key have no result, and index 0.
   std::vector<std::uint32_t> operation_indexes;
+  std::uint32_t key_operation_count = 0;  // Those of idempotency keys, which are first.
   // In a transaction: of the first few keys, without those of idempotency keys.
   absl::InlinedVector<std::uint64_t, 2> record_hashes;
 };
@@ -31,6 +32,7 @@ struct RequestPlan {
   ShardId shard{};                        // Of the first part.
   bool has_mutation = false;
   bool has_idempotency_key = false;
+  bool has_several_keys = false;
   std::uint64_t fingerprint = 0;  // If has_idempotency_key.
   std::size_t operation_count = 0;
   std::uint64_t settings_version_bound = 0;  // For the ClientRequest of each part.
@@ -39,12 +41,13 @@ struct RequestPlan {
   bool retries_conflicts = true;
   bool reserves_results =
       false;  // The client has a budget, and an operation returns stored values.
-  // The part of the first idempotency key is first. Empty if the request's own encoding goes to
+  // The part of the result key is first. Empty if the request's own encoding goes to
   // shard unchanged.
   std::vector<RequestPart> parts;
 
+  // On one shard too, several idempotency keys can need further requests (I1, I3).
   [[nodiscard]] bool is_transaction() const {
-    return parts.size() > 1 && kind == RequestKind::StrongWrite;
+    return (parts.size() > 1 || has_several_keys) && kind == RequestKind::StrongWrite;
   }
   [[nodiscard]] bool uses_shard(ShardId other_shard) const;
 };
@@ -71,9 +74,15 @@ class RequestPlanner {
   std::vector<ShardId> shards_;
 };
 
-// For a request with idempotency keys. votes holds the encoded PartOutcomes of the other parts. If
-// they have failed, the part only stores them.
-std::string encode_key_part(const RequestPlan& plan, std::string_view votes, bool has_failed);
+// For a request with idempotency keys. votes holds the encoded PartOutcomes of the other parts.
+std::string encode_key_part(const RequestPlan& plan, std::string_view votes);
+
+// I3: returns the request that stores failures, which are encoded PartOutcomes, under all
+// idempotency keys of plan. It fails with Duplicate if one of them is in use.
+RequestPlan plan_failure_claim(const RequestPlan& plan, std::string_view failures);
+
+// Returns the operations that test the idempotency keys of part, except the first skipped_count.
+std::string encode_key_lookup(const RequestPart& part, std::size_t skipped_count);
 
 // Adds the result of one part to reply, whose results has one item per operation. Of several
 // errors, it keeps the most informative. operation_indexes is empty for an undivided request.

@@ -206,7 +206,7 @@ void TransactionCoordinator::send_part(const TransactionPointer& transaction,
         encode_to_string(part.operation_indexes);
   } else if (plan.has_idempotency_key && !transaction->prepares_key() && index == 0) {
     request.operations = transaction->key_operations =
-        transaction->votes.encode_key_operations(plan);
+        encode_key_part(plan, transaction->votes.get_successes());
   }
   transaction->parts[index].vote = Vote::Awaited;
   caller_.start_call(
@@ -281,11 +281,14 @@ void TransactionCoordinator::merge_vote(Transaction& transaction, std::size_t pa
   const RequestPlan& plan = transaction.plan;
   const std::vector<std::uint32_t>& operation_indexes = plan.parts[part_index].operation_indexes;
   transaction.fast_count += result.reply.kind == ReplyKind::Fast ? 1 : 0;
-  if (part_index == 0 && result.reply.outcome == ErrorCode::Duplicate) {
-    // I1: it replaces the answers of all other parts, so it is merged last.
-    transaction.stored_outcome = result.reply.result;
+  if (result.reply.outcome == ErrorCode::Duplicate) {
+    // I1: a stored outcome replaces the answers of all other parts, so it is merged last.
+    add_stored_outcome(transaction, result.reply.result);
     transaction.reply.status = {ErrorCode::Duplicate, {}};
     return;
+  }
+  if (result.status.code == ErrorCode::InvalidArgument) {
+    transaction.refusal = result.status;
   }
   merge_part_result(plan, result, operation_indexes, transaction.reply);
   if (std::optional<OperationFailure> failure = find_failure(plan.parts[part_index], result);
@@ -409,8 +412,7 @@ void TransactionCoordinator::confirm_failure(const TransactionPointer& transacti
     return;
   }
   COVER_BRANCH("T8_failure_confirmed");
-  transaction->has_released_keys = true;
-  const auto confirmation = std::make_shared<Confirmation>(Confirmation{
+  const auto confirmation = std::make_shared<NestedRequest>(NestedRequest{
       .plan = std::move(*plan),
       .history = {.conflict_count = transaction->history.conflict_count,
                   .is_confirmation = true,
@@ -426,7 +428,7 @@ void TransactionCoordinator::confirm_failure(const TransactionPointer& transacti
 }
 
 void TransactionCoordinator::handle_confirmation(const TransactionPointer& transaction,
-                                                 Confirmation& confirmation) {
+                                                 NestedRequest& confirmation) {
   transaction->history.cancellation_deferral = confirmation.history.cancellation_deferral;
   if (!confirmation.failure) {
     CHECK_INVARIANT(!confirmation.reply.is_ok(), "the confirmation of a failure has no error");
@@ -461,95 +463,127 @@ void TransactionCoordinator::replace_failure(const TransactionPointer& transacti
 void TransactionCoordinator::finish_abort(const TransactionPointer& transaction) {
   const RequestPlan& plan = transaction->plan;
   Reply& reply = transaction->reply;
+  const Vote key_vote = transaction->parts[0].vote;
+  // I2: the decider stores its own failure, if the request has no other key.
   const bool has_key_decided =
-      transaction->is_decider(0) && transaction->parts[0].vote != Vote::Unsent;
-  if (plan.has_idempotency_key) {
-    if (transaction->stored_outcome) {
-      merge_part_result(
-          plan,
-          {.reply = {.outcome = ErrorCode::Duplicate, .result = *transaction->stored_outcome}}, {},
-          reply);
-    } else if (!has_key_decided && (context_.is_closed || transaction->is_indeterminate)) {
-      reply = {.status = {ErrorCode::Unavailable,
-                          "the transaction was aborted, and no outcome is stored"}};
-    } else if (!has_key_decided) {
-      reply.used_fast_path = false;
-      test_unsent_keys(transaction, 1);
-      return;
-    }
-  }
-  transaction->callback(transaction->result);
-}
-
-// I3: a failure may be the effect of a request whose key only an unsent part would have found.
-void TransactionCoordinator::test_unsent_keys(const TransactionPointer& transaction,
-                                              std::size_t first_part_index) {
-  if (!transaction->votes.has_final_failure()) {
-    fetch_stored_outcome(transaction);
+      !plan.has_several_keys && transaction->is_decider(0) && key_vote != Vote::Unsent;
+  if (!plan.has_idempotency_key || (has_key_decided && !transaction->has_used_key)) {
+    transaction->callback(transaction->result);
     return;
   }
-  for (std::size_t index = first_part_index; index < transaction->parts.size(); ++index) {
-    const RequestPart& part = transaction->plan.parts[index];
-    transaction->key_operations = VoteCollector::encode_lookup_operations(part);
-    if ((transaction->parts[index].vote != Vote::Unsent && !transaction->has_released_keys) ||
-        transaction->key_operations.empty()) {
-      continue;
-    }
-    caller_.start_call({.kind = RequestKind::StrongRead,
-                        .shard = part.shard,
-                        .operations = transaction->key_operations},
-                       transaction->deadline, [this, transaction, index](const CallResult& result) {
-                         if (!result.status.is_ok() || result.reply.outcome != ErrorCode::Ok) {
-                           merge_vote(*transaction, index, result);
-                         }
-                         test_unsent_keys(transaction, index + 1);
-                       });
+  if (transaction->key_state == KeyState::Repeated ||
+      (transaction->has_used_key && !plan.has_several_keys)) {
+    report_stored_outcome(*transaction);
     return;
   }
-  store_failure(transaction);
+  if (context_.is_closed || transaction->is_indeterminate) {
+    reply = {.status = {ErrorCode::Unavailable,
+                        "the transaction was aborted, and no outcome is stored"}};
+    transaction->callback(transaction->result);
+    return;
+  }
+  reply.used_fast_path = false;
+  if (transaction->has_used_key) {
+    // The answer must not depend on which votes have arrived, or in which order.
+    transaction->key_state = KeyState::Unused;
+    read_keys(transaction);
+  } else if (transaction->votes.has_final_failure()) {
+    store_failure(transaction);
+  } else {
+    // I3: the failure of another part is not stored, so the caller must not get it.
+    reply.status = transaction->refusal.is_ok() ? reply.status : transaction->refusal;
+    read_keys(transaction, key_vote == Vote::Yes ? plan.parts.size() : 0);
+  }
 }
 
-// I3. The write has an id of its own, since a success under the id of a part would be a vote (T4).
+std::size_t TransactionCoordinator::add_stored_outcome(Transaction& transaction,
+                                                       std::string_view result) {
+  ResultItem item;
+  Decoder{result}(item);
+  transaction.has_used_key = true;
+  if (const KeyState state = get_key_state(item.value, transaction.plan.fingerprint);
+      state > transaction.key_state) {
+    transaction.key_state = state;
+    transaction.stored_outcome = result;
+  }
+  return item.operation_index;
+}
+
+// I3. The claim tests all keys again, since the failure may be the effect of a request that has one
+// of them. It has ids of its own, since T4 would take a success under the id of a part for a vote.
 void TransactionCoordinator::store_failure(const TransactionPointer& transaction) {
   COVER_BRANCH("I3_failed_vote_stored");
-  transaction->key_operations = transaction->votes.encode_key_operations(transaction->plan);
-  caller_.start_call({.kind = RequestKind::StrongWrite,
-                      .shard = transaction->plan.shard,
-                      .operations = transaction->key_operations},
-                     transaction->deadline, [transaction](const CallResult& result) {
-                       if (result.is_final) {
-                         merge_part_result(transaction->plan, result,
-                                           transaction->plan.parts.front().operation_indexes,
-                                           transaction->reply);
-                       }
-                       transaction->callback(result);
-                     });
+  const auto claim = std::make_shared<NestedRequest>(NestedRequest{
+      .plan = plan_failure_claim(transaction->plan, transaction->votes.get_failures()),
+      .history = {.conflict_count = transaction->history.conflict_count,
+                  .cancellation_deferral = transaction->history.cancellation_deferral}});
+  claim->reply.results.resize(claim->plan.operation_count);
+  start_transaction({claim->plan, claim->reply, claim->history, transaction->deadline},
+                    [this, transaction, claim](const CallResult& result) {
+                      transaction->history.cancellation_deferral =
+                          claim->history.cancellation_deferral;
+                      if (result.is_final && claim->reply.status.code == ErrorCode::Duplicate) {
+                        transaction->has_used_key = true;
+                        read_keys(transaction);
+                        return;
+                      }
+                      if (result.is_final && !claim->reply.is_ok()) {
+                        transaction->reply = {.status = claim->reply.status};
+                      }
+                      transaction->callback(result);
+                    });
 }
 
-// I4. The read also waits for the decision of another attempt that has locked the key.
-void TransactionCoordinator::fetch_stored_outcome(const TransactionPointer& transaction) {
-  // The first key's lock may have timed out since its vote, and another attempt then committed.
-  const bool is_duplicate = transaction->reply.status.code == ErrorCode::Duplicate;
-  if ((transaction->parts[0].vote == Vote::Yes && !is_duplicate) || context_.is_closed) {
-    transaction->callback({});
+// I1, I4. Each read also waits for the decision of another attempt that has locked its keys. A
+// request claims all of its keys at once, so once one is known to be in use, later reads find all.
+// Until then, only the result key's shard is read.
+void TransactionCoordinator::read_keys(const TransactionPointer& transaction,
+                                       std::size_t part_index, std::size_t key_index) {
+  const std::vector<RequestPart>& parts = transaction->plan.parts;
+  const std::size_t part_count = transaction->has_used_key ? parts.size() : 1;
+  for (; part_index < part_count && transaction->key_state != KeyState::Repeated;
+       ++part_index, key_index = 0) {
+    transaction->key_operations = encode_key_lookup(parts[part_index], key_index);
+    if (transaction->key_operations.empty()) {
+      continue;
+    }
+    const auto handle_result = [=, this](const CallResult& result) {
+      if (result.reply.outcome == ErrorCode::Duplicate) {
+        COVER_BRANCH("I4_outcome_found");
+        read_keys(transaction, part_index,
+                  key_index + add_stored_outcome(*transaction, result.reply.result) + 1);
+      } else if (result.status.is_ok() || !transaction->has_used_key) {
+        read_keys(transaction, part_index + 1);
+      } else {
+        // The key that was not read may be the one that tells a repeat from a different request.
+        transaction->reply = {.status = result.status};
+        transaction->callback({});
+      }
+    };
+    if (context_.is_closed) {
+      handle_result({{ErrorCode::Unavailable, "the client was closed"}});
+    } else {
+      caller_.start_call({.kind = RequestKind::StrongRead,
+                          .shard = parts[part_index].shard,
+                          .operations = transaction->key_operations},
+                         transaction->deadline, handle_result);
+    }
     return;
   }
-  transaction->key_operations =
-      VoteCollector::encode_lookup_operations(transaction->plan.parts.front());
-  caller_.start_call({.kind = RequestKind::StrongRead,
-                      .shard = transaction->plan.shard,
-                      .operations = transaction->key_operations},
-                     transaction->deadline, [transaction](const CallResult& result) {
-                       if (result.reply.outcome == ErrorCode::Duplicate) {
-                         COVER_BRANCH("I4_outcome_found");
-                         merge_part_result(transaction->plan, result, {}, transaction->reply);
-                       } else if (!result.status.is_ok() &&
-                                  transaction->reply.status.code == ErrorCode::Duplicate) {
-                         // Only the first key tells a repeat from a different request.
-                         transaction->reply = {.status = result.status};
-                       }
-                       transaction->callback({});
-                     });
+  report_stored_outcome(*transaction);
+}
+
+void TransactionCoordinator::report_stored_outcome(Transaction& transaction) {
+  if (transaction.key_state != KeyState::Unused) {
+    merge_part_result(
+        transaction.plan,
+        {.reply = {.outcome = ErrorCode::Duplicate, .result = transaction.stored_outcome}}, {},
+        transaction.reply);
+  } else if (transaction.has_used_key) {
+    transaction.reply = {
+        .status = {ErrorCode::Conflict, "an idempotency key has expired during the attempt"}};
+  }
+  transaction.callback(transaction.result);
 }
 
 void TransactionCoordinator::send_decision(const TransactionPointer& transaction,

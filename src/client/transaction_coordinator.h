@@ -12,6 +12,7 @@
 #include "client/shard_caller.h"
 #include "client/transaction_planner.h"
 #include "client/vote_collector.h"
+#include "wire/idempotency_record.h"
 
 namespace tandemkv {
 
@@ -59,8 +60,8 @@ class TransactionCoordinator {
     std::string part_outcomes;  // Of its request.
   };
 
-  // T8: what the attempt that confirms a failure refers to.
-  struct Confirmation {
+  // What the attempt that confirms a failure (T8), or stores it (I3), refers to.
+  struct NestedRequest {
     RequestPlan plan;
     Reply reply;
     AttemptHistory history;
@@ -83,17 +84,20 @@ class TransactionCoordinator {
     std::size_t unanswered_count = 0;  // Of the waits for leaders, and later of decisions.
     std::size_t fast_count = 0;
     bool is_decided = false;
-    bool is_indeterminate = false;               // callback has been told so.
-    Status timeout_status;                       // Of a part that is Cancelling.
-    CallResult result;                           // For callback, without the reply's result.
-    std::optional<OperationFailure> failure;     // Of the earliest failed operation.
-    std::shared_ptr<Confirmation> confirmation;  // Set if this attempt is one.
-    std::optional<Reservation> reservation;      // Of the results in reply, until the decision.
-    bool has_released_keys = false;  // Its failure is from after the abort of its key's locks.
-    // These three are used only with an idempotency key.
+    bool is_indeterminate = false;                // callback has been told so.
+    Status timeout_status;                        // Of a part that is Cancelling.
+    CallResult result;                            // For callback, without the reply's result.
+    std::optional<OperationFailure> failure;      // Of the earliest failed operation.
+    std::shared_ptr<NestedRequest> confirmation;  // Set if this attempt is one.
+    std::optional<Reservation> reservation;       // Of the results in reply, until the decision.
+    // The remaining fields are used only with an idempotency key.
     VoteCollector votes;
-    std::string key_operations;                 // Of the latest call that tests or stores a key.
-    std::optional<std::string> stored_outcome;  // I1: the result of the key's part, if a Duplicate.
+    Status refusal;  // Of a part that its leader has found invalid without evaluating it.
+    std::string key_operations;  // Of the latest call that tests or stores a key.
+    bool has_used_key = false;
+    // I1: the highest state of its keys, and the result of the call that has found it.
+    KeyState key_state = KeyState::Unused;
+    std::string stored_outcome;
 
     [[nodiscard]] bool has_vote(Vote vote) const {
       return std::ranges::count(parts, vote, &Part::vote) > 0;
@@ -130,12 +134,16 @@ class TransactionCoordinator {
 
   [[nodiscard]] static bool needs_confirmation(const Transaction& transaction);
   void confirm_failure(const TransactionPointer& transaction);
-  void handle_confirmation(const TransactionPointer& transaction, Confirmation& confirmation);
+  void handle_confirmation(const TransactionPointer& transaction, NestedRequest& confirmation);
   static void replace_failure(const TransactionPointer& transaction, const CallResult& result);
 
-  void test_unsent_keys(const TransactionPointer& transaction, std::size_t first_part_index);
+  // result is that of a call whose outcome is Duplicate. Returns the index of the used key in it.
+  static std::size_t add_stored_outcome(Transaction& transaction, std::string_view result);
   void store_failure(const TransactionPointer& transaction);
-  void fetch_stored_outcome(const TransactionPointer& transaction);
+  // Continues with the key at key_index of that part.
+  void read_keys(const TransactionPointer& transaction, std::size_t part_index = 0,
+                 std::size_t key_index = 0);
+  static void report_stored_outcome(Transaction& transaction);
 
   void send_decision(const TransactionPointer& transaction, RequestKind decision);
   CallCallback make_abort_callback(const Transaction& transaction, std::size_t part_index);

@@ -77,8 +77,9 @@ bool TransactionPlanner::can_list_parts(const RequestPlan& plan,
 
 // T6: a parallel write commits with its votes, so it could not be refused for their memory.
 bool TransactionPlanner::is_parallel(const RequestPlan& plan, const AttemptHistory& history) const {
-  return !plan.named_decider && !(plan.reserves_results && plan.has_mutation) &&
-         history.conflict_count == 0 && can_list_parts(plan, history) &&
+  return plan.parts.size() > 1 && !plan.named_decider &&
+         !(plan.reserves_results && plan.has_mutation) && history.conflict_count == 0 &&
+         can_list_parts(plan, history) &&
          std::ranges::none_of(plan.parts,
                               [&](const RequestPart& part) { return get_score(part) > 0; });
 }

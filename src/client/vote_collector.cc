@@ -46,18 +46,4 @@ Status VoteCollector::enforce_size_limit(const RequestPlan& plan, std::uint32_t 
   return make_error(ErrorCode::InvalidArgument, "operation 0: {}", message);
 }
 
-std::string VoteCollector::encode_key_operations(const RequestPlan& plan) const {
-  return encode_key_part(plan, failures_.empty() ? successes_ : failures_, !failures_.empty());
-}
-
-std::string VoteCollector::encode_lookup_operations(const RequestPart& part) {
-  std::string encoded_operations;
-  for (const Operation& operation : decode_unchecked_operations(part.operations)) {
-    if (operation.kind == OperationKind::RequireUnclaimed) {
-      append_operation(encoded_operations, operation);
-    }
-  }
-  return encoded_operations;
-}
-
 }  // namespace tandemkv

@@ -7,7 +7,7 @@
 
 namespace tandemkv {
 
-// Collects the votes of one attempt of a request with idempotency keys, and builds what the first
+// Collects the votes of one attempt of a request with idempotency keys, and builds what the result
 // key's shard receives. A request on a single shard has no votes.
 class VoteCollector {
  public:
@@ -18,12 +18,9 @@ class VoteCollector {
   // is no transient error and no effect of an earlier request with one of their keys.
   [[nodiscard]] bool has_final_failure() const { return is_complete_ && !failures_.empty(); }
 
-  // Stores the votes and the outcome of the decider's part (I2), or only the failed votes (I3).
-  [[nodiscard]] std::string encode_key_operations(const RequestPlan& plan) const;
-  // I5: the part_outcomes of the commit decision.
+  // I2, I5: what the key's part, or its commit decision, adds to the stored outcome.
   [[nodiscard]] std::string_view get_successes() const { return successes_; }
-  // Only tests the idempotency keys of part (I3, I4). Empty if it has none.
-  [[nodiscard]] static std::string encode_lookup_operations(const RequestPart& part);
+  [[nodiscard]] std::string_view get_failures() const { return failures_; }  // I3.
 
  private:
   // Encoded PartOutcomes.

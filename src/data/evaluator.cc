@@ -300,6 +300,10 @@ void Evaluator::store_outcome(const Savepoint& savepoint) {
     result.fail_request(ErrorCode::InvalidArgument,
                         describe_outcome_limit(size, max_stored_outcome_bytes));
   }
+  if (result.has_failed() && operation.integer == success_only_mode) {
+    context_.workspace.truncate_effects(0);
+    return;
+  }
   if (result.has_failed()) {
     context_.workspace.truncate_effects(savepoint.effect_bytes);
   }

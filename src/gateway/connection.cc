@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/client_core.h"
+#include "client/idempotency.h"
 #include "gateway/blocking_commands.h"
 #include "gateway/channel_hub.h"
 #include "gateway/command_table.h"
@@ -288,7 +289,7 @@ void Connection::refuse_plan(Plan& plan, std::string_view error, bool is_indeter
   plan.needs_key_lookup = plan.has_idempotency_key && !is_indeterminate;
   const Request released = std::exchange(plan.request, Request());
   if (plan.needs_key_lookup) {
-    plan.request = make_key_lookup(released.get_idempotency_keys().front());
+    plan.request = make_key_lookup(find_result_key(released.get_idempotency_keys()));
   }
   queued_bytes_ -= std::exchange(plan.byte_count, plan.request.get_encoded_operations().size());
   queued_bytes_ += plan.byte_count;

@@ -6,7 +6,6 @@
 #include "common/keys.h"
 #include "gateway/guarded_request.h"
 #include "gateway/shard_reads.h"
-#include "wire/codec.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -99,13 +98,6 @@ void ProcedureContext::wake_up() {
   }
 }
 
-std::uint64_t hash_words(Arguments words, std::uint64_t seed) {
-  for (const std::string_view word : words) {
-    seed = hash_bytes(encode_to_string(seed, hash_bytes(word)));
-  }
-  return seed;
-}
-
 Procedure& add_procedure(Command& command) {
   Plan& plan = command.plan;
   plan.action = Plan::Action::RunProcedure;
@@ -114,7 +106,7 @@ Procedure& add_procedure(Command& command) {
     plan.procedure->arguments.emplace_back(argument);
     plan.byte_count += sizeof(std::string) + argument.size();
   }
-  plan.procedure->fingerprint = hash_words(command.arguments, 0);
+  plan.procedure->fingerprint = compute_command_fingerprint(command.arguments);
   return *plan.procedure;
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "gateway/command.h"
+#include "gateway/fingerprint.h"
 #include "gateway/task.h"
 
 namespace tandemkv::gateway {
@@ -104,10 +105,8 @@ struct Procedure {
   std::optional<Duration> blocking_timeout;
   bool is_move = false;   // The blocking pop pushes its item to the argument after its key.
   bool is_local = false;  // It changes only the connection, so it runs even after a failed write.
-  std::uint64_t fingerprint = 0;  // Identifies the command under an idempotency key.
+  Fingerprint fingerprint;
 };
-
-std::uint64_t hash_words(Arguments words, std::uint64_t seed);
 
 // Makes the plan of command that of a new procedure with its arguments.
 Procedure& add_procedure(Command& command);

@@ -1,6 +1,7 @@
 #include "gateway/receiver_counts.h"
 
 #include "client/client_core.h"
+#include "client/idempotency.h"
 #include "gateway/channel_hub.h"
 #include "wire/codec.h"
 #include "wire/idempotency_record.h"
@@ -21,7 +22,7 @@ void store_receiver_counts(const Environment& environment, SessionId session, Re
     counts.push_back(environment.channels.count_receivers(publication->topic));
   }
   const std::string record =
-      make_idempotency_record_key(plan.request.get_idempotency_keys().front().key);
+      make_idempotency_record_key(find_result_key(plan.request.get_idempotency_keys()).key);
   Request request;
   request.permit_reserved_keys();
   // A record that has expired meanwhile must not return without its deadline.

@@ -68,8 +68,8 @@ void translate_eval(Command& command) {
     for (const std::string_view key : words.first(is_read_only ? 0 : key_count)) {
       procedure.keys.emplace_back(command.get_record_key(key));
     }
-    // A library repeats an EVALSHA as EVAL after NOSCRIPT, so both have the same fingerprint.
-    procedure.fingerprint = hash_words(command.arguments.subspan(2), hash_bytes(sha1) + database);
+    procedure.fingerprint =
+        compute_script_fingerprint(sha1, database, command.arguments.subspan(2));
   }
 }
 

@@ -1,5 +1,6 @@
 #include "gateway/stored_reply.h"
 
+#include <algorithm>
 #include <stdexcept>
 
 #include "client/idempotency.h"
@@ -11,50 +12,74 @@
 namespace tandemkv::gateway {
 namespace {
 
-// This name is a stored format.
-std::string make_reply_field(const Plan& plan, Protocol protocol) {
-  return fmt::format("resp{}:{:016x}", to_integer(protocol), plan.procedure->fingerprint);
+// These names and their values are a stored format.
+constexpr std::string_view reply_field_prefix = "resp";
+constexpr std::string_view key_list_field = "keys";    // Only with several keys.
+constexpr std::string_view command_field = "command";  // Only if the fingerprints differ.
+
+std::string format_hash(std::uint64_t hash) { return fmt::format("{:016x}", hash); }
+
+std::string make_reply_field(Protocol protocol, std::uint64_t fingerprint) {
+  return fmt::format("{}{}:{}", reply_field_prefix, to_integer(protocol), format_hash(fingerprint));
 }
 
-// This name and the value are a stored format. Only the first of several keys has the field.
-constexpr std::string_view key_list_field = "keys";
-
-std::string hash_key_list(const std::vector<IdempotencyKey>& keys) {
+// The fingerprint omits the keys.
+std::optional<std::string> hash_key_list(const std::vector<IdempotencyKey>& keys) {
   std::string names;
   for (const IdempotencyKey& key : keys) {
     names += encode_to_string(key.key);
   }
-  return fmt::format("{:016x}", hash_bytes(names));
+  return keys.size() > 1 ? std::optional(format_hash(hash_bytes(names))) : std::nullopt;
 }
 
-// The results are the outcome, the replies in plan.protocol and in the other one, and the key list.
-Task<Reply> read_key_record(ProcedureContext& context, const Plan& plan,
-                            const IdempotencyKey& key) {
+struct KeyRecord {
+  KeyState state = KeyState::Unused;
+  bool is_applied = false;
+  Field reply;  // Only if state is Repeated.
+};
+
+Task<KeyRecord> read_key_record(ProcedureContext& context, const Plan& plan,
+                                const IdempotencyKey& key) {
   const std::string record = make_idempotency_record_key(key.key);
   Request request;
-  const Protocol other_protocol =
-      plan.protocol == Protocol::Resp2 ? Protocol::Resp3 : Protocol::Resp2;
   request.get_field(record, outcome_field)
-      .get_field(record, make_reply_field(plan, plan.protocol))
-      .get_field(record, make_reply_field(plan, other_protocol))
+      .get_prefix(record, reply_field_prefix)
+      .get_field(record, command_field)
       .get_field(record, key_list_field);
-  co_return co_await context.require_success(std::move(request));
-}
-
-// The fingerprint omits the keys. A record without a key list is that of a single key, or of a
-// release before 0.3.3, so a repeat must find each of its keys in use.
-Task<bool> has_same_keys(ProcedureContext& context, const Plan& plan, const Reply& record) {
-  const std::vector<IdempotencyKey>& keys = plan.request.get_idempotency_keys();
-  if (record.results[3].value) {
-    co_return record.results[3].value == hash_key_list(keys);
+  Reply reply = co_await context.require_success(std::move(request));
+  if (!reply.results[0].value) {
+    co_return KeyRecord();
   }
-  for (std::size_t index = 0; keys.size() > 1 && index < keys.size(); ++index) {
-    const Reply reply = co_await read_key_record(context, plan, keys[index]);
-    if (!reply.results[0].value) {
-      co_return false;
+  const KeyState state = get_key_state(*reply.results[0].value);
+  if (state != KeyState::Replaced &&
+      reply.results[3].value == hash_key_list(plan.request.get_idempotency_keys())) {
+    const Fingerprint& fingerprint = plan.procedure->fingerprint;
+    const std::string upper_case_hash = format_hash(fingerprint.upper_case);
+    for (Field& field : reply.results[1].fields) {
+      if (field.name.ends_with(format_hash(fingerprint.as_sent)) ||
+          field.name.ends_with(upper_case_hash) || reply.results[2].value == upper_case_hash) {
+        co_return KeyRecord{KeyState::Repeated, state == KeyState::OtherApplied, std::move(field)};
+      }
     }
   }
-  co_return true;
+  co_return KeyRecord{state};
+}
+
+// Returns the record with the highest state.
+Task<KeyRecord> read_key_records(ProcedureContext& context, const Plan& plan) {
+  KeyRecord best_record;
+  // A request claims all of its keys at once, but may do so between two reads. So a second round
+  // follows if the first has found a key in use.
+  for (int round = 0; round < (best_record.state == KeyState::Unused ? 1 : 2); ++round) {
+    for (const IdempotencyKey& key : plan.request.get_idempotency_keys()) {
+      KeyRecord record = co_await read_key_record(context, plan, key);
+      if (record.state == KeyState::Repeated || plan.request.get_idempotency_keys().size() == 1) {
+        co_return record;
+      }
+      best_record.state = std::max(best_record.state, record.state);
+    }
+  }
+  co_return best_record;
 }
 
 // An import can store any bytes as reply.
@@ -69,16 +94,6 @@ std::string convert_reply(std::string_view reply, Protocol protocol) {
   return std::string(output.get_view());
 }
 
-bool was_applied(std::string_view outcome) {
-  Decoder decoder(outcome);
-  std::uint64_t fingerprint = 0;
-  PartOutcome part;
-  for (decoder(fingerprint); !decoder.is_at_end() && part.outcome == ErrorCode::Ok;) {
-    decoder(part);
-  }
-  return part.outcome == ErrorCode::Ok;
-}
-
 }  // namespace
 
 Task<std::optional<std::string>> find_stored_reply(ProcedureContext& context, const Plan& plan) {
@@ -86,63 +101,54 @@ Task<std::optional<std::string>> find_stored_reply(ProcedureContext& context, co
   if (const Status status = validate_idempotency_keys(keys); !status.is_ok()) {
     throw RequestFailure{status};
   }
-  for (const IdempotencyKey& key : keys) {
-    Reply reply = co_await read_key_record(context, plan, key);
-    if (!reply.results[0].value) {
-      continue;
-    }
-    // Another send may have committed since the read of the first key, which has its reply.
-    if (&key != keys.data()) {
-      Reply first_reply = co_await read_key_record(context, plan, keys.front());
-      if (first_reply.results[0].value) {
-        reply = std::move(first_reply);
-      }
-    }
-    if (reply.results[0].value == replaced_marker) {
-      throw RequestFailure{{ErrorCode::Indeterminate, std::string(replaced_effects_message)}};
-    }
-    const bool is_applied = was_applied(*reply.results[0].value);
-    bool is_repeat = reply.results[1].value || reply.results[2].value;
-    if (is_repeat) {
-      is_repeat = co_await has_same_keys(context, plan, reply);
-    }
-    if (!is_repeat) {
+  KeyRecord record = co_await read_key_records(context, plan);
+  switch (record.state) {
+    case KeyState::Unused:
+      co_return std::nullopt;
+    case KeyState::OtherFailed:
+      throw CommandError{"ERR the idempotency key belongs to a different command, which failed"};
+    case KeyState::OtherApplied:
       throw CommandError{
-          fmt::format("{} the idempotency key belongs to a different command, which {}",
-                      is_applied ? "DUPLICATE" : "ERR", is_applied ? "was applied" : "failed")};
-    }
-    if (is_applied && plan.refuses_repeat) {
-      throw CommandError{"DUPLICATE this command was already applied"};
-    }
-    if (!reply.results[1].value) {
-      co_return convert_reply(*reply.results[2].value, plan.protocol);
-    }
-    co_return reply.results[1].value;
+          "DUPLICATE the idempotency key belongs to a different command, which was applied"};
+    case KeyState::Replaced:
+      throw RequestFailure{{ErrorCode::Indeterminate, std::string(replaced_effects_message)}};
+    case KeyState::Repeated:
+      break;
   }
-  co_return std::nullopt;
+  if (record.is_applied && plan.refuses_repeat) {
+    throw CommandError{"DUPLICATE this command was already applied"};
+  }
+  if (!record.reply.name.starts_with(
+          fmt::format("{}{}", reply_field_prefix, to_integer(plan.protocol)))) {
+    co_return convert_reply(record.reply.value, plan.protocol);
+  }
+  co_return std::move(record.reply.value);
 }
 
 Request make_claim(const Plan& plan, std::string_view reply, bool has_failed) {
   Request claim;
   const std::vector<IdempotencyKey>& keys = plan.request.get_idempotency_keys();
-  if (!keys.empty() && reply.size() > max_stored_outcome_bytes) {
-    throw RequestFailure{{ErrorCode::InvalidArgument,
-                          describe_outcome_limit(reply.size(), max_stored_outcome_bytes)}};
-  }
+  const Fingerprint& fingerprint = plan.procedure->fingerprint;
   const std::string outcome =
-      has_failed ? encode_to_string(plan.procedure->fingerprint,
+      has_failed ? encode_to_string(fingerprint.as_sent,
                                     PartOutcome{.outcome = ErrorCode::InvalidArgument})
                  : std::string(applied_marker);
+  const std::optional<std::string> key_list = hash_key_list(keys);
+  const IdempotencyKey* const result_key = keys.empty() ? nullptr : &find_result_key(keys);
   for (const IdempotencyKey& key : keys) {
     claim.require_absent(make_idempotency_record_key(key.key), outcome_field);
   }
   for (const IdempotencyKey& key : keys) {
     const std::string record = make_idempotency_record_key(key.key);
     claim.set_field(record, outcome_field, outcome).set_expiry(record, key.time_to_live);
-    if (&key == keys.data()) {
-      claim.set_field(record, make_reply_field(plan, plan.protocol), reply);
-      if (keys.size() > 1) {
-        claim.set_field(record, key_list_field, hash_key_list(keys));
+    // A gateway of release 0.3.3 looks for the reply only under the first key.
+    if (&key == keys.data() || &key == result_key) {
+      claim.set_field(record, make_reply_field(plan.protocol, fingerprint.as_sent), reply);
+      if (key_list) {
+        claim.set_field(record, key_list_field, *key_list);
+      }
+      if (fingerprint.upper_case != fingerprint.as_sent) {
+        claim.set_field(record, command_field, format_hash(fingerprint.upper_case));
       }
     }
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 // Idempotency keys of procedures. A repeat of one would have other operations, so instead of their
-// outcome (I1), the record of its first key holds the encoded reply.
+// outcome (I1), the records of its first key and of its result key hold the encoded reply.
 
 #include "gateway/procedure.h"
 

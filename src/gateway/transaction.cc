@@ -56,6 +56,10 @@ Task<std::optional<std::string>> run_and_commit(Transaction& transaction, const 
   bool has_failed = false;
   try {
     co_await plan.procedure->body(transaction, plan.procedure->arguments, writer);
+    if (plan.has_idempotency_key && reply.get_size() > max_stored_outcome_bytes) {
+      throw CommandError{"ERR " +
+                         describe_outcome_limit(reply.get_size(), max_stored_outcome_bytes)};
+    }
   } catch (const CommandError& error) {
     if (!error.is_final) {
       throw;

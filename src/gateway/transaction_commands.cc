@@ -53,7 +53,6 @@ void add_block_procedure(Command& command, std::vector<Plan> parts) {
       block.request.add_idempotency_key(key);
     }
     if (part.procedure) {
-      procedure.fingerprint += part.procedure->fingerprint;
       std::ranges::copy(part.procedure->keys, std::back_inserter(procedure.keys));
     }
     for (const Operation& operation : part.request.get_operations()) {
@@ -61,8 +60,8 @@ void add_block_procedure(Command& command, std::vector<Plan> parts) {
         procedure.keys.emplace_back(operation.key);
       }
     }
-    const std::string_view operations = part.request.get_encoded_operations();
-    procedure.fingerprint = hash_words({&operations, 1}, procedure.fingerprint);
+    procedure.fingerprint.add_command(part.procedure ? part.procedure->fingerprint : Fingerprint(),
+                                      part.request.get_encoded_operations());
   }
   const bool is_combined = !has_procedure(parts);
   const auto plans = std::make_shared<std::vector<Plan>>();

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/keys.h"
+#include "wire/codec.h"
 
 namespace tandemkv {
 namespace {
@@ -11,6 +12,22 @@ namespace {
 constexpr std::size_t hash_digit_count = 16;
 
 }  // namespace
+
+KeyState get_key_state(std::string_view outcome, std::optional<std::uint64_t> fingerprint) {
+  if (outcome == replaced_marker) {
+    return KeyState::Replaced;
+  }
+  Decoder decoder(outcome);
+  std::uint64_t stored_fingerprint = 0;
+  if (decoder(stored_fingerprint); stored_fingerprint == fingerprint) {
+    return KeyState::Repeated;
+  }
+  PartOutcome part;
+  while (!decoder.is_at_end() && part.outcome == ErrorCode::Ok) {
+    decoder(part);
+  }
+  return part.outcome == ErrorCode::Ok ? KeyState::OtherApplied : KeyState::OtherFailed;
+}
 
 Status check_key_writable(std::string_view key) {
   return is_idempotency_record(key) || is_internal_record(key)

@@ -41,6 +41,15 @@ struct PartOutcome {
   }
 };
 
+// As the `integer` of StoreOutcome: a failure has no effect. A leader of release 0.3.3 ignores it.
+inline constexpr std::int64_t success_only_mode = 1;
+
+// What the record of a key tells a request. Of several keys, the highest state counts.
+enum class KeyState : std::uint8_t { Unused, OtherFailed, OtherApplied, Replaced, Repeated };
+
+// outcome is the value of outcome_field. Returns Repeated only if it has fingerprint.
+KeyState get_key_state(std::string_view outcome, std::optional<std::uint64_t> fingerprint = {});
+
 inline bool is_idempotency_record(std::string_view key) {
   return key.starts_with(idempotency_record_prefix);
 }

@@ -258,5 +258,77 @@ TEST_F(IdempotencyScenario, ReportsNoFalseFirstConditionWhileKeyIsUnreachable) {
             ErrorCode::Unavailable);
 }
 
+// The parameters are the shards of the two keys, and whether the result key's shard must decide.
+class SeveralKeysScenario
+    : public IdempotencyScenario,
+      public testing::WithParamInterface<std::tuple<std::uint32_t, std::uint32_t, bool>> {
+ protected:
+  [[nodiscard]] IdempotencyKey make_first_key(std::chrono::milliseconds time_to_live = 1h) const {
+    return {make_idempotency_key(ShardId{std::get<0>(GetParam())}) + "1", time_to_live};
+  }
+  [[nodiscard]] IdempotencyKey make_second_key(std::chrono::milliseconds time_to_live = 1h) const {
+    return {make_idempotency_key(ShardId{std::get<1>(GetParam())}) + "2", time_to_live};
+  }
+
+  Reply execute_purchase(const std::vector<IdempotencyKey>& keys) {
+    Request request = Request()
+                          .require_exists(get_key(), "credit")
+                          .increment_field(get_key(), "coins", -30)
+                          .set_conflict_retry(!std::get<2>(GetParam()));
+    for (const IdempotencyKey& key : keys) {
+      request.add_idempotency_key(key);
+    }
+    Reply reply = execute_from_new_client(request);
+    run_for(100ms);  // The decisions release the locks.
+    return reply;
+  }
+};
+
+TEST_P(SeveralKeysScenario, FailureUsesEveryKey) {
+  const Reply failure = execute_purchase({make_first_key(), make_second_key()});
+  EXPECT_EQ(failure.status.code, ErrorCode::ConditionFailed);
+  EXPECT_FALSE(failure.is_repeat);
+  write_value("credit", "1");
+  EXPECT_EQ(execute_purchase({make_first_key(), make_second_key()}).status.message,
+            failure.status.message);
+  EXPECT_EQ(execute_purchase({make_first_key()}).status.code, ErrorCode::InvalidArgument);
+  EXPECT_EQ(execute_purchase({make_second_key()}).status.code, ErrorCode::InvalidArgument);
+  EXPECT_EQ(read_coins(), "absent");
+}
+
+TEST_P(SeveralKeysScenario, ReportsNoFalseConditionBesideUsedKey) {
+  ASSERT_EQ(execute_purchase({make_second_key()}).status.code, ErrorCode::ConditionFailed);
+  EXPECT_EQ(execute_purchase({make_first_key(), make_second_key()}).status.code,
+            ErrorCode::InvalidArgument);
+  write_value("credit", "1");
+  EXPECT_TRUE(execute_purchase({make_first_key()}).is_ok());
+  EXPECT_EQ(execute_purchase({make_first_key(), make_second_key()}).status.code,
+            ErrorCode::Duplicate);
+  EXPECT_EQ(execute_purchase({make_second_key(), make_first_key()}).status.code,
+            ErrorCode::Duplicate);
+}
+
+TEST_P(SeveralKeysScenario, RepeatGetsResultsAfterFirstKeyIsUsedAgain) {
+  write_value("credit", "1");
+  const std::vector keys{make_first_key(2s), make_second_key()};
+  ASSERT_TRUE(execute_purchase(keys).is_ok());
+  const auto expect_first_results = [&] {
+    const Reply repeat = execute_purchase(keys);
+    ASSERT_TRUE(repeat.is_repeat) << repeat.status.message;
+    EXPECT_EQ(repeat.results.at(1).value, "-30");
+  };
+  run_for(3s);
+  expect_first_results();
+  ASSERT_TRUE(execute_purchase({make_first_key()}).is_ok());
+  expect_first_results();
+  // The times to live are no part of the fingerprint.
+  EXPECT_TRUE(execute_purchase({make_first_key(), make_second_key(1s)}).is_repeat);
+  EXPECT_EQ(read_coins(), "-60");
+}
+
+INSTANTIATE_TEST_SUITE_P(EachPlacement, SeveralKeysScenario,
+                         testing::Combine(testing::Range(0U, 2U), testing::Range(0U, 3U),
+                                          testing::Bool()));
+
 }  // namespace
 }  // namespace tandemkv::simulator
