@@ -19,6 +19,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [stored-results](protocol/stored-results.md): Bounding the results that shards keep for retries
 - [subscriptions-and-history](protocol/subscriptions-and-history.md): Streams as indexes into the log, and the WAL as history
 - [idempotency-keys](protocol/idempotency-keys.md): Idempotency keys in the store
+- [rollback-selection](protocol/rollback-selection.md): Making the selection of a rollback part of its transaction
 - [hot-items](protocol/hot-items.md): Hot items with idempotency keys, and queues for locks
 - [request-counters](protocol/request-counters.md): Limits on the epochs and ids in a request
 - [cluster-time](protocol/cluster-time.md): Deadlines that no single clock can move

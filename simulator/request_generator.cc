@@ -272,6 +272,8 @@ void RequestGenerator::add_operation(Request& request, OperationKind kind, const
     case ScanKeys:
     case GetVersion:
     case RequireVersion:
+    case GetKeyPrefixVersion:
+    case RequireKeyPrefixVersion:
     case Preview:
     case RequireType:
     case RequireMember:

@@ -73,6 +73,10 @@ enum class OperationKind : std::uint8_t {
   GetVersion = 120,      // Returns opaque bytes that change with every write to the record.
   RequireVersion = 121,  // GetVersion returns `value`.
   Preview = 122,         // As the first operation, makes a read of the request: it has no effect.
+  // Internal, for operators' commands. As GetVersion and RequireVersion, for all present and future
+  // records on the shard of `key` whose keys start with `field`.
+  GetKeyPrefixVersion = 123,
+  RequireKeyPrefixVersion = 124,
 };
 
 struct OperationTraits {
@@ -132,6 +136,9 @@ struct OperationTraits {
       return {Read, Prefix, AnyValue, OperationTraits::Internal};
     case RequireVersion:
       return {Condition, Prefix, AnyValue, OperationTraits::Internal};
+    case RequireKeyPrefixVersion:
+      return {Condition, Deadline, AnyValue, OperationTraits::Internal};
+    case GetKeyPrefixVersion:
     case Preview:
       return {Read, Deadline, AnyValue, OperationTraits::Internal};
     case Set:

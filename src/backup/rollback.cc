@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "backup/feature_check.h"
-#include "backup/load_fence.h"
 #include "backup/record_loader.h"
 #include "backup/tool_requests.h"
 #include "common/check.h"
@@ -225,6 +224,7 @@ Status KeySelection::check_names() const {
 }
 
 Status Rollback::select_records(BackupReader& backup, const KeySelection& selection) {
+  key_prefixes_ = selection.key_prefixes;
   for (const auto* names : {&selection.keys, &selection.key_prefixes}) {
     for (const std::string& name : *names) {
       if (Status status = select_keys(backup, name, names == &selection.keys); !status.is_ok()) {
@@ -331,49 +331,23 @@ Result<std::size_t> Rollback::describe_changes(
   return change_count;
 }
 
-bool Rollback::fits_one_request() const {
-  std::size_t operation_count = 0;
-  std::size_t byte_count = 0;
-  return std::ranges::all_of(records_, [&](const auto& item) {
-    return (byte_count += item.second.get_encoded_operations().size()) <= max_request_bytes &&
-           (operation_count += item.second.get_operations().size()) <= max_operation_count;
-  });
+Result<bool> Rollback::apply_changes(const std::function<void(std::string_view)>& print_line) {
+  const auto new_keys = replace_selection(client_, key_prefixes_, records_);
+  if (!new_keys.is_ok()) {
+    return new_keys.get_status();
+  }
+  if (!*new_keys) {
+    const Status status = load_records();
+    return status.is_ok() ? Result(false) : status;
+  }
+  for (const std::string& key : **new_keys) {
+    print_line(fmt::format("delete {}", format_name(key)));
+    add_operation({OperationKind::DeleteRecord, key});
+  }
+  return true;
 }
 
-Status Rollback::execute_transaction() {
-  const std::vector<std::string> all_fence_keys = make_fence_keys(client_.get_shard_count());
-  std::set<std::string_view> fence_keys;
-  for (const auto& [key, record] : records_) {
-    fence_keys.insert(all_fence_keys[client_.get_shard(key)]);
-  }
-  Status status;
-  do {
-    Request transaction;
-    for (const std::string_view fence_key : fence_keys) {
-      const Reply reply =
-          execute_with_retries(session_, Request().get_field(fence_key, fence_field));
-      if (!reply.is_ok()) {
-        return reply.status;
-      }
-      transaction.add_operation(
-          make_fence_condition(fence_key, reply.results[0].get_integer().value_or(0)));
-    }
-    for (const auto& [key, record] : records_) {
-      transaction.add_operations(record);
-    }
-    status = execute_with_retries(session_, transaction.permit_reserved_keys()).status;
-  } while (status.code == ErrorCode::ConditionFailed);
-  return status;
-}
-
-Result<bool> Rollback::apply_changes() {
-  if (fits_one_request()) {
-    const Status status = execute_transaction();
-    // One request cannot replace a record that has grown very large.
-    if (status.code != ErrorCode::InvalidArgument) {
-      return status.is_ok() ? Result(true) : status;
-    }
-  }
+Status Rollback::load_records() {
   RecordLoader loader(client_);
   for (const auto& [key, record] : records_) {
     for (const Operation& operation : record.get_operations()) {
@@ -382,8 +356,17 @@ Result<bool> Rollback::apply_changes() {
       }
     }
   }
-  const Status status = loader.finish_records();
-  return status.is_ok() ? Result(false) : status;
+  if (Status status = loader.finish_records(); !status.is_ok()) {
+    return status;
+  }
+  const Result<std::set<std::string>> new_keys = find_other_keys(client_, key_prefixes_, records_);
+  if (!new_keys.is_ok() || new_keys->empty()) {
+    return new_keys.get_status();
+  }
+  return make_error(ErrorCode::Conflict,
+                    "the selection is too large for one transaction, and another client has "
+                    "created key {} meanwhile; stop the writes to the selection",
+                    quote_bytes(*new_keys->begin()));
 }
 
 }  // namespace tandemkv

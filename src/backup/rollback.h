@@ -1,10 +1,11 @@
 #pragma once
 
-#include <map>
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "backup/backup_reader.h"
+#include "backup/selection_transaction.h"
 #include "tandemkv/client.h"
 
 namespace tandemkv {
@@ -32,19 +33,20 @@ class Rollback {
   // number of such records.
   Result<std::size_t> describe_changes(const std::function<void(std::string_view)>& print_line);
   [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
-  // Returns true if one transaction sufficed. Otherwise it works as RecordLoader does.
+  // Returns true if one transaction sufficed. Otherwise it works as RecordLoader does. Passes a
+  // line for each record that was created since select_records, and that it has deleted too.
   // Precondition: RecordLoader::raise_fences has preceded select_records.
-  Result<bool> apply_changes();
+  Result<bool> apply_changes(const std::function<void(std::string_view)>& print_line);
 
  private:
-  [[nodiscard]] bool fits_one_request() const;
-  Status execute_transaction();
+  Status load_records();
   Status select_keys(BackupReader& backup, const std::string& key_prefix, bool is_whole_key);
   void add_operation(const Operation& operation);
 
   Client& client_;
   Session session_;
-  std::map<std::string, Request, std::less<>> records_;  // The operations for each key.
+  std::vector<std::string> key_prefixes_;
+  RecordWrites records_;
 };
 
 }  // namespace tandemkv

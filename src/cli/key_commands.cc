@@ -2,6 +2,7 @@
 
 #include "backup/feature_check.h"
 #include "backup/record_loader.h"
+#include "backup/selection_transaction.h"
 #include "backup/tool_requests.h"
 #include "cli/transfer_support.h"
 #include "common/check.h"
@@ -34,6 +35,52 @@ Result<std::uint64_t> print_keys(const ConnectionOptions& connection, const KeyO
   return status.is_ok() ? Result(key_count) : status;
 }
 
+// Deletes the records that one scan lists, and adds their number to key_count.
+Status delete_listed_records(Client& client, const KeyOptions& options, std::uint64_t& key_count) {
+  RecordLoader loader(client);
+  ProgressPrinter report_progress;
+  const auto delete_record = [&](const std::string& key) {
+    if (!is_deleted_by_prefix(key, options.key_prefix)) {
+      return true;
+    }
+    if (++key_count % max_scan_key_count == 0) {
+      report_progress(fmt::format("{} records", key_count));
+    }
+    return loader.add_operation({OperationKind::DeleteRecord, key}).is_ok();
+  };
+  const Status status = scan_keys(client, options, [&](const std::vector<std::string>& keys) {
+    return std::ranges::all_of(keys, delete_record);
+  });
+  return status.is_ok() ? loader.finish_records() : status;
+}
+
+// A scan misses an item that moves between records, so one transaction deletes the last ones.
+Status delete_all_records(Client& client, const KeyOptions& options, std::uint64_t& key_count) {
+  constexpr int max_round_count = 10;
+  for (int round = 0; round < max_round_count; ++round) {
+    // The transaction delays the writes to the prefix, so it is tried only if it may fit.
+    const Result<std::set<std::string>> keys = find_other_keys(client, {options.key_prefix}, {});
+    if (!keys.is_ok()) {
+      return keys.get_status();
+    }
+    if (keys->size() <= max_operation_count) {
+      const auto last_keys = replace_selection(client, {options.key_prefix}, {});
+      if (!last_keys.is_ok()) {
+        return last_keys.get_status();
+      }
+      if (*last_keys) {
+        key_count += (*last_keys)->size();
+        return {};
+      }
+    }
+    if (Status status = delete_listed_records(client, options, key_count); !status.is_ok()) {
+      return status;
+    }
+  }
+  return make_error(ErrorCode::Conflict, "other clients have created records in each of {} rounds",
+                    max_round_count);
+}
+
 Status run_deletion(const KeyOptions& options) {
   if (Status status = check_deletion_target(options.key_prefix); !status.is_ok()) {
     return status;
@@ -52,25 +99,11 @@ Status run_deletion(const KeyOptions& options) {
   if (Status status = FeatureCheck(*client).check_prefix(options.key_prefix); !status.is_ok()) {
     return status;
   }
-  RecordLoader loader(*client);
-  if (Status status = loader.raise_fences(options.key_prefix); !status.is_ok()) {
+  if (Status status = RecordLoader(*client).raise_fences(options.key_prefix); !status.is_ok()) {
     return status;
   }
-  ProgressPrinter report_progress;
   std::uint64_t key_count = 0;
-  const auto delete_record = [&](const std::string& key) {
-    if (!is_deleted_by_prefix(key, options.key_prefix)) {
-      return true;
-    }
-    if (++key_count % max_scan_key_count == 0) {
-      report_progress(fmt::format("{} records", key_count));
-    }
-    return loader.add_operation({OperationKind::DeleteRecord, key}).is_ok();
-  };
-  Status status = scan_keys(*client, options, [&](const std::vector<std::string>& keys) {
-    return std::ranges::all_of(keys, delete_record);
-  });
-  if (status = status.is_ok() ? loader.finish_records() : status; !status.is_ok()) {
+  if (const Status status = delete_all_records(*client, options, key_count); !status.is_ok()) {
     return make_error(status.code, "{}; some records may remain, so repeat the command",
                       status.message);
   }

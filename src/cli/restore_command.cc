@@ -184,8 +184,8 @@ Status restore_selection(Client& client, BackupReader& backup, const RestoreOpti
   if (Status status = rollback.select_records(backup, options.selection); !status.is_ok()) {
     return status;
   }
-  const Result<std::size_t> change_count =
-      rollback.describe_changes([](std::string_view line) { fmt::print("{}\n", line); });
+  const auto print_line = [](std::string_view line) { fmt::print("{}\n", line); };
+  const Result<std::size_t> change_count = rollback.describe_changes(print_line);
   if (!change_count.is_ok()) {
     return change_count.get_status();
   }
@@ -195,11 +195,12 @@ Status restore_selection(Client& client, BackupReader& backup, const RestoreOpti
     fmt::print("Would restore {}, of which {} differ.\n", describe_backup(summary), *change_count);
     return {};
   }
-  const Result<bool> was_atomic = rollback.apply_changes();
+  const Result<bool> was_atomic = rollback.apply_changes(print_line);
   if (!was_atomic.is_ok()) {
     return make_error(was_atomic.get_status().code, "{}; repeat the command",
                       was_atomic.get_status().message);
   }
+  summary.record_count = rollback.get_record_count();
   fmt::print("Restored {}, in {}.\n", describe_backup(summary),
              *was_atomic ? "one transaction" : "several requests");
   return {};

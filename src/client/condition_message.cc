@@ -71,6 +71,8 @@ std::string describe_expectation(const Operation& condition) {
     case OperationKind::GetVersion:
     case OperationKind::RequireVersion:
     case OperationKind::Preview:
+    case OperationKind::GetKeyPrefixVersion:
+    case OperationKind::RequireKeyPrefixVersion:
     case OperationKind::Get:
     case OperationKind::GetPrefix:
     case OperationKind::GetListTail:

@@ -180,8 +180,10 @@ void Evaluator::run_operation() {
       }
       return;
     case GetVersion:
+    case GetKeyPrefixVersion:
       return context_.result.add_item(ResultItemKind::Value, read_version());
     case RequireVersion:
+    case RequireKeyPrefixVersion:
       return apply_condition(read_version() == context_.operation->value);
     case Preview:
       context_.totals.has_ineffective_mutation = true;
@@ -268,7 +270,11 @@ void Evaluator::run_operation() {
 
 std::string Evaluator::read_version() {
   context_.totals.depends_on_time = true;  // G2: a replay finds another version.
-  return context_.workspace.read_version(*context_.record);
+  const Operation& operation = *context_.operation;
+  return operation.kind == OperationKind::GetVersion ||
+                 operation.kind == OperationKind::RequireVersion
+             ? context_.workspace.read_version(*context_.record)
+             : context_.workspace.read_key_prefix_version(operation.field);
 }
 
 void Evaluator::apply_condition(bool is_true) {

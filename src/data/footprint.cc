@@ -76,8 +76,21 @@ bool search_write_to(Operations writer, Operations other) {
   });
 }
 
+// K4. The records need not exist, so the lock also keeps them from being created.
+bool has_write_to_key_prefix(Operations writer, Operations other) {
+  return std::ranges::any_of(other, [&](const Operation& operation) {
+    return covers_key_prefix(operation) &&
+           std::ranges::any_of(writer, [&](const Operation& mutation) {
+             return mutation.is_mutation() && mutation.key.starts_with(operation.field);
+           });
+  });
+}
+
 bool has_write_to(Operations writer, Operations other) {
   constexpr std::size_t max_pairwise_count = 32;
+  if (has_write_to_key_prefix(writer, other)) {
+    return true;
+  }
   if (std::min(writer.size(), other.size()) > max_pairwise_count) {
     return search_write_to(writer, other);
   }
@@ -96,7 +109,7 @@ bool has_write_to(Operations writer, Operations other) {
 
 // True if whatever conflicts with operation also conflicts with other.
 bool is_covered_by(const Operation& operation, const Operation& other) {
-  return other.is_mutation() && operation.key == other.key &&
+  return other.is_mutation() && operation.key == other.key && !covers_key_prefix(operation) &&
          (is_record_mutation(other) ||
           (get_traits(operation.kind).footprint == OperationTraits::Footprint::Field &&
            operation.field == other.field));
@@ -105,7 +118,7 @@ bool is_covered_by(const Operation& operation, const Operation& other) {
 // Returns a kind with the same footprint that is valid without a value, also in release 0.2.0.
 OperationKind get_footprint_kind(const Operation& operation) {
   const OperationTraits traits = get_traits(operation.kind);
-  if (!needs_feature_level_2(operation)) [[likely]] {
+  if (!needs_feature_level_2(operation) || covers_key_prefix(operation)) [[likely]] {
     return operation.kind;
   }
   if (traits.footprint == OperationTraits::Footprint::Prefix) {

@@ -14,6 +14,11 @@ inline bool is_record_mutation(const Operation& operation) {
   return get_traits(operation.kind).footprint == OperationTraits::Footprint::WholeRecord;
 }
 
+// K4: its footprint also has every record whose key starts with its `field`.
+inline bool covers_key_prefix(const Operation& operation) {
+  return operation.kind == OperationKind::RequireKeyPrefixVersion;
+}
+
 // True if an operation sets, reads or tests a time to live, and so needs the present time.
 std::ptrdiff_t count_times_to_live(Operations operations);
 inline bool has_time_to_live(Operations operations) { return count_times_to_live(operations) > 0; }

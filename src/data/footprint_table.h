@@ -64,7 +64,10 @@ class FootprintTable {
     index_.insert_pair(hash_id(id), index);
     for (const Operation& operation : operations.empty() ? decode_footprint(indexed) : operations) {
       const std::uint64_t sort_key =
-          make_sort_key(hash_key(operation.key), get_access(operation), hash_field(operation));
+          covers_key_prefix(operation)
+              ? key_prefix_sort_key
+              : make_sort_key(hash_key(operation.key), get_access(operation),
+                              hash_field(operation));
       if (footprints_.emplace(sort_key, index).second) {
         indexed.sort_keys.push_back(sort_key);
       }
@@ -105,11 +108,19 @@ class FootprintTable {
     const auto visit_candidate = [&](const Id& id, const Item& item) {
       return !has_conflict(operations, decode_footprint(item)) || visit_item(id, item);
     };
+    if (!footprints_.empty() && footprints_.rbegin()->first == key_prefix_sort_key &&
+        !visit_range(key_prefix_sort_key, key_prefix_sort_key, visit_candidate)) [[unlikely]] {
+      return;
+    }
     const Operation* previous = nullptr;
     Hash key_hash = 0;
     bool has_key = false;
     unsigned finished_accesses = 0;  // A bit for each Access whose items of the key were visited.
     for (const Operation& operation : operations) {
+      if (covers_key_prefix(operation)) [[unlikely]] {
+        visit_range(0, key_prefix_sort_key, visit_candidate);
+        return;
+      }
       if (previous == nullptr || operation.key != previous->key) {
         key_hash = hash_key(operation.key);
         const auto first = footprints_.lower_bound({make_sort_key(key_hash, RecordWrite, 0), 0});
@@ -164,6 +175,8 @@ class FootprintTable {
   // A read of the deadline counts as a FieldRead, and that of a prefix or a record as a RangeRead.
   enum Access : std::uint8_t { RecordWrite, FieldWrite, RangeRead, FieldRead };
   static constexpr Hash max_field_hash = (Hash{1} << 30) - 1;
+  // No hash finds the keys with a prefix, so every request is compared with such an item.
+  static constexpr std::uint64_t key_prefix_sort_key = UINT64_MAX;
 
   static Access get_access(const Operation& operation) {
     using enum OperationTraits::Footprint;

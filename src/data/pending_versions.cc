@@ -68,6 +68,10 @@ std::string PendingVersions::read_record_version(const Record& record) const {
   return encode_to_string(term_, record_versions_.read_version(record.get_key()));
 }
 
+std::string PendingVersions::read_key_prefix_version(std::string_view key_prefix) const {
+  return encode_to_string(term_, record_versions_.read_prefix_version(key_prefix));
+}
+
 void PendingVersions::mark_mutations(Operations operations, LogIndex index) {
   std::string buffer;
   for (const Operation& operation : operations) {

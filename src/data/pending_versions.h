@@ -61,6 +61,8 @@ class PendingVersions {
   }
   // G1: returns the version of record in the latest state. No other leader returns the same.
   [[nodiscard]] std::string read_record_version(const Record& record) const;
+  // K3: the same for all records whose keys start with key_prefix.
+  [[nodiscard]] std::string read_key_prefix_version(std::string_view key_prefix) const;
 
   // B1: the memory of the versions, and of the records that they keep in the cache.
   [[nodiscard]] std::size_t get_pinned_bytes() const { return pinned_bytes_; }

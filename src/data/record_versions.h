@@ -2,8 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <map>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -23,6 +26,9 @@ class RecordVersions {
   // Indexes must not decrease from call to call.
   void record_write(std::string_view key, LogIndex index) {
     last_write_index_ = index;
+    if (!prefix_versions_.empty()) [[unlikely]] {
+      forget_prefixes(key);
+    }
     if (!new_versions_.empty()) [[unlikely]] {
       const std::uint64_t hash = hash_bytes(key);
       if (const auto entry = new_versions_.find(hash); entry != new_versions_.end()) {
@@ -45,11 +51,40 @@ class RecordVersions {
     return new_versions_[hash] = version;
   }
 
+  // K3: grows with every entry that has an effect on a record whose key starts with key_prefix.
+  LogIndex read_prefix_version(std::string_view key_prefix) {
+    if (prefix_versions_.size() == 2 * generation_size) {
+      prefix_versions_.clear();
+    }
+    prefix_read_index_ = last_write_index_;
+    return prefix_versions_.emplace(key_prefix, last_write_index_).first->second;
+  }
+
  private:
+  // After this many entries without a request for a prefix, writes no longer pay for the search.
+  static constexpr LogIndex max_prefix_age = 1 << 20;
+
+  // The last entry at or before key is a prefix of key, or else shares with it all that are.
+  void forget_prefixes(std::string_view key) {
+    if (last_write_index_ > prefix_read_index_ + max_prefix_age) {
+      prefix_versions_.clear();
+    }
+    for (auto next = prefix_versions_.upper_bound(key); next != prefix_versions_.begin();
+         next = prefix_versions_.upper_bound(key)) {
+      if (const auto entry = std::prev(next); key.starts_with(entry->first)) {
+        prefix_versions_.erase(entry);
+      } else {
+        key = {key.begin(), std::ranges::mismatch(key, entry->first).in1};
+      }
+    }
+  }
+
   LogIndex last_write_index_ = 0;  // Of any record.
   // By the hash of the key. An entry of the first overrides one of the second.
   absl::flat_hash_map<std::uint64_t, LogIndex> new_versions_;
   absl::flat_hash_map<std::uint64_t, LogIndex> old_versions_;
+  std::map<std::string, LogIndex, std::less<>> prefix_versions_;  // Of those without a later write.
+  LogIndex prefix_read_index_ = 0;
 };
 
 }  // namespace tandemkv

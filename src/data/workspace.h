@@ -74,6 +74,9 @@ class Workspace {
     last_write_index_ = std::max(last_write_index_, versions_->get_last_write_index(record));
     return versions_->read_record_version(record);
   }
+  [[nodiscard]] std::string read_key_prefix_version(std::string_view key_prefix) const {
+    return versions_->read_key_prefix_version(key_prefix);
+  }
   // The last pending entry whose footprint writes a cell on which the result depends, or 0.
   [[nodiscard]] LogIndex get_last_write_index() const { return last_write_index_; }
   // Returns true once after any number of reads of large values.

@@ -122,6 +122,13 @@ void decode_trusted_operations(std::string_view encoded_operations,
   CHECK_INVARIANT(status.is_ok(), "{}", status.message);
 }
 
+bool names_key_prefix(Operations operations) {
+  return std::ranges::any_of(operations, [](const Operation& operation) {
+    return operation.kind == OperationKind::GetKeyPrefixVersion ||
+           operation.kind == OperationKind::RequireKeyPrefixVersion;
+  });
+}
+
 bool has_mutation(Operations operations) {
   return !is_preview(operations) &&
          std::any_of(operations.begin(), operations.end(),

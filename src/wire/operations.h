@@ -35,5 +35,7 @@ inline bool is_preview(Operations operations) {
 }
 // False for a preview.
 bool has_mutation(Operations operations);
+// K3 to K5: true if they can lease or lock all records with a key prefix.
+bool names_key_prefix(Operations operations);
 
 }  // namespace tandemkv

@@ -53,7 +53,8 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
           : make_error(ErrorCode::Unauthorized, "the metadata shard needs operator credentials");
   if (!rights.is_client && item.status.is_ok() &&
       (request.kind == RequestKind::DeferCancellation ||
-       (has_operations(request.kind) && has_mutation(item.operations)))) {
+       (has_operations(request.kind) &&
+        (has_mutation(item.operations) || names_key_prefix(item.operations))))) {
     item.status = {ErrorCode::Unauthorized, "reader credentials do not permit a write"};
   }
   item.is_from_reader = !rights.is_client && !rights.is_peer;

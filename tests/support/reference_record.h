@@ -88,6 +88,8 @@ inline bool apply_operation(const Operation& operation, ReferenceRecord& record,
     case ScanKeys:
     case GetVersion:
     case RequireVersion:
+    case GetKeyPrefixVersion:
+    case RequireKeyPrefixVersion:
     case Preview:
     case GetSize:
     case CountPrefix:

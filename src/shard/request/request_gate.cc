@@ -37,6 +37,13 @@ bool exceeds_load_limit(const Attempt& attempt) {
              *attempt.waiter->initial_record_bytes + max_loaded_bytes;
 }
 
+bool has_changed_key_prefix(const PendingVersions& versions, Operations operations) {
+  return std::ranges::any_of(operations, [&](const Operation& operation) {
+    return covers_key_prefix(operation) &&
+           versions.read_key_prefix_version(operation.field) != operation.value;
+  });
+}
+
 constexpr std::uint32_t max_short_timeout_ms = 2000;  // G4: twice a shortened lease.
 
 // G4, T7: the holder of a lease may need a record that such a part's transaction has locked.
@@ -277,6 +284,11 @@ bool RequestGate::update_lease(Attempt& attempt) {
     queues_.release_lease(operation.integer);
     return true;
   }
+  // K5: its holder leases all shards at once, so a wait could deadlock.
+  if (operation.kind == OperationKind::GetKeyPrefixVersion) {
+    queues_.leases.add_lease(operation.integer, attempt.operations, now);
+    return true;
+  }
   std::vector<Operation> writes;
   for (const Operation& read : attempt.operations) {
     writes.push_back({OperationKind::DeleteRecord, read.key});
@@ -304,7 +316,9 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
   const ClientRequest& request = attempt.request;
   if (request.kind == RequestKind::StrongRead) {
     if (const Operation& first = attempt.operations.front();
-        first.kind == OperationKind::GetVersion && first.integer != 0 && !update_lease(attempt)) {
+        (first.kind == OperationKind::GetVersion ||
+         first.kind == OperationKind::GetKeyPrefixVersion) &&
+        first.integer != 0 && !update_lease(attempt)) {
       return std::nullopt;
     }
   } else if (!queues_.leases.is_empty() && request.kind != RequestKind::CausalRead) [[unlikely]] {
@@ -345,6 +359,12 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
         input, attempt.request.kind == RequestKind::CausalRead ||
                    attempt.request.kind == RequestKind::StrongRead);
     attempt.is_waiting = !evaluation;
+    // K3: U2 restarts an evaluation only for a write to one of its own records.
+    if (evaluation && evaluation->outcome == ErrorCode::Ok &&
+        has_changed_key_prefix(executor_.get_versions(), attempt.operations)) {
+      COVER_BRANCH("K3_prefix_changed_during_slices");
+      return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
+    }
     return evaluation;
   }
   Evaluator& evaluator = environment_.scratch.evaluator;

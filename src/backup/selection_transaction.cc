@@ -1,0 +1,115 @@
+#include "backup/selection_transaction.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "backup/key_prefix_lease.h"
+#include "backup/load_fence.h"
+#include "backup/tool_requests.h"
+#include "common/check.h"
+
+namespace tandemkv {
+namespace {
+
+// If the command is killed, players wait for this long. Each further attempt adds as much.
+constexpr std::chrono::milliseconds lease_duration_step{1000};
+
+bool fits_one_request(const RecordWrites& records, std::size_t operation_count) {
+  std::size_t byte_count = 0;
+  for (const auto& [key, record] : records) {
+    byte_count += record.get_encoded_operations().size();
+    operation_count += record.get_operations().size();
+  }
+  return byte_count <= max_request_bytes && operation_count <= max_operation_count;
+}
+
+Status add_fence_conditions(Client& client, Session& session, const Request& writes,
+                            Request& transaction) {
+  const std::vector<std::string> all_fence_keys = make_fence_keys(client.get_shard_count());
+  std::set<std::string_view> fence_keys;
+  for (const Operation& operation : writes.get_operations()) {
+    fence_keys.insert(all_fence_keys[client.get_shard(operation.key)]);
+  }
+  for (const std::string_view fence_key : fence_keys) {
+    const Reply reply = execute_with_retries(session, Request().get_field(fence_key, fence_field));
+    if (!reply.is_ok()) {
+      return reply.status;
+    }
+    transaction.add_operation(
+        make_fence_condition(fence_key, reply.results[0].get_integer().value_or(0)));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::set<std::string>> find_other_keys(Client& client,
+                                              const std::vector<std::string>& key_prefixes,
+                                              const RecordWrites& records) {
+  std::set<std::string> other_keys;
+  for (const std::string& key_prefix : key_prefixes) {
+    const auto add_keys = [&](const std::vector<std::string>& keys) {
+      for (const std::string& key : keys) {
+        if (is_deleted_by_prefix(key, key_prefix) && !records.contains(key)) {
+          other_keys.insert(key);
+        }
+      }
+      return other_keys.size() <= max_operation_count;
+    };
+    if (Status status =
+            scan_keys(client, {.key_prefix = key_prefix, .lists_deadlines = true}, add_keys);
+        !status.is_ok()) {
+      return status;
+    }
+  }
+  return other_keys;
+}
+
+// A scan is no snapshot. But if no record with a prefix has been written between the read of its
+// version and the transaction, the scan in between has listed exactly those that exist then.
+Result<std::optional<std::set<std::string>>> replace_selection(
+    Client& client, const std::vector<std::string>& key_prefixes, const RecordWrites& records) {
+  using Keys = std::optional<std::set<std::string>>;
+  KeyPrefixLease lease(client, key_prefixes);
+  if (!fits_one_request(records, lease.get_condition_count())) {
+    return Keys();
+  }
+  Session session = client.open_session();
+  const auto deadline = std::chrono::steady_clock::now() + tool_request_timeout;
+  for (int attempt_count = 1; std::chrono::steady_clock::now() < deadline; ++attempt_count) {
+    Result<Request> transaction = lease.acquire_prefixes(attempt_count * lease_duration_step);
+    if (!transaction.is_ok()) {
+      return transaction.get_status();
+    }
+    Result<std::set<std::string>> other_keys = find_other_keys(client, key_prefixes, records);
+    if (!other_keys.is_ok()) {
+      return other_keys.get_status();
+    }
+    Request writes;
+    for (const auto& [key, record] : records) {
+      writes.add_operations(record);
+    }
+    for (const std::string& key : *other_keys) {
+      writes.delete_record(key);
+    }
+    if (Status status = add_fence_conditions(client, session, writes, *transaction);
+        !status.is_ok()) {
+      return status;
+    }
+    transaction->add_operations(writes).permit_reserved_keys();
+    const Status status = execute_with_retries(session, std::move(*transaction)).status;
+    // It has too many operations, or a record has grown too large for one request to replace it.
+    if (status.code == ErrorCode::InvalidArgument) {
+      return Keys();
+    }
+    if (status.code != ErrorCode::ConditionFailed) {
+      return status.is_ok() ? Result(Keys(std::move(*other_keys))) : status;
+    }
+  }
+  return make_error(ErrorCode::Conflict,
+                    "other clients have written selected records during every attempt for {} s",
+                    tool_request_timeout.count());
+}
+
+}  // namespace tandemkv
