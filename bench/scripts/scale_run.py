@@ -99,16 +99,28 @@ class ScaleRun:
             self.role_index + 1, "--data-directory", self.options.data_directory / "node")
         return 0
 
-    def wait_for_field(self, key: str, field: str) -> str:
+    def add_cluster_id(self) -> None:
+        """Each machine has its own file. On an existing cluster, the command only writes the id."""
+        if (self.machine.role, self.role_index) != ("server", 0):
+            # Exit code 2 means that a cluster has answered. Unlike the command, this asks one node.
+            self.wait_for_output(2, "get", "accounts:loaded", "absent",
+                                 "--config", f"{self.servers[0].host}:7400")
+        self.run_command("create", "cluster", "create", "--wait-seconds", WAIT_TIMEOUT_SECONDS)
+
+    def wait_for_output(self, exit_code: int, *arguments: object) -> str:
         deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
-        command = [self.options.bin_directory / "tandemkv", "get", key, field,
-                   "--config", self.config_path]
-        while (result := subprocess.run(command, capture_output=True, text=True)).returncode != 0:
+        command = [self.options.bin_directory / "tandemkv", *map(str, arguments)]
+        while True:
+            result = subprocess.run(command, capture_output=True, text=True)
+            if result.returncode == exit_code:
+                return result.stdout
             if time.monotonic() > deadline:
-                raise SystemExit(f"no field {field} of {key} after {WAIT_TIMEOUT_SECONDS} s. "
-                                 f"{result.stderr}")
+                raise SystemExit(f"{arguments} did not exit with {exit_code} within "
+                                 f"{WAIT_TIMEOUT_SECONDS} s. {result.stderr}")
             time.sleep(POLL_INTERVAL_SECONDS)
-        return result.stdout
+
+    def wait_for_field(self, key: str, field: str) -> str:
+        return self.wait_for_output(0, "get", key, field, "--config", self.config_path)
 
     def wait_for_start_time(self) -> float:
         """Returns the Unix time of the warm-up's start, on which the generators agree."""
@@ -116,8 +128,7 @@ class ScaleRun:
 
     def run_server(self) -> int:
         self.start_server()
-        if self.role_index == 0:
-            self.run_command("create", "cluster", "create", "--wait-seconds", WAIT_TIMEOUT_SECONDS)
+        self.add_cluster_id()
         return self.start_main_job(
             "load", "--stages=load", "--run-id=accounts", "--worker-count", self.role_count).wait()
 
@@ -129,6 +140,7 @@ class ScaleRun:
                                "--duration", WORKLOAD["phases"][0]["weight"]).wait()
 
     def generate_load(self) -> int:
+        self.add_cluster_id()
         self.wait_for_field("accounts:loaded", "complete")
         history_path = self.options.data_directory / "history.jsonl"
         benchmark = self.start_main_job(
@@ -142,6 +154,7 @@ class ScaleRun:
 
     def run_events(self) -> int:
         """Adds the lag and the auction. The first observer also records the status and report."""
+        self.add_cluster_id()
         phase_time = self.wait_for_start_time() + WARMUP_SECONDS
         status_times = {}
         processes = []

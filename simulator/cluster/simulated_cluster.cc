@@ -45,6 +45,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
   spdlog::set_level(spdlog::level::off);
   map_.cluster_id = initial_cluster_id_;
   map_.cluster_version = initial_cluster_version_;
+  configure_cluster_id();
   for (const NodeConfig& node_config : config_.nodes) {
     nodes_.emplace_back(scheduler_, network_, config_, node_config, has_admin_service_,
                         options.has_table_store,
@@ -56,7 +57,22 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
   run_operator();
 }
 
+// An upgraded cluster gets its id late. A node reads the configuration only at its start.
+void SimulatedCluster::configure_cluster_id() {
+  if (!config_.cluster_id.empty() || map_.cluster_id == ClusterId::Legacy) {
+    return;
+  }
+  config_.cluster_id = format_cluster_id(map_.cluster_id);
+  for (SimulatedNode& node : nodes_) {
+    if (node.is_running() && !node.get_node().has_cluster()) {
+      node.stop_process(Failure::ProcessCrash);
+      node.start_process();
+    }
+  }
+}
+
 void SimulatedCluster::run_operator() {
+  configure_cluster_id();
   const bool exists = is_created(config_.get_metadata_shard());
   if (!exists) {
     create_cluster();
@@ -124,6 +140,10 @@ void SimulatedCluster::create_cluster() {
   }
   if (Result<ClusterMap> map = plan_creation(config_, reports, initial_cluster_id_); map.is_ok()) {
     map->cluster_version = initial_cluster_version_;
+    // The upgrade leaves a node without a replica empty. The spare nodes have the last disk ids.
+    if (initial_cluster_id_ == ClusterId::Legacy) {
+      map->founding_disks.resize(map->nodes.size());
+    }
     get_node(map->nodes.front().id).send_initial_map(*map);
   }
 }

@@ -104,6 +104,7 @@ class SimulatedCluster {
 
  private:
   void run_operator();
+  void configure_cluster_id();
   void vouch_for_current_disks(SimulatedNode& node);
   void observe_node(SimulatedNode& node);
   // Returns a violation, or "".

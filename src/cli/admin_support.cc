@@ -5,12 +5,14 @@
 
 namespace tandemkv {
 
-Status run_admin_action(const ConnectionOptions& options, const AdminAction& action) {
+Status run_admin_action(const ConnectionOptions& options, const AdminAction& action,
+                        IdRequirement id_requirement) {
   const auto locate_as = [&](Role role) {
     return locate_cluster(options.config_path,
                           {.role = role,
                            .credentials_directory = options.credentials_directory,
-                           .load_file = load_config});
+                           .load_file = load_config,
+                           .needs_cluster_id = false});
   };
   Result<LocatedCluster> cluster = locate_as(Role::Operator);
   // A support machine has only a reader's credentials. The nodes refuse what those do not permit.
@@ -24,16 +26,22 @@ Status run_admin_action(const ConnectionOptions& options, const AdminAction& act
     return cluster.get_status();
   }
   AdminClient admin(std::move(cluster->config), std::move(cluster->security));
+  if (id_requirement == IdRequirement::Required && admin.get_config().cluster_id.empty() &&
+      !is_awaiting_cluster_id(admin.fetch_identities())) {
+    return make_missing_id_error(options.config_path);
+  }
   return action(admin, options);
 }
 
 CLI::App& add_admin_command(CLI::App& parent, const std::string& name,
-                            const std::string& description, AdminAction action) {
+                            const std::string& description, AdminAction action,
+                            IdRequirement id_requirement) {
   auto options = std::make_shared<ConnectionOptions>();
   CLI::App& command = *parent.add_subcommand(name, description);
   add_connection_options(command, *options);
-  set_action(command,
-             [options, action = std::move(action)] { return run_admin_action(*options, action); });
+  set_action(command, [options, action = std::move(action), id_requirement] {
+    return run_admin_action(*options, action, id_requirement);
+  });
   return command;
 }
 

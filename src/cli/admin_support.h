@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <chrono>
+#include <cstdint>
 #include <functional>
 #include <string>
 #include <string_view>
@@ -14,11 +15,16 @@ namespace tandemkv {
 
 using AdminAction = std::function<Status(AdminClient&, const ConnectionOptions&)>;
 
-Status run_admin_action(const ConnectionOptions& options, const AdminAction& action);
+// N4. A command that neither reads records nor changes a cluster works without cluster_id.
+enum class IdRequirement : std::uint8_t { Required, Optional };
+
+Status run_admin_action(const ConnectionOptions& options, const AdminAction& action,
+                        IdRequirement id_requirement = IdRequirement::Required);
 
 // Adds a subcommand with the connection options, whose action gets an AdminClient.
 CLI::App& add_admin_command(CLI::App& parent, const std::string& name,
-                            const std::string& description, AdminAction action);
+                            const std::string& description, AdminAction action,
+                            IdRequirement id_requirement = IdRequirement::Required);
 
 // Prints progress to stderr: a line if it differs from the last, and at most one per second.
 class ProgressPrinter {

@@ -53,7 +53,8 @@ void add_config_commands(CLI::App& program) {
   const auto name = std::make_shared<std::string>();
   add_admin_command(
       family, "get", "Print all stored settings, or the value of one",
-      [name](AdminClient& admin, const auto&) { return print_settings(admin, *name); })
+      [name](AdminClient& admin, const auto&) { return print_settings(admin, *name); },
+      IdRequirement::Optional)
       .add_option("KEY", *name);
   const auto changes = std::make_shared<std::vector<std::string>>();
   add_admin_command(
@@ -61,9 +62,10 @@ void add_config_commands(CLI::App& program) {
       [changes](AdminClient& admin, const auto&) { return set_settings(admin, *changes); })
       .add_option("ASSIGNMENT", *changes, "KEY=VALUE, such as failure_timeout=1s")
       ->required();
-  require_config_file(
-      add_admin_command(family, "diff", "Show where the file differs from the stored settings",
-                        [](AdminClient& admin, const auto&) { return compare_settings(admin); }));
+  require_config_file(add_admin_command(
+      family, "diff", "Show where the file differs from the stored settings",
+      [](AdminClient& admin, const auto&) { return compare_settings(admin); },
+      IdRequirement::Optional));
 }
 
 const CommandFamily config_family(add_config_commands);

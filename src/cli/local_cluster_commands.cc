@@ -116,13 +116,16 @@ Result<LocalCluster> open_local_cluster(const ClusterArguments& arguments) {
 
 Status start_cluster(const ClusterArguments& arguments) {
   Status status = prepare_config_file(arguments);
-  const Result<LocalCluster> cluster = status.is_ok() ? open_local_cluster(arguments) : status;
+  Result<LocalCluster> cluster = status.is_ok() ? open_local_cluster(arguments) : status;
   if (!cluster.is_ok()) {
     return cluster.get_status();
   }
   status = cluster->start_nodes(cluster->get_node_ids());
   if (status.is_ok()) {
     status = cluster->create_if_empty(serving_timeout);
+  }
+  if (status.is_ok()) {
+    status = cluster->add_missing_id(serving_timeout);
   }
   if (status.is_ok()) {
     status = cluster->wait_until_serving(serving_timeout);
@@ -133,10 +136,7 @@ Status start_cluster(const ClusterArguments& arguments) {
     return !resolve_stored_key(change.substr(0, change.find('='))).is_ok();
   });
   if (status.is_ok() && !changes.empty()) {
-    // The creation may have deleted cluster_id.
-    const Result<ClusterConfig> config =
-        load_config(LocalCluster::get_config_path(arguments.directory));
-    const auto admin = config.is_ok() ? AdminClient::open_cluster(*config) : config.get_status();
+    const auto admin = AdminClient::open_cluster(cluster->get_config());
     status =
         admin.is_ok() ? set_stored_settings(**admin, changes).get_status() : admin.get_status();
   }
@@ -161,9 +161,11 @@ void record_cluster_id(const std::filesystem::path& path, const CreationOutcome&
   const ClusterId cluster_id = outcome.cluster_id;
   if (!outcome.unconfirmed_nodes.empty()) {
     print_diagnostic(
-        "cluster_id was not written, since node {} does not answer or runs a release before 0.3.1; "
-        "start, upgrade or remove it, and repeat the command\n",
-        fmt::join(outcome.unconfirmed_nodes, ", "));
+        "cluster_id was not written, since node {} does not answer and may have another cluster; "
+        "start or remove it and repeat the command, or if {} is the right one, put cluster_id = "
+        "\"{}\" at the top of every copy of the configuration\n",
+        fmt::join(outcome.unconfirmed_nodes, ", "), describe_cluster(cluster_id),
+        format_cluster_id(cluster_id));
   } else if (const Status status = write_cluster_id(path, cluster_id); status.is_ok()) {
     fmt::print("Wrote cluster_id to {}. Give this file to all nodes and clients.\n", path.native());
   } else {
@@ -188,11 +190,13 @@ void add_create_command(CLI::App& family) {
                      describe_cluster(outcome->cluster_id));
         }
         if (outcome.is_ok() && outcome->cluster_id > ClusterId::Legacy &&
+            admin.get_config().cluster_id != any_cluster_id &&
             outcome->cluster_id != get_configured_cluster_id(admin.get_config())) {
           record_cluster_id(options.config_path, *outcome);
         }
         return outcome.get_status();
-      });
+      },
+      IdRequirement::Optional);
   require_config_file(command);
   command.add_option("--wait-seconds", *timeout_seconds, "Time for the nodes to start and to join")
       ->capture_default_str()

@@ -75,7 +75,8 @@ void add_metrics_targets_command(CLI::App& program) {
   auto options = std::make_shared<TargetOptions>();
   CLI::App& command = add_admin_command(
       program, "metrics-targets", "List the cluster's nodes as a target file for Prometheus",
-      [options](AdminClient& admin, const auto&) { return write_targets(admin, *options); });
+      [options](AdminClient& admin, const auto&) { return write_targets(admin, *options); },
+      IdRequirement::Optional);
   require_config_file(command);
   command
       .add_option("--gateway", options->gateway_addresses,

@@ -122,14 +122,16 @@ void add_status_commands(CLI::App& program) {
   auto options = std::make_shared<StatusOptions>();
   CLI::App& status = add_admin_command(
       program, "status", "Show nodes, leaders, lag, hot keys, and why a shard is unavailable",
-      [options](AdminClient& admin, const auto&) { return run_status(admin, *options); });
+      [options](AdminClient& admin, const auto&) { return run_status(admin, *options); },
+      IdRequirement::Optional);
   status.add_flag("--json", options->prints_json, "Print everything as one JSON object");
   status.add_flag("--all", options->prints_tables, "Add a row for each node and each shard");
   status.add_flag("--check", options->requires_health, "Exit with 1 unless the cluster is healthy");
 
   CLI::App& top = add_admin_command(
       program, "top", "Show the busiest nodes, shards and keys continuously",
-      [options](AdminClient& admin, const auto&) { return run_top(admin, *options); });
+      [options](AdminClient& admin, const auto&) { return run_top(admin, *options); },
+      IdRequirement::Optional);
   top.add_option("--interval", options->interval_seconds, "Seconds between updates")
       ->capture_default_str()
       ->check(CLI::Range(0.1, 3600.0));

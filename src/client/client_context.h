@@ -32,7 +32,8 @@ struct ClientContext {
   const Clock& clock;
   std::mt19937_64 random;
   TimerQueue timers;
-  // N4: None until a node has named a leader. Other threads read it to check session tokens.
+  // N4: from the configuration, or in a node from its map. Other threads read it to check session
+  // tokens.
   std::atomic<ClusterId> cluster_id = ClusterId::None;
   Status replacement_error;   // Set while another cluster answers in the place of that one.
   Status rollback_error;      // N6: once set, every request fails with it.

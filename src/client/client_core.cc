@@ -76,7 +76,7 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
           info.has_strong_only_fields && fields.settings_version == 0 && fields.patterns.empty()) {
         fields.patterns = {"*"};
       }
-      router.handle_shard_info(link, links.learn_cluster_id(link, std::move(info)));
+      router.handle_shard_info(link, info);
     } else if (subscriptions && decode_message(payload, change_notice_)) {
       subscriptions->handle_notice(change_notice_);
     } else {
@@ -176,10 +176,7 @@ Status ClientCore::check_token(const SessionToken& token) const {
   return check_token_cluster(token.cluster_id, implementation_->context.cluster_id);
 }
 
-void ClientCore::import_token(const SessionToken& token, std::optional<SessionId> session) {
-  raise_epoch(token.epoch);
-  implementation_->scheduler.require_cluster(token.cluster_id, session);
-}
+void ClientCore::import_token(const SessionToken& token) { raise_epoch(token.epoch); }
 
 void ClientCore::subscribe_key(SubscriptionId id, std::string key, NotificationCallback callback) {
   std::unique_ptr<SubscriptionTable>& subscriptions = implementation_->subscriptions;

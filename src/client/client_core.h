@@ -68,16 +68,15 @@ class ClientCore {
   [[nodiscard]] SessionToken make_token() const;
   // Fails if token is known to be of another cluster. Any thread may call it.
   [[nodiscard]] Status check_token(const SessionToken& token) const;
-  // Later requests and flushes of all sessions wait until check_token can decide. If it fails, so
-  // does every request of session.
-  void import_token(const SessionToken& token, std::optional<SessionId> session = {});
+  // Precondition: check_token has accepted token.
+  void import_token(const SessionToken& token);
 
   // Sends a Cancel, decision, ConfirmRelease or DiscardResults to the leader of request.shard, with
   // retries. Fills in tag, term, epoch and timeout_ms. callback, which may be empty, gets the final
   // reply, or one of kind TimedOut. DiscardResults has no reply.
   void send_control_request(ClientRequest request, Duration timeout,
                             std::function<void(const ClientReply&)> callback);
-  // For a node's own client. Any other learns the id from the nodes (N4).
+  // For a node's own client. Any other has the id of its configuration (N4).
   void set_cluster_id(ClusterId cluster_id);
   // See ClientContext::has_cluster_version.
   [[nodiscard]] bool has_cluster_version(ClusterVersion version) const;

@@ -56,7 +56,6 @@ void NodeLinks::replace_transport(Transport& transport) {
     if (link->connection != ConnectionId::None) {
       transport_->close_connection(std::exchange(link->connection, ConnectionId::None));
       link->is_ready = false;
-      link->cluster_id = ClusterId::None;
       link->unanswered_time = link->lookup_time = Instant::max();
       connected_links.push_back(link.get());
     }
@@ -95,7 +94,6 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
                                    .target = link.node,
                                    .cluster_id = context_.cluster_id,
                                    .uses_reserve = context_.options.uses_reserved_connections});
-    link.has_sent_cluster_id = context_.cluster_id != ClusterId::None;
   }
   transport_->send_message(link.connection, ShardLookup{shard, context_.is_in_node});
   link.lookup_time = std::min(link.lookup_time, context_.get_time());
@@ -194,39 +192,6 @@ void NodeLinks::handle_frame(ConnectionId connection, std::string_view payload) 
     link.last_error = {};
     listener_.handle_link_ready(link);
   }
-  if (has_unchecked_links_) [[unlikely]] {
-    close_foreign_links();
-  }
-}
-
-// A leader was elected by a quorum, which the leftovers of a deleted cluster do not have.
-ShardInfo NodeLinks::learn_cluster_id(NodeLink& link, ShardInfo info) {
-  if (link.has_sent_cluster_id) {
-    return info;
-  }
-  link.cluster_id = info.cluster_id;
-  if (info.cluster_id == context_.cluster_id) {
-    return info;
-  }
-  if (context_.cluster_id == ClusterId::None && info.leader != NodeId::None) {
-    context_.cluster_id = info.cluster_id;
-  }
-  has_unchecked_links_ = context_.cluster_id != ClusterId::None;
-  // The terms and views of another cluster would hide those of the right one for ever.
-  return info.cluster_id == context_.cluster_id
-             ? std::move(info)
-             : ShardInfo{.shard = info.shard, .voters = std::move(info.voters)};
-}
-
-// Their next Hello has the cluster id, so the node's Refusal supplies the error.
-void NodeLinks::close_foreign_links() {
-  has_unchecked_links_ = false;
-  for (const auto& link : links_) {
-    if (link->cluster_id != ClusterId::None && link->cluster_id != context_.cluster_id) {
-      COVER_BRANCH("N4_foreign_link_closed");
-      close_link(*link, {ErrorCode::Unavailable, "it belongs to another cluster"}, false);
-    }
-  }
 }
 
 // A minority of foreign nodes is no verdict: the others may only be restarting.
@@ -265,7 +230,6 @@ void NodeLinks::record_failure(NodeLink& link, const Status& reason, bool is_ref
   links_by_connection_.erase(link.connection);
   link.connection = ConnectionId::None;
   link.is_ready = false;
-  link.cluster_id = ClusterId::None;
   link.is_refused = is_refused;
   link.last_error =
       make_error(reason.code, "node {} at {}: {}", link.node, link.address, reason.message);

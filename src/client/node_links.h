@@ -25,12 +25,10 @@ struct NodeLink {
   ConnectionId connection = ConnectionId::None;
   // The node has answered on this connection, so it runs and has accepted the Hello.
   bool is_ready = false;
-  bool is_refused = false;           // last_error is about credentials or the configuration.
-  bool is_foreign = false;           // last_error says that the node belongs to another cluster.
-  bool has_sent_cluster_id = false;  // In the Hello, so the node has checked it.
-  ClusterId cluster_id = ClusterId::None;  // Otherwise, what the node has reported.
-  std::uint32_t failure_count = 0;         // Connections that ended since the node last answered.
-  std::uint32_t feature_level = 0;         // ShardInfo::sender_feature_level.
+  bool is_refused = false;          // last_error is about credentials or the configuration.
+  bool is_foreign = false;          // last_error says that the node belongs to another cluster.
+  std::uint32_t failure_count = 0;  // Connections that ended since the node last answered.
+  std::uint32_t feature_level = 0;  // ShardInfo::sender_feature_level.
   Status last_error;
   Instant reconnect_time;
   Instant frame_time;  // Of the last frame from the node.
@@ -96,9 +94,6 @@ class NodeLinks final : private TransportHandler {
     transport_->send_message(link.connection, message);
   }
 
-  // N4. Takes the cluster id from the first ShardInfo that names a leader. Returns the part of
-  // info that the client may use.
-  ShardInfo learn_cluster_id(NodeLink& link, ShardInfo info);
   // Sets the context's replacement_error if the refusals since start_time show it.
   void detect_replacement(Instant start_time);
 
@@ -107,7 +102,6 @@ class NodeLinks final : private TransportHandler {
   void handle_frame(ConnectionId connection, std::string_view payload) override;
   void handle_close(ConnectionId connection, const Status& reason) override;
 
-  void close_foreign_links();
   void expect_answer(NodeLink& link);
   void check_silence(NodeLink& link);
   void close_link(NodeLink& link, const Status& reason, bool is_refused);
@@ -118,7 +112,6 @@ class NodeLinks final : private TransportHandler {
   LinkListener& listener_;
   int short_wait_credit_ = 0;
   bool has_concurrent_requests_ = false;
-  bool has_unchecked_links_ = false;  // A link may have reported another cluster.
   std::vector<std::unique_ptr<NodeLink>> links_;
   absl::flat_hash_map<NodeId, NodeLink*> links_by_node_;
   absl::flat_hash_map<ConnectionId, NodeLink*> links_by_connection_;

@@ -32,23 +32,11 @@ void SessionScheduler::release_if_idle(SessionState& session) {
   if (session.tasks.empty() && !session.dependency.is_set() && !session.fast_completion.is_set() &&
       session.unresolved_task == nullptr &&
       (session.is_closed ||
-       (session.lost_writes.empty() && session.undelivered_interruptions.empty() &&
-        session.token_cluster_id == ClusterId::None))) {
-    session.token_cluster_id = ClusterId::None;
+       (session.lost_writes.empty() && session.undelivered_interruptions.empty()))) {
     session.lost_writes = {};
     session.undelivered_interruptions.clear();
     sessions_.erase(session.id);
     session_pool_.release_slot(session);
-  }
-}
-
-void SessionScheduler::require_cluster(ClusterId cluster_id, std::optional<SessionId> session) {
-  if (cluster_id == ClusterId::None || cluster_id == context_.cluster_id) {
-    return;
-  }
-  has_imported_token_ = true;
-  if (session) {
-    get_session(*session).token_cluster_id = cluster_id;
   }
 }
 
@@ -174,9 +162,9 @@ void SessionScheduler::enqueue_task(Task& task) {
 void SessionScheduler::advance_task(Task& task) {
   SessionState& session = *task.session;
   const bool is_first = &session.tasks.front() == &task;
-  if (task.reply.is_ok() && (session.token_cluster_id != ClusterId::None ||
-                             session.unresolved_task != nullptr)) [[unlikely]] {
-    task.reply.status = check_cluster(task);
+  // N4. A write whose cluster is gone is never resolved, so waiting for it would hide the cause.
+  if (task.reply.is_ok() && needs_resolution(task)) [[unlikely]] {
+    task.reply.status = context_.replacement_error;
   }
   if (!task.reply.is_ok()) {
     finish_task(task);
@@ -195,8 +183,6 @@ void SessionScheduler::advance_task(Task& task) {
     context_.timers.schedule_at(task.timer, task.deadline);
   } else if (needs_resolution(task)) {
     await_resolution(task);
-  } else if (has_imported_token_ && context_.cluster_id == ClusterId::None) {
-    wait_for_cluster_id(task);
   } else if (!admit_task(task)) {
     finish_task(task);
   } else if (needs_barrier(task)) {
@@ -223,26 +209,6 @@ bool SessionScheduler::admit_task(Task& task) {
   return task.plan.parts.empty()
              ? admit_to_shard(task.plan.shard)
              : std::ranges::all_of(task.plan.parts, admit_to_shard, &RequestPart::shard);
-}
-
-// N4. A write whose cluster is gone is never resolved, so waiting for it would hide the cause.
-Status SessionScheduler::check_cluster(const Task& task) {
-  SessionState& session = *task.session;
-  if (session.token_cluster_id == context_.cluster_id) {
-    session.token_cluster_id = ClusterId::None;
-  }
-  return needs_resolution(task)
-             ? context_.replacement_error
-             : check_token_cluster(session.token_cluster_id, context_.cluster_id);
-}
-
-void SessionScheduler::wait_for_cluster_id(Task& task) {
-  task.call_count = 1;
-  caller_.await_leader(task.plan.shard, task.deadline, [this, &task](const CallResult& result) {
-    task.call_count = 0;
-    task.reply.status = result.status;
-    advance_task(task);
-  });
 }
 
 // R5: a write of unknown outcome could still take effect after task.

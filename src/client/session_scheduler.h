@@ -32,8 +32,6 @@ class SessionScheduler final : private WriteListener {
   void refuse_request(SessionId session, RequestNumber number, Status error, ReplyCallback callback,
                       Delivery delivery);
   void acknowledge_reply(SessionId id, RequestNumber number);
-  // See ClientCore::import_token.
-  void require_cluster(ClusterId cluster_id, std::optional<SessionId> session);
   void close_session(SessionId id);
   // Makes every request that has no call in flight run at the next opportunity.
   void wake_waiting_tasks();
@@ -83,7 +81,6 @@ class SessionScheduler final : private WriteListener {
     const Task* unresolved_task = nullptr;  // R5: a write whose outcome is unknown.
     std::vector<RequestNumber> lost_writes;
     std::vector<Interruption> undelivered_interruptions;  // While there is one, new tasks fail.
-    ClusterId token_cluster_id = ClusterId::None;         // Set until it has matched the client's.
     bool is_closed = false;
   };
 
@@ -98,8 +95,6 @@ class SessionScheduler final : private WriteListener {
   bool admit_task(Task& task);
   [[nodiscard]] static bool needs_resolution(const Task& task);
   [[nodiscard]] bool needs_barrier(const Task& task) const;
-  void wait_for_cluster_id(Task& task);
-  [[nodiscard]] Status check_cluster(const Task& task);
   void await_resolution(Task& task);
   void start_barrier(Task& task);
   void start_calls(Task& task);
@@ -134,7 +129,6 @@ class SessionScheduler final : private WriteListener {
   SlotPool<Task> task_pool_;
   std::size_t unanswered_count_ = 0;
   std::size_t queued_count_ = 0;  // Tasks that are not the first of their session.
-  bool has_imported_token_ = false;
 };
 
 }  // namespace tandemkv

@@ -10,7 +10,7 @@ namespace tandemkv {
 
 // E4: what a session takes to another client.
 struct SessionToken {
-  ClusterId cluster_id = ClusterId::None;  // None if the session's client had reached no cluster.
+  ClusterId cluster_id = ClusterId::None;  // None only in a token of an earlier release.
   Epoch epoch = Epoch::None;
 
   bool operator==(const SessionToken&) const = default;

@@ -38,6 +38,14 @@ Status check_spellings(const ClusterConfig& config, std::string_view label_name,
 
 }  // namespace
 
+bool is_awaiting_cluster_id(const IdentityReports& reports) {
+  ClusterId highest_id = ClusterId::None;
+  for (const auto& [node, report] : reports) {
+    highest_id = report.is_ok() ? std::max(highest_id, report->cluster_id) : highest_id;
+  }
+  return highest_id == ClusterId::Legacy;
+}
+
 std::uint64_t hash_placement(const Placement& placement) {
   return hash_bytes(encode_to_string(placement));
 }

@@ -15,11 +15,13 @@ struct IdentityReport {
   DiskId disk_id = DiskId::None;  // Set exactly if cluster_id is not.
   std::uint64_t placement_hash = 0;
   std::vector<NodeId> legacy_nodes;
-  bool accepts_cluster_id_key = false;  // A node before release 0.3.1 refuses a file that has it.
   ClusterVersion max_cluster_version = min_cluster_version;  // Of the node's program.
 };
 
 using IdentityReports = std::map<NodeId, Result<IdentityReport>>;
+
+// N5: true if the nodes have a cluster whose upgrade has not assigned an id yet.
+bool is_awaiting_cluster_id(const IdentityReports& reports);
 
 std::uint64_t hash_placement(const Placement& placement);
 

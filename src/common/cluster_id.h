@@ -9,8 +9,10 @@
 
 namespace tandemkv {
 
-inline constexpr std::string_view empty_node_message =
-    "belongs to no cluster yet; it joins a running one, or `tandemkv cluster create` creates one";
+// The start of an empty node's refusals. Their rest names the command that ends them.
+inline constexpr std::string_view empty_node_message = "belongs to no cluster yet";
+// The value of the key cluster_id with which a client asks the nodes for their cluster.
+inline constexpr std::string_view any_cluster_id = "any";
 
 // Returns neither None nor Legacy.
 constexpr ClusterId make_cluster_id(std::uint64_t random_bits) {

@@ -107,7 +107,7 @@ struct ClusterConfig {
   std::string credentials_directory;
   // Permits listening beyond loopback without credentials.
   bool is_network_trusted = false;
-  // N7: as format_cluster_id returns it. Empty: the cluster that answers.
+  // N7: as format_cluster_id returns it, or any_cluster_id. Empty before the cluster's creation.
   std::string cluster_id;
   std::vector<NodeConfig> nodes;
   Settings settings;

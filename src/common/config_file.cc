@@ -327,10 +327,11 @@ Status validate_constraints(const ClusterConfig& config) {
   if (config.name.empty() || config.name.size() > max_name_bytes) {
     return make_key_error("", "name", fmt::format("expected 1 to {} bytes", max_name_bytes));
   }
-  if (!config.cluster_id.empty() && get_configured_cluster_id(config) <= ClusterId::Legacy) {
+  if (!config.cluster_id.empty() && config.cluster_id != any_cluster_id &&
+      get_configured_cluster_id(config) <= ClusterId::Legacy) {
     return make_key_error("", "cluster_id",
-                          "expected the 16 hexadecimal digits that `tandemkv status` prints, but "
-                          "found " +
+                          "expected the 16 hexadecimal digits that `tandemkv status` prints, or "
+                          "\"any\", but found " +
                               quote_bytes(config.cluster_id));
   }
   if (config.replica_count % 2 == 0) {
@@ -435,7 +436,7 @@ std::string format_config(const ClusterConfig& config) {
   std::vector<FormattedKey> keys;
   visit_cluster_keys(config, make_key_formatter(keys));
   for (const FormattedKey& key : keys) {
-    // Earlier releases refuse the key.
+    // The creation of the cluster adds the key.
     if (!config.cluster_id.empty() || !key.assignment.starts_with("cluster_id ")) {
       text += fmt::format("\n# {}\n{}", key.description, key.assignment);
     }

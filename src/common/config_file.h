@@ -27,7 +27,7 @@ std::string format_config(const ClusterConfig& config);
 // Validates config and replaces the file atomically.
 Status write_config(const std::filesystem::path& path, const ClusterConfig& config);
 
-// None if config has no cluster_id.
+// None if config has no cluster_id, or any_cluster_id.
 ClusterId get_configured_cluster_id(const ClusterConfig& config);
 // Sets cluster_id in the file atomically, and keeps its other lines. None deletes the key.
 Status write_cluster_id(const std::filesystem::path& path, ClusterId cluster_id);

@@ -36,7 +36,7 @@ void visit_cluster_keys(auto& config, auto&& visit) {
   visit("trusted_network", config.is_network_trusted,
         "Permits listening beyond loopback without credentials.");
   visit("cluster_id", config.cluster_id,
-        "Written by `tandemkv cluster create`. No cluster with another id is used.");
+        "Written by `tandemkv cluster create`. Clients and empty nodes need it.");
 }
 
 void visit_node_keys(auto& node, auto&& visit) {

@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "cluster/clock_peers.h"
@@ -31,14 +30,16 @@ IdentityPoll::IdentityPoll(const ClusterConfig& config, NodeId node_id, const Cl
       random_(random_seed),
       check_wal_end_(std::move(check_wal_end)),
       round_interval_(config.settings.tick_interval),
+      configured_id_(get_configured_cluster_id(config)),
       announced_cluster_id_(identity.get_cluster_id()) {
   for (const NodeConfig& node : config.nodes) {
     if (node.id != node_id) {
       contacts_[node.id].address = node.address;
     }
   }
-  has_foreign_disk_ =
-      identity.get_cluster_id() > ClusterId::Legacy && is_unexpected(identity.get_cluster_id());
+  has_foreign_disk_ = identity.get_cluster_id() > ClusterId::Legacy &&
+                      configured_id_ != ClusterId::None &&
+                      identity.get_cluster_id() != configured_id_;
   if (has_foreign_disk_) {
     spdlog::error("node {}: {}", node_id, describe_problem());
   }
@@ -50,15 +51,28 @@ std::string IdentityPoll::describe_problem() const {
                            : "";
 }
 
-bool IdentityPoll::is_unexpected(ClusterId cluster_id) const {
-  return !config_.cluster_id.empty() && cluster_id != get_configured_cluster_id(config_);
+std::string IdentityPoll::describe_empty_node() const {
+  const auto other = absl::c_find_if(contacts_, [&](const auto& item) {
+    return item.second.cluster_id != ClusterId::None && item.second.cluster_id != configured_id_;
+  });
+  if (other == contacts_.end() || identity_.has_chosen_cluster()) {
+    return fmt::format(
+        "{}; it joins the one that cluster_id names in its configuration, or `tandemkv cluster "
+        "create` creates one",
+        empty_node_message);
+  }
+  return fmt::format("{}, and does not join that of node {}: {}", empty_node_message, other->first,
+                     describe_unexpected_cluster(other->second.cluster_id));
 }
 
 std::string IdentityPoll::describe_unexpected_cluster(ClusterId cluster_id) const {
   return fmt::format(
-      "it belongs to {}, but node {} expects cluster {}; if the former is right, set cluster_id in "
-      "the configuration of node {}, and restart it",
-      describe_cluster(cluster_id), node_id_, config_.cluster_id, node_id_);
+      "it belongs to {}, but node {} {}; if the former is right, set cluster_id in the "
+      "configuration of node {} to the id that `tandemkv status` prints, and restart it",
+      describe_cluster(cluster_id), node_id_,
+      configured_id_ == ClusterId::None ? "has no cluster_id"
+                                        : "expects " + describe_cluster(configured_id_),
+      node_id_);
 }
 
 void IdentityPoll::record_claim(NodeId node, std::string_view address, ClusterId cluster_id) {
@@ -66,22 +80,6 @@ void IdentityPoll::record_claim(NodeId node, std::string_view address, ClusterId
   if (std::exchange(contact.cluster_id, cluster_id) != cluster_id) {
     round_interval_ = config_.settings.tick_interval;
   }
-}
-
-bool IdentityPoll::is_in_minority() const {
-  std::map<ClusterId, std::size_t> node_counts;
-  const std::size_t& own_count = ++node_counts[identity_.get_cluster_id()];
-  for (const auto& [node, contact] : contacts_) {
-    node_counts[contact.cluster_id] += contact.cluster_id > ClusterId::Legacy ? 1 : 0;
-  }
-  return absl::c_any_of(node_counts, [&](const auto& item) { return item.second > own_count; });
-}
-
-// A client takes a leader as the proof that a cluster runs. A few foreign disks can be a quorum of
-// one shard, and a sole replica elects itself before it has heard any other node.
-bool IdentityPoll::may_serve_new_clients() const {
-  return (config_.replica_count > 1 || has_finished_round_) && !is_in_minority() &&
-         !has_foreign_disk_;
 }
 
 Instant IdentityPoll::run_pending_work() {
@@ -99,7 +97,7 @@ Instant IdentityPoll::run_pending_work() {
   start_time_ = now;
   round_interval_ = std::min(2 * round_interval_, round_timeout);
   if (!identity_.has_chosen_cluster() || announced_cluster_id_ != identity_.get_cluster_id() ||
-      !may_serve_new_clients() || replicas_.has_suspended_replica()) {
+      replicas_.has_suspended_replica()) {
     start_round();
     return now;
   }
@@ -148,10 +146,9 @@ void IdentityPoll::finish_round() {
   for (const auto& [connection, node] : std::exchange(unanswered_lookups_, {})) {
     transport_.close_connection(connection);
   }
-  if (const ClusterMap* map = choose_cluster()) {
-    identity_.join_cluster(*map);
+  if (std::optional<ClusterMap> map = std::exchange(latest_map_, std::nullopt)) {
+    identity_.join_cluster(std::move(*map));
   }
-  maps_.clear();
   is_round_open_ = false;
   has_finished_round_ = true;
   // N5. These disks may be copies from before the upgrade, which would assign a second id.
@@ -162,30 +159,15 @@ void IdentityPoll::finish_round() {
   }
 }
 
-// Returns the latest map of the cluster to join, or null if there is none or the unanswered lookups
-// could change the choice.
-const ClusterMap* IdentityPoll::choose_cluster() const {
-  const ClusterMap* best_map = nullptr;
-  std::tuple<bool, std::size_t, std::uint64_t> best_rank;
-  for (const auto& item : maps_) {
-    const ClusterMap& map = item.second;
-    const std::size_t node_count = absl::c_count_if(maps_, [&](const auto& other) {
-      return map.accepts_node(other.first, other.second.cluster_id);
-    });
-    // The upgrade gives the id only to the nodes of the map, so the others wait for it.
-    const bool is_joinable =
-        map.cluster_id != ClusterId::Legacy || map.find_node(node_id_) != nullptr;
-    if (const std::tuple rank(identity_.is_founder_of(map), node_count, map.version);
-        is_joinable && rank > best_rank) {
-      best_map = &map;
-      best_rank = rank;
-    }
+// N2. No number of reports shows that a cluster is the right one, since that may be down.
+void IdentityPoll::consider_cluster(NodeId node, ClusterMap map) {
+  if (identity_.is_founder_of(map)) {
+    identity_.join_cluster(std::move(map));
+  } else if (map.cluster_id != configured_id_) {
+    report_error(node, describe_unexpected_cluster(map.cluster_id));
+  } else if (!latest_map_ || map.version > latest_map_->version) {
+    latest_map_ = std::move(map);
   }
-  const auto [is_founder, node_count, version] = best_rank;
-  // Fewer nodes cannot serve any shard, so they may be what is left of a deleted cluster.
-  const bool is_running = node_count > config_.replica_count / 2 &&
-                          2 * node_count > maps_.size() + unanswered_lookups_.size();
-  return is_founder || is_running ? best_map : nullptr;
 }
 
 void IdentityPoll::handle_frame(ConnectionId connection, std::string_view payload) {
@@ -201,11 +183,7 @@ void IdentityPoll::handle_frame(ConnectionId connection, std::string_view payloa
     contacts_[node].cluster_id = reply.map.cluster_id;
     if (!identity_.has_chosen_cluster() && reply.map.cluster_id != ClusterId::None &&
         reply.map.placement.size() == config_.shard_count + 1) {
-      if (is_unexpected(reply.map.cluster_id) && !identity_.is_founder_of(reply.map)) {
-        report_error(node, describe_unexpected_cluster(reply.map.cluster_id));
-      } else {
-        maps_[node] = std::move(reply.map);
-      }
+      consider_cluster(node, std::move(reply.map));
     } else if (reply.map.accepts_node(node_id_, identity_.get_cluster_id())) {
       identity_.update_map(std::move(reply.map));
     } else if (identity_.get_cluster_id() == ClusterId::Legacy &&
@@ -216,9 +194,6 @@ void IdentityPoll::handle_frame(ConnectionId connection, std::string_view payloa
     }
   }
   transport_.close_connection(connection);
-  if (const ClusterMap* map = choose_cluster()) {
-    identity_.join_cluster(*map);
-  }
 }
 
 void IdentityPoll::handle_close(ConnectionId connection, const Status& reason) {

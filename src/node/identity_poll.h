@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <random>
 #include <string>
 #include <string_view>
@@ -45,9 +46,9 @@ struct WalEndNotice {
 };
 
 // N2: asks a sample of the other nodes for their clusters, in rounds, and lets an empty node join
-// the one that is running. A lookup also tells its receiver the sender's cluster, so one round of
-// each node that has joined spreads a new cluster to all founders. The replies also bring
-// a restarted node the latest map without the metadata shard (V8).
+// the one that has its disk id or the configured id. A lookup also tells its receiver the sender's
+// cluster, so one round of each node that has joined spreads a new cluster to all founders. The
+// replies also bring a restarted node the latest map without the metadata shard (V8).
 class IdentityPoll final : public TransportHandler {
  public:
   // Receives the sender and the contents of each WalEndNotice.
@@ -61,12 +62,12 @@ class IdentityPoll final : public TransportHandler {
   void record_claim(NodeId node, std::string_view address, ClusterId cluster_id);
   // Returns the latest time for the next call.
   Instant run_pending_work();
-  // N4: false while a client that knows no cluster must not learn it from this node.
-  [[nodiscard]] bool may_serve_new_clients() const;
   // N7: the node has started on a disk of another cluster than the expected one.
   [[nodiscard]] bool has_foreign_disk() const { return has_foreign_disk_; }
   // Empty unless has_foreign_disk().
   [[nodiscard]] std::string describe_problem() const;
+  // For an empty node: why it is, and what ends that.
+  [[nodiscard]] std::string describe_empty_node() const;
 
   void handle_open(ConnectionId /*connection*/) override {}
   void handle_frame(ConnectionId connection, std::string_view payload) override;
@@ -86,9 +87,7 @@ class IdentityPoll final : public TransportHandler {
   void start_round();
   void finish_round();
   void report_error(NodeId node, std::string_view message);
-  [[nodiscard]] const ClusterMap* choose_cluster() const;
-  [[nodiscard]] bool is_in_minority() const;
-  [[nodiscard]] bool is_unexpected(ClusterId cluster_id) const;
+  void consider_cluster(NodeId node, ClusterMap map);
   [[nodiscard]] std::string describe_unexpected_cluster(ClusterId cluster_id) const;
 
   const ClusterConfig& config_;
@@ -102,11 +101,12 @@ class IdentityPoll final : public TransportHandler {
   std::map<NodeId, Contact> contacts_;
   // Of the current round.
   std::map<ConnectionId, NodeId> unanswered_lookups_;
-  std::map<NodeId, ClusterMap> maps_;
+  std::optional<ClusterMap> latest_map_;  // Of the configured cluster, while this node is empty.
   Instant start_time_ = Instant::min();
   bool is_round_open_ = false;
 
   Duration round_interval_;
+  const ClusterId configured_id_;
   ClusterId announced_cluster_id_;  // In the lookups of the last round.
   bool has_finished_round_ = false;
   bool has_foreign_disk_ = false;

@@ -131,17 +131,16 @@ bool InboundConnections::check_cluster_id(ConnectionId connection, const Hello& 
   return false;
 }
 
-std::string_view InboundConnections::find_refusal_reason(ClusterId client_cluster_id) const {
+std::string InboundConnections::find_refusal_reason(ClusterId client_cluster_id) const {
   if (!has_cluster()) {
-    return empty_node_message;
+    return identity_poll_.describe_empty_node();
   }
   if (identity_.get_cluster_id() == ClusterId::Legacy && client_cluster_id != ClusterId::Legacy) {
     return "its upgrade from version 0.1.0 waits for the metadata shard";
   }
-  if (client_cluster_id == ClusterId::None && !identity_poll_.may_serve_new_clients()) {
-    return identity_poll_.has_foreign_disk()
-               ? "its data directory belongs to another cluster than the expected one; see its log"
-               : "it is starting, or more nodes belong to another cluster than to its own";
+  if (client_cluster_id == ClusterId::None && identity_poll_.has_foreign_disk()) {
+    return "its data directory belongs to another cluster than the expected one; see `tandemkv "
+           "status`";
   }
   return {};
 }
@@ -150,7 +149,7 @@ bool InboundConnections::send_description(ConnectionId connection, Connection& s
   if (std::exchange(state.has_description, true)) {
     return false;
   }
-  if (const std::string_view reason = find_refusal_reason(ClusterId::None); !reason.empty()) {
+  if (const std::string reason = find_refusal_reason(ClusterId::None); !reason.empty()) {
     transport_.send_message(connection, Refusal{ErrorCode::Unavailable, reason});
     return false;
   }
@@ -167,7 +166,7 @@ bool InboundConnections::send_description(ConnectionId connection, Connection& s
 }
 
 bool InboundConnections::admit_client(ConnectionId connection, Connection& state) {
-  std::string_view reason = find_refusal_reason(state.cluster_id);
+  std::string reason = find_refusal_reason(state.cluster_id);
   if (reason.empty() && !transport_.admit_client(connection)) {
     reason = "it has as many clients as its memory_bytes and its limit on open files permit";
     ++worker_.get_counters().refused_connections;

@@ -72,7 +72,7 @@ class InboundConnections final : public TransportHandler {
   [[nodiscard]] Status check_node_version(ClusterVersion max_cluster_version) const;
   [[nodiscard]] Status check_hello(const Hello& hello, Rights rights) const;
   // Empty if this node serves a client that has the id client_cluster_id.
-  [[nodiscard]] std::string_view find_refusal_reason(ClusterId client_cluster_id) const;
+  [[nodiscard]] std::string find_refusal_reason(ClusterId client_cluster_id) const;
   // These return false if the frame is malformed or not allowed.
   bool handle_hello(ConnectionId connection, Connection& state, std::string_view payload);
   bool check_cluster_id(ConnectionId connection, const Hello& hello);

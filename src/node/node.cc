@@ -154,7 +154,7 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
                        fitness_.get_reachability(), worker_);
   spdlog::info("node {} {}", get_id(),
                has_cluster() ? "belongs to " + describe_cluster(map_.cluster_id)
-                             : std::string(empty_node_message));
+                             : identity_poll_->describe_empty_node());
   is_writing_startup_batch_ = !startup_batch.pairs.is_empty();
   if (is_writing_startup_batch_) {
     store.write_batch(std::move(startup_batch), [this] { is_writing_startup_batch_ = false; });

@@ -60,12 +60,8 @@ bool NodeIdentity::is_founder_of(const ClusterMap& map) const {
 }
 
 IdentityReport NodeIdentity::make_report() const {
-  return {get_cluster_id(),
-          disk_id_,
-          hash_placement(replicas_.get_initial_placement()),
-          replicas_.get_map().legacy_nodes,
-          true,
-          current_cluster_version};
+  return {get_cluster_id(), disk_id_, hash_placement(replicas_.get_initial_placement()),
+          replicas_.get_map().legacy_nodes, current_cluster_version};
 }
 
 void NodeIdentity::join_cluster(ClusterMap map) {

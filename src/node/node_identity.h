@@ -13,7 +13,6 @@
 
 namespace tandemkv {
 
-// Why an empty node refuses requests and commands.
 // The cluster to which a node's disk belongs (N1 to N5). Its id is that of the stored cluster map.
 // A node without one is empty: it has a disk id instead, and its replicas do not run.
 class NodeIdentity {
@@ -31,9 +30,6 @@ class NodeIdentity {
   // True once the node has chosen a cluster, which may not be durable yet.
   [[nodiscard]] bool has_chosen_cluster() const {
     return joining_map_ || get_cluster_id() != ClusterId::None;
-  }
-  [[nodiscard]] ClusterId get_chosen_cluster_id() const {
-    return joining_map_ ? joining_map_->cluster_id : get_cluster_id();
   }
   [[nodiscard]] bool is_founder_of(const ClusterMap& map) const;
   [[nodiscard]] IdentityReport make_report() const;

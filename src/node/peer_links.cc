@@ -545,7 +545,7 @@ void PeerLinks::handle_frame(ConnectionId connection, std::string_view payload) 
   Refusal refusal;
   // An empty node is about to join.
   if (get_frame_type<MessageType>(payload) == Refusal::type && decode_frame(payload, refusal) &&
-      refusal.message != empty_node_message) {
+      !refusal.message.starts_with(empty_node_message)) {
     report_error(connection, refusal.message);
   }
 }

@@ -13,9 +13,11 @@
 #include <map>
 #include <random>
 #include <thread>
+#include <tuple>
 
 #include "cluster/admin/cluster_creator.h"
 #include "common/check.h"
+#include "common/cluster_id.h"
 #include "common/config_file.h"
 #include "common/files.h"
 #include "common/keys.h"
@@ -196,7 +198,15 @@ Status LocalCluster::stop_nodes(const std::vector<NodeId>& nodes, int signal_num
   return {};
 }
 
-Status LocalCluster::create_if_empty(Duration timeout) const {
+Status LocalCluster::store_cluster_id(ClusterId cluster_id) {
+  if (config_.cluster_id == any_cluster_id) {
+    return {};
+  }
+  config_.cluster_id = format_cluster_id(cluster_id);
+  return write_cluster_id(get_config_path(directory_), cluster_id);
+}
+
+Status LocalCluster::create_if_empty(Duration timeout) {
   const auto admin = AdminClient::open_cluster(config_);
   if (!admin.is_ok()) {
     return admin.get_status();
@@ -206,12 +216,38 @@ Status LocalCluster::create_if_empty(Duration timeout) const {
       return {};
     }
   }
-  // The name tells local clusters apart, so only `cluster create` adds the key.
-  Status deletion_status;
   const Result<CreationOutcome> outcome = create_cluster(**admin, timeout, [&] {
-    deletion_status = write_cluster_id(get_config_path(directory_), ClusterId::None);
+    // store_cluster_id reports a file that cannot be written.
+    std::ignore = write_cluster_id(get_config_path(directory_), ClusterId::None);
   });
-  return outcome.is_ok() ? deletion_status : outcome.get_status();
+  return outcome.is_ok() ? store_cluster_id(outcome->cluster_id) : outcome.get_status();
+}
+
+Status LocalCluster::add_missing_id(Duration timeout) {
+  if (!config_.cluster_id.empty()) {
+    return {};
+  }
+  const auto admin = AdminClient::open_cluster(config_);
+  if (!admin.is_ok()) {
+    return admin.get_status();
+  }
+  for (const auto deadline = SteadyClock::now() + timeout;
+       (*admin)->find_cluster_id() == ClusterId::None; std::this_thread::sleep_for(retry_delay)) {
+    if (SteadyClock::now() >= deadline) {
+      return {ErrorCode::Unavailable, "no node has a cluster id yet; see `tandemkv status`"};
+    }
+  }
+  std::vector<NodeId> empty_nodes;
+  for (const auto& [node, report] : (*admin)->fetch_identities()) {
+    if (report.is_ok() && report->cluster_id == ClusterId::None) {
+      empty_nodes.push_back(node);
+    }
+  }
+  Status status = store_cluster_id((*admin)->find_cluster_id());
+  if (status.is_ok()) {
+    status = stop_nodes(empty_nodes, SIGTERM);
+  }
+  return status.is_ok() ? start_nodes(empty_nodes) : status;
 }
 
 Status LocalCluster::wait_until_serving(Duration timeout) const {

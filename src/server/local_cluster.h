@@ -36,14 +36,17 @@ class LocalCluster {
   // Sends signal_number to those of nodes that are running, and waits until they have exited.
   // After a timeout it sends SIGKILL.
   Status stop_nodes(const std::vector<NodeId>& nodes, int signal_number) const;
-  // Creates the cluster if all nodes are running and empty.
-  Status create_if_empty(Duration timeout) const;
+  // Creates the cluster if all nodes are running and empty, and writes its id into the file.
+  Status create_if_empty(Duration timeout);
+  // If the file has no cluster_id, writes that of most nodes, and restarts the empty ones with it.
+  Status add_missing_id(Duration timeout);
   // Waits until every data shard has answered a strong read.
   Status wait_until_serving(Duration timeout) const;
 
   [[nodiscard]] std::vector<NodeId> get_node_ids() const;
 
  private:
+  Status store_cluster_id(ClusterId cluster_id);
   Result<pid_t> spawn_node(NodeId node) const;
   Status wait_until_accepting(const NodeConfig& node, std::optional<pid_t> child) const;
 

@@ -19,7 +19,6 @@
 #include "runtime/disk_space.h"
 #include "runtime/event_loop.h"
 #include "runtime/random_seed.h"
-#include "server/cluster_id_file.h"
 #include "server/data_directory.h"
 #include "server/founder_lookup.h"
 #include "server/heap_reserve.h"
@@ -64,10 +63,6 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   }
   spdlog::info("data directory {}, runtime marker {}", options.data_directory.native(),
                marker_path->native());
-  // The deletion of the marker has the effect of a reboot.
-  if (!exists(*marker_path)) {
-    remove(std::filesystem::path(*marker_path).replace_extension(".cluster"));
-  }
   FileSystems file_systems = open_file_systems(options.data_directory);
   const MemoryPlan plan(config.settings);
   auto store = open_table_store({.directory = options.data_directory / "store",
@@ -103,7 +98,7 @@ HttpEndpoint::Page make_health_page(const Node& node, const Security& security) 
     return {503, node.is_stopping() ? "stopping\n" : "starting\n"};
   }
   if (!node.has_cluster()) {
-    return {503, fmt::format("{}\n", empty_node_message)};
+    return {503, fmt::format("{}\n", node.get_identity_poll().describe_empty_node())};
   }
   if (report.is_faulty) {
     return {503, fmt::format("unfit to lead: {}\n", report.fitness_problem)};
@@ -201,8 +196,6 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
     return std::filesystem::path(storage->marker_path).replace_extension(extension);
   };
   ClusterConfig node_config = config;
-  ClusterIdFile cluster_id_file(get_runtime_path(".cluster"));
-  cluster_id_file.complete_config(node_config);
   if (!storage->store->read_value(cluster_map_store_key)) {
     fetch_founder_hosts(*security, node_config);
   }
@@ -239,9 +232,6 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
     single_node_clock.recover_time();
   }
   loop.add_work_hook([&] {
-    if (!(*node)->get_identity_poll().has_foreign_disk()) {
-      cluster_id_file.store_cluster_id((*node)->get_identity().get_chosen_cluster_id());
-    }
     if ((*node)->has_cluster()) {
       single_node_clock.run_pending_work();
     }

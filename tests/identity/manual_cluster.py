@@ -41,6 +41,11 @@ class ManualCluster(Cluster):
         """Makes the configuration equal to a copy from before `cluster create`."""
         self.config_path.write_text(re.sub("cluster_id = .*\n", "", self.config_path.read_text()))
 
+    def add_cluster_id(self):
+        """Has `cluster create` write the id of the running cluster, which an upgrade may assign."""
+        wait_until(lambda: "cluster_id" in self.config_path.read_text()
+                   or "Wrote cluster_id" in self.try_command("cluster", "create")[1])
+
     def get_data_directory(self, node_id):
         return self.directory / f"node-{node_id}" / "data"
 

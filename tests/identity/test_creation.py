@@ -1,5 +1,6 @@
 """Only `cluster create` creates a cluster, and only on nodes that are all empty."""
 
+import re
 import shutil
 import signal
 import time
@@ -118,14 +119,28 @@ def test_interrupted_replacement_can_be_repeated():
         assert cluster.get_status()["cluster_id"] in cluster.config_path.read_text()
 
 
-def test_local_cluster_drops_the_old_id_from_its_file():
+def test_local_cluster_replaces_the_old_id_in_its_file():
     with run_cluster("--nodes=1", "--shards=1") as cluster:
-        assert "Wrote cluster_id" in cluster.run_client_command("cluster", "create")
+        assert "cluster_id" in cluster.config_path.read_text()
         cluster.run_tandemkv("cluster", "stop", "--data-directory", cluster.directory)
         shutil.rmtree(cluster.directory / "node-1" / "data")
         cluster.run_tandemkv("cluster", "start", "--data-directory", cluster.directory,
                              "--set=settings.lock_timeout=1s")
         cluster.run_client_command("set", "a", "b", "c")
+
+
+def test_local_cluster_adds_the_id_to_the_file_of_an_earlier_release():
+    with run_cluster("--nodes=3", "--shards=1") as cluster:
+        cluster.run_client_command("set", "a", "b", "c")
+        cluster.run_tandemkv("cluster", "stop", "--data-directory", cluster.directory)
+        id_line = re.search('cluster_id = ".*"\n', cluster.config_path.read_text())[0]
+        cluster.config_path.write_text(cluster.config_path.read_text().replace(id_line, ""))
+        shutil.rmtree(cluster.directory / "node-1" / "data")
+        cluster.start_nodes()
+
+        assert id_line in cluster.config_path.read_text()
+        assert cluster.run_client_command("get", "a", "b") == "c\n"
+        wait_until(lambda: "healthy" in cluster.run_client_command("status"))
 
 
 def test_command_refuses_a_file_with_other_founders():

@@ -1,16 +1,14 @@
 """N4, N7: all replicas of the only shard run on disks of another cluster with the same file."""
 
 import shutil
+import subprocess
 
 import pytest
 from manual_cluster import prepare_cluster, wait_until
+from tandemkv import Client, InvalidArgumentError
 
 NODE_IDS = range(1, 8)
 SHARD_NODE_IDS = (1, 2, 3)
-
-
-class ForeignValueError(AssertionError):
-    pass
 
 
 @pytest.fixture
@@ -23,6 +21,7 @@ def cluster():
         cluster.create_cluster(*NODE_IDS)
         cluster.run_client_command("set", "player", "coins", "right")
         cluster.kill_nodes(*NODE_IDS)
+        cluster.clear_markers()
         for node_id in SHARD_NODE_IDS:
             shutil.rmtree(cluster.get_data_directory(node_id))
             foreign_volumes[node_id].rename(cluster.get_data_directory(node_id))
@@ -35,65 +34,77 @@ def start_foreign_leader(cluster):
                            for index in SHARD_NODE_IDS))
 
 
-def read_value(cluster):
-    for _ in range(5):
-        if "foreign\n" in cluster.try_command("get", "player", "coins", "--timeout-ms=1000")[1]:
-            raise ForeignValueError
+def expect_no_read(cluster, locator, cause):
+    with pytest.raises(subprocess.CalledProcessError) as error:
+        cluster.run_tandemkv("get", "player", "coins", "--timeout-ms=1000", "--config", locator)
+    assert cause in error.value.stderr
 
 
-def test_foreign_nodes_ask_the_others_before_they_serve(cluster):
-    cluster.clear_markers()
-    cluster.remove_cluster_id()
-    cluster.spawn_nodes(*NODE_IDS[len(SHARD_NODE_IDS):])
-    start_foreign_leader(cluster)
-    read_value(cluster)
-
-
-@pytest.mark.parametrize("id_holder", [
-    "client", "nodes", "runtime_directories",
-    pytest.param(None, marks=pytest.mark.xfail(
-        raises=ForeignValueError, reason="Nothing that is up has seen the right cluster"))])
-def test_foreign_nodes_serve_no_new_client_while_the_others_are_down(cluster, id_holder):
-    config_text = cluster.config_path.read_text()
-    if id_holder != "runtime_directories":
-        cluster.clear_markers()
-    if id_holder != "nodes":
-        cluster.remove_cluster_id()
-    start_foreign_leader(cluster)
-    cluster.remove_cluster_id()
-    if id_holder == "client":
-        cluster.config_path.write_text(config_text)
-        assert "belongs to cluster" in cluster.get_error("status")
-        assert "cluster_id" in cluster.get_error("cluster", "create")
-    elif id_holder:
-        assert "expects cluster" in cluster.get_status()["nodes"][0]["identity_problem"]
-    read_value(cluster)
-
-
-def test_deletion_of_the_markers_permits_a_return_to_the_old_disks(cluster):
-    for path in cluster.runtime_directory.glob("*.marker"):
-        path.unlink()
-    cluster.remove_cluster_id()
-    start_foreign_leader(cluster)
-    assert cluster.run_client_command("get", "player", "coins", "--timeout-ms=60000") == "foreign\n"
-
-
-@pytest.mark.parametrize("id_holder", ["configuration", "runtime_directory"])
-def test_empty_node_waits_for_its_own_cluster(cluster, id_holder):
+def test_client_with_the_id_refuses_foreign_nodes(cluster):
     config_text = cluster.config_path.read_text()
     cluster.remove_cluster_id()
-    if id_holder == "configuration":
-        cluster.clear_markers()
     start_foreign_leader(cluster)
-    if id_holder == "configuration":
-        cluster.config_path.write_text(config_text)
+    cluster.config_path.write_text(config_text)
+
+    expect_no_read(cluster, cluster.config_path, "belongs to cluster")
+    assert "belongs to cluster" in cluster.get_error("status")
+    assert "cluster_id" in cluster.get_error("cluster", "create")
+
+
+def test_foreign_nodes_with_the_id_refuse_client_with_addresses(cluster):
+    start_foreign_leader(cluster)
+    cluster.remove_cluster_id()
+
+    expect_no_read(cluster, f"127.0.0.1:{cluster.base_port}", "belongs to another cluster")
+    assert "expects cluster" in cluster.get_status()["nodes"][0]["identity_problem"]
+
+
+def test_file_without_the_id_serves_only_commands_that_describe_the_cluster(cluster):
+    cluster.remove_cluster_id()
+    start_foreign_leader(cluster)
+
+    with pytest.raises(InvalidArgumentError, match="no cluster_id.*tandemkv cluster create"):
+        Client(cluster.config_path)
+    for command in ("get player coins", "scan", "subscribe player", "changes", "gateway --port=0",
+                    f"backup {cluster.directory}/backup", f"export {cluster.directory}/export",
+                    "shard vouch --all --disk-is-current", "node drain 1",
+                    "config set lock_timeout=1s"):
+        assert "has no cluster_id" in cluster.get_error(*command.split()), command
+    for command in ("status", "config get", "config diff"):
+        cluster.run_client_command(*command.split())
+
+
+def test_addresses_and_any_ask_for_the_cluster_that_answers(cluster):
+    cluster.remove_cluster_id()
+    cluster.config_path.write_text('cluster_id = "any"\n' + cluster.config_path.read_text())
+    start_foreign_leader(cluster)
+
+    for locator in (cluster.config_path, f"127.0.0.1:{cluster.base_port}"):
+        assert cluster.run_tandemkv(
+            "get", "player", "coins", "--timeout-ms=60000", "--config", locator) == "foreign\n"
+
+
+@pytest.mark.parametrize("id_line, cause", [(None, "expects cluster"), ("", "has no cluster_id"),
+                                            ('cluster_id = "any"\n', "has no cluster_id")])
+def test_empty_node_waits_for_its_own_cluster(cluster, id_line, cause):
+    config_text = cluster.config_path.read_text()
+    cluster.remove_cluster_id()
+    text_without_id = cluster.config_path.read_text()
+    start_foreign_leader(cluster)
+    cluster.config_path.write_text(config_text if id_line is None else id_line + text_without_id)
     shutil.rmtree(cluster.get_data_directory(7))
     cluster.spawn_nodes(7)
     log_path = cluster.directory / "node-7.log"
     wait_until(lambda: "now belongs" in log_path.read_text()
-               or log_path.read_text().count("node 7 expects cluster") == len(SHARD_NODE_IDS))
+               or log_path.read_text().count(f"node 7 {cause}") == len(SHARD_NODE_IDS))
+    cluster.config_path.write_text(text_without_id)
+    assert f"node 7 {cause}" in cluster.get_status()["nodes"][6]["error"]
     assert "now belongs" not in log_path.read_text()
 
     cluster.kill_nodes(*SHARD_NODE_IDS)
-    cluster.spawn_nodes(4, 5, 6)
+    cluster.config_path.write_text(config_text)
+    cluster.spawn_nodes(4)
+    if id_line is not None:
+        cluster.kill_nodes(7)
+        cluster.spawn_nodes(7)
     wait_until(lambda: "now belongs" in log_path.read_text())

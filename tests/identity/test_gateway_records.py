@@ -24,6 +24,7 @@ def test_upgrade_removes_only_the_records_of_the_gateway():
         assert {key.split(":")[3] for key in manifest["gateway_keys"]} == {
             "host", "fence", "process"}
         cluster.spawn_nodes(1, 2, 3)
+        cluster.add_cluster_id()
 
         with start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection:
             *keys, uncommitted_key = manifest["gateway_keys"]
@@ -53,6 +54,7 @@ def test_records_that_a_stopped_gateway_needs_are_left_to_expire():
             "[settings]", '[settings]\ncheckpoint_interval = "1s"'))
         with shift_clocks(cluster.environment, offset_path):
             cluster.spawn_nodes(1, 2, 3)
+        cluster.add_cluster_id()
         with (shift_clocks(os.environ, offset_path), start_gateway(cluster) as gateway,
               RespConnection(gateway.port) as connection):
             wait_until(lambda: connection.run_command(["EXISTS", key_without_deadline]) == 0)

@@ -54,17 +54,18 @@ def test_old_volume_of_a_recreated_cluster_is_refused():
                 assert reply.results[0].value == b"new"
 
 
-def test_one_old_volume_captures_no_wiped_node():
+def test_old_volumes_capture_no_wiped_node_without_the_id():
     with prepare_cluster() as cluster:
         cluster.create_cluster(1, 2, 3)
         old_id = cluster.get_status()["cluster_id"]
-        cluster.wipe_nodes(1, 2)
-        cluster.spawn_nodes(1, 2)
+        cluster.remove_cluster_id()
+        cluster.wipe_nodes(1)
+        cluster.spawn_nodes(1)
 
-        assert f"node 1, 2: no cluster; node 3: cluster {old_id}" in cluster.get_error(
+        assert f"node 1: no cluster; node 2, 3: cluster {old_id}" in cluster.get_error(
             "cluster", "create", "--wait-seconds=2")
-        cluster.wipe_nodes(3)
-        cluster.create_cluster(3)
+        cluster.wipe_nodes(2, 3)
+        cluster.create_cluster(2, 3)
         assert cluster.get_status()["cluster_id"] != old_id
 
 
@@ -97,12 +98,8 @@ def test_running_clients_and_old_tokens_get_the_cause():
                 urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
                     f"http://{metrics_address}/health", timeout=60)
 
-        cluster.remove_cluster_id()
         cause = f"token belongs to cluster {old_id}"
         with Client(cluster.config_path, default_timeout=30) as client:
-            session = client.open_session(token)  # The client does not know its cluster yet.
-            with pytest.raises(InvalidArgumentError, match=cause):
-                session.execute_request(Request().set_field("a", "b", "c"))
             with pytest.raises(InvalidArgumentError, match=cause):
                 client.open_session(token)
         with start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection:
@@ -154,9 +151,8 @@ def test_foreign_quorum_of_one_shard_serves_no_new_client():
         for key in keys:
             cluster.run_client_command("set", key, "coins", "right")
         cluster.wipe_nodes(1, 2)
+        config_text = cluster.config_path.read_text()
         cluster.remove_cluster_id()
-        for path in cluster.runtime_directory.glob("*.cluster"):
-            path.unlink()
         log_paths = [cluster.directory / f"node-{node_id}.log" for node_id in (1, 2)]
         # With their markers the two disks count as current, so they elect leaders.
         for path, contents in foreign_markers.items():
@@ -166,6 +162,7 @@ def test_foreign_quorum_of_one_shard_serves_no_new_client():
             foreign_volumes[node_id].rename(cluster.get_data_directory(node_id))
         cluster.spawn_nodes(1, 2)
         wait_until(lambda: any("leads shard" in path.read_text() for path in log_paths))
+        cluster.config_path.write_text(config_text)
 
         outputs = [cluster.try_command("get", key, "coins", "--timeout-ms=1000")[1] for key in keys]
         assert "foreign\n" not in outputs

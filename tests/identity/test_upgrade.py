@@ -34,6 +34,7 @@ def cluster(release):
 
 
 def expect_records(cluster, section):
+    cluster.add_cluster_id()
     expected = json.loads((cluster.directory / "manifest.json").read_text())[section]
     with tandemkv.Client(cluster.config_path, default_timeout=30) as client:
         assert read_records(tandemkv, client.open_session(), list(expected)) == expected
@@ -84,8 +85,12 @@ def test_node_that_was_down_is_upgraded_later(cluster):
     arguments = ["shard", "vouch", "--all", "--disk-is-current"]
     assert "--former-machine-is-reset" in cluster.get_error(*arguments)  # It names no machine.
     cluster.run_client_command(*arguments, "--former-machine-is-reset")
-    expect_records(cluster, "cluster")
+    wait_until(lambda: int(cluster.get_status()["cluster_id"], 16) > 1)
     cluster_id = cluster.get_status()["cluster_id"]
+    id_line = f'cluster_id = "{cluster_id}"'
+    assert id_line in cluster.try_command("cluster", "create")[1]
+    cluster.config_path.write_text(f"{id_line}\n{cluster.config_path.read_text()}")
+    expect_records(cluster, "cluster")
     cluster.spawn_nodes(3)
 
     assert wait_for_upgrade(cluster) == cluster_id
@@ -117,6 +122,7 @@ def test_backup_is_restored_whole_and_known_by_its_name(cluster):
         expect_records(target, "backup")
 
     cluster.spawn_nodes(1, 2, 3)
+    cluster.add_cluster_id()
     cluster.run_client_command("restore", "--overwrite", backup_path)
 
 
@@ -127,6 +133,7 @@ def test_partitions_and_value_files_of_0_2_0_survive_interrupted_merges():
         expected[key] = {"deadline": None, "fields": old_fields | fields}
     with prepare_cluster(1, 1, shard_count=1, name="released") as cluster:
         def expect_accounts():
+            cluster.add_cluster_id()
             with tandemkv.Client(cluster.config_path, default_timeout=30) as client:
                 is_equal = read_records(tandemkv, client.open_session(), list(expected)) == expected
             assert is_equal

@@ -23,6 +23,7 @@ def test_no_key_is_applied_again_directly_after_the_upgrade(is_interrupted):
     with prepare_cluster(name="released") as cluster:
         extract_archive(cluster.directory, name="idempotency")
         cluster.spawn_nodes(1, 2, 3)
+        cluster.add_cluster_id()
         cluster.run_client_command("set", "payer", "coins", "0", "--timeout-ms=60000")
         if is_interrupted:
             cluster.kill_nodes(1, 2, 3)
@@ -40,6 +41,7 @@ def test_scan_of_all_keys_omits_the_records():
         extract_archive(cluster.directory, name="idempotency")
         cluster.spawn_nodes(1, 2, 3)
         cluster.wait_until_healthy()
+        cluster.add_cluster_id()
         assert cluster.run_client_command("scan") == ""
         assert len(cluster.run_client_command("scan", "idempotency:v1:").split()) == len(KEYS)
 

@@ -26,6 +26,7 @@ with MembershipCluster(node_count=3, shard_count=3) as cluster:
         cluster.require_command("node", "replace", 3, 4)
         cluster.terminate_nodes(3)
     cluster.require_health()
+    cluster.config.unlink()
     cluster.write_config()
     assert "cluster_id" not in cluster.config.read_text()
     result = cluster.run_command("cluster", "create")

@@ -159,7 +159,10 @@ class FaultCluster:
         shutil.rmtree(self.runtime_root, ignore_errors=True)
 
     def write_config(self):
+        """Keeps the cluster_id that `cluster create` has written."""
+        old_lines = self.config.read_text().splitlines() if self.config.exists() else []
         lines = [
+            *(line for line in old_lines if line.startswith("cluster_id")),
             'name = "game"',
             f"shard_count = {self.shard_count}",
             f"replica_count = {min(len(self.founder_ids), 5)}",

@@ -77,6 +77,7 @@ TEST_F(FormerReplicaScenario, ElectsNoLeaderWithOldDiskAndEmptiedFormerVoter) {
 
   get_node(4).start_process();
   get_node(5).start_process();
+  wait_for_leader();  // H6: until then, a request fails at once.
   EXPECT_EQ(read_value("owner"), "new");
 }
 

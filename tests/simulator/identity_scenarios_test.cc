@@ -72,28 +72,28 @@ TEST_F(IdentityScenario, RefusesForeignDiskWithHigherTerm) {
 TEST_F(IdentityScenario, ServesNewClientThatFirstHearsForeignNode) {
   start_cluster();
   write_value("owner", "player:42");
-  // The foreign node would refuse the client if it knew that it is in the minority.
-  filter_messages<IdentityReply>(FilterAction::Drop, [](const auto&, const auto&) { return true; });
   insert_foreign_disk(get_node(1));
   run_for(3s);
-  const auto is_from_foreign_node = [&](const Envelope& envelope, const ShardInfo&) {
+  const auto refusal_count = count_messages<Refusal>([&](const Envelope& envelope, const Refusal&) {
     return envelope.source == &get_node(1).get_host();
-  };
-  const auto foreign_count = count_messages<ShardInfo>(is_from_foreign_node);
-  filter_messages<ShardInfo>(FilterAction::Stall, std::not_fn(is_from_foreign_node));
+  });
+  filter_messages<ShardInfo>(FilterAction::Stall, [&](const Envelope& envelope, const ShardInfo&) {
+    return envelope.source != &get_node(1).get_host();
+  });
   SimulatedClient& client = cluster_->create_client({.default_timeout = 10s});
   const PendingReply reply =
       submit_request({&client, client.open_session()}, make_get(Consistency::Strong, "owner"));
   run_for(500ms);
-  ASSERT_GT(*foreign_count, 0);
+  ASSERT_GT(*refusal_count, 0);
   get_network().end_faults();
 
   ASSERT_TRUE(wait_for_reply(reply).is_ok());
   EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "player:42");
 }
 
-TEST_F(IdentityScenario, KeepsWipedNodesEmptyBesideOneForeignDisk) {
+TEST_F(IdentityScenario, KeepsWipedNodeEmptyBesideForeignMajority) {
   start_cluster();
+  const FilterId filter = restrict_elections(nullptr);
   DiskImages images;
   for (SimulatedNode& node : cluster_->get_nodes()) {
     node.stop_process(Failure::PowerLoss);
@@ -101,14 +101,15 @@ TEST_F(IdentityScenario, KeepsWipedNodesEmptyBesideOneForeignDisk) {
     node.get_storage().wipe_disk();
     node.start_process();
   }
+  insert_foreign_disk(get_node(2));
   insert_foreign_disk(get_node(3));
   run_for(3s);
 
   EXPECT_EQ(get_cluster_id(get_node(1)), ClusterId::None);
-  EXPECT_EQ(get_cluster_id(get_node(2)), ClusterId::None);
   for (SimulatedNode& node : cluster_->get_nodes()) {
     swap_disk(node, *images.at(node.get_id()));
   }
+  get_network().remove_filter(filter);
 }
 
 TEST_F(IdentityScenario, ServesNoNewClientFromForeignSoleReplica) {
@@ -120,7 +121,7 @@ TEST_F(IdentityScenario, ServesNoNewClientFromForeignSoleReplica) {
   const auto image = insert_foreign_disk(node);
   wait_until("the foreign replica leads", [&] { return node.is_serving(first_shard); });
 
-  EXPECT_THAT(read_value("owner"), testing::HasSubstr("unavailable"));
+  EXPECT_THAT(read_value("owner"), testing::HasSubstr("its data directory belongs to cluster"));
   swap_disk(node, *image);
   EXPECT_EQ(read_value("owner"), "player:42");
 }

@@ -198,13 +198,11 @@ Result<Session> Client::import_session(std::string_view token) {
   const Result<SessionToken> decoded = decode_session_token(
       token,
       std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()));
-  Session session = open_session();
-  Status status =
-      decoded.is_ok() ? runtime_->import_token(session.get_id(), *decoded) : decoded.get_status();
+  Status status = decoded.is_ok() ? runtime_->import_token(*decoded) : decoded.get_status();
   if (!status.is_ok()) {
     return status;
   }
-  return session;
+  return open_session();
 }
 
 void Client::poll_events(std::chrono::microseconds timeout) {

@@ -261,14 +261,14 @@ void ClientRuntime::close_session(SessionId session) {
   }
 }
 
-Status ClientRuntime::import_token(SessionId session, const SessionToken& token) {
+Status ClientRuntime::import_token(const SessionToken& token) {
   const std::unique_lock lock = lock_state();
   if (is_closed_) {
     return {};
   }
   Status status = core_->check_token(token);
   if (status.is_ok()) {
-    run_on_loop([this, session, token] { core_->import_token(token, session); });
+    run_on_loop([this, token] { core_->import_token(token); });
   }
   return status;
 }

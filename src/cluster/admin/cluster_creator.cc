@@ -35,18 +35,20 @@ Status make_replacement_error(const NodesByCluster& groups) {
     descriptions.push_back(
         fmt::format("node {}: {}", fmt::join(nodes, ", "), describe_cluster(cluster_id)));
   }
-  return make_error(ErrorCode::InvalidArgument,
-                    "refusing to replace a cluster ({}); start its other nodes on their own disks. "
-                    "These data directories may have the last copies of its data; to discard that "
-                    "for good, give every node an empty data directory",
-                    fmt::join(descriptions, "; "));
+  return make_error(
+      ErrorCode::InvalidArgument,
+      "refusing to replace a cluster ({}); start its other nodes on their own disks. "
+      "An empty node joins once it is restarted with cluster_id in its configuration. "
+      "These data directories may have the last copies of its data; to discard that "
+      "for good, give every node an empty data directory",
+      fmt::join(descriptions, "; "));
 }
 
-// Returns the nodes that have not shown that they accept the key cluster_id.
+// Returns the nodes that have not shown that they have no other cluster.
 std::vector<NodeId> list_unconfirmed_nodes(const IdentityReports& reports) {
   std::vector<NodeId> nodes;
   for (const auto& [node, report] : reports) {
-    if (!report.is_ok() || !report->accepts_cluster_id_key) {
+    if (!report.is_ok()) {
       nodes.push_back(node);
     }
   }

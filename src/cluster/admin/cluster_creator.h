@@ -11,7 +11,7 @@ struct CreationOutcome {
   ClusterId cluster_id = ClusterId::None;
   bool is_new = false;  // False if an earlier or a concurrent call created the cluster.
   // N7: the nodes of the configuration, except removed founders, that have not shown that they have
-  // no other cluster and accept the key cluster_id. That key may be written only if there is none.
+  // no other cluster. The key cluster_id may be written only if there is none.
   std::vector<NodeId> unconfirmed_nodes;
 };
 

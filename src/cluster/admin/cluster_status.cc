@@ -294,8 +294,8 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
         NodeStatus{node.id, node.address, node.zone, report.is_ok(), report.get_status().message});
     if (!report.is_ok()) {
       status.is_healthy &= map.find_evacuation(node.id) != nullptr;
-      // Such a node runs, but joins only once enough others have their data (N2).
-      if (item.error.ends_with(empty_node_message)) {
+      // Such a node runs, but has not joined (N2).
+      if (item.error.find(empty_node_message) != std::string::npos) {
         for (ReplicaReports& shard_replicas : replicas) {
           shard_replicas[node.id] = &empty_replica;
         }

@@ -10,6 +10,8 @@
 #include "cluster/discovery/description_poll.h"
 #include "cluster/initial_map.h"
 #include "common/address.h"
+#include "common/check.h"
+#include "common/cluster_id.h"
 
 namespace tandemkv {
 namespace {
@@ -42,6 +44,7 @@ Result<LocatedCluster> discover_cluster(const std::string& address_list, Securit
                        .shard_count = description->shard_count,
                        .replica_count = description->replica_count,
                        .is_network_trusted = description->is_network_trusted};
+  config.cluster_id = format_cluster_id(description->map.cluster_id);
   for (const MapNode& node : description->map.nodes) {
     config.nodes.push_back(
         {.id = node.id, .address = node.address, .zone = node.zone, .host = node.host});
@@ -52,7 +55,31 @@ Result<LocatedCluster> discover_cluster(const std::string& address_list, Securit
                         std::move(description->map.placement)};
 }
 
+Status resolve_cluster_id(const std::filesystem::path& path, const Security& security,
+                          Duration timeout, ClusterConfig& config) {
+  if (config.cluster_id != any_cluster_id) {
+    return config.cluster_id.empty() ? make_missing_id_error(path) : Status();
+  }
+  std::vector<std::string> addresses;
+  for (const NodeConfig& node : config.nodes) {
+    addresses.push_back(node.address);
+  }
+  const Result<ClusterDescription> description = fetch_description(addresses, security, timeout);
+  if (description.is_ok()) {
+    config.cluster_id = format_cluster_id(description->map.cluster_id);
+  }
+  return description.get_status();
+}
+
 }  // namespace
+
+Status make_missing_id_error(const std::filesystem::path& path) {
+  return make_error(ErrorCode::InvalidArgument,
+                    "{} has no cluster_id, so another cluster at its addresses could be taken for "
+                    "the right one; `tandemkv cluster create --config {}` writes the key, also for "
+                    "an existing cluster, and `tandemkv status` prints the id",
+                    path.native(), path.native());
+}
 
 Placement LocatedCluster::make_placement() const {
   return reported_placement.empty() ? make_initial_map(config).placement : reported_placement;
@@ -76,10 +103,16 @@ Result<LocatedCluster> locate_cluster(const std::filesystem::path& locator,
   if (!security.is_ok()) {
     return security.get_status();
   }
-  if (has_file) {
-    return LocatedCluster{std::move(*config), std::move(*security), {}};
+  if (!has_file) {
+    return discover_cluster(locator.native(), std::move(*security), options.timeout);
   }
-  return discover_cluster(locator.native(), std::move(*security), options.timeout);
+  if (options.needs_cluster_id) {
+    if (Status status = resolve_cluster_id(locator, *security, options.timeout, *config);
+        !status.is_ok()) {
+      return status;
+    }
+  }
+  return LocatedCluster{std::move(*config), std::move(*security), {}};
 }
 
 }  // namespace tandemkv

@@ -20,6 +20,8 @@ struct LocatorOptions {
   Result<ClusterConfig> (*load_file)(const std::filesystem::path&) = load_client_config;
   Duration timeout = std::chrono::seconds(2);
   WarningHandler warning_handler = print_warning;
+  // Without it, a file's cluster_id is returned as it is, even if that names no cluster.
+  bool needs_cluster_id = true;
 };
 
 struct LocatedCluster {
@@ -34,7 +36,11 @@ struct LocatedCluster {
 // True if locator has a colon and no slash, and names no file.
 bool is_address_list(const std::filesystem::path& locator);
 
-// Reads the file, or blocks until the nodes at the addresses have described their cluster.
+// N4: the error of a program whose file has no cluster_id.
+Status make_missing_id_error(const std::filesystem::path& path);
+
+// Reads the file, or blocks until the nodes at the addresses have described their cluster. It also
+// asks the nodes of a file that has any_cluster_id.
 Result<LocatedCluster> locate_cluster(const std::filesystem::path& locator,
                                       const LocatorOptions& options);
 

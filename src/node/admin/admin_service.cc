@@ -303,7 +303,7 @@ void AdminService::handle_request(ConnectionId connection, const AdminRequest& r
     return;
   }
   if (!node_.has_cluster() && needs_cluster(request.command)) {
-    responder.send_bytes(empty_node_message, ErrorCode::Unavailable);
+    responder.send_bytes(node_.get_identity_poll().describe_empty_node(), ErrorCode::Unavailable);
     return;
   }
   try {
