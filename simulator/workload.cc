@@ -29,6 +29,9 @@ Workload::Workload(SimulatedCluster& cluster, Duration period)
       move_probability_(random_.draw_item({0.0, 0.0, 0.05})),
       abandon_probability_(random_.draw_item({0.0, 0.5, 1.0})),
       open_loop_probability_(random_.draw_item({0.0, 0.3, 1.0})) {
+  if (random_.draw_boolean(0.25)) {
+    fences_.emplace(cluster, clients_, period / 30);
+  }
   for (auto count = random_.draw_integer(1, 5); count > 0; --count) {
     clients_.push_back(create_client());
   }
@@ -63,6 +66,9 @@ void Workload::start_burst() {
   if (scans_) {
     scans_->start_step();
   }
+  if (fences_) {
+    fences_->start_write();
+  }
   for (Player& player : players_) {
     player.burst_request_count =
         random_.draw_integer(0, 2 * burst_request_count / std::ssize(players_));
@@ -94,6 +100,9 @@ void Workload::check_liveness(Duration timeout) {
   if (scans_) {
     scans_->stop_traffic();
   }
+  if (fences_) {
+    fences_->stop_traffic();
+  }
   if (subscriptions_) {
     subscriptions_->stop_traffic();
   }
@@ -112,6 +121,9 @@ void Workload::check_liveness(Duration timeout) {
                                             client->get_unresolved_count()));
     }
   }
+  if (fences_) {
+    fences_->check_records(timeout);
+  }
   // The checker can judge a session's causal writes only after a flush.
   for (SimulatedClient* client : clients_) {
     client->flush_sessions();
@@ -129,7 +141,8 @@ SimulatedClient* Workload::create_client() {
   return &cluster_.create_client(
       {.max_pending_request_count = random_.draw_boolean(0.05) ? 4U : 1000U,
        .use_witnesses = random_.draw_boolean(0.9),
-       .defers_delivery = random_.draw_boolean(0.3)});
+       .defers_delivery = random_.draw_boolean(0.3),
+       .is_fenceable = fences_ && random_.draw_boolean(0.8)});
 }
 
 void Workload::open_session(Player& player) {

@@ -7,6 +7,7 @@
 
 #include "simulator/cluster/simulated_cluster.h"
 #include "simulator/collection_workload.h"
+#include "simulator/fence_workload.h"
 #include "simulator/idempotency_workload.h"
 #include "simulator/request_generator.h"
 #include "simulator/scan_workload.h"
@@ -71,6 +72,7 @@ class Workload {
   std::optional<IdempotencyWorkload> orders_;
   std::optional<CollectionWorkload> collections_;
   std::optional<ScanWorkload> scans_;
+  std::optional<FenceWorkload> fences_;
   std::optional<SubscriptionWorkload> subscriptions_;
   Duration max_background_interval_;
   Duration max_burst_interval_;

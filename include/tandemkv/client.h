@@ -53,6 +53,9 @@ struct ClientOptions {
   // For an operator's tools: nodes accept the connections even while clients are at their limit.
   // With TLS, that needs operator credentials.
   bool uses_reserved_connections = false;
+  // For gateways and an operator's tools: Client::fence_shards, of any client, applies to this
+  // client's writes. Each fence costs its next write to that shard a second attempt.
+  bool is_fenceable = false;
 };
 
 class ClientRuntime;
@@ -139,6 +142,11 @@ class Client {
   // Passes the committed changes of the record to callback, in order. It continues through
   // failovers and outages. callback is called like those of requests, and must not be empty.
   [[nodiscard]] Subscription subscribe_key(std::string key, NotificationCallback callback);
+
+  // Blocks until no write that an is_fenceable client has sent to shards before this call can still
+  // take effect, unless that client is running and has not reported it as Indeterminate. Fails with
+  // InvalidArgument below cluster version 4, and inside a callback.
+  Status fence_shards(const std::vector<std::uint32_t>& shards, std::chrono::milliseconds timeout);
 
   // Without use_io_thread: sends, receives and runs callbacks. Waits at most timeout for an event.
   // While requests queue behind others of their session, it may go on for an eighth of the time

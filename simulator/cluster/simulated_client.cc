@@ -21,6 +21,7 @@ SimulatedClient::SimulatedClient(Scheduler& scheduler, Network& network,
       recorder_(recorder),
       number_(number),
       delivery_(options.defers_delivery ? Delivery::Deferred : Delivery::AtCallback),
+      is_fenceable_(options.is_fenceable),
       process_(scheduler, fmt::format("client{}", number)),
       host_(network.add_host(process_)) {
   options.on_lost_writes = [this](SessionId session, const std::vector<RequestNumber>& numbers) {
@@ -142,6 +143,13 @@ SubscriptionId SimulatedClient::subscribe_key(std::string key, NotificationCallb
 
 void SimulatedClient::cancel_subscription(SubscriptionId id) {
   process_.post_event([this, id] { core_->cancel_subscription(id); });
+}
+
+void SimulatedClient::fence_shards(std::vector<ShardId> shards, Duration timeout,
+                                   FenceCallback callback) {
+  process_.post_event([this, shards = std::move(shards), timeout, callback = std::move(callback)] {
+    core_->fence_shards(shards, timeout, callback);
+  });
 }
 
 void SimulatedClient::flush_sessions() {

@@ -45,6 +45,7 @@ class SimulatedClient {
   SubscriptionId subscribe_key(std::string key, NotificationCallback callback,
                                bool is_recorded = true);
   void cancel_subscription(SubscriptionId id);
+  void fence_shards(std::vector<ShardId> shards, Duration timeout, FenceCallback callback);
   void flush_sessions();
   void close_client_ids();
   void crash_process(Failure failure);
@@ -54,6 +55,7 @@ class SimulatedClient {
   }
   // The requests that have no reply, or the reply Indeterminate and no resolution.
   [[nodiscard]] std::size_t get_unresolved_count() const { return unresolved_count_; }
+  [[nodiscard]] bool is_fenceable() const { return is_fenceable_; }
   Process& get_process() { return process_; }
   [[nodiscard]] const Process& get_process() const { return process_; }
   [[nodiscard]] const Host& get_host() const { return host_; }
@@ -78,6 +80,7 @@ class SimulatedClient {
   checker::HistoryRecorder unchecked_recorder_{checker::HistoryHeader{}};
   std::uint64_t number_;
   Delivery delivery_;
+  bool is_fenceable_;
   std::vector<Action> undelivered_events_;
   Process process_;
   Host& host_;

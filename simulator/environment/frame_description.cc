@@ -25,13 +25,15 @@ constexpr std::size_t max_value_characters = 24;
 
 // Each table starts with the enumerator whose value is 1.
 constexpr std::array request_names = {
-    "CausalRead", "CausalWrite", "StrongRead", "StrongWrite",      "Witness", "Probe",
-    "Flush",      "Cancel",      "Prepare",    "Commit",           "Abort",   "ConfirmRelease",
-    "Discard",    "CloseClient", "Subscribe",  "DeferCancellation"};
-constexpr std::array reply_names = {"Executed",  "Fast",       "Committed",   "Cancelled",
-                                    "Forgotten", "Expired",    "RolledBack",  "Invalid",
-                                    "NotLeader", "Overloaded", "TimedOut",    "Interrupted",
-                                    "Accepted",  "Rejected",   "ProbeAnswer", "Damaged"};
+    "CausalRead", "CausalWrite", "StrongRead", "StrongWrite",
+    "Witness",    "Probe",       "Flush",      "Cancel",
+    "Prepare",    "Commit",      "Abort",      "ConfirmRelease",
+    "Discard",    "CloseClient", "Subscribe",  "DeferCancellation",
+    "Fence"};
+constexpr std::array reply_names = {
+    "Executed",   "Fast",     "Committed",   "Cancelled",  "Forgotten",        "Expired",
+    "RolledBack", "Invalid",  "NotLeader",   "Overloaded", "TimedOut",         "Interrupted",
+    "Accepted",   "Rejected", "ProbeAnswer", "Damaged",    "OutdatedSettings", "Fenced"};
 constexpr std::array entry_names = {"Causal",   "Strong",  "Prepare",      "Cancel",
                                     "Decision", "Discard", "ExpireRecord", "ExpireClients",
                                     "View",     "Marker"};

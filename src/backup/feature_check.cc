@@ -1,8 +1,8 @@
 #include "backup/feature_check.h"
 
-#include "backup/load_fence.h"
 #include "backup/tool_requests.h"
 #include "common/check.h"
+#include "common/keys.h"
 #include "wire/collection_arguments.h"
 #include "wire/key_scan.h"
 
@@ -11,7 +11,7 @@ namespace tandemkv {
 FeatureCheck::FeatureCheck(Client& client)
     : client_(client),
       session_(client.open_session()),
-      fence_keys_(make_fence_keys(client.get_shard_count())) {}
+      fence_keys_(make_key_per_shard(client.get_shard_count())) {}
 
 Status FeatureCheck::check_prefix(std::string_view key_prefix) {
   const std::optional<ShardId> only_shard =
@@ -41,7 +41,7 @@ Status FeatureCheck::check_shard(std::uint32_t shard) {
   if (supporting_shards_.contains(shard)) {
     return {};
   }
-  const std::string& key = fence_keys_[shard];
+  const std::string key = std::string(fence_record_prefix) + fence_keys_[shard];
   Request preview;
   preview.permit_reserved_keys()
       .add_operation({OperationKind::Preview, key})

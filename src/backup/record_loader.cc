@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "backup/load_fence.h"
 #include "backup/tool_requests.h"
 #include "common/config.h"
+#include "common/keys.h"
 #include "runtime/random_seed.h"
 #include "wire/idempotency_record.h"
-#include "wire/key_scan.h"
 #include "wire/operations.h"
 
 namespace tandemkv {
@@ -19,8 +18,8 @@ using enum OperationKind;
 // A request of this size delays its node's other requests by less than a millisecond.
 constexpr std::size_t batch_bytes = 128 * kibibyte;
 constexpr std::size_t max_queued_bytes = 4 * mebibyte;
-// The fence's condition, and two operations on the loader's field.
-constexpr std::size_t max_added_operation_count = 3;
+// The operations on the loader's field.
+constexpr std::size_t max_added_operation_count = 2;
 // Exceeds the encoding of those, plus that of an operation without its strings.
 constexpr std::size_t max_overhead_bytes = 2 * max_key_bytes + 256;
 
@@ -98,7 +97,6 @@ RecordLoader::RecordLoader(Client& client, bool is_version_1_backup,
     : client_(client),
       is_version_1_backup_(is_version_1_backup),
       cut_time_ms_(cut_time_ms),
-      fence_keys_(make_fence_keys(client.get_shard_count())),
       loader_field_(fmt::format("{}{:016x}", loader_field_prefix, make_random_seed())) {}
 
 RecordLoader::~RecordLoader() {
@@ -136,20 +134,6 @@ Status RecordLoader::finish_records() {
   }
   wait_for_replies(0);
   return status_;
-}
-
-Status RecordLoader::raise_fences(std::string_view key_prefix, bool is_whole_key) {
-  const std::uint32_t shard_count = client_.get_shard_count();
-  const std::optional<ShardId> only_shard = is_whole_key
-                                                ? get_key_shard(key_prefix, shard_count)
-                                                : find_prefix_shard(key_prefix, shard_count);
-  for (std::uint32_t number = 0; number < shard_count; ++number) {
-    if (ShardId{number} == only_shard.value_or(ShardId{number})) {
-      // Any request raises the fence first.
-      append_operations({{GetSize, fence_keys_[number], fence_field}});
-    }
-  }
-  return finish_records();
 }
 
 Status RecordLoader::invalidate_outcome(std::string_view record_key, std::int64_t deadline_ms) {
@@ -205,8 +189,7 @@ RecordLoader::Shard& RecordLoader::get_shard(std::string_view key) {
   const auto item = shards_.find(number);
   return item != shards_.end()
              ? item->second
-             : shards_.emplace(number, Shard{client_.open_session(), fence_keys_[number]})
-                   .first->second;
+             : shards_.emplace(number, Shard{client_.open_session()}).first->second;
 }
 
 void RecordLoader::append_operations(Shard& shard, const Batch& operations) {
@@ -244,13 +227,7 @@ void RecordLoader::send_request(Shard& shard) {
   shard.retry_time.reset();
   if (status_.is_ok() && !shard.requests.empty()) {
     ++in_flight_count_;
-    Request request;
-    if (shard.command_count) {
-      request.add_operation(make_fence_condition(shard.fence_key, *shard.command_count));
-      request.add_operations(shard.requests.front());
-    } else {
-      request.increment_field(shard.fence_key, fence_field, shard.has_raised_fence ? 0 : 1);
-    }
+    Request request = shard.requests.front();
     request.set_timeout(tool_request_timeout).permit_reserved_keys();
     shard.session.submit_request(
         std::move(request), [this, &shard](const Reply& reply) { handle_reply(shard, reply); });
@@ -266,21 +243,12 @@ void RecordLoader::handle_reply(Shard& shard, const Reply& reply) {
     shard.retry_time = now + retry_interval;
     return;
   }
-  const bool is_fenced =
-      status.code == ErrorCode::ConditionFailed && reply.failed_operation_index == 0;
-  if (is_fenced || (status.is_ok() && !shard.command_count)) {
-    shard.command_count = is_fenced ? std::nullopt : reply.results[0].get_integer();
-    shard.has_raised_fence = true;
-    shard.failure_time.reset();
-    send_request(shard);
-    return;
-  }
   const std::vector<Request> replacements = exceeds_deletion_limit(status)
                                                 ? split_request(shard.requests.front())
                                                 : std::vector<Request>();
   if (!status.is_ok() && replacements.size() <= 1 && status_.is_ok()) {
     status_ = status.code == ErrorCode::ConditionFailed
-                  ? describe_interference(shard.requests.front(), reply.failed_operation_index - 1)
+                  ? describe_interference(shard.requests.front(), reply.failed_operation_index)
                   : status;
   }
   for (const Request& replacement : replacements) {

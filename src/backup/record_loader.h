@@ -24,7 +24,6 @@ inline bool is_published_message(const Operation& operation) {
 
 // Replaces records in a cluster with batches of strong writes, in their order within each shard.
 // A record that fits one request is replaced atomically. It repeats requests that were refused.
-// No request takes effect after that of a later loader; see load_fence.h.
 class RecordLoader final : public RecordSink {
  public:
   // client must have no I/O thread.
@@ -40,9 +39,6 @@ class RecordLoader final : public RecordSink {
 
   Status add_operation(const Operation& operation) override;
   Status finish_records() override;
-  // Afterward no request of an ended command changes the keys with key_prefix, or if is_whole_key,
-  // that key. A command calls this before it reads what it will replace.
-  Status raise_fences(std::string_view key_prefix, bool is_whole_key = false);
   // Marks the idempotency key of record_key as one whose effects may have been replaced.
   // deadline_ms is needed only for a version 1 record.
   Status invalidate_outcome(std::string_view record_key, std::int64_t deadline_ms = 0);
@@ -58,9 +54,6 @@ class RecordLoader final : public RecordSink {
   };
   struct Shard {
     Session session;
-    std::string_view fence_key;
-    bool has_raised_fence = false;
-    std::optional<std::int64_t> command_count;  // Of the fence. Empty until it has been read.
     Batch batch;
     std::deque<Request> requests;    // The first is in flight, or awaits retry_time.
     std::optional<Time> retry_time;  // These two are for the first request.
@@ -81,7 +74,6 @@ class RecordLoader final : public RecordSink {
   Client& client_;
   const bool is_version_1_backup_;
   const std::optional<std::int64_t> cut_time_ms_;
-  const std::vector<std::string> fence_keys_;
   const std::string loader_field_;  // Its name is random.
   std::map<std::uint32_t, Shard> shards_;
   Batch record_;  // The operations of the current record that no shard has yet.

@@ -35,7 +35,7 @@ class Rollback {
   [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
   // Returns true if one transaction sufficed. Otherwise it works as RecordLoader does. Passes a
   // line for each record that was created since select_records, and that it has deleted too.
-  // Precondition: RecordLoader::raise_fences has preceded select_records.
+  // Precondition: fence_ended_commands has preceded select_records.
   Result<bool> apply_changes(const std::function<void(std::string_view)>& print_line);
 
  private:

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "backup/key_prefix_lease.h"
-#include "backup/load_fence.h"
 #include "backup/tool_requests.h"
 #include "common/check.h"
 
@@ -22,24 +21,6 @@ bool fits_one_request(const RecordWrites& records, std::size_t operation_count) 
     operation_count += record.get_operations().size();
   }
   return byte_count <= max_request_bytes && operation_count <= max_operation_count;
-}
-
-Status add_fence_conditions(Client& client, Session& session, const Request& writes,
-                            Request& transaction) {
-  const std::vector<std::string> all_fence_keys = make_fence_keys(client.get_shard_count());
-  std::set<std::string_view> fence_keys;
-  for (const Operation& operation : writes.get_operations()) {
-    fence_keys.insert(all_fence_keys[client.get_shard(operation.key)]);
-  }
-  for (const std::string_view fence_key : fence_keys) {
-    const Reply reply = execute_with_retries(session, Request().get_field(fence_key, fence_field));
-    if (!reply.is_ok()) {
-      return reply.status;
-    }
-    transaction.add_operation(
-        make_fence_condition(fence_key, reply.results[0].get_integer().value_or(0)));
-  }
-  return {};
 }
 
 }  // namespace
@@ -86,18 +67,13 @@ Result<std::optional<std::set<std::string>>> replace_selection(
     if (!other_keys.is_ok()) {
       return other_keys.get_status();
     }
-    Request writes;
     for (const auto& [key, record] : records) {
-      writes.add_operations(record);
+      transaction->add_operations(record);
     }
     for (const std::string& key : *other_keys) {
-      writes.delete_record(key);
+      transaction->delete_record(key);
     }
-    if (Status status = add_fence_conditions(client, session, writes, *transaction);
-        !status.is_ok()) {
-      return status;
-    }
-    transaction->add_operations(writes).permit_reserved_keys();
+    transaction->permit_reserved_keys();
     const Status status = execute_with_retries(session, std::move(*transaction)).status;
     // It has too many operations, or a record has grown too large for one request to replace it.
     if (status.code == ErrorCode::InvalidArgument) {

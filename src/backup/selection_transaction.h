@@ -22,7 +22,7 @@ Result<std::set<std::string>> find_other_keys(Client& client,
 // In one transaction, applies records and deletes every other record that key_prefixes include at
 // the instant of that transaction (K3, K4). Returns the keys of those others. Returns nothing, and
 // has no effect, if one request cannot hold all that. client must have no I/O thread.
-// Precondition: RecordLoader::raise_fences has covered the selection.
+// Precondition: fence_ended_commands has covered the selection.
 Result<std::optional<std::set<std::string>>> replace_selection(
     Client& client, const std::vector<std::string>& key_prefixes, const RecordWrites& records);
 

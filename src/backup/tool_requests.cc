@@ -1,5 +1,6 @@
 #include "backup/tool_requests.h"
 
+#include <set>
 #include <thread>
 
 #include "common/check.h"
@@ -43,6 +44,26 @@ Reply execute_with_retries(Session& session, Request request, std::chrono::milli
       return reply;
     }
   }
+}
+
+Status fence_ended_commands(Client& client, const std::vector<std::string>& key_prefixes,
+                            const std::vector<std::string>& keys) {
+  const std::uint32_t shard_count = client.get_shard_count();
+  std::set<std::uint32_t> shards;
+  for (const std::string& key : keys) {
+    shards.insert(client.get_shard(key));
+  }
+  for (const std::string& key_prefix : key_prefixes) {
+    const std::optional<ShardId> only_shard = find_prefix_shard(key_prefix, shard_count);
+    for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+      if (ShardId{shard} == only_shard.value_or(ShardId{shard})) {
+        shards.insert(shard);
+      }
+    }
+  }
+  const Status status = client.fence_shards({shards.begin(), shards.end()}, tool_request_timeout);
+  return status.is_ok() ? status
+                        : make_error(status.code, "{}; no record was changed", status.message);
 }
 
 Status scan_keys(Client& client, const ScanOptions& options,

@@ -37,6 +37,12 @@ bool is_unknown_kind_error(const Status& status);
 Reply execute_with_retries(Session& session, Request request,
                            std::chrono::milliseconds timeout = tool_request_timeout);
 
+// The requests of a command that has ended can still be in transit. After this call, none of them
+// changes one of keys, or a key with one of key_prefixes (R10). A command calls it before it reads
+// or writes what it will replace. One that is still running repeats its requests, and completes.
+Status fence_ended_commands(Client& client, const std::vector<std::string>& key_prefixes,
+                            const std::vector<std::string>& keys = {});
+
 struct ScanOptions {
   std::string key_prefix;
   Consistency consistency = Consistency::Strong;

@@ -7,6 +7,7 @@
 #include "backup/record_loader.h"
 #include "backup/record_parser.h"
 #include "backup/text_lines.h"
+#include "backup/tool_requests.h"
 #include "cli/transfer_support.h"
 #include "common/keys.h"
 #include "wire/key_scan.h"
@@ -147,6 +148,9 @@ Status run_import(const ExportOptions& options) {
     if (const Result<std::uint64_t> count = check_file(&check); !count.is_ok()) {
       return count.get_status();
     }
+  }
+  if (Status status = fence_ended_commands(*client, {options.key_prefix}); !status.is_ok()) {
+    return status;
   }
   RecordLoader loader(*client);
   const Result<std::uint64_t> count = read_records(path, options.key_prefix, &check, &loader);

@@ -68,7 +68,8 @@ Status run_gateway(const GatewayArguments& arguments) {
       config, cluster->make_placement(),
       {.default_timeout = std::chrono::milliseconds(arguments.gateway.request_timeout_ms),
        .slow_request_threshold = config.settings.slow_request_threshold,
-       .on_warning = log_warning},
+       .on_warning = log_warning,
+       .is_fenceable = true},
       loop, transport, make_random_seed());
   client.set_result_budget(budget);
   gateway::Gateway gateway(config, arguments.gateway, loop, client, budget, security);

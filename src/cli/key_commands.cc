@@ -99,7 +99,7 @@ Status run_deletion(const KeyOptions& options) {
   if (Status status = FeatureCheck(*client).check_prefix(options.key_prefix); !status.is_ok()) {
     return status;
   }
-  if (Status status = RecordLoader(*client).raise_fences(options.key_prefix); !status.is_ok()) {
+  if (Status status = fence_ended_commands(*client, {options.key_prefix}); !status.is_ok()) {
     return status;
   }
   std::uint64_t key_count = 0;

@@ -167,16 +167,11 @@ Status check_features(Client& client, const RestoreOptions& options) {
   return status;
 }
 
-Status raise_fences(Client& client, const RestoreOptions& options) {
-  RecordLoader loader(client);
-  Status status = options.has_selection() ? Status() : loader.raise_fences("");
-  for (const auto* names : {&options.selection.keys, &options.selection.key_prefixes}) {
-    for (const std::string& name : *names) {
-      status =
-          status.is_ok() ? loader.raise_fences(name, names == &options.selection.keys) : status;
-    }
-  }
-  return status;
+Status fence_selection(Client& client, const RestoreOptions& options) {
+  const KeySelection& selection = options.selection;
+  return options.has_selection()
+             ? fence_ended_commands(client, selection.key_prefixes, selection.keys)
+             : fence_ended_commands(client, {""});
 }
 
 Status restore_selection(Client& client, BackupReader& backup, const RestoreOptions& options) {
@@ -285,7 +280,7 @@ Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
   if (Status status = check_features(*client, options); !status.is_ok()) {
     return status;
   }
-  if (Status status = options.is_dry_run ? Status() : raise_fences(*client, options);
+  if (Status status = options.is_dry_run ? Status() : fence_selection(*client, options);
       !status.is_ok()) {
     return status;
   }

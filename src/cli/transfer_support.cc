@@ -28,7 +28,8 @@ CLI::Validator make_nonempty_validator() {
 Result<Client> open_tool_client(const ConnectionOptions& connection) {
   ClientOptions options{.use_io_thread = false,
                         .use_witnesses = false,
-                        .credentials_directory = connection.credentials_directory};
+                        .credentials_directory = connection.credentials_directory,
+                        .is_fenceable = true};
   Result<Client> client = Client::open_cluster(connection.config_path, options);
   if (client.is_ok() || !options.credentials_directory.empty()) {
     return client;

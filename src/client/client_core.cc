@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/session_scheduler.h"
+#include "client/shard_fence.h"
 #include "client/subscription_table.h"
 #include "common/check.h"
 #include "common/cluster_id.h"
@@ -195,6 +196,13 @@ void ClientCore::cancel_subscription(SubscriptionId id) {
 
 void ClientCore::raise_epoch(Epoch epoch) {
   implementation_->context.epoch = std::max(implementation_->context.epoch, epoch);
+}
+
+void ClientCore::fence_shards(const std::vector<ShardId>& shards, Duration timeout,
+                              FenceCallback callback) {
+  const ClientContext& context = implementation_->context;
+  send_fences(implementation_->caller, context.shard_count, shards, context.get_time() + timeout,
+              std::move(callback));
 }
 
 void ClientCore::send_control_request(ClientRequest request, Duration timeout,

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/fence_result.h"
 #include "client/interruption.h"
 #include "client/session_token.h"
 #include "common/config.h"
@@ -70,6 +71,10 @@ class ClientCore {
   [[nodiscard]] Status check_token(const SessionToken& token) const;
   // Precondition: check_token has accepted token.
   void import_token(const SessionToken& token);
+
+  // R11. It also raises the epoch to that of each shard's present leader (E4).
+  // Precondition: shards is not empty.
+  void fence_shards(const std::vector<ShardId>& shards, Duration timeout, FenceCallback callback);
 
   // Sends a Cancel, decision, ConfirmRelease or DiscardResults to the leader of request.shard, with
   // retries. Fills in tag, term, epoch and timeout_ms. callback, which may be empty, gets the final

@@ -142,6 +142,7 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
       request.id = ids_.allocate_id(request.shard);
     }
     request.watermark = ids_.get_watermark(request.shard, request.id.client);
+    request.fence_bound = context_.options.is_fenceable ? route.commit_index + 1 : 0;
   }
   // A retry skips the witnesses, which may hold the records of the earlier attempt.
   call.has_witness_records = is_witnessed(request.kind) && !call.has_uncertain_attempt &&
@@ -314,6 +315,8 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
            (call.has_witness_records && reply.outcome == ErrorCode::InvalidArgument)) &&
           (call.is_cancelling || is_decisive(call.request))) {
         handle_refusal(call, reply);
+      } else if (call.request.kind == RequestKind::Fence && context_.has_cluster_version(4)) {
+        handle_refusal(call, reply);  // The leader has yet to learn that version.
       } else {
         finish_call(call, {{reply.outcome, std::string(reply.result)}, reply});
       }
@@ -329,6 +332,13 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
     case ReplyKind::Damaged:
     case ReplyKind::OutdatedSettings:
       handle_refusal(call, reply);
+      break;
+    case ReplyKind::Fenced:
+      // The router takes the commit index from this reply before the timer runs. A write that was
+      // reported as indeterminate has become a cancellation, so it never passes a fence (R10).
+      COVER_BRANCH("client_repeats_fenced_attempt");
+      end_attempt(call, true);
+      context_.timers.schedule_now(call.timer);
       break;
     case ReplyKind::Accepted:
     case ReplyKind::ProbeAnswer:

@@ -37,9 +37,9 @@ class ShardCaller {
 
   // B2: returns Overloaded if the leader of shard can take no new request.
   Status admit_request(ShardId shard, Instant submission_time, Instant deadline);
-  // Fills in tag, term, epoch, timeout_ms, watermark and view, and the id of a write or a prepare
-  // that has none. Releases the id of a write or a prepare. request.operations must stay valid
-  // until the first result. callback may be empty, and never runs inside this function.
+  // Fills in tag, term, epoch, timeout_ms, watermark, view and fence_bound, and the id of a write
+  // or a prepare that has none. Releases the id of a write or a prepare. request.operations must
+  // stay valid until the first result. callback may be empty, and never runs inside this function.
   void start_call(ClientRequest request, Instant deadline, CallCallback callback,
                   CallOptions options = {});
   // Like start_call, but sends nothing, and succeeds once the shard has a reachable leader.

@@ -212,7 +212,11 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   if (!is_new_leader) {
     return;
   }
-  route.term = info.term;
+  // A cluster that was replaced by an earlier copy has a shorter log, and must still fence this
+  // client.
+  if (std::exchange(route.term, info.term) != info.term) {
+    route.commit_index = 0;
+  }
   route.leader = &links_.add_node(info.leader, {});
   listener_.handle_leader_loss(info.shard);
   if (route.leader->is_ready) {
@@ -225,6 +229,9 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
 void ShardRouter::observe_reply(NodeLink& sender, const ClientReply& reply) {
   ShardRoute& route = routes_[to_integer(reply.shard)];
   const Instant now = context_.get_time();
+  if (reply.term == route.term) {
+    route.commit_index = std::max(route.commit_index, reply.commit_index);
+  }
   if (&sender == route.leader) {
     route.progress_time = now;
     route.feature_level = std::max(route.feature_level, reply.feature_level);

@@ -16,7 +16,7 @@ inline constexpr std::string_view obsolete_record_prefix = "tandemkv:gateway:v1:
 // See shard/state/result_record.h. No request may name a key with this prefix.
 inline constexpr std::string_view result_record_prefix = "\xFF\xFFtandemkv:result:";
 
-// See backup/load_fence.h.
+// The commands restore, import and delete-prefix of release 0.3 stored counters with this prefix.
 inline constexpr std::string_view fence_record_prefix = "\xFF\xFFtandemkv:fence:";
 
 // Scans, backups and exports omit such a record.

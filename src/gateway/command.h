@@ -30,6 +30,7 @@ namespace tandemkv::gateway {
 class ChannelHub;
 class ClusterTime;
 class ContendedRecords;
+class FenceRounds;
 class ProcedureTimers;
 class ScriptCache;
 class ScriptPool;
@@ -63,6 +64,7 @@ struct Environment {
   ScriptPool& script_pool;
   ChannelHub& channels;
   UnresolvedWrites& unresolved_writes;
+  FenceRounds& fence_rounds;
   Duration request_timeout{};
   Duration script_timeout{};
   bool accepts_plain_writes = false;
@@ -103,6 +105,7 @@ struct ConnectionState {
   SessionId session = 0;  // Equal to id until a write is indeterminate. See UnresolvedWrites.
   ConnectionId connection{};
   std::string remote;  // The client's host. Its certificate can change at a reconnection.
+  std::uint64_t first_fence_round = 0;  // The first that starts after the connection was accepted.
   Protocol protocol = Protocol::Resp2;
   Consistency default_consistency = Consistency::Strong;
   int database = 0;

@@ -9,6 +9,7 @@
 #include "gateway/blocking_commands.h"
 #include "gateway/channel_hub.h"
 #include "gateway/command_table.h"
+#include "gateway/fence_rounds.h"
 #include "gateway/guarded_request.h"
 #include "gateway/pipeline_merge.h"
 #include "gateway/receiver_counts.h"
@@ -60,6 +61,7 @@ Connection::Connection(ConnectionId id, std::uint64_t session_id, ConnectionServ
              .session = session_id,
              .connection = id,
              .remote = services.streams.get_host(id),
+             .first_fence_round = services.environment.fence_rounds.get_next_round(),
              .is_read_only = !services.streams.get_rights(id).is_client},
       reservation_(
           services.environment.memory_budget.reserve_bytes(MemoryPool::WaitingRequests, 0)) {}
@@ -445,11 +447,10 @@ void Connection::flush_writes() {
                        [this, has_write = session.has_value()](const Reply& reply) {
                          if (has_write && reply.is_ok()) {
                            flush_writes();
-                         } else if (const Request& request = plans_.front().request;
-                                    reply.is_ok() && !request.get_encoded_operations().empty()) {
-                           read_shards(
-                               services_.environment, state_, ++last_request_number_, request,
-                               [this](const Reply& read_reply) { handle_reply(read_reply); });
+                         } else if (reply.is_ok()) {
+                           services_.environment.fence_rounds.await_round(
+                               plans_.front().fence_round,
+                               [this](const Status& status) { handle_reply({status}); });
                          } else {
                            handle_reply(reply);
                          }

@@ -31,6 +31,8 @@ Gateway::Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop&
       script_cache_(budget.get_limit(MemoryPool::Input)),
       script_pool_(loop, budget.get_limit(MemoryPool::Output)),
       unresolved_writes_(client),
+      fence_rounds_(client, loop, config.shard_count,
+                    std::chrono::milliseconds(options.request_timeout_ms)),
       environment_{config,
                    loop,
                    client,
@@ -44,6 +46,7 @@ Gateway::Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop&
                    script_pool_,
                    channels_,
                    unresolved_writes_,
+                   fence_rounds_,
                    std::chrono::milliseconds(options.request_timeout_ms),
                    std::chrono::milliseconds(options.script_timeout_ms),
                    options.accepts_plain_writes,
@@ -146,9 +149,10 @@ Instant Gateway::run_pending_work() {
   }
   check_interruptions();
   timers_.resume_due_procedures(loop_.get_time());
+  fence_rounds_.start_due_round();
   const Instant client_deadline = environment_.client.run_pending_work();
   const Instant deadline = std::min(
-      {client_deadline, timers_.get_deadline(),
+      {client_deadline, timers_.get_deadline(), fence_rounds_.get_deadline(),
        services_.interrupted_connections.empty() ? Instant::max() : interruption_check_time_});
   for (const ConnectionId id : std::exchange(services_.finished_connections, {})) {
     connections_.erase(id);

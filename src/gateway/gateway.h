@@ -11,6 +11,7 @@
 #include "gateway/channel_hub.h"
 #include "gateway/cluster_time.h"
 #include "gateway/connection.h"
+#include "gateway/fence_rounds.h"
 #include "gateway/record_lease.h"
 #include "gateway/script_cache.h"
 #include "gateway/script_pool.h"
@@ -64,6 +65,7 @@ class Gateway final : private StreamHandler {
   ScriptCache script_cache_;
   ScriptPool script_pool_;
   UnresolvedWrites unresolved_writes_;
+  FenceRounds fence_rounds_;
   Environment environment_;
   ChannelHub channels_;
   ConnectionServices services_;

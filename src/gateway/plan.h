@@ -43,9 +43,9 @@ struct Plan {
   enum class Action : std::uint8_t {
     WriteReply,     // Writes encoded_reply.
     SubmitRequest,  // Submits request, then calls format_reply.
-    FlushSession,  // Waits for the session's writes, reads request if any, then calls format_reply.
-    RunProcedure,  // Runs procedure, which returns the reply.
-    Close,         // Writes encoded_reply and closes the connection.
+    FlushSession,   // Waits for the session's writes and fence_round, then calls format_reply.
+    RunProcedure,   // Runs procedure, which returns the reply.
+    Close,          // Writes encoded_reply and closes the connection.
   };
 
   explicit Plan(Consistency consistency) : request(consistency) {}
@@ -73,7 +73,8 @@ struct Plan {
   std::vector<FailureRule> failure_rules;
   std::shared_ptr<Procedure> procedure;
   std::vector<std::shared_ptr<Publication>> publications;
-  ShardId shard{};  // Of the first operation.
+  ShardId shard{};                // Of the first operation.
+  std::uint64_t fence_round = 0;  // The first that covers a flush. 0 if it needs none.
   bool spans_shards = false;
   bool has_mutation = false;
   bool is_watch = false;

@@ -6,7 +6,7 @@
 #include "client/session_token.h"
 #include "common/keys.h"
 #include "gateway/command_table.h"
-#include "gateway/record_layout.h"
+#include "gateway/fence_rounds.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -52,20 +52,25 @@ void translate_import(Command& command, std::string_view text) {
   };
 }
 
+// Directly after SESSION REQUIRE, the client has shown that it has used only this connection, whose
+// writes the gateway knows.
+void plan_flush(Command& command, std::uint64_t fence_round) {
+  command.plan.action = Plan::Action::FlushSession;
+  command.plan.fence_round = command.follows_session_require ? 0 : fence_round;
+}
+
+// The client may have got its error just now, on another connection of its pool.
+void plan_global_flush(Command& command) {
+  plan_flush(command, command.environment.fence_rounds.get_next_round());
+}
+
 // E4: the client may have used another gateway, which has seen a later election of any shard. The
-// reply to a strong read carries the epoch of its shard's present leader.
+// reply to a fence carries the epoch of its shard's present leader.
 void translate_export(Command& command) {
-  const Environment& environment = command.environment;
-  Plan& plan = command.plan;
-  plan.action = Plan::Action::FlushSession;
-  if (!command.follows_session_require) {
-    for (const std::string& tag : make_key_per_shard(environment.config.shard_count)) {
-      plan.request.get_field(std::string(gateway_record_prefix) + tag, "epoch");
-    }
-    plan.byte_count += plan.request.get_encoded_operations().size();
-  }
-  plan.format_reply = [&environment](Results /*results*/, RespWriter& writer) {
-    writer.write_bulk(encode_session_token(environment.client.make_token()));
+  plan_global_flush(command);
+  command.plan.format_reply = [&client = command.environment.client](Results /*results*/,
+                                                                     RespWriter& writer) {
+    writer.write_bulk(encode_session_token(client.make_token()));
   };
 }
 
@@ -85,7 +90,7 @@ void translate_session(Command& command) {
   } else if (arguments.size() == 2 && is_keyword(arguments[1], "id")) {
     command.get_writer().write_bulk(get_session_id(command));
   } else if (arguments.size() == 2 && is_keyword(arguments[1], "flush")) {
-    command.plan.action = Plan::Action::FlushSession;
+    plan_global_flush(command);
     command.reply_ok();
   } else if (arguments.size() == 2 && is_keyword(arguments[1], "export")) {
     translate_export(command);
@@ -96,11 +101,13 @@ void translate_session(Command& command) {
   }
 }
 
-// Replies with the follower count of a majority, whatever the arguments ask for.
+// Replies with the follower count of a majority, whatever the arguments ask for. As in Redis it
+// concerns one connection, and programs send it after each write. So one round suffices, for the
+// connections that this one may have replaced.
 void translate_wait(Command& command) {
   command.parse_integer_argument(command.arguments[1]);
   command.parse_integer_argument(command.arguments[2]);
-  command.plan.action = Plan::Action::FlushSession;
+  plan_flush(command, command.state.first_fence_round);
   command.get_writer().write_integer(command.environment.config.replica_count / 2);
 }
 

@@ -227,12 +227,18 @@ enum class RequestKind : std::uint8_t {
   Subscribe = 15,
   // T10: no shard may cancel id for the next max_lock_wait_ms. There is no reply.
   DeferCancellation = 16,
+  // R11: Committed once a fence entry that follows the request's arrival has committed. Invalid
+  // below cluster version 4.
+  Fence = 17,
 };
 
 constexpr bool has_reply(RequestKind kind) {
   return kind != RequestKind::DiscardResults && kind != RequestKind::CloseClient &&
          kind != RequestKind::DeferCancellation;
 }
+
+// R11: each fence makes the fenceable writes in flight repeat, so a leader's are this far apart.
+inline constexpr Duration min_fence_interval = std::chrono::milliseconds(250);
 
 // R9: a shard keeps the larger results of writes as records, and a client releases them.
 inline constexpr std::size_t max_small_result_bytes = 256;
@@ -299,7 +305,13 @@ struct ClientRequest {
   bool is_renewed = false;
   // G4: the lease of a part's transaction. If it is 0, the operations may name one.
   std::int64_t lease_id = 0;
+  // R10: one more than a commit index that the client knew when it sent this attempt, so a fence
+  // that is requested afterwards has at least this index. 0 if no fence applies to the attempt.
+  LogIndex fence_bound = 0;
 
+  [[nodiscard]] bool is_fenced(LogIndex fence_index) const {
+    return fence_bound != 0 && fence_index >= fence_bound;
+  }
   [[nodiscard]] bool is_parallel_prepare() const {
     return kind == RequestKind::Prepare && transactions.size() > 1;
   }
@@ -312,7 +324,7 @@ struct ClientRequest {
             self.witness_time_ms, self.waits_for_lock, self.is_read_only);
     }
     // A vote carries witness records, in which release 0.2.0 accepts no added field.
-    const bool has_lease_fields = self.is_renewed || self.lease_id != 0;
+    const bool has_lease_fields = self.is_renewed || self.lease_id != 0 || self.fence_bound != 0;
     const bool has_outcomes = self.collects_outcomes || !self.part_outcomes.empty() ||
                               self.max_lock_wait_ms != 0 || has_lease_fields;
     visit.visit_added_if(self.settings_version_bound != 0 || has_outcomes,
@@ -320,6 +332,7 @@ struct ClientRequest {
     visit.visit_added_if(has_outcomes, self.collects_outcomes, self.part_outcomes,
                          self.max_lock_wait_ms);
     visit.visit_added_if(has_lease_fields, self.is_renewed, self.lease_id);
+    visit.visit_added_if(self.fence_bound != 0, self.fence_bound);
   }
 };
 
@@ -348,6 +361,8 @@ enum class ReplyKind : std::uint8_t {
   Damaged = 16,
   // A refusal for settings_version_bound. result holds the node's StrongOnlyFields.
   OutdatedSettings = 17,
+  // A refusal for fence_bound (R10). commit_index covers the fence.
+  Fenced = 18,
 };
 
 struct StrongOnlyFields {

@@ -68,6 +68,7 @@ std::string_view get_request_kind_name(RequestKind kind) {
     case RequestKind::CloseClient:
     case RequestKind::Subscribe:
     case RequestKind::DeferCancellation:
+    case RequestKind::Fence:
       break;
   }
   return "control";

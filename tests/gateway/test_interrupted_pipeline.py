@@ -158,7 +158,8 @@ def test_connection_with_an_indeterminate_write_is_closed_for_its_next_write(mak
         wait_until(lambda: writer.run_command("SINTER {0}") == [])
         assert writer.run_command("INCR {0}").startswith("ABORTED")
         assert writer.reader.read() == b""
-        assert unrelated.run_command("SESSION FLUSH") == "OK"
+        require = ["SESSION", "REQUIRE", unrelated.run_command("SESSION ID")]
+        assert unrelated.run_pipeline(require, "SESSION FLUSH") == ["OK", "OK"]
         with RespConnection(gateway.port) as successor:
             assert successor.run_command("SESSION FLUSH").startswith("TRYAGAIN")
             assert "indeterminate write" in successor.run_command("EXISTS {2}")

@@ -97,6 +97,24 @@ TEST_F(UnreplayedRequestScenario, RefusesOnlyTheRecordsOfTheWrite) {
   EXPECT_EQ(read_other_record(1).results.at(0).value, "1");
 }
 
+// R11: the later replay would skip a complete write of a fenceable client.
+TEST_F(UnreplayedRequestScenario, RefusesFence) {
+  start_with_cold_record();
+  SimulatedClient& client = cluster_->create_client({.is_fenceable = true});
+  session_ = {&client, client.open_session()};
+  for (const ShardId shard : {second_shard, first_shard}) {
+    ASSERT_TRUE(execute_request(session_, make_get(Strong, "unused", shard)).is_ok());
+  }
+  lose_leader_after(make_set(Strong, "owner", "player:7"));
+  std::optional<FenceResult> result;
+  client.fence_shards({first_shard}, 1s, [&](const FenceResult& fence) { result = fence; });
+  wait_until("the fence ends", [&] { return result.has_value(); });
+
+  EXPECT_EQ(result.value().status.code, ErrorCode::Unavailable);
+  restart_former_leader();
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
 TEST_F(UnreplayedRequestScenario, KeepsWriteThroughClientExpiryAndRestarts) {
   options_.settings.client_expiry = 10s;
   start_with_cold_record();

@@ -14,4 +14,6 @@ A running command now reads the counter again. The increment at first counted as
 
 **Cost.** One more request per shard and command, and one operation per request. An interrupted command is not fenced against an application's later write.
 
+**Later.** The counters were replaced by [fence entries](../../protocol/fences.md).
+
 **Tests.** `tests/operations/test_abandoned_requests.py` and `test_deletion_by_prefix_runs_on_full_disks`.

@@ -14,4 +14,6 @@ Directly after a successful `SESSION REQUIRE`, the client has shown that the con
 
 **Cost.** One strong read per shard. Without `SESSION REQUIRE`, the export gets `TRYAGAIN` while any shard is unavailable.
 
+**Later.** The replies to [fences](../../protocol/fences.md) carry the epochs. The reads remain only below cluster version 4.
+
 **Tests.** `tests/gateway/test_session_export.py`.

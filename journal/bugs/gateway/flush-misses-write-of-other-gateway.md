@@ -1,13 +1,13 @@
 # `SESSION FLUSH` on another gateway does not wait for an indeterminate write
 
-Found by a model-labelled review of the documents. Two scripts in `tests/reproductions` show it, and are expected to fail:
+Found by a model-labelled review of the documents. Two scripts in `tests/reproductions` show it:
 `flush_on_other_gateway_misses_write.py` pauses the node, and `flush_on_other_gateway_misses_delayed_write.py` delays the first gateway's requests.
 
 **How it showed.** A write got `INDETERMINATE`. After a reconnection to another gateway, `SESSION FLUSH` replied `OK`, a read showed the old value, and the write then took effect. `WAIT` and `SESSION EXPORT` flush in the same way.
 
 **Cause.** Only the gateway that sent the write knows its request id, which its cancellation needs (R5). A new Redis connection names no earlier one.
 
-**Open.** In the second script, the other gateway and the node receive the same bytes as from a new client that has never written. The first gateway can reach neither.
+**Failed designs.** In the second script, the other gateway and the node receive the same bytes as from a new client that has never written. The first gateway can reach neither.
 So a fix must withhold `INDETERMINATE`, refuse the flush of that new client too, or make the flush invalidate writes that nobody has seen. Each was built, and so was a cheaper barrier:
 
 | Design | Paused node | Delayed write | Measured failure |
@@ -20,7 +20,7 @@ So a fix must withhold `INDETERMINATE`, refuse the flush of that new client too,
 The fence is the only design that is sound and keeps programs working, and it was so only for plain writes. Its condition enters the fingerprint of a keyed write (I1), so after a flush a repeat got `DUPLICATE` instead of its reply.
 A stale counter also became the stored outcome of a new key (I2), so that write could never run. By default, every write has a key.
 
-A fix is therefore possible, but not in the gateway alone. Leaders and the replay (F2) need a fence outside the request's operations, whose refusal stores nothing. That takes a new feature level, and was not built.
+**Fix.** Not in the gateway alone: leaders and the replay (F2) have [a fence outside the request's operations](../../protocol/fences.md), whose refusal stores nothing.
 
 `SESSION REQUIRE` detects the reconnection. Repeating the write with its idempotency key gives its final outcome on any gateway.
 A reconnection to the same gateway [waits](flush-misses-write-after-client-reconnects.md).

@@ -205,6 +205,31 @@ Result<Session> Client::import_session(std::string_view token) {
   return open_session();
 }
 
+Status Client::fence_shards(const std::vector<std::uint32_t>& shards,
+                            std::chrono::milliseconds timeout) {
+  if (timeout.count() <= 0 || timeout > max_request_timeout) {
+    return make_error(ErrorCode::InvalidArgument, "timeout is {} ms; expected 1 to {}",
+                      timeout.count(), max_request_timeout.count());
+  }
+  std::vector<ShardId> shard_ids;
+  for (const std::uint32_t shard : shards) {
+    if (shard >= get_shard_count()) {
+      return make_error(ErrorCode::InvalidArgument, "shard={} is not below shard_count={}", shard,
+                        get_shard_count());
+    }
+    shard_ids.push_back(ShardId{shard});
+  }
+  const auto submit = [&](const ReplyCallback& callback) {
+    runtime_->fence_shards(shard_ids, timeout, [callback](const FenceResult& result) {
+      callback({result.status.is_ok() && !result.is_supported
+                    ? Status{ErrorCode::InvalidArgument,
+                             "a fence needs cluster version 4; finish the upgrade of the nodes"}
+                    : result.status});
+    });
+  };
+  return shards.empty() ? Status() : wait_for_callback(*runtime_, submit).status;
+}
+
 void Client::poll_events(std::chrono::microseconds timeout) {
   // The callback of a sibling may destroy this Client.
   const std::shared_ptr<ClientRuntime> runtime = runtime_;

@@ -291,6 +291,14 @@ void ClientRuntime::cancel_subscription(SubscriptionId id) {
   }
 }
 
+void ClientRuntime::fence_shards(std::vector<ShardId> shards, Duration timeout,
+                                 FenceCallback callback) {
+  const std::unique_lock lock = lock_state();
+  run_on_loop([this, shards = std::move(shards), timeout, callback = std::move(callback)] {
+    core_->fence_shards(shards, timeout, callback);
+  });
+}
+
 std::string ClientRuntime::format_metrics() {
   const auto task = std::make_shared<std::packaged_task<std::string()>>([this] {
     MetricList list;

@@ -68,6 +68,9 @@ class ClientRuntime {
   SubscriptionId subscribe_key(std::string key, NotificationCallback callback);
   void cancel_subscription(SubscriptionId id);
 
+  // Precondition: the client is not closed.
+  void fence_shards(std::vector<ShardId> shards, Duration timeout, FenceCallback callback);
+
   std::string format_metrics();
   void poll_events(Duration timeout);
   // Answers every request, closes the connections and ends the I/O thread.

@@ -21,10 +21,10 @@ std::optional<TransactionId> find_transaction(const ClientRequest& request) {
                                       : std::optional(TransactionId{request.shard, request.id});
 }
 
-// W3. A deletion may come with an idempotency key, which expires, or follow the raise of a fence.
+// W3. A deletion may come with an idempotency key, which expires.
 bool adds_data(const Operation& operation) {
   return get_traits(operation.kind).has_flag(OperationTraits::AddsData) &&
-         !is_idempotency_record(operation.key) && !operation.key.starts_with(fence_record_prefix);
+         !is_idempotency_record(operation.key);
 }
 
 // Such a client's write replaces an earlier completion soon, so full client tables take it.

@@ -40,6 +40,9 @@ bool UnreplayedRequests::blocks_attempt(const Attempt& attempt) const {
       return has_id(request.id) || shares_record(attempt.operations);
     case RequestKind::Cancel:
       return has_id(request.id);
+    // A later replay would skip the remaining writes, which may be complete (R11).
+    case RequestKind::Fence:
+      return true;
     // T2, T4: their answers promise that no replay can restore the lock.
     case RequestKind::CommitTransaction:
     case RequestKind::AbortTransaction:

@@ -355,6 +355,9 @@ bool Replay::must_execute(const ClientRequest& request) const {
   const ControlState& latest = executor_.get_latest();
   if (is_logged(request)) {
     COVER_BRANCH("F2_request_in_log");
+  } else if (request.is_fenced(latest.get_fence_index())) {
+    // A write that ran before the fence precedes it in this log, so this one never ran (R10).
+    COVER_BRANCH("F2_record_fenced");
   } else if (!raft_.get_log().has_position(request.dependency)) {
     COVER_BRANCH("F2_dependency_lost");
   } else if (request.participants.empty() &&

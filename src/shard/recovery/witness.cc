@@ -107,6 +107,11 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
       replica.get_common_feature_level() < collection_feature_level) {
     return SlowReason::OldView;
   }
+  // A candidate of cluster version 3 cannot decode fence_bound, and a record without it would pass
+  // a later fence (R10).
+  if (request.fence_bound != 0 && !environment_.has_cluster_version(4)) {
+    return SlowReason::OldView;
+  }
   if (committed.find_request(request.id).state != RequestState::New) {
     return SlowReason::AlreadyResolved;
   }

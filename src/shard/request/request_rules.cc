@@ -63,6 +63,8 @@ void RequestRules::run_attempt(Attempt& attempt) {
       return run_flush(attempt);
     case RequestKind::Cancel:
       return run_cancel(attempt);
+    case RequestKind::Fence:
+      return run_fence(attempt);
     case RequestKind::CommitTransaction:
     case RequestKind::AbortTransaction:
       return run_decision(attempt);
@@ -86,6 +88,14 @@ void RequestRules::run_attempt(Attempt& attempt) {
 void RequestRules::handle_commit() {
   std::erase_if(completed_indexes_,
                 [&](LogIndex index) { return index <= raft_.get_commit_index(); });
+}
+
+void RequestRules::run_timers() {
+  deferrals_.run_timers();
+  if (has_fence_waiter_ && environment_.clock.get_time() >= next_fence_time_) {
+    has_fence_waiter_ = false;
+    queues_.wake_admission_queue();
+  }
 }
 
 // K2. A key scan continues as the read of its candidates, under the rules of any other read.
@@ -233,6 +243,17 @@ void RequestRules::run_write(Attempt& attempt) {
   if (const RequestLookup lookup = latest_.find_request(request.id);
       lookup.state != RequestState::New) {
     answer_known_request(attempt, lookup, /*is_urgent=*/true);
+    return;
+  }
+  // The client may have reported the write as indeterminate before the fence. The refusal stores
+  // nothing, so a client that still waits can repeat the id with the reply's commit index (R10).
+  if (const LogIndex fence_index = latest_.get_fence_index(); request.is_fenced(fence_index))
+      [[unlikely]] {
+    COVER_BRANCH("R10_attempt_fenced");
+    if (fence_index <= raft_.get_commit_index() || gate_.reserve_capacity(attempt, held_reply)) {
+      replies_.send_reply_after_commit(attempt.get_address(), {.kind = ReplyKind::Fenced},
+                                       fence_index);
+    }
     return;
   }
   // T7: no decision would follow, so the lock would stay until T4 frees it.
@@ -489,6 +510,39 @@ void RequestRules::run_cancel(Attempt& attempt) {
   // R9: a cancel with a watermark only releases results, and no session waits for it.
   answer_known_request(attempt, latest_.find_request(request.id),
                        /*is_urgent=*/request.watermark == 0);
+}
+
+// R11. A client may know the index of a fence that precedes the request's arrival, and its attempts
+// would pass that. So only a later entry answers the request.
+void RequestRules::run_fence(Attempt& attempt) {
+  if (!environment_.has_cluster_version(4)) {
+    replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Invalid,
+                                                .outcome = ErrorCode::InvalidArgument,
+                                                .result = "a fence needs cluster version 4"});
+    return;
+  }
+  const LogIndex min_fence_index = attempt.waiter != nullptr && attempt.waiter->min_fence_index != 0
+                                       ? attempt.waiter->min_fence_index
+                                       : log_.get_last_index() + 1;
+  if (latest_.get_fence_index() < min_fence_index) {
+    const Instant now = environment_.clock.get_time();
+    if (now < next_fence_time_) {
+      COVER_BRANCH("R10_fence_waits");
+      gate_.await_admission(attempt);
+      if (attempt.is_waiting) {
+        attempt.waiter->min_fence_index = min_fence_index;
+        has_fence_waiter_ = true;
+      }
+      return;
+    }
+    if (!gate_.reserve_capacity(attempt, control_entry)) {
+      return;
+    }
+    executor_.append_entry({.kind = EntryKind::Fence});
+    next_fence_time_ = now + min_fence_interval;
+  }
+  replies_.send_reply_after_commit(attempt.get_address(), {.kind = ReplyKind::Committed},
+                                   latest_.get_fence_index());
 }
 
 // T2. The reply promises that no failover can restore the lock.

@@ -33,7 +33,7 @@ class RequestRules {
   // Precondition: the request is valid, and names the leader's term.
   void run_attempt(Attempt& attempt);
   void handle_commit();
-  void run_timers() { deferrals_.run_timers(); }
+  void run_timers();
   // S4: a witness has held the record of id for a long time.
   void cancel_stale_record(const RequestId& id);
 
@@ -54,6 +54,7 @@ class RequestRules {
   void answer_from_result_record(Attempt& attempt, const Completion& completion);
   void run_flush(Attempt& attempt);
   void run_cancel(Attempt& attempt);
+  void run_fence(Attempt& attempt);
   void run_decision(Attempt& attempt);
   void run_confirmation(Attempt& attempt);
   void run_discard(Attempt& attempt);
@@ -72,6 +73,8 @@ class RequestRules {
   std::vector<LogIndex> completed_indexes_;  // C3: pending fast entries reported as complete.
   std::vector<LogIndex> visible_indexes_;    // Those of them that the current read sees.
   CancellationDeferrals deferrals_;
+  Instant next_fence_time_;
+  bool has_fence_waiter_ = false;  // In the admission queue, until next_fence_time_.
   std::function<void(const Attempt&)> handle_subscription_;
 };
 

@@ -55,6 +55,7 @@ struct Waiter {
   LeaseId awaited_lease = 0;
   std::optional<TransactionId> transaction;  // Set for a prepare.
   bool is_aborted = false;                   // T7: the abort of transaction has arrived.
+  LogIndex min_fence_index = 0;  // R11: of the fence that may answer it. 0 until that is known.
 };
 
 // B2: the waiting requests of one leader, each with a deadline. A waiter is in one queue at a time,
@@ -122,7 +123,8 @@ class WaitQueues {
   void expire_waiters(const std::function<void(const Waiter&)>& handle_timeout);
 
   std::deque<WaiterId> ready_queue;
-  std::vector<WaiterId> admission_queue;  // For the first view, an epoch or the end of a pause.
+  // For the first view, an epoch, the end of a pause, or the time of the next fence.
+  std::vector<WaiterId> admission_queue;
   absl::btree_multimap<LogIndex, WaiterId> commit_queue;
   std::deque<WaiterId> scan_queue;                            // For the KeyScanner.
   std::multimap<TransactionId, WaiterId> lock_queue;          // T3: by the holder of the lock.

@@ -88,6 +88,10 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
     case EntryKind::FeatureLevel:
       has_extensions_ = true;
       break;
+    case EntryKind::Fence:
+      fence_index_ = index;
+      has_extensions_ = true;
+      break;
     case EntryKind::ExpireRecord:
     case EntryKind::Marker:
       break;
@@ -185,6 +189,10 @@ std::string ControlState::encode_state() const {
     encode_fields(buffer, transaction, *lock);
   }
   encode_extensions(buffer);
+  // Replicas of cluster version 3 must decode the state, and compute the same hash.
+  if (fence_index_ != 0) {
+    encode_fields(buffer, fence_index_);
+  }
   return std::string(buffer.get_view());
 }
 
@@ -252,6 +260,7 @@ ControlState ControlState::decode_state(std::string_view bytes) {
     state.insert_lock(transaction, std::move(lock));
   }
   state.decode_extensions(decoder);
+  decoder.visit_added(state.fence_index_);
   CHECK_INVARIANT(decoder.is_ok() && decoder.is_at_end(), "control state of {} bytes is malformed",
                   bytes.size());
   return state;

@@ -90,6 +90,8 @@ class ControlState {
   [[nodiscard]] const View& get_view() const { return view_; }
   // E3: the highest epoch in any entry.
   [[nodiscard]] Epoch get_entry_epoch() const { return entry_epoch_; }
+  // R10: of the last fence entry, or 0.
+  [[nodiscard]] LogIndex get_fence_index() const { return fence_index_; }
 
   // T6, I5, Q2: true once an entry has needed feature level 2.
   [[nodiscard]] bool has_extensions() const { return has_extensions_; }
@@ -117,6 +119,7 @@ class ControlState {
   LockTable locks_;
   View view_;
   Epoch entry_epoch_ = Epoch::None;
+  LogIndex fence_index_ = 0;
   bool has_extensions_ = false;
 };
 

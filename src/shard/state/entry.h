@@ -30,6 +30,7 @@ enum class EntryKind : std::uint8_t {
   View = view_entry_kind,  // View.
   Marker = 10,             // An operator's label. Replicas can freeze their state at this entry.
   FeatureLevel = 11,       // Q2: all members have reported level 2.
+  Fence = 20,              // Empty (R11).
 };
 
 // X4: an earlier entry has begun the record's removal.

@@ -1,0 +1,375 @@
+// R10 and R11.
+
+#include <set>
+
+#include "common/keys.h"
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using enum Consistency;
+using PendingFence = std::shared_ptr<std::optional<FenceResult>>;
+
+class FenceScenario : public ScenarioTest {
+ protected:
+  FenceScenario() {
+    // Otherwise S4 and T4 would cancel the writes that a fence must stop.
+    options_.settings.witness_report_delay = 5s;
+    options_.settings.lock_timeout = 2s;
+  }
+
+  void start_writer(bool use_witnesses = true) {
+    start_cluster();
+    fencing_client_ = open_session().client;
+    writer_ = open_fenceable_session(use_witnesses);
+    refusal_count_ = count_messages<ClientReply>(
+        [](const Envelope&, const ClientReply& reply) { return reply.kind == ReplyKind::Fenced; });
+  }
+
+  TestSession open_fenceable_session(bool use_witnesses = true) {
+    SimulatedClient& client = cluster_->create_client(
+        {.default_timeout = 10s, .use_witnesses = use_witnesses, .is_fenceable = true});
+    const TestSession session{&client, client.open_session()};
+    for (const ShardId shard : list_shards()) {
+      execute_request(session, make_get(Strong, "unused", shard));
+    }
+    run_for(2ms);
+    return session;
+  }
+
+  [[nodiscard]] std::vector<ShardId> list_shards() const {
+    std::vector<ShardId> shards;
+    for (std::uint32_t shard = 0; shard < options_.shard_count; ++shard) {
+      shards.push_back(ShardId{shard});
+    }
+    return shards;
+  }
+
+  PendingFence submit_fence() {
+    auto fence = std::make_shared<std::optional<FenceResult>>();
+    fencing_client_->fence_shards(list_shards(), 10s,
+                                  [fence](const FenceResult& result) { *fence = result; });
+    return fence;
+  }
+  FenceResult wait_for_fence(const PendingFence& fence) {
+    wait_until("the fence ends", [&] { return fence->has_value(); });
+    EXPECT_TRUE(fence->value().status.is_ok()) << fence->value().status.message;
+    return fence->value();
+  }
+  void execute_fence() { EXPECT_TRUE(wait_for_fence(submit_fence()).is_supported); }
+  LogIndex get_fence_index() {
+    return wait_for_leader().get_state(first_shard).get_committed().get_fence_index();
+  }
+
+  // Drops the writer's requests to shard. deliver_delayed_write delivers its first write.
+  void delay_writer(ShardId shard = first_shard) {
+    writer_filter_ = filter_messages<ClientRequest>(
+        FilterAction::Drop, [shard, this](const Envelope& envelope, const ClientRequest& request) {
+          if (envelope.source != &writer_.get_host() || request.shard != shard ||
+              request.kind == RequestKind::Witness) {
+            return false;
+          }
+          if (!delayed_write_) {
+            delayed_write_ = {envelope.connection, std::string(envelope.payload)};
+          }
+          return true;
+        });
+  }
+  void deliver_delayed_write() {
+    get_network().inject_frame(delayed_write_.value().first, delayed_write_.value().second);
+    run_for(20ms);
+  }
+  void submit_indeterminate_write(Request request) {
+    ASSERT_EQ(execute_request(writer_, request.set_timeout(20ms)).status.code,
+              ErrorCode::Indeterminate);
+  }
+  // Leaves a write in every follower's witness, and in no log.
+  void leave_fenced_witness_records() {
+    delay_writer();
+    submit_indeterminate_write(make_claim("late"));
+    wait_for_witness_records(get_followers(), 1);
+    writer_.client->crash_process(Failure::PowerLoss);
+    execute_fence();
+  }
+
+  [[nodiscard]] Request make_keyed_increment(ShardId key_shard) const {
+    return Request()
+        .increment_field(get_key(), "coins", 5)
+        .set_idempotency_key(make_key_per_shard(options_.shard_count)[to_integer(key_shard)], 1h);
+  }
+  static TestSession open_unrecorded_session(const TestSession& session) {
+    return {session.client, session.client->open_unrecorded_session()};
+  }
+
+  SimulatedClient* fencing_client_ = nullptr;
+  TestSession writer_;
+  std::shared_ptr<const int> refusal_count_;
+  FilterId writer_filter_{};
+  std::optional<std::pair<ConnectionId, std::string>> delayed_write_;
+};
+
+TEST_F(FenceScenario, RefusesIndeterminateWriteThatArrivesLater) {
+  start_writer(/*use_witnesses=*/false);
+  delay_writer();
+  submit_indeterminate_write(make_claim("late"));
+  execute_fence();
+  deliver_delayed_write();
+
+  EXPECT_EQ(*refusal_count_, 1);
+  EXPECT_EQ(read_value("owner"), "absent");
+}
+
+TEST_F(FenceScenario, AppendsNewFenceForWriteThatFollowsTheLastOne) {
+  start_writer(/*use_witnesses=*/false);
+  execute_fence();
+  ASSERT_TRUE(execute_request(writer_, make_get(Strong, "owner")).is_ok());
+  delay_writer();
+  submit_indeterminate_write(make_claim("late"));
+  execute_fence();
+  deliver_delayed_write();
+
+  EXPECT_EQ(read_value("owner"), "absent");
+}
+
+TEST_F(FenceScenario, SucceedsOnlyAfterItsCommit) {
+  start_writer();
+  const FilterId filter = drop_appends();
+  const PendingFence fence = submit_fence();
+  run_for(50ms);
+  EXPECT_FALSE(fence->has_value());
+  get_network().remove_filter(filter);
+
+  wait_for_fence(fence);
+  EXPECT_GT(get_fence_index(), 0);
+}
+
+TEST_F(FenceScenario, ReplaySkipsFencedRecord) {
+  start_writer();
+  leave_fenced_witness_records();
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+
+  EXPECT_EQ(read_value("owner"), "absent");
+}
+
+TEST_F(FenceScenario, ReplaySkipsRecordWhoseFenceIsOnlyInCheckpoints) {
+  start_writer();
+  leave_fenced_witness_records();
+  write_value("other", "later");
+  const std::vector<SimulatedNode*> followers = get_followers();
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    const std::uint64_t count = node.get_counters().checkpoints;
+    node.request_checkpoint();
+    wait_until("a checkpoint ends", [&] { return node.get_counters().checkpoints > count; });
+  }
+  wait_for_witness_records(followers, 1);
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.stop_process(Failure::ProcessCrash);
+  }
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.start_process();
+  }
+
+  EXPECT_EQ(read_value("owner"), "absent");
+}
+
+TEST_F(FenceScenario, ReplaysCompleteWriteBetweenTwoFences) {
+  start_writer();
+  execute_fence();
+  run_for(min_fence_interval);
+  ASSERT_TRUE(execute_request(writer_, make_get(Strong, "owner")).is_ok());
+  const FilterId filter = drop_appends();
+  ASSERT_TRUE(execute_request(writer_, make_claim("complete")).used_fast_path);
+  const PendingFence fence = submit_fence();
+  run_for(5ms);
+  wait_for_leader().stop_process(Failure::PowerLoss);
+  run_for(1ms);
+  get_network().remove_filter(filter);
+  wait_for_fence(fence);
+
+  EXPECT_EQ(read_value("owner"), "complete");
+  EXPECT_EQ(wait_for_leader().get_counters().replayed_writes, 1);
+}
+
+// The witnesses still hold the first attempt, which a replay skips.
+TEST_F(FenceScenario, RepeatOfFencedAttemptDoesNotCompleteOnItsWitnessRecords) {
+  start_writer();
+  execute_fence();
+  run_for(100ms);
+  const FilterId filter = drop_appends();
+  const PendingReply reply = submit_request(writer_, make_claim("repeated"));
+  run_for(20ms);
+  ASSERT_EQ(*refusal_count_, 1);
+  wait_for_leader().stop_process(Failure::PowerLoss);
+  run_for(1ms);
+  get_network().remove_filter(filter);
+
+  ASSERT_TRUE(wait_for_reply(reply).is_ok());
+  EXPECT_EQ(read_value("owner"), "repeated");
+}
+
+TEST_F(FenceScenario, RefusesWriteThatHasWaitedForLockAcrossTheFence) {
+  options_.shard_count = 2;
+  start_writer(/*use_witnesses=*/false);
+  const FilterId filter = filter_requests(FilterAction::Stall, RequestKind::CommitTransaction);
+  ASSERT_TRUE(execute_request(
+                  open_session(),
+                  make_set(Strong, "owner", "trader").set_field(get_key(second_shard), "item", "1"))
+                  .is_ok());
+  submit_request(writer_, make_set(Strong, "owner", "late"));
+  run_for(20ms);
+  ASSERT_EQ(wait_for_leader().get_replica(first_shard).get_leader()->get_waiting_count(), 1);
+  writer_.client->crash_process(Failure::PowerLoss);
+  execute_fence();
+  get_network().remove_filter(filter);
+  run_for(20ms);
+
+  EXPECT_EQ(read_value("owner"), "trader");
+}
+
+TEST_F(FenceScenario, AbortsTransactionWithOneDelayedPart) {
+  options_.shard_count = 2;
+  start_writer(/*use_witnesses=*/false);
+  delay_writer(second_shard);
+  submit_indeterminate_write(
+      make_set(Strong, "item", "traded").set_field(get_key(second_shard), "item", "traded"));
+  ASSERT_FALSE(wait_for_leader().get_state(first_shard).get_committed().get_locks().is_empty());
+  execute_fence();
+  deliver_delayed_write();
+
+  EXPECT_EQ(*refusal_count_, 1);
+  EXPECT_EQ(read_value("item"), "absent");
+  EXPECT_EQ(read_value("item", second_shard), "absent");
+}
+
+TEST_F(FenceScenario, RunsFencedWriteWithNewKeyAndAnswersItsRepeatAfterLaterFence) {
+  options_.shard_count = 2;
+  start_writer();
+  int expected_coins = 0;
+  for (const ShardId key_shard : list_shards()) {
+    expected_coins += 5;
+    for (const bool is_repeat : {false, true}) {
+      execute_fence();
+      const int refusal_count = *refusal_count_;
+      const Reply reply =
+          execute_request(open_unrecorded_session(writer_), make_keyed_increment(key_shard));
+
+      ASSERT_TRUE(reply.is_ok()) << reply.status.message;
+      EXPECT_GT(*refusal_count_, refusal_count);
+      EXPECT_EQ(reply.is_repeat, is_repeat);
+      EXPECT_EQ(reply.results.at(0).get_integer(), expected_coins);
+    }
+  }
+}
+
+TEST_F(FenceScenario, RunsFirstWriteOfClientThatKnowsNoIndex) {
+  start_writer();
+  execute_fence();
+  SimulatedClient& client = cluster_->create_client({.is_fenceable = true});
+
+  EXPECT_TRUE(execute_request({&client, client.open_session()}, make_claim("first")).is_ok());
+  EXPECT_EQ(*refusal_count_, 1);
+}
+
+TEST_F(FenceScenario, RefusesDelayedFirstWriteOfClientThatKnowsNoIndex) {
+  start_writer();
+  SimulatedClient& client = cluster_->create_client({.use_witnesses = false, .is_fenceable = true});
+  writer_ = {&client, client.open_session()};
+  delay_writer();
+  submit_indeterminate_write(make_claim("late"));
+  execute_fence();
+  deliver_delayed_write();
+
+  EXPECT_EQ(read_value("owner"), "absent");
+}
+
+TEST_F(FenceScenario, DoesNotAffectNativeClient) {
+  start_writer();
+  const TestSession session = open_session();
+  const auto bound_count = count_messages<ClientRequest>(
+      [](const Envelope&, const ClientRequest& request) { return request.fence_bound != 0; });
+  execute_fence();
+
+  EXPECT_TRUE(execute_request(session, make_claim("native")).used_fast_path);
+  EXPECT_EQ(*bound_count, 0);
+}
+
+TEST_F(FenceScenario, ContinuousFencesShareEntriesAndLetSlowWriteComplete) {
+  start_writer(/*use_witnesses=*/false);
+  get_network().delay_route(writer_.get_host(), wait_for_leader().get_host(), 100ms);
+  const PendingReply reply = submit_request(writer_, make_claim("slow"));
+  std::vector<PendingFence> fences;
+  std::set<LogIndex> fence_indexes;
+  while (fences.size() < 90) {
+    fences.push_back(submit_fence());
+    run_for(10ms);
+    fence_indexes.insert(get_fence_index());
+  }
+
+  ASSERT_TRUE(reply->has_value());
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  EXPECT_EQ(fence_indexes.size(), 4);
+  run_for(min_fence_interval);
+  EXPECT_TRUE(std::ranges::all_of(fences, [](const PendingFence& fence) {
+    return fence->has_value() && fence->value().status.is_ok();
+  }));
+}
+
+// Nodes of release 0.3.3 can decode neither the entry nor a witness record with fence_bound.
+TEST_F(FenceScenario, StoresNothingNewBelowClusterVersion4) {
+  options_.cluster_version = 3;
+  start_writer();
+  EXPECT_FALSE(wait_for_fence(submit_fence()).is_supported);
+  EXPECT_EQ(get_fence_index(), 0);
+  const Reply reply = execute_request(writer_, make_claim("early"));
+  EXPECT_TRUE(reply.is_ok());
+  EXPECT_FALSE(reply.used_fast_path);
+
+  delay_writer();
+  submit_indeterminate_write(make_set(Strong, "owner", "late"));
+  cluster_->raise_cluster_version();
+  run_for(100ms);
+  execute_fence();
+  deliver_delayed_write();
+  EXPECT_EQ(read_value("owner"), "early");
+}
+
+TEST_F(FenceScenario, WaitsForLeaderThatHasYetToLearnClusterVersion4) {
+  start_writer();
+  int refusal_count = 0;
+  filter_messages<ClientRequest>(
+      FilterAction::Drop, [&](const Envelope& envelope, const ClientRequest& request) {
+        if (request.kind != RequestKind::Fence || refusal_count++ > 0) {
+          return false;
+        }
+        ClientRequest unknown_request = request;
+        unknown_request.kind = RequestKind{100};  // It is answered like a fence at version 3.
+        ByteBuffer frame;
+        append_frame(frame, unknown_request);
+        std::string_view frames = frame.get_view();
+        get_network().inject_frame(envelope.connection, std::string(*take_frame(frames)));
+        return true;
+      });
+  execute_fence();
+  get_network().end_faults();
+
+  EXPECT_GT(get_fence_index(), 0);
+}
+
+class FenceEpochScenario : public FenceScenario,
+                           public testing::WithParamInterface<std::uint32_t> {};
+
+TEST_P(FenceEpochScenario, LearnsEpochOfLeaderThatFollowsDeposedOne) {
+  options_.cluster_version = GetParam();
+  start_writer();
+  const Epoch old_epoch = fencing_client_->get_core().make_token().epoch;
+  depose_leader();
+  wait_for_fence(submit_fence());
+
+  EXPECT_GT(fencing_client_->get_core().make_token().epoch, old_epoch);
+}
+
+INSTANTIATE_TEST_SUITE_P(ClusterVersions, FenceEpochScenario, testing::Values(3, 4));
+
+}  // namespace
+}  // namespace tandemkv::simulator
