@@ -18,7 +18,11 @@ void run_change_feed(SimulatedCluster& cluster, ChangeFeed& feed, Duration timeo
       });
       cluster.wait_until([&] { return !body->empty() || !node.is_running(); },
                          std::chrono::seconds(2));
-      feed.handle_reply(id, *body);
+      if (body->empty()) {
+        feed.handle_error(id, ErrorCode::Unavailable);
+      } else {
+        feed.handle_reply(id, *body);
+      }
     }
     if (!feed.has_progress()) {
       cluster.run_for(std::chrono::milliseconds(20));

@@ -20,7 +20,7 @@ constexpr Duration poll_interval = std::chrono::milliseconds(20);
 constexpr Duration cursor_interval = std::chrono::seconds(1);
 constexpr Duration max_outage = std::chrono::seconds(10);
 constexpr int gap_exit_status = 3;
-constexpr std::uint32_t cursor_version = 1;
+constexpr std::uint32_t cursor_version = 2;  // Version 1 has no anchors.
 
 volatile std::sig_atomic_t is_stop_requested = 0;
 
@@ -41,6 +41,11 @@ struct FeedPosition {
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.cluster_id, self.filter, self.cursors);
+    if (self.version > 1) {
+      for (auto& cursor : self.cursors) {
+        visit(cursor.anchor);
+      }
+    }
   }
 };
 
@@ -86,7 +91,7 @@ Result<FeedPosition> make_start_position(const ChangesArguments& arguments, Clus
   absl::WebSafeBase64Unescape(*arguments.cursor, &bytes);
   FeedPosition stored;
   Decoder{bytes}(stored);
-  if (stored.version != cursor_version || encode_position(stored) != *arguments.cursor) {
+  if (stored.version > cursor_version || encode_position(stored) != *arguments.cursor) {
     return make_error(ErrorCode::InvalidArgument, "--cursor {} is damaged, or is no cursor",
                       quote_bytes(*arguments.cursor));
   }
@@ -99,26 +104,41 @@ Result<FeedPosition> make_start_position(const ChangesArguments& arguments, Clus
                       stored.filter.is_whole_key ? "--key" : "--prefix",
                       quote_bytes(stored.filter.key_prefix));
   }
+  stored.version = cursor_version;
   return stored;
 }
 
 // Returns an error that no retry will remove.
-Status run_round(AdminClient& admin, ChangeFeed& feed, const std::map<NodeId, ChangeQuery>& queries,
+Status run_round(AdminClient& admin, ChangeFeed& feed, std::map<NodeId, ChangeQuery>& queries,
                  Status& last_error) {
   std::vector<AdminCall> calls;
   calls.reserve(queries.size());
-  for (const auto& [node, query] : queries) {
+  for (auto& [node, query] : queries) {
     calls.push_back(
-        {node, "read_changes", {{"query", absl::Base64Escape(encode_to_string(query))}}});
+        {node,
+         "read_changes",
+         {{"query", absl::Base64Escape(encode_to_string(query))},
+          {"extension", absl::Base64Escape(encode_to_string(ChangeQueryExtension{query}))}}});
   }
   const std::vector<Result<std::string>> bodies = admin.execute_calls(calls);
   for (std::size_t index = 0; index < calls.size(); ++index) {
     const Result<std::string>& body = bodies[index];
-    feed.handle_reply(calls[index].node, body.is_ok() ? *body : std::string_view());
-    if (body.get_status().code == ErrorCode::Unauthorized) {
-      return body.get_status();
+    if (body.is_ok()) {
+      feed.handle_reply(calls[index].node, *body);
+      continue;
     }
-    last_error = body.is_ok() ? last_error : body.get_status();
+    last_error = body.get_status();
+    if (last_error.code == ErrorCode::Unauthorized) {
+      return last_error;
+    }
+    feed.handle_error(calls[index].node, last_error.code);
+  }
+  if (const std::optional<ShardId> shard = feed.find_replaced_shard()) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "the cluster was replaced by an earlier copy of itself: shard {} lacks "
+                      "entries that the cursor has passed, so printed writes may be undone; read "
+                      "the records again, and continue with --since",
+                      *shard);
   }
   return std::fflush(stdout) == 0 && std::ferror(stdout) == 0
              ? Status{}
@@ -135,7 +155,7 @@ Status run_feed(AdminClient& admin, ClusterMap map, ChangeFeed& feed, bool follo
   ProgressPrinter print_warning;
   Status last_error;
   while (is_stop_requested == 0) {
-    const std::map<NodeId, ChangeQuery> queries = feed.make_queries(map.placement);
+    std::map<NodeId, ChangeQuery> queries = feed.make_queries(map.placement);
     if (Status status = run_round(admin, feed, queries, last_error);
         !status.is_ok() || queries.empty()) {
       return status;
@@ -221,9 +241,9 @@ Status run_changes(AdminClient& admin, const ChangesArguments& arguments) {
   if (gap_count > 0) {
     print_diagnostic(
         "tandemkv: the output has {} gaps, for entries that no reachable replica retains; "
-        "see history_retention and history_bytes\n",
+        "see history_retention and history_bytes, and --since for a later start\n",
         gap_count);
-    if (status.is_ok() && (arguments.since || arguments.cursor)) {
+    if (status.is_ok()) {
       throw CLI::RuntimeError(gap_exit_status);
     }
   }

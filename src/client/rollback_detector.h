@@ -5,11 +5,27 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <string_view>
 
+#include "common/check.h"
 #include "common/types.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
+
+inline Status make_rollback_error(std::string_view evidence) {
+  return make_error(ErrorCode::InvalidArgument,
+                    "the cluster was replaced by an earlier copy of itself, which may lack any "
+                    "earlier write; open a new client, or restart the gateway ({})",
+                    evidence);
+}
+
+// N6: a term has one leader, and a node that starts on a copy of its disk has a new boot id.
+inline bool contradicts_leader(const ShardInfo& info, TermLeader known_leader) {
+  const BootId boot_id = find_leader_boot_id(info.recent_leaders, known_leader.term);
+  return boot_id != BootId::None && known_leader.boot_id != BootId::None &&
+         boot_id != known_leader.boot_id;
+}
 
 // N6: detects that the disks of a shard were put back to a copy from before the client's view.
 // A quorum has stored the term of that view, so otherwise some voter reports that term or a later

@@ -145,12 +145,15 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   ShardRoute& route = routes_[to_integer(info.shard)];
   sender.feature_level = info.sender_feature_level;
   if (!context_.is_in_node &&
-      route.rollback_detector.add_report(sender.node, info, route.view, context_.get_time())) {
-    context_.rollback_error = make_error(
-        ErrorCode::InvalidArgument,
-        "the cluster was replaced by an earlier copy of itself, which may lack any earlier write; "
-        "open a new client, or restart the gateway (shard {} is in term {}, and was in term {})",
-        info.shard, info.term, route.term);
+      (contradicts_leader(info, {route.term, route.leader_boot_id}) ||
+       route.rollback_detector.add_report(sender.node, info, route.view, context_.get_time()))) {
+    context_.rollback_error = make_rollback_error(fmt::format(
+        "shard {} is in term {}, and lacks the leader or the view that it had in term {}",
+        info.shard, info.term, route.term));
+    route.leader = nullptr;
+    listener_.handle_leader_loss(info.shard);
+    report_refusal(info.shard);
+    return;
   }
   const bool confirms_leader =
       route.leader != nullptr && route.leader->node == info.leader && route.term == info.term;
@@ -217,6 +220,7 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   if (std::exchange(route.term, info.term) != info.term) {
     route.commit_index = 0;
   }
+  route.leader_boot_id = find_leader_boot_id(info.recent_leaders, info.term);
   route.leader = &links_.add_node(info.leader, {});
   listener_.handle_leader_loss(info.shard);
   if (route.leader->is_ready) {

@@ -19,7 +19,8 @@ struct ShardRoute {
   // The highest term whose leader is known. A candidate's term does not count, because the
   // candidate may be partitioned from a leader that still serves.
   Term term = Term::None;
-  NodeLink* leader = nullptr;  // Null after the leader of term has stepped down.
+  BootId leader_boot_id = BootId::None;  // N6: of the leader of term. None if it is not known.
+  NodeLink* leader = nullptr;            // Null after the leader of term has stepped down.
   Position view;
   std::vector<NodeLink*> voters;     // Of view. Empty while view is unset.
   std::vector<NodeLink*> placement;  // From a cluster map; only a target of lookups.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/rollback_detector.h"
 #include "common/check.h"
 #include "common/instrumentation.h"
 #include "common/keys.h"
@@ -143,7 +144,8 @@ void SubscriptionTable::break_stream(ShardId shard) {
 }
 
 void SubscriptionTable::send_update(Stream& stream) {
-  SubscriptionUpdate update{.sequence = ++stream.sequence, .is_reset = stream.is_broken};
+  SubscriptionUpdate update{
+      .sequence = ++stream.sequence, .is_reset = stream.is_broken, .anchor = stream.anchor};
   if (update.is_reset) {
     const std::vector<std::string> keys = list_keys(stream);
     stream.changed_keys = {keys.begin(), keys.end()};
@@ -185,6 +187,15 @@ void SubscriptionTable::handle_result(Stream& stream, bool is_reset, std::size_t
   SubscriptionResult outcome;
   Decoder decoder(result.reply.result);
   decoder(outcome);
+  if (outcome.has_other_log) {
+    context_.rollback_error = make_rollback_error(
+        fmt::format("shard {} lacks entries that a subscription has passed", stream.shard));
+  }
+  if (!context_.rollback_error.is_ok()) {
+    stream.is_broken = true;
+    fail_keys(stream, list_keys(stream), context_.rollback_error);
+    return;
+  }
   // Z4: notices may have been ignored since the stream broke, so only a reset repairs it.
   if (!result.status.is_ok() || result.reply.outcome != ErrorCode::Ok || !decoder.is_ok() ||
       (stream.is_broken && !is_reset)) {
@@ -208,6 +219,7 @@ void SubscriptionTable::handle_result(Stream& stream, bool is_reset, std::size_t
   stream.is_broken = false;
   stream.failure_count = 0;
   stream.term = result.reply.term;
+  stream.anchor = outcome.anchor;
   if (outcome.is_refused) {
     fail_keys(stream,
               {stream.added_keys.begin() + static_cast<std::ptrdiff_t>(first_key_index),

@@ -57,6 +57,7 @@ class SubscriptionTable {
     StringMap<Topic> topics;  // By key.
     // Every established topic has all changes up to this index, or up to its own if that is higher.
     LogIndex index = 0;
+    LogAnchor anchor;        // L3: identifies the log of index, and of the topics' indexes.
     Term term = Term::None;  // Of the leader that has the stream.
     std::uint64_t sequence = 0;
     bool is_broken = true;     // Notices are ignored until a reset has been answered.

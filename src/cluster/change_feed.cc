@@ -25,6 +25,7 @@ void ChangeFeed::set_cursor(ShardFeed& shard, ChangeCursor cursor) {
   std::erase_if(shard.gaps, [&](const auto& item) {
     return is_time_resolved || item.second.end_index <= cursor.next_index;
   });
+  shard.is_final_pass &= cursor.next_index == shard.cursor.next_index;
   shard.cursor = std::move(cursor);
 }
 
@@ -39,10 +40,17 @@ NodeId ChangeFeed::choose_source(ShardFeed& shard, const std::vector<NodeId>& re
   if (const auto replica = std::ranges::find_if(replicas, is_untried); replica != replicas.end()) {
     return *replica;
   }
+  // Y3. An answer from before the majority's may be outdated: that replica may have been down or in
+  // a conflict, while the others were rebuilt from it.
+  const bool has_majority = shard.gaps.size() > replicas.size() / 2;
+  const bool was_final_pass = std::exchange(shard.is_final_pass, has_majority);
   shard.exhausted_nodes.clear();
-  if (shard.gaps.size() <= replicas.size() / 2) {
+  if (std::exchange(shard.has_withheld_answer, false) || !has_majority) {
     shard.is_unavailable = true;
     return replicas.front();
+  }
+  if (!was_final_pass) {
+    return choose_source(shard, replicas);
   }
   COVER_BRANCH("Y3_gap_reported");
   const auto [node, gap] = *std::ranges::min_element(
@@ -50,7 +58,8 @@ NodeId ChangeFeed::choose_source(ShardFeed& shard, const std::vector<NodeId>& re
   if (gap.end_time_ms == 0 || gap.end_time_ms >= filter_.start_time_ms) {
     handle_gap_(shard.cursor.shard, gap);
   }
-  set_cursor(shard, {shard.cursor.shard, gap.end_index});
+  set_cursor(shard,
+             {.shard = shard.cursor.shard, .next_index = gap.end_index, .anchor = gap.anchor});
   return node;
 }
 
@@ -59,8 +68,9 @@ std::map<NodeId, ChangeQuery> ChangeFeed::make_queries(
   has_progress_ = false;
   std::map<NodeId, ChangeQuery> queries;
   for (auto& [id, shard] : shards_) {
-    if (shard.cursor.next_index <= shard.last_index) {
+    if (shard.cursor.next_index <= shard.last_index && !replaced_shard_) {
       shard.source = choose_source(shard, placement.at(to_integer(id)));
+      shard.cursor.confirmed_term = shard.leader_term;
       queries.try_emplace(shard.source, ChangeQuery{filter_})
           .first->second.cursors.push_back(shard.cursor);
     }
@@ -70,14 +80,15 @@ std::map<NodeId, ChangeQuery> ChangeFeed::make_queries(
 
 // Y5. The log of a later term can have a replayed write at a later index.
 void ChangeFeed::update_last_index(ShardFeed& shard, const ShardProgress& progress,
-                                   const std::vector<LeaderProgress>& leaders) {
+                                   const std::vector<LeaderProgress>& leaders) const {
   const auto item = std::ranges::find(leaders, progress.cursor.shard, &LeaderProgress::shard);
   const LeaderProgress leader = item == leaders.end() ? LeaderProgress() : *item;
   if (std::exchange(shard.leader_term, leader.term) != leader.term) {
-    shard.contact_index = progress.last_index;
+    shard.contact_index = follows_log_ ? 0 : progress.last_index;
     shard.last_index = UINT64_MAX;
   }
-  if (leader.first_lock_index == 0 || leader.first_lock_index > shard.contact_index) {
+  if (!follows_log_ &&
+      (leader.first_lock_index == 0 || leader.first_lock_index > shard.contact_index)) {
     shard.last_index = std::min(shard.last_index, progress.last_index);
   }
 }
@@ -119,14 +130,30 @@ void ChangeFeed::handle_reply(NodeId node, std::string_view body) {
     }
     for (const ShardProgress& progress : page.shards) {
       ShardFeed& shard = shards_.at(progress.cursor.shard);
-      if (progress.leader == node && !follows_log_) {
+      if (progress.leader == node) {
         update_last_index(shard, progress, page.leaders);
       }
       advance_shard(shard, progress);
     }
+    for (const ShardId id : page.withheld_shards) {
+      shards_.at(id).has_withheld_answer = true;
+    }
+    if (!page.replaced_shards.empty()) {
+      replaced_shard_ = page.replaced_shards.front();
+    }
   }
+  exhaust_node(node, /*is_withholding=*/false);
+}
+
+// A node with too many queries is reachable, and may have the entries.
+void ChangeFeed::handle_error(NodeId node, ErrorCode code) {
+  exhaust_node(node, /*is_withholding=*/code == ErrorCode::Overloaded);
+}
+
+void ChangeFeed::exhaust_node(NodeId node, bool is_withholding) {
   for (auto& [id, shard] : shards_) {
     if (shard.source == node) {
+      shard.has_withheld_answer |= is_withholding;
       shard.exhausted_nodes.insert(std::exchange(shard.source, NodeId::None));
     }
   }
@@ -154,7 +181,8 @@ std::vector<ChangeCursor> ChangeFeed::list_cursors() const {
   std::vector<ChangeCursor> cursors;
   cursors.reserve(shards_.size());
   for (const auto& [id, shard] : shards_) {
-    cursors.push_back({id, shard.cursor.next_index});
+    cursors.push_back(
+        {.shard = id, .next_index = shard.cursor.next_index, .anchor = shard.cursor.anchor});
   }
   return cursors;
 }

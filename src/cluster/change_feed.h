@@ -24,8 +24,9 @@ class ChangeFeed {
 
   // Starts a round. placement has the replicas of each shard. Returns nothing at the end.
   std::map<NodeId, ChangeQuery> make_queries(const std::vector<std::vector<NodeId>>& placement);
-  // Call once for each query of the round. body is empty if the node has sent no page.
+  // Call one of these for each query of the round.
   void handle_reply(NodeId node, std::string_view body);
+  void handle_error(NodeId node, ErrorCode code);
 
   // False if no shard has advanced in this round, so that the next should follow a pause.
   [[nodiscard]] bool has_progress() const { return has_progress_; }
@@ -34,6 +35,8 @@ class ChangeFeed {
   [[nodiscard]] std::optional<ShardId> find_unavailable_shard() const;
   // Returns a shard that cannot end before the decision of a transaction.
   [[nodiscard]] std::optional<ShardId> find_undecided_shard() const;
+  // L3: returns a shard whose log is not that of its cursor. The feed cannot continue then.
+  [[nodiscard]] std::optional<ShardId> find_replaced_shard() const { return replaced_shard_; }
   // They cover exactly what the handlers have received.
   [[nodiscard]] std::vector<ChangeCursor> list_cursors() const;
 
@@ -43,18 +46,23 @@ class ChangeFeed {
     NodeId source = NodeId::None;  // In this round.
     NodeId leader = NodeId::None;
     LogIndex last_index = UINT64_MAX;
-    Term leader_term = Term::None;
-    LogIndex contact_index = 0;  // The leader's last index at the first contact in leader_term.
+    Term leader_term = Term::None;  // Of the last leader that a quorum has confirmed.
+    LogIndex contact_index = 0;     // The leader's last index at the first contact in leader_term.
     bool has_round_write = false;
     std::map<NodeId, HistoryGap> gaps;  // Of the replicas that lack the next entry.
     std::set<NodeId> exhausted_nodes;   // They did not answer, or have nothing more.
     bool is_unavailable = false;
+    // A pass asks each replica that has reported no gap, until all of them are exhausted.
+    bool has_withheld_answer = false;  // In this pass.
+    bool is_final_pass = false;        // A majority had reported the gap when it began.
   };
 
   NodeId choose_source(ShardFeed& shard, const std::vector<NodeId>& replicas);
   void advance_shard(ShardFeed& shard, const ShardProgress& progress);
-  static void update_last_index(ShardFeed& shard, const ShardProgress& progress,
-                                const std::vector<LeaderProgress>& leaders);
+  void update_last_index(ShardFeed& shard, const ShardProgress& progress,
+                         const std::vector<LeaderProgress>& leaders) const;
+  // The shards of node's query for which it has sent no progress continue at other replicas.
+  void exhaust_node(NodeId node, bool is_withholding);
   static void set_cursor(ShardFeed& shard, ChangeCursor cursor);
 
   const ChangeFilter filter_;
@@ -63,6 +71,7 @@ class ChangeFeed {
   const GapHandler handle_gap_;
   std::map<ShardId, ShardFeed> shards_;
   bool has_progress_ = false;
+  std::optional<ShardId> replaced_shard_;
 };
 
 }  // namespace tandemkv

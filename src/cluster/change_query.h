@@ -1,12 +1,13 @@
 #pragma once
 
-// The arguments and the reply of the admin command "read_changes" (Y1 to Y3).
+// The arguments and the reply of the admin command "read_changes" (Y1 to Y6).
 
 #include <cstdint>
 #include <string>
 #include <vector>
 
 #include "common/types.h"
+#include "wire/log_anchor.h"
 #include "wire/subscriptions.h"
 
 namespace tandemkv {
@@ -25,6 +26,9 @@ struct ChangeCursor {
   ShardId shard{};
   LogIndex next_index = 0;  // 0 until a node has found the entries from start_time_ms on.
   std::string hint;         // Where the node that returned it continues. Others ignore it.
+  // The remaining fields are encoded by the struct that has the cursor.
+  LogAnchor anchor;  // L3: the entry before next_index. Unset in a cursor of release 0.3.
+  Term confirmed_term = Term::None;  // Y6: a quorum has confirmed its leader to this reader.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.next_index, self.hint);
@@ -36,6 +40,18 @@ struct ChangeQuery {
   std::vector<ChangeCursor> cursors;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.filter, self.cursors); }
+};
+
+// The remaining fields of a query's cursors. They are an argument of their own, since a node of
+// release 0.3 accepts no added field in the query.
+struct ChangeQueryExtension {
+  ChangeQuery& query;
+
+  static void visit_fields(auto& self, auto& visit) {
+    for (ChangeCursor& cursor : self.query.cursors) {
+      visit.visit_added(cursor.anchor, cursor.confirmed_term);
+    }
+  }
 };
 
 enum class WriteSource : std::uint8_t { Causal, Strong, Expiry };
@@ -61,6 +77,7 @@ struct HistoryGap {
   LogIndex first_index = 0;
   LogIndex end_index = 0;  // 0: there is no gap.
   std::int64_t end_time_ms = 0;
+  LogAnchor anchor;  // The entry before end_index. Encoded by the ChangePage.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.first_index, self.end_index, self.end_time_ms);
@@ -70,7 +87,7 @@ struct HistoryGap {
 struct ShardProgress {
   ChangeCursor cursor;  // It stops before a gap.
   HistoryGap gap;
-  NodeId leader = NodeId::None;  // The sender only if it serves.
+  NodeId leader = NodeId::None;  // The sender only if it serves and is confirmed (Y6).
   LogIndex commit_index = 0;
   LogIndex last_index = 0;
 
@@ -91,13 +108,21 @@ struct LeaderProgress {
 };
 
 struct ChangePage {
-  std::vector<ShardProgress> shards;    // Those of the query of which the node has a replica.
-  std::string_view writes;              // Encoded LoggedWrites, in the order of each shard's log.
-  std::vector<LeaderProgress> leaders;  // Empty from release 0.3.0.
+  // Those of the query of which the node has a replica, except for those of the last two lists.
+  std::vector<ShardProgress> shards;
+  std::string_view writes;  // Encoded LoggedWrites, in the order of each shard's log.
+  std::vector<LeaderProgress> leaders;
+  // Y3: the replica may have the next entries, but cannot give them now.
+  std::vector<ShardId> withheld_shards;
+  std::vector<ShardId> replaced_shards;  // L3: the committed log contradicts the cursor.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shards, self.writes);
     visit.visit_added(self.leaders);
+    visit.visit_added(self.withheld_shards, self.replaced_shards);
+    for (auto& progress : self.shards) {
+      visit.visit_added(progress.cursor.anchor, progress.gap.anchor);
+    }
   }
 };
 

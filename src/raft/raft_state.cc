@@ -265,6 +265,7 @@ void RaftState::set_leader_node(NodeId node) {
       return leader.first != get_last_view().position.term;
     });
     term_leaders_[get_term()] = node;
+    leader_boot_id_ = environment_.peers.get_peer(node).boot_id;
   }
   if (std::exchange(leader_node_, node) != NodeId::None && node == NodeId::None) {
     leader_loss_time_ = environment_.clock.get_time();

@@ -12,6 +12,7 @@
 #include "raft/raft_environment.h"
 #include "raft/view.h"
 #include "raft/wal_records.h"
+#include "wire/log_anchor.h"
 
 namespace tandemkv {
 
@@ -86,6 +87,12 @@ class RaftState {
   // The live leader of the current term, or None.
   [[nodiscard]] NodeId get_leader_node() const { return leader_node_; }
   void set_leader_node(NodeId node);
+  // Precondition: get_leader_node() is not None.
+  [[nodiscard]] BootId get_leader_boot_id() const { return leader_boot_id_; }
+  // L3: those of the whole log that the state machine has applied.
+  [[nodiscard]] const TermLeaders& get_logged_leaders() const { return logged_leaders_; }
+  void set_logged_leaders(TermLeaders leaders) { logged_leaders_ = std::move(leaders); }
+  void add_logged_leader(TermLeader leader) { logged_leaders_.push_back(leader); }
   // The node that appended the last view entry, or None if this process has not followed it.
   [[nodiscard]] NodeId find_view_leader() const;
   // Since the replica last knew a leader, or else since it was created.
@@ -162,6 +169,8 @@ class RaftState {
   Trust previous_trust_ = Trust::Excluded;
   Instant leader_loss_time_;
   std::map<Term, NodeId> term_leaders_;  // Of the last view's term, and the latest one.
+  BootId leader_boot_id_ = BootId::None;
+  TermLeaders logged_leaders_;
 };
 
 }  // namespace tandemkv

@@ -37,11 +37,12 @@ constexpr std::size_t live_slice_count = 16;
 }  // namespace
 
 ChangePublisher::ChangePublisher(const ShardEnvironment& environment, const RaftState& raft,
-                                 RaftLeader& leader, ReplyQueue& replies,
+                                 RaftLeader& leader, const ShardState& state, ReplyQueue& replies,
                                  ExpiryScanner& expiry_scanner, LogRetention& retention)
     : environment_(environment),
       raft_(raft),
       leader_(leader),
+      state_(state),
       replies_(replies),
       expiry_scanner_(expiry_scanner),
       retention_(retention),
@@ -100,6 +101,16 @@ ChangePublisher::Stream* ChangePublisher::find_or_reset_stream(ConnectionId conn
 void ChangePublisher::handle_request(ConnectionId connection, const ClientRequest& request) {
   SubscriptionUpdate update;
   Decoder(request.operations)(update);
+  // L3. The client knows no later leader (R1), so this one has every entry that it has received.
+  if (update.is_reset &&
+      state_.match_anchor(update.anchor, update.resume_index) != AnchorMatch::Same) {
+    COVER_BRANCH("L3_subscription_of_other_log");
+    replies_.send_reply(
+        {connection, request.tag},
+        {.kind = ReplyKind::Committed,
+         .result = encode_to_string(SubscriptionResult{.has_gap = true, .has_other_log = true})});
+    return;
+  }
   const bool is_full = environment_.memory_budget.is_full(MemoryPool::Subscriptions);
   Stream* const stream = find_or_reset_stream(connection, update);
   if (stream == nullptr) {
@@ -117,7 +128,9 @@ void ChangePublisher::handle_request(ConnectionId connection, const ClientReques
   }
   SubscriptionResult result{
       .is_refused = is_full,
-      .renewal_interval_ms = static_cast<std::uint32_t>(get_renewal_interval().count() / 1000)};
+      .renewal_interval_ms = static_cast<std::uint32_t>(get_renewal_interval().count() / 1000),
+      .anchor = make_log_anchor(raft_.get_logged_leaders(),
+                                raft_.get_log().get_position(raft_.get_commit_index()))};
   if (!result.is_refused) {
     for (const std::string_view key : update.added_keys) {
       add_key(*stream, key);

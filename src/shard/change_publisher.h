@@ -11,6 +11,7 @@
 #include "shard/log_retention.h"
 #include "shard/request/reply_queue.h"
 #include "shard/state/entry_changes.h"
+#include "shard/state/shard_state.h"
 #include "shard/time/expiry_scanner.h"
 
 namespace tandemkv {
@@ -20,7 +21,8 @@ namespace tandemkv {
 class ChangePublisher {
  public:
   ChangePublisher(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
-                  ReplyQueue& replies, ExpiryScanner& expiry_scanner, LogRetention& retention);
+                  const ShardState& state, ReplyQueue& replies, ExpiryScanner& expiry_scanner,
+                  LogRetention& retention);
   ChangePublisher(const ChangePublisher&) = delete;
   ChangePublisher& operator=(const ChangePublisher&) = delete;
   ~ChangePublisher();
@@ -89,6 +91,7 @@ class ChangePublisher {
   const ShardEnvironment& environment_;
   const RaftState& raft_;
   RaftLeader& leader_;
+  const ShardState& state_;
   ReplyQueue& replies_;
   ExpiryScanner& expiry_scanner_;
   LogRetention& retention_;

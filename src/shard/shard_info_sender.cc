@@ -14,6 +14,17 @@ std::uint32_t get_reported_level(const RaftState& replica, bool has_committed_le
              : std::min(level, parallel_commit_feature_level - 1);
 }
 
+TermLeaders list_recent_leaders(const RaftState& replica) {
+  constexpr std::ptrdiff_t max_logged_count = 8;
+  const TermLeaders& logged = replica.get_logged_leaders();
+  TermLeaders leaders(logged.end() - std::min(std::ssize(logged), max_logged_count), logged.end());
+  if (replica.get_leader_node() != NodeId::None &&
+      (leaders.empty() || leaders.back().term < replica.get_term())) {
+    leaders.push_back({replica.get_term(), replica.get_leader_boot_id()});
+  }
+  return leaders;
+}
+
 }  // namespace
 
 void ShardInfoSender::send_placement(ConnectionId connection, ShardId shard) const {
@@ -38,7 +49,8 @@ void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState
              .client_floor = client_floor,
              .leaderless_ms = leaderless_ms,
              .feature_level =
-                 view.position.is_set() ? get_reported_level(replica, has_committed_level) : 0},
+                 view.position.is_set() ? get_reported_level(replica, has_committed_level) : 0,
+             .recent_leaders = list_recent_leaders(replica)},
             view.position.is_set() ? view.get_voters() : map_.placement[to_integer(shard)]);
 }
 

@@ -22,10 +22,10 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
       replies_(environment, raft, leader, state),
       gate_(environment, raft, leader, executor_, queues_, sliced_requests_, replies_),
       rules_(environment, raft, leader, state, witness, executor_, queues_, replies_, gate_,
-             [this, &retention](const Attempt& attempt) {
+             [this, &state, &retention](const Attempt& attempt) {
                if (!publisher_) {
                  publisher_ = std::make_unique<ChangePublisher>(
-                     environment_, raft_, leader_, replies_, expiry_scanner_, retention);
+                     environment_, raft_, leader_, state, replies_, expiry_scanner_, retention);
                }
                publisher_->handle_request(attempt.connection, attempt.request);
              }),
@@ -43,7 +43,17 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
 
 ShardLeader::~ShardLeader() = default;
 
+// L3. The entry precedes the first view, so it has committed when the leader serves.
+void ShardLeader::log_own_boot_id() {
+  if (!has_logged_boot_id_ && environment_.has_cluster_version(4)) {
+    has_logged_boot_id_ = true;
+    const TermLeader leader{leader_.get_term(), environment_.peers.get_own_state().boot_id};
+    executor_.append_entry({.kind = EntryKind::TermLeader, .detail = encode_to_string(leader)});
+  }
+}
+
 void ShardLeader::finish_replay() {
+  log_own_boot_id();
   if (unreplayed_.get_count() == 0) {
     leader_.append_first_view();
     return;
@@ -261,6 +271,7 @@ void ShardLeader::run_timers() {
   queues_.wake_commit_queue(raft_.get_commit_index());  // See Executor::expire_record.
   run_ready_waiters();
   if (leader_.is_serving() && !leader_.is_paused()) {
+    log_own_boot_id();  // The cluster version may have risen in this term.
     maintenance_.run_timers(/*may_expire_clients=*/!leader_.omits_view());
   }
   if (is_expiry_due()) {

@@ -73,6 +73,7 @@ class ShardLeader {
   }
 
  private:
+  void log_own_boot_id();
   void finish_replay();
   void run_timed_attempt(Attempt& attempt);
   [[nodiscard]] bool is_expiry_due() const;
@@ -82,6 +83,7 @@ class ShardLeader {
   const ShardEnvironment& environment_;
   const RaftState& raft_;
   RaftLeader& leader_;
+  bool has_logged_boot_id_ = false;
   std::unique_ptr<ChangePublisher> publisher_;  // Null while the shard has no subscriber.
   Executor executor_;
   WaitQueues queues_;

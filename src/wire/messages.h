@@ -14,6 +14,7 @@
 #include "tandemkv/status.h"
 #include "wire/cluster_version.h"
 #include "wire/feature_level.h"
+#include "wire/log_anchor.h"
 #include "wire/refusal_reason.h"
 
 namespace tandemkv {
@@ -175,6 +176,7 @@ struct ShardInfo {
   std::uint32_t feature_level = 0;  // The lowest among the members of view, or 0 if unknown.
   std::uint32_t sender_feature_level = 0;  // The sender's own, or 0 before release 0.3.2.
   ClusterVersion cluster_version = min_cluster_version;  // Of the sender's map.
+  TermLeaders recent_leaders;  // N6: the last ones in the sender's log, and that of term.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
@@ -183,6 +185,7 @@ struct ShardInfo {
     visit.visit_added(self.feature_level);
     visit.visit_added(self.sender_feature_level);
     visit.visit_added(self.cluster_version);
+    visit.visit_added(self.recent_leaders);
   }
 };
 

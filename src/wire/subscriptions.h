@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "tandemkv/notification.h"
+#include "wire/log_anchor.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
@@ -24,10 +25,12 @@ struct SubscriptionUpdate {
   LogIndex resume_index = 0;  // With is_reset: the client has all changes up to it. 0: none.
   std::vector<std::string_view> added_keys;
   std::vector<std::string_view> removed_keys;
+  LogAnchor anchor;  // That of the stream's last result.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.sequence, self.is_reset, self.has_more, self.resume_index, self.added_keys,
           self.removed_keys);
+    visit.visit_added(self.anchor);
   }
 };
 
@@ -37,9 +40,12 @@ struct SubscriptionResult {
   bool has_gap = false;     // The leader lacks entries after resume_index.
   bool is_refused = false;  // The node has no memory for added_keys.
   std::uint32_t renewal_interval_ms = 0;
+  LogAnchor anchor;  // The leader's last committed entry. The notices that follow are of its term.
+  bool has_other_log = false;  // L3: the log lacks the anchor of a reset, which had no effect.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.sent_index, self.has_gap, self.is_refused, self.renewal_interval_ms);
+    visit.visit_added(self.anchor, self.has_other_log);
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <memory>
 #include <utility>
 
 #include "common/instrumentation.h"
@@ -19,6 +20,10 @@ constexpr int time_share_divisor = 4;
 constexpr Duration max_read_interval = std::chrono::milliseconds(100);
 // About a thousand small entries.
 constexpr std::size_t max_slice_bytes = 256 * kibibyte;
+// Half of the reader's timeout. The query's other shards wait as long.
+constexpr Duration confirmation_timeout = std::chrono::seconds(1);
+// Nothing writes such a record, so its read waits for no lock and no commit.
+constexpr std::string_view history_probe_prefix = "\xFF\xFFtandemkv:history:";
 
 bool is_selected(const ChangeFilter& filter, std::string_view key) {
   return (filter.is_whole_key ? key == filter.key_prefix : key.starts_with(filter.key_prefix)) &&
@@ -45,7 +50,27 @@ LogIndex find_first_lock_index(const LockTable& locks, const ChangeFilter& filte
   return first_index;
 }
 
+// D7: without a view, the log may lack completed writes.
+bool can_end_history(const Replica& replica) {
+  const RaftLeader* const leader = replica.get_raft_leader();
+  return leader != nullptr && leader->is_serving() && !leader->omits_view();
+}
+
+bool is_confirmed_leader(const Replica& replica, const ChangeCursor& cursor) {
+  return can_end_history(replica) && cursor.confirmed_term == replica.get_term();
+}
+
+AnchorMatch match_cursor(const Replica& replica, const ChangeCursor& cursor) {
+  return replica.get_state().match_anchor(cursor.anchor,
+                                          std::max<LogIndex>(cursor.next_index, 1) - 1);
+}
+
 }  // namespace
+
+Position HistoryReader::ShardScan::get_position(LogIndex index) const {
+  const auto next = std::ranges::upper_bound(term_starts, index, {}, &Position::index);
+  return {next == term_starts.begin() ? Term::None : std::prev(next)->term, index};
+}
 
 std::string HistoryReader::make_hint(const ChangeCursor& cursor, const ScanStart& start) const {
   return encode_to_string(
@@ -55,7 +80,6 @@ std::string HistoryReader::make_hint(const ChangeCursor& cursor, const ScanStart
 HistoryReader::ShardScan HistoryReader::make_scan(const Replica& replica, ChangeCursor cursor,
                                                   std::int64_t start_time_ms) const {
   const RaftState& raft = replica.get_raft_state();
-  const RaftLeader* const leader = replica.get_raft_leader();
   const std::vector<WalIndexEntry>& index = history_.get_index();
   const auto get_last_index = [&](const WalIndexEntry& entry) {
     return entry.log_ends[to_integer(cursor.shard)].last_index;
@@ -82,22 +106,73 @@ HistoryReader::ShardScan HistoryReader::make_scan(const Replica& replica, Change
     start = hinted_start;
   }
   const bool is_scanning = cursor.next_index <= raft.get_commit_index();
+  const bool names_leader =
+      replica.get_raft_leader() == nullptr || is_confirmed_leader(replica, cursor);
   return {{.cursor = std::move(cursor),
-           .leader = leader == nullptr || (leader->is_serving() && !leader->omits_view())
-                         ? raft.get_leader_node()
-                         : NodeId::None,
+           .leader = names_leader ? raft.get_leader_node() : NodeId::None,
            .commit_index = raft.get_commit_index(),
            .last_index = raft.get_log().get_last_index()},
           start,
           is_scanning,
           raft.get_log().get_term_starts(raft.get_commit_index()),
+          raft.get_logged_leaders(),
           replica.get_integrity().get_first_trusted_index()};
 }
 
 Status HistoryReader::add_query(ChangeQuery query, PageCallback callback) {
-  if (jobs_.size() == max_job_count) {
+  if (jobs_.size() + pending_query_count_ == max_job_count) {
     return make_error(ErrorCode::Overloaded, "{} queries of the history wait", max_job_count);
   }
+  for (const ChangeCursor& cursor : query.cursors) {
+    if (cursor.shard >= environment_.metadata_shard) {
+      return make_error(ErrorCode::InvalidArgument, "shard={} is not below shard_count={}",
+                        cursor.shard, environment_.metadata_shard);
+    }
+  }
+  const auto pending = std::make_shared<PendingQuery>(
+      PendingQuery{std::move(query), std::move(callback), /*unanswered_count=*/1});
+  const auto handle_answer = [this, pending] {
+    if (--pending->unanswered_count == 0) {
+      --pending_query_count_;
+      add_job(std::move(pending->query), std::move(pending->callback));
+    }
+  };
+  ++pending_query_count_;
+  for (ChangeCursor& cursor : pending->query.cursors) {
+    // A cursor beyond the log is either of a later leader, or of a log that was replaced.
+    if (const Replica* const replica = replicas_.find_replica(cursor.shard);
+        replica != nullptr && can_end_history(*replica) &&
+        (!is_confirmed_leader(*replica, cursor) ||
+         match_cursor(*replica, cursor) == AnchorMatch::Unknown)) {
+      ++pending->unanswered_count;
+      confirm_leader(cursor, handle_answer);
+    }
+  }
+  handle_answer();
+  return {};
+}
+
+// A deposed leader can serve for a while, and lacks the writes that its successor has acknowledged.
+// A strong read completes only if a quorum is in the term of its reply after the read began (S5).
+void HistoryReader::confirm_leader(ChangeCursor& cursor, std::function<void()> callback) {
+  if (probe_keys_.empty()) {
+    probe_keys_ = make_key_per_shard(to_integer(environment_.metadata_shard));
+  }
+  const auto probe = std::make_shared<Request>();
+  probe->get_field(std::string(history_probe_prefix) + probe_keys_[to_integer(cursor.shard)],
+                   "end");
+  environment_.client.send_control_request(
+      {.kind = RequestKind::StrongRead,
+       .shard = cursor.shard,
+       .operations = probe->get_encoded_operations()},
+      confirmation_timeout,
+      [&cursor, probe, callback = std::move(callback)](const ClientReply& reply) {
+        cursor.confirmed_term = reply.kind == ReplyKind::Executed ? reply.term : Term::None;
+        callback();
+      });
+}
+
+void HistoryReader::add_job(ChangeQuery query, PageCallback callback) {
   if (hint_secret_ == 0) {
     hint_secret_ = environment_.random.draw_bits();
   }
@@ -105,23 +180,32 @@ Status HistoryReader::add_query(ChangeQuery query, PageCallback callback) {
           .batch = wal_.get_open_batch() - (wal_.get_open_buffer().is_empty() ? 1 : 0),
           .callback = std::move(callback)};
   for (const ChangeCursor& cursor : query.cursors) {
-    if (cursor.shard >= environment_.metadata_shard) {
-      return make_error(ErrorCode::InvalidArgument, "shard={} is not below shard_count={}",
-                        cursor.shard, environment_.metadata_shard);
-    }
     if (const Replica* const replica = replicas_.find_replica(cursor.shard);
-        replica != nullptr && replica->get_raft_state().get_commit_index() > 0 &&
-        !is_disputed(replica->get_integrity().get_hash_mismatch(), job.filter)) {
-      job.scans[cursor.shard] = make_scan(*replica, cursor, job.filter.start_time_ms);
-      if (const ShardLeader* const leader = replica->get_leader()) {
-        job.leaders.push_back(
-            {cursor.shard, replica->get_raft_state().get_term(),
-             find_first_lock_index(leader->get_latest().get_locks(), job.filter)});
-      }
+        replica != nullptr && replica->get_raft_state().get_commit_index() > 0) {
+      add_shard(job, *replica, cursor);
     }
   }
   jobs_.push_back(std::move(job));
-  return {};
+}
+
+void HistoryReader::add_shard(Job& job, const Replica& replica, const ChangeCursor& cursor) const {
+  const AnchorMatch match = match_cursor(replica, cursor);
+  if (match == AnchorMatch::Different ||
+      (match == AnchorMatch::Unknown && is_confirmed_leader(replica, cursor))) {
+    COVER_BRANCH("L3_cursor_of_other_log");
+    job.page.replaced_shards.push_back(cursor.shard);
+  } else if (is_disputed(replica.get_integrity().get_hash_mismatch(), job.filter) ||
+             (match == AnchorMatch::Unknown &&
+              cursor.next_index <= replica.get_raft_state().get_commit_index())) {
+    job.page.withheld_shards.push_back(cursor.shard);
+  } else {
+    job.scans[cursor.shard] = make_scan(replica, cursor, job.filter.start_time_ms);
+    if (const ShardLeader* const leader = replica.get_leader()) {
+      job.page.leaders.push_back(
+          {cursor.shard, replica.get_term(),
+           find_first_lock_index(leader->get_latest().get_locks(), job.filter)});
+    }
+  }
 }
 
 // Both waits grow when the disk or the event loop is busy, so the reads yield to requests.
@@ -212,8 +296,7 @@ void HistoryReader::scan_run(Job& job, ShardScan& scan, const EntryRun& run, std
       resolve_start_time(scan);
       return;
     }
-    const Term committed_term =
-        std::prev(std::ranges::upper_bound(scan.term_starts, index, {}, &Position::index))->term;
+    const Term committed_term = scan.get_position(index).term;
     if (run.term != committed_term) {
       COVER_BRANCH("Y1_replaced_entry_skipped");
       return;
@@ -274,8 +357,18 @@ void HistoryReader::finish_at_wal_end(ShardScan& scan, std::int64_t time_ms) {
 void HistoryReader::finish_job() {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
-  ChangePage page{.writes = job.writes.get_view(), .leaders = std::move(job.leaders)};
+  ChangePage& page = job.page;
+  page.writes = job.writes.get_view();
   for (auto& [shard, scan] : job.scans) {
+    // A replica that is behind the cursor returns it with its anchor.
+    if (const LogIndex index = scan.cursor.next_index;
+        index != 0 && index - 1 <= scan.commit_index &&
+        index - 1 != scan.cursor.anchor.position.index) {
+      scan.cursor.anchor = make_log_anchor(scan.term_leaders, scan.get_position(index - 1));
+    }
+    if (const LogIndex index = scan.gap.end_index; index != 0) {
+      scan.gap.anchor = make_log_anchor(scan.term_leaders, scan.get_position(index - 1));
+    }
     scan.cursor.hint = make_hint(scan.cursor, scan.start);
     page.shards.push_back(std::move(scan));
   }

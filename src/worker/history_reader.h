@@ -3,6 +3,8 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <string>
+#include <vector>
 
 #include "cluster/change_query.h"
 #include "shard/state/entry_changes.h"
@@ -10,8 +12,8 @@
 
 namespace tandemkv {
 
-// Answers queries for committed changes from the retained WAL (Y1, Y2). Each reads one slice, which
-// serves all of its shards. It keeps no state between queries.
+// Answers queries for committed changes from the retained WAL (Y1, Y2, Y6). Each reads one slice,
+// which serves all of its shards. It keeps no state between queries.
 class HistoryReader {
  public:
   // Gets an encoded ChangePage.
@@ -43,8 +45,12 @@ class HistoryReader {
     ScanStart start;
     bool is_scanning = false;
     std::vector<Position> term_starts;  // Up to commit_index.
-    LogIndex first_trusted_index = 0;   // See CellIntegrity.
-    bool has_pending_entry = false;     // The slice has an entry beyond commit_index.
+    TermLeaders term_leaders;
+    LogIndex first_trusted_index = 0;  // See CellIntegrity.
+    bool has_pending_entry = false;    // The slice has an entry beyond commit_index.
+
+    // Precondition: index <= commit_index.
+    [[nodiscard]] Position get_position(LogIndex index) const;
   };
 
   struct Job {
@@ -53,12 +59,23 @@ class HistoryReader {
     BatchNumber batch = 0;  // Once it is durable, the WAL has the committed entries of scans.
     PageCallback callback;
     ByteBuffer writes;
-    std::vector<LeaderProgress> leaders;
+    ChangePage page;  // Without the shards of scans, and without writes.
+  };
+
+  // A query that waits for quorums to confirm the leadership of its shards.
+  struct PendingQuery {
+    ChangeQuery query;
+    PageCallback callback;
+    std::size_t unanswered_count = 0;
   };
 
   [[nodiscard]] std::string make_hint(const ChangeCursor& cursor, const ScanStart& start) const;
   [[nodiscard]] ShardScan make_scan(const Replica& replica, ChangeCursor cursor,
                                     std::int64_t start_time_ms) const;
+  // Y6: sets cursor.confirmed_term by a strong read, and then calls callback.
+  void confirm_leader(ChangeCursor& cursor, std::function<void()> callback);
+  void add_job(ChangeQuery query, PageCallback callback);
+  void add_shard(Job& job, const Replica& replica, const ChangeCursor& cursor) const;
   Instant start_job();
   // wal_end is the durable end from before the read.
   void scan_slice(Job& job, const WalSlice& slice, const WalBoundary& wal_end);
@@ -74,8 +91,10 @@ class HistoryReader {
   const WalHistory& history_;
   const ReplicaSet& replicas_;
   std::deque<Job> jobs_;
-  bool is_reading_ = false;        // For the first job.
-  std::uint64_t hint_secret_ = 0;  // Only hints of this process name a boundary of its WAL.
+  std::size_t pending_query_count_ = 0;
+  std::vector<std::string> probe_keys_;  // By shard, from the first confirmation on.
+  bool is_reading_ = false;              // For the first job.
+  std::uint64_t hint_secret_ = 0;        // Only hints of this process name a boundary of its WAL.
   Instant next_read_time_;
   EntryChangeReader change_reader_;
 };

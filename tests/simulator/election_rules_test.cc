@@ -35,6 +35,24 @@ class ElectionRuleScenario : public ScenarioTest {
   }
 };
 
+// N6: the client knows a leader of a later history from the same copy of the disks.
+TEST_F(ElectionRuleScenario, ClientReportsRollbackIfItsTermHadOtherLeader) {
+  start_cluster();
+  rewrite_messages<ShardInfo>([](ShardInfo& info) {
+    for (TermLeader& leader : info.recent_leaders) {
+      leader.boot_id = get_successor(leader.boot_id);
+    }
+    return true;
+  });
+  const TestSession session = open_session();
+  ASSERT_TRUE(execute_request(session, make_set(Consistency::Strong, "owner", "a")).is_ok());
+  get_network().end_faults();
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+
+  EXPECT_EQ(execute_request(session, make_get(Consistency::Strong, "owner")).status.code,
+            ErrorCode::InvalidArgument);
+}
+
 // N6: the client knows a view that never committed, and the next leader's replay is slow.
 TEST_F(ElectionRuleScenario, ClientReportsNoRollbackBeforeFirstViewOfLaterTerm) {
   options_.settings.leader_return_delay = 1min;

@@ -18,7 +18,8 @@ class HistoryScenario : public ScenarioTest {
     options_.settings.checkpoint_interval = 1s;
   }
 
-  // Returns the first value of each write, and "gap" for each gap. It continues at cursors_.
+  // Returns the first value of each write, and "gap" for each gap. It continues at cursors_. The
+  // last value is "replaced" if they are of another log.
   std::vector<std::string> read_history(ChangeFilter filter = {}) {
     std::vector<std::string> values;
     ChangeFeed feed(
@@ -30,6 +31,9 @@ class HistoryScenario : public ScenarioTest {
         [&](ShardId /*shard*/, const HistoryGap& /*gap*/) { values.emplace_back("gap"); });
     run_change_feed(*cluster_, feed, 60s);
     cursors_ = feed.list_cursors();
+    if (feed.find_replaced_shard()) {
+      values.emplace_back("replaced");
+    }
     return values;
   }
 
@@ -145,6 +149,67 @@ TEST_F(HistoryScenario, OmitsLostWriteThatIsStillInTheWal) {
   wait_until("the first leader leads again", [&] { return leader.is_serving(first_shard); });
 
   EXPECT_THAT(read_history(), ElementsAre("kept"));
+}
+
+TEST_F(HistoryScenario, DoesNotEndAtLogOfDeposedLeader) {
+  start_cluster();
+  write_value("owner", "old");
+  const SimulatedNode& deposed_leader = depose_leader();
+  ASSERT_EQ(deposed_leader.get_id(), cluster_->get_map().placement[0].front());
+  ASSERT_TRUE(execute_request(open_session(), make_set(Strong, "owner", "new")).is_ok());
+  ASSERT_TRUE(deposed_leader.is_serving(first_shard));
+
+  EXPECT_THAT(read_history(), ElementsAre("old", "new"));
+}
+
+// These cursors are those of a later history from the same copy of the disks.
+TEST_F(HistoryScenario, RefusesCursorOfOtherLog) {
+  start_cluster();
+  write_value("owner", "a");
+  ASSERT_THAT(read_history(), ElementsAre("a"));
+  const ChangeCursor cursor = cursors_.at(0);
+  write_value("owner", "b");
+
+  cursors_[0].anchor.leader_boot_id = get_successor(cursor.anchor.leader_boot_id);
+  EXPECT_THAT(read_history(), ElementsAre("replaced"));
+  cursors_[0].anchor = {{get_successor(cursor.anchor.position.term), cursor.next_index - 1}};
+  EXPECT_THAT(read_history(), ElementsAre("replaced"));
+  cursors_ = {{first_shard, cursor.next_index + 100}};
+  EXPECT_THAT(read_history(), ElementsAre("replaced"));
+  cursors_ = {cursor};
+  EXPECT_THAT(read_history(), ElementsAre("b"));
+}
+
+TEST_F(HistoryScenario, AcceptsCursorAtDeposedLeaderAndAfterSnapshot) {
+  options_.settings.leader_return_delay = 500ms;
+  start_cluster();
+  SimulatedNode& leader = depose_leader();
+  ASSERT_TRUE(execute_request(open_session(), make_set(Strong, "owner", "a")).is_ok());
+  ASSERT_THAT(read_history(), ElementsAre("a"));
+  EXPECT_THAT(read_history(), ElementsAre());
+  leader.stop_process(Failure::PowerLoss);
+  leader.get_storage().wipe_disk();
+  cluster_->end_faults();
+  wait_until("the first leader leads again", [&] { return leader.is_serving(first_shard); });
+  write_value("owner", "b");
+
+  EXPECT_THAT(read_history(), ElementsAre("b"));
+}
+
+TEST_F(HistoryScenario, NamesLeaderInCursorOnceClusterVersionHasRisen) {
+  options_.cluster_version = 3;
+  start_cluster();
+  write_value("owner", "a");
+  ASSERT_THAT(read_history(), ElementsAre("a"));
+  const LogAnchor old_anchor = cursors_.at(0).anchor;
+  ASSERT_EQ(old_anchor.leader_boot_id, BootId::None);
+  cluster_->raise_cluster_version();
+  run_for(1s);
+  write_value("owner", "b");
+
+  EXPECT_THAT(read_history(), ElementsAre("b"));
+  EXPECT_EQ(cursors_.at(0).anchor.position.term, old_anchor.position.term);
+  EXPECT_EQ(cursors_.at(0).anchor.leader_boot_id, wait_for_leader().get_node().get_boot_id());
 }
 
 TEST_F(HistoryScenario, GivesPartsOfTransactionOneId) {

@@ -383,6 +383,31 @@ TEST_F(SubscriptionScenario, ConfirmsNoKeyThatTheResumptionHasRemoved) {
   EXPECT_THAT(take_lines(lines, 1), ElementsAre("set x=1"));
 }
 
+// The client's anchor is that of a later history from the same copy of the disks.
+TEST_F(SubscriptionScenario, FailsAtLeaderOfOtherLog) {
+  start_cluster();
+  const TestSession session = open_session();
+  std::string encoded_result;
+  rewrite_messages<ClientReply>([&](ClientReply& reply) {
+    SubscriptionResult result;
+    if (!decode_fields(reply.result, result) || result.anchor.leader_boot_id == BootId::None) {
+      return false;
+    }
+    result.anchor.leader_boot_id = get_successor(result.anchor.leader_boot_id);
+    reply.result = encoded_result = encode_to_string(result);
+    return true;
+  });
+  const Lines lines = start_subscription(session, get_key(), /*is_recorded=*/false);
+  ASSERT_THAT(take_lines(lines, 1), ElementsAre("subscribed"));
+  get_network().end_faults();
+  get_network().reset_connections(session.get_host(), wait_for_leader().get_host());
+  write_value("owner", "a");
+
+  EXPECT_THAT(take_lines(lines, 1), ElementsAre("failed"));
+  EXPECT_EQ(execute_request(session, make_get(Strong, "owner")).status.code,
+            ErrorCode::InvalidArgument);
+}
+
 TEST_F(SubscriptionScenario, IgnoresUpdateThatWasDelayed) {
   start_cluster();
   const TestSession session = open_session();

@@ -184,10 +184,13 @@ void rebuild_replica(Node& node, const Json& arguments, const AdminResponder& re
 
 void read_changes(Node& node, const Json& arguments, const AdminResponder& responder) {
   std::string bytes;
+  std::string extension_bytes;
   ChangeQuery query;
+  ChangeQueryExtension extension{query};
   const Status status =
       absl::Base64Unescape(arguments.at("query").get<std::string>(), &bytes) &&
-              decode_fields(bytes, query)
+              absl::Base64Unescape(arguments.value("extension", ""), &extension_bytes) &&
+              decode_fields(bytes, query) && decode_fields(extension_bytes, extension)
           ? node.get_worker().get_history_reader().add_query(
                 std::move(query),
                 [responder](std::string_view page) { responder.send_bytes(page); })

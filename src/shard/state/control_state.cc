@@ -94,6 +94,7 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       break;
     case EntryKind::ExpireRecord:
     case EntryKind::Marker:
+    case EntryKind::TermLeader:
       break;
   }
 }

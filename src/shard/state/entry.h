@@ -31,6 +31,7 @@ enum class EntryKind : std::uint8_t {
   Marker = 10,             // An operator's label. Replicas can freeze their state at this entry.
   FeatureLevel = 11,       // Q2: all members have reported level 2.
   Fence = 20,              // Empty (R11).
+  TermLeader = 22,         // TermLeader. Needs cluster version 4.
 };
 
 // X4: an earlier entry has begun the record's removal.

@@ -108,7 +108,27 @@ void ShardState::apply_entry(const Entry& entry, bool is_deferred) {
   } else if (entry.kind == EntryKind::Marker) {
     finish_effects();
     environment_.marker_listener.handle_marker(raft_.get_shard(), entry.detail);
+  } else if (entry.kind == EntryKind::TermLeader) {
+    raft_.add_logged_leader(decode_trusted<TermLeader>(entry.detail));
   }
+}
+
+AnchorMatch ShardState::match_anchor(const LogAnchor& anchor, LogIndex last_read_index) const {
+  const Log& log = raft_.get_log();
+  if (std::max(anchor.position.index, last_read_index) > raft_.get_commit_index()) {
+    return AnchorMatch::Unknown;
+  }
+  if (anchor.position.is_set() && !log.has_position(anchor.position)) {
+    return AnchorMatch::Different;
+  }
+  const BootId boot_id = find_leader_boot_id(raft_.get_logged_leaders(), anchor.position.term);
+  if (anchor.leader_boot_id == BootId::None || anchor.leader_boot_id == boot_id) {
+    return AnchorMatch::Same;
+  }
+  // The TermLeader entry follows the replayed writes of its term.
+  return boot_id == BootId::None && log.get_position(applied_index_).term <= anchor.position.term
+             ? AnchorMatch::Unknown
+             : AnchorMatch::Different;
 }
 
 void ShardState::apply_entries() {
@@ -150,7 +170,7 @@ void ShardState::advance_cached_index() {
 ShardMetadata ShardState::get_metadata() const {
   const Log& log = raft_.get_log();
   return {generation_, log.get_position(applied_index_), log.get_term_starts(applied_index_),
-          committed_.encode_state()};
+          committed_.encode_state(), raft_.get_logged_leaders()};
 }
 
 void ShardState::install_metadata(const ShardMetadata& metadata) {
@@ -159,6 +179,7 @@ void ShardState::install_metadata(const ShardMetadata& metadata) {
   applied_index_ = cached_index_ = checkpoint_index_ = metadata.position.index;
   has_stale_generation_ = generation_ > 0;
   committed_ = ControlState::decode_state(metadata.control_state);
+  raft_.set_logged_leaders(metadata.term_leaders);
   update_reservations();
   raft_.reset_log(applied_index_, metadata.term_starts, committed_.get_view());
   witness_.drop_records_before(committed_.get_view().position);

@@ -8,6 +8,7 @@
 #include "shard/shard_environment.h"
 #include "shard/state/control_state.h"
 #include "shard/state/shard_cells.h"
+#include "wire/log_anchor.h"
 
 namespace tandemkv {
 
@@ -19,10 +20,18 @@ struct ShardMetadata {
   Position position;
   std::vector<Position> term_starts;
   std::string control_state;
+  TermLeaders term_leaders;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.generation, self.position, self.term_starts, self.control_state);
+    visit.visit_added_if(!self.term_leaders.empty(), self.term_leaders);
   }
+};
+
+enum class AnchorMatch : std::uint8_t {
+  Same,
+  Different,
+  Unknown,  // The replica has not applied enough entries to tell.
 };
 
 // The state machine of one replica: the cells and the control state that the applied entries
@@ -46,6 +55,9 @@ class ShardState {
   [[nodiscard]] std::uint32_t get_generation() const { return generation_; }
   // False right after a snapshot installation or a restart, while cells may reflect later entries.
   [[nodiscard]] bool is_exact() const { return applied_index_ >= newest_cell_index_; }
+
+  // L3: compares this replica's log with that of a reader, who has passed last_read_index in it.
+  [[nodiscard]] AnchorMatch match_anchor(const LogAnchor& anchor, LogIndex last_read_index) const;
 
   // Applies the committed entries, and drops the witness records that they resolve.
   void apply_entries();
