@@ -9,11 +9,15 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <functional>
+#include <random>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "common/config.h"
 #include "runtime/file_operations.h"
+#include "runtime/random_seed.h"
 
 namespace tandemkv {
 namespace {
@@ -54,16 +58,47 @@ bool lacks_inodes(const fs::path& directory) {
          file_system.f_favail < std::min<fsfilcnt_t>(file_system.f_files / 16, 1024);
 }
 
-// Empties a file with holes, as a sparse copy leaves it, whose truncation would free no space.
-std::uint64_t measure_reserve(const FileDescriptor& file) {
+// Returns 0 for a file with holes, whose truncation would free no space.
+std::uint64_t get_allocated_size(int file) {
   constexpr off_t stat_block_bytes = 512;
   struct stat attributes = {};
-  if (::fstat(file.get_number(), &attributes) == 0 &&
-      attributes.st_blocks * stat_block_bytes >= attributes.st_size) {
-    return attributes.st_size;
+  return ::fstat(file, &attributes) == 0 &&
+                 attributes.st_blocks * stat_block_bytes >= attributes.st_size
+             ? attributes.st_size
+             : 0;
+}
+
+// Empties a file with holes, as a sparse copy leaves it.
+std::uint64_t measure_reserve(const FileDescriptor& file) {
+  const std::uint64_t byte_count = get_allocated_size(file.get_number());
+  std::ignore = ::ftruncate(file.get_number(), static_cast<off_t>(byte_count));
+  return byte_count;
+}
+
+// On OpenZFS, fallocate succeeds and allocates nothing, and zeros are compressed to nothing. So the
+// range gets random bytes if it still has holes.
+bool extend_reserve(int file, std::uint64_t old_size, std::uint64_t new_size) {
+  if (::posix_fallocate(file, static_cast<off_t>(old_size),
+                        static_cast<off_t>(new_size - old_size)) != 0) {
+    return false;
   }
-  std::ignore = ::ftruncate(file.get_number(), 0);
-  return 0;
+  if (get_allocated_size(file) == new_size) {
+    return true;
+  }
+  std::vector<std::uint64_t> words(release_step_bytes / sizeof(std::uint64_t));
+  std::mt19937_64 generator(make_random_seed());
+  for (std::uint64_t offset = old_size; offset < new_size;) {
+    std::ranges::generate(words, std::ref(generator));
+    const ssize_t byte_count =
+        ::pwrite(file, words.data(), std::min(release_step_bytes, new_size - offset),
+                 static_cast<off_t>(offset));
+    if (byte_count <= 0) {
+      std::ignore = ::ftruncate(file, static_cast<off_t>(old_size));
+      return false;
+    }
+    offset += byte_count;
+  }
+  return ::fdatasync(file) == 0;
 }
 
 // A directory that does not exist yet will be on the device of its parent.
@@ -159,8 +194,7 @@ void DiskSpace::resize_reserve(std::uint64_t available_bytes) {
   is_exhausted_ = false;
   const int file = reserve_file_.get_number();
   if (missing_bytes > target_reserve_bytes_ / 16 &&
-      ::posix_fallocate(file, static_cast<off_t>(reserve_bytes_),
-                        static_cast<off_t>(missing_bytes)) == 0) {
+      extend_reserve(file, reserve_bytes_, target_reserve_bytes_)) {
     reserve_bytes_ = target_reserve_bytes_;
   } else if (reserve_bytes_ > target_reserve_bytes_ / 8 * 9) {
     const std::uint64_t byte_count =
